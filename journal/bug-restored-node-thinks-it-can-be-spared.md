@@ -13,5 +13,7 @@ group where it has any place.
 
 **Cost.** Restoring one node during a move may lead to a new epoch that was not needed.
 
-**Review.** An independent review read the fix, and ran about 2,700 new seeds. One of them showed a race that is still open. Two nodes were restored while a replica moved to one of them. The
+**Review.** An independent review read the fix, and ran about 2,700 new seeds. One of them showed a race. Two nodes were restored while a replica moved to one of them. The
 move made that one a voter while they were judging, and both took themselves for spare, so two of the group's four voters started afresh. It seems that they went by a catalog and reports from before that step.
+A replica that is being built on a node that is not running now counts as a voter that is away, as
+`a_restored_node_is_not_spare_if_its_group_is_about_to_give_another_restored_one_a_vote` shows.

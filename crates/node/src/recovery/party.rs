@@ -1,6 +1,6 @@
 //! Which nodes take part in a recovery, and whether they are enough. These are pure decisions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -152,12 +152,15 @@ impl Party {
     /// without it. Whatever its disk has forgotten is then on theirs, and no recovery is needed.
     ///
     /// During a move, a group's voters are not the catalog's replicas. So each member's `report` counts too.
+    /// And a replica that was built before its node stopped may be given its vote at any moment.
     pub fn can_spare<'a>(
         &self,
         node: NodeId,
         catalog: &Catalog,
         report: impl Fn(NodeId, PartitionId) -> Option<&'a MemberReport>,
     ) -> bool {
+        let incoming = |it: &Arc<Partition>| Some((it.id, it.incoming?.placement.member));
+        let incoming = BTreeMap::from_iter(catalog.partitions().filter_map(incoming));
         let has_majority = |(group, members): (PartitionId, Vec<MemberId>)| {
             let running = |member: &MemberId| {
                 self.get(member.node).filter(|it| it.member == *member && !it.is_suspended)?;
@@ -169,7 +172,9 @@ impl Party {
                 |all: &Vec<MemberId>| all.iter().filter(can_vote).count() > all.len() / 2;
             let reports = members.iter().filter_map(running).filter(|it| !it.voters.is_empty());
             let mut voters = reports.flat_map(|it| [&it.voters].into_iter().chain(&it.next_voters));
-            is_enough(&members) && voters.all(is_enough)
+            let absent = incoming.get(&group).filter(|it| running(it).is_none());
+            let with_absent = Vec::from_iter(members.iter().chain(absent).copied());
+            is_enough(&with_absent) && voters.all(is_enough)
         };
         let placed =
             catalog.partitions().filter(|it| it.placements().any(|it| it.member.node == node));
@@ -236,7 +241,8 @@ impl Party {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_catalog::Epoch;
+    use trefoil_catalog::{Change, Epoch, Incoming, Placement, ShardPlan};
+    use trefoil_model::{Column, ColumnType, Stamp, Table, TableDefinition, TableId};
 
     use super::*;
 
@@ -244,24 +250,58 @@ mod tests {
         nodes.iter().map(|&node| MemberId { node: NodeId(node), incarnation: 0 }).collect()
     }
 
-    #[test]
-    fn a_restored_node_is_spare_only_if_the_real_voters_have_a_majority_without_it() {
-        // Node 4 is taking over from node 2. Nodes 1 and 2 have been restored.
-        let (voters, leaving_voters) = (members(&[1, 3, 4]), members(&[2]));
-        let catalog = Catalog { voters, leaving_voters, ..Catalog::default() };
+    /// Four nodes, of which the third leads the catalog.
+    fn party(restored: &[u32]) -> Party {
         let introduce = |member: MemberId| Introduction {
             member,
             address: String::new(),
             epoch: Epoch::default(),
             version: 0,
             leads_catalog: member.node == NodeId(3),
-            is_suspended: member.node <= NodeId(2),
+            is_suspended: restored.contains(&member.node.0),
             has_served: false,
             applicants: Vec::new(),
             hints: Vec::new(),
         };
         let nodes = members(&[1, 2, 3, 4]).into_iter().map(introduce).collect();
-        let party = Party { nodes, losses: Losses::default() };
+        Party { nodes, losses: Losses::default() }
+    }
+
+    #[test]
+    fn a_restored_node_is_not_spare_if_its_group_is_about_to_give_another_restored_one_a_vote() {
+        let columns = vec![Column { name: "time".into(), ty: ColumnType::Timestamp }];
+        let (name, primary_key) = ("t".into(), vec!["time".into()]);
+        let definition =
+            TableDefinition { name, columns, primary_key, shards: Some(1), ..Default::default() };
+        let place = |member| Placement { member, layout: 0, newcomer: false };
+        let replicas = members(&[1, 3, 4]).into_iter().map(place).collect();
+        let shards = vec![ShardPlan { replicas, leader: NodeId(3) }];
+        let mut catalog = Catalog::default();
+        for change in [
+            Change::CreateTable { table: Table::new(definition).unwrap().into(), request: 0 },
+            Change::OpenWindow { table: TableId(1), time: 0, shards, map: Default::default() },
+        ] {
+            catalog.apply(Stamp(0), &change).unwrap();
+        }
+        let incoming = Incoming { placement: place(members(&[2])[0]), replaces: None, rank: 0 };
+        catalog.partitions_mut().for_each(|it| it.incoming = Some(incoming));
+
+        let report = MemberReport { voters: members(&[1, 3, 4]), ..Default::default() };
+        for (restored, is_spare) in [(&[1][..], true), (&[2], true), (&[1, 2], false)] {
+            for &node in restored {
+                let verdict =
+                    party(restored).can_spare(NodeId(node), &catalog, |_, _| Some(&report));
+                assert_eq!(verdict, is_spare, "{restored:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_restored_node_is_spare_only_if_the_real_voters_have_a_majority_without_it() {
+        // Node 4 is taking over from node 2. Nodes 1 and 2 have been restored.
+        let (voters, leaving_voters) = (members(&[1, 3, 4]), members(&[2]));
+        let catalog = Catalog { voters, leaving_voters, ..Catalog::default() };
+        let party = party(&[1, 2]);
         for (voters, next_voters, is_spare) in [
             (&[1, 3, 4][..], None, true),
             (&[1, 2, 3], None, false),
