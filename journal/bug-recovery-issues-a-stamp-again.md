@@ -26,6 +26,9 @@ The tests are `a_snapshot_from_before_a_recovery_is_refused_with_slow_clocks_tha
 The first form of this fix broke an `INSERT` with expressions after a recovery, since that pins a stamp which it got along with the writes' ones. That stamp now names its epoch
 too, as `test_every_statement_of_a_restored_cluster_has_a_snapshot_that_can_be_pinned` shows.
 
+**Review of that fix.** Another independent review tried, on a restored cluster with proxies for its stamps: `INSERT ... SELECT` and subqueries, `DELETE`, `TRUNCATE`, joins, cursors, prepared statements, stale reads and pins of
+their stamps on another node, `COPY TO`, `verify`, backups and their restore, the trash, and new users. All of it worked.
+
 **Still open.** Two restores of one copy know nothing of each other, and pick the same remainder one time in ten, or at worst in six. If the second has slow
 clocks, it may answer a snapshot of the first. No fix is complete: both must count microseconds from about the same stamp, so they can only share those out by
 chance, and each halving of the chance halves the queries that a cluster can take.

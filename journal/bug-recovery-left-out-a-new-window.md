@@ -12,3 +12,6 @@ it abandons, since the end of that restore may be among the changes that it lost
 in a saved catalog.
 
 **Cost.** The first write to a window waits for a file and a folder to be synced, and each of its nodes writes the whole catalog once more. A node that cannot do that hosts no new partition meanwhile.
+
+**Review.** An independent review tried a `hosted` that could not be written, on one, two and all three nodes, and one that was garbage, empty, missing or old at a restart. No row was lost, and a window opened a
+second later, once the other file had been saved. It found by reading that the test could fail by chance, since a node that has already saved the other file writes no `hosted`. The test now keeps that file from being saved.

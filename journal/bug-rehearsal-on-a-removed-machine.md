@@ -26,3 +26,6 @@ The cost is that original disks which are started after a real restore on other 
 **Still open.** A node that the rehearsal has named as lost, and that starts without its majority, retires its disk and deletes nothing. It is told exactly what it
 would be told after a real recovery, where it must give way, so only an operator could say which it is.
 `test_a_rehearsal_at_a_members_address_leaves_alone_a_stopped_node_that_it_names_as_lost` is expected to fail.
+
+**Review.** An independent review tried a real recovery with a copy on a spare machine, after which the old machines came back. They [stayed apart](bug-lost-machines-took-a-recovery-for-a-rehearsal.md), which is now mended
+for a recovery that has any disk which was not restored.

@@ -15,3 +15,6 @@ a group to a new epoch.
 `test_a_restore_gives_up_the_later_writes_of_a_damaged_replica_only_when_its_partition_is_named`.
 
 **Cost.** A restore may wait for one more command. Rows that are only in a damaged replica's files are still not read back, and are kept in `former-*`.
+
+**Review.** An independent review killed a group under load, copied its leader, and let the other two go on with writes and a deletion. It damaged both of their copies, by a bad manifest, by rot within the
+segments and by deleting the replica's folder, with whole logs and with shortened ones. Each restore came back with the later rows, and was repaired.

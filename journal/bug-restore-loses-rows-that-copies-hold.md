@@ -26,3 +26,6 @@ wrong, since such a node rightly removes it. It now excuses only a replica that 
 A later run of new seeds had one failure that was the simulation's own, seed 20243. A write was saved by two nodes, and acknowledged in the instant in which both were lost. The checker had
 just set aside all earlier acknowledgements, and held this one against a client that was still reading after the recovery. It now sets aside those of the next two seconds with them,
 and takes them up again if nothing was given up.
+
+**Review of that change.** An independent review read it, and found the checker as strict as before. The acknowledgements are of writes that began before the disaster, which the checker already set aside once a recovery had
+ended, and no recovery within an epoch ends in under three seconds. What the disks held is demanded separately.

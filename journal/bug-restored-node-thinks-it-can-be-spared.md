@@ -17,3 +17,4 @@ group where it has any place.
 move made that one a voter while they were judging, and both took themselves for spare, so two of the group's four voters started afresh. It seems that they went by a catalog and reports from before that step.
 A replica that is being built on a node that is not running now counts as a voter that is away, as
 `a_restored_node_is_not_spare_if_its_group_is_about_to_give_another_restored_one_a_vote` shows.
+Another independent review read that change. It only ever makes a node wait where it did not. The cause was inferred, and the seed has not been replayed with the change.

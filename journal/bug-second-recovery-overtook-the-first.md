@@ -10,3 +10,5 @@ had missed the second, which counted on its replicas.
 **Tests.** `no_plan_counts_on_a_disk_that_may_yet_adopt_an_earlier_one`.
 
 **Cost.** The repeated command may fail, and be given once more.
+
+**Review.** An independent review read the fix, and found nothing wrong.

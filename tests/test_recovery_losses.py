@@ -1,5 +1,6 @@
 """A recovery gives up only what its operator has named, deletes no only copy, and touches no other cluster."""
 
+import contextlib
 import json
 import os
 import re
@@ -11,6 +12,7 @@ import psycopg
 import pytest
 
 from harness import eventually, faketime, readings, trefoil, wait_until
+from harness.command import spawn
 from test_recovery import (
     assert_everywhere,
     assert_pin_is_refused,
@@ -43,6 +45,13 @@ def problems(node, kind):
 
 def until_listening(node):
     eventually(lambda: node.connect().close())
+
+
+def make_folder(path):
+    """Returns whether it could, which it cannot while a file has that name."""
+    with contextlib.suppress(FileExistsError):
+        path.mkdir()
+    return path.is_dir()
 
 
 def damage_manifest(data, partition="*"):
@@ -505,14 +514,16 @@ def test_a_recovery_keeps_a_window_that_the_survivors_saved_catalog_lacks(up, ta
     cluster, _ = start_with_rows(up, 4)
     until_whole(cluster)
     *lost, survivor = voters_first(cluster)
-    back_up(survivor)
+    wait_until(lambda: b"readings" in (survivor.data / "catalog").read_bytes(), "it has saved the first table")
+    # A node saves its copy of the catalog a little after its log. This one does not get to it.
+    obstacle = survivor.data / "catalog.new"
+    wait_until(lambda: make_folder(obstacle), "it is not saving its catalog")
     eventually(lambda: table == "readings" or cluster.sql(readings.create(table)))
     eventually(lambda: readings.copy(cluster, day(1), table))
     until_whole(cluster)
     held = sum(it.rows for it in cluster.replicas(table) if it.node == survivor.number)
     cluster.kill(cluster.nodes)
-    # A node saves its copy of the catalog a little after its log.
-    shutil.copy(survivor.dir / "copy" / "catalog", survivor.data)
+    obstacle.rmdir()
     survivor.start()
     until_listening(survivor)
     recover(survivor, *lost)
@@ -623,3 +634,24 @@ def test_every_statement_of_a_restored_cluster_has_a_snapshot_that_can_be_pinned
         assert eventually(lambda: cluster.value(f"SELECT count(*) FROM t WHERE k <> {k}", snapshot=stamp)) == k
     eventually(lambda: cluster.sql("DELETE FROM t WHERE time < '2026-01-02'"))
     assert cluster.value("SELECT count(*) FROM t") == 0
+
+
+def test_lost_machines_that_return_give_way_to_a_real_recovery_that_had_a_copy_of_one_of_them(up, unstarted):
+    cluster, rows = start_with_rows(up, 3)
+    until_whole(cluster)
+    copied, lost, survivor = cluster.nodes
+    stop_and_copy(cluster, [copied])
+    lost.kill()
+    [spare] = unstarted(1).nodes
+    start_copy(spare, copied.dir / "copy", [survivor.peer_port])
+    wait_until(lambda: recover(spare, lost, check=False).returncode == 0, "the copy has found the survivor")
+    rows += write(survivor, day(1))
+
+    # Together they would be a majority, and answer without the later rows.
+    for node in (copied, lost):
+        earlier = len(node.log())
+        cluster.processes.append(spawn("node", "--config", node.dir / "config.toml", output=node.dir / "log"))
+        wait_until(lambda: re.search("stay apart|without this disk", node.log()[earlier:]), f"{node} has met the survivor")
+        assert "stay apart" not in node.log()[earlier:]
+    for node in (lost, spare, survivor):
+        assert eventually(lambda: readings.read(node)) == sorted(rows)

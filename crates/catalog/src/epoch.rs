@@ -125,6 +125,7 @@ impl Catalog {
             voters: _,
             leaving_voters: _,
             nodes_version: _,
+            ended_epochs: _,
             // These hold as they are.
             expected_nodes: _,
             partitions_placed: _,

@@ -75,9 +75,10 @@ impl Call for CopyCatalog {
     const NAME: &'static str = "copy-catalog-with-other-voters";
 }
 
-/// Asks whether any of these members is part of the answerer's cluster, at another address than this.
+/// Asks whether any of these members is part of the answerer's cluster, at another address than this, while
+/// the epoch with this id may still go on.
 #[derive(Serialize, Deserialize)]
-struct HasCopies(Vec<(MemberId, String)>);
+struct HasCopies(u64, Vec<(MemberId, String)>);
 
 impl Call for HasCopies {
     type Reply = bool;
@@ -89,8 +90,8 @@ impl Call for HasCopies {
 /// if it has ceased to answer.
 ///
 /// It is if a member that is `running` in this epoch has a place in that one too, at another address. Such a
-/// disk has not missed the recovery: a copy of it took part. It also is if the node has been removed from this
-/// cluster, and only a join list still leads there.
+/// disk has not missed the recovery: a copy of it took part. But a recovery that had an original disk too was
+/// real. It also is if the node has been removed from this cluster, and only a join list still leads there.
 pub(crate) async fn is_rehearsal(
     peers: &Arc<Peers>,
     catalog: &Catalog,
@@ -101,7 +102,7 @@ pub(crate) async fn is_rehearsal(
     if other == peers.me || (!is_listed && catalog.is_removed(other.node)) {
         return Some(true);
     }
-    peers.call_at(address, &HasCopies(running)).await.ok()
+    peers.call_at(address, &HasCopies(catalog.epoch.id(), running)).await.ok()
 }
 
 /// What a node says about itself to any node of its cluster.
@@ -176,12 +177,13 @@ impl Discovery {
             let catalog = discovery.client.copy.get();
             (catalog.epoch == epoch && catalog.voters != voters).then(|| catalog.into())
         });
-        handlers.serve(&discovery, |discovery, HasCopies(members)| async move {
+        handlers.serve(&discovery, |discovery, HasCopies(epoch, members)| async move {
             let catalog = discovery.client.copy.get();
-            members.iter().any(|(member, address)| {
+            let has_moved = |(member, address): &(MemberId, String)| {
                 let entry = catalog.nodes.get(&member.node).filter(|it| it.member == *member);
                 entry.is_some_and(|it| it.disk != 0 && it.addresses.peer != *address)
-            })
+            };
+            !catalog.ended_epochs.contains(&epoch) && members.iter().any(has_moved)
         });
         Ok(discovery)
     }

@@ -351,7 +351,7 @@ impl Recovery {
             self.parts.client.suspend(waiting::refusal("it is under way"));
         }
         self.stage.send_replace(Stage::Suspended(suspension));
-        survey::take(&self.parts, ticket).await
+        survey::take(&self.parts, suspension).await
     }
 
     /// Saves a plan that this disk was surveyed for, and has the node restart.

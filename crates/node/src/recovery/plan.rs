@@ -118,6 +118,9 @@ impl Plan {
             let holders = holders.get(&partition.id).map_or(&[][..], Vec::as_slice);
             partitions.insert(partition.id, refound(partition, holders, all, term));
         }
+        if all.iter().any(|it| !it.is_restored && it.catalog.epoch == catalog.epoch) {
+            catalog.ended_epochs.push(catalog.epoch.id());
+        }
         catalog.begin_epoch(id, ceiling, clocks[clocks.len() / 2]);
         losses.password_id.into_iter().for_each(|id| catalog.epoch.note_password(id));
 
@@ -385,6 +388,7 @@ mod tests {
                 expected_nodes: 1,
             },
             ticket,
+            is_restored: false,
             earlier_tickets: BTreeSet::new(),
             catalog: Arc::default(),
             tentative: None,

@@ -9,7 +9,7 @@ use trefoil_log::{Log, Outline};
 use trefoil_model::{Column, LogIndex, MemberId, PartitionId, Result, Stamp, Term};
 
 use super::plan::Plan;
-use super::{PLAN, Parts};
+use super::{PLAN, Parts, Suspension};
 use crate::catalog::voter::State;
 use crate::replica::holding::{Fitness, Stored, needs_files};
 use crate::threads::blocking;
@@ -20,6 +20,8 @@ pub(super) struct Holdings {
     pub member: MemberId,
     pub applicant: Applicant,
     pub ticket: u64,
+    /// Whether an operator has trusted it, so that it may be a copy.
+    pub is_restored: bool,
     /// Those of the plan that began its epoch.
     pub earlier_tickets: BTreeSet<u64>,
     /// The latest catalog that it knows to have been committed.
@@ -48,7 +50,8 @@ pub(super) struct Holding {
     pub values: Vec<Column>,
 }
 
-pub(super) async fn take(parts: &Parts, ticket: u64) -> Result<Holdings> {
+pub(super) async fn take(parts: &Parts, suspension: Suspension) -> Result<Holdings> {
+    let Suspension { ticket, is_restored, .. } = suspension;
     let Parts { log, client, voter, host, .. } = parts;
     log.suspend().await?;
     let stores = host.stores().await?;
@@ -60,6 +63,7 @@ pub(super) async fn take(parts: &Parts, ticket: u64) -> Result<Holdings> {
         member: parts.discovery.peers.me,
         applicant: parts.applicant.clone(),
         ticket,
+        is_restored,
         earlier_tickets: BTreeSet::new(),
         ceiling: copy.changed,
         catalog: copy,
