@@ -38,3 +38,6 @@ that writes may be lost. `test_a_snapshot_from_a_time_that_two_bad_disks_have_fo
 **What is left.** A pin below that ceiling, which is up to 1.5 s past the copies, may have been issued in the honest history too, with the same disks. After over five minutes stamps do not jump, so that wrong clocks
 cannot end snapshots, and the same stamps are issued again. And if only a partition's disks go back, the catalog has no gap. In each case the disks, the clocks and the pin are those of an honest power cut, through which
 a pinned snapshot is promised to keep its answer. To end all snapshots at every power cut would break that promise, and was not built.
+
+**Review.** A third independent review pinned snapshots under load through 30 random kills, pauses and power cuts of one, two and three nodes, and read nearly 300 of them afterwards. None was refused, none that was read twice changed, and no disk was accused.
+It also ran the outage of over five minutes, after which a snapshot of 640 rows had 320. `test_a_snapshot_from_a_forgotten_time_keeps_its_answer_or_is_refused_even_after_a_long_outage` shows that, and is expected to fail. The other two cases have no test.

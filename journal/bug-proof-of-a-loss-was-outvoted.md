@@ -36,3 +36,6 @@ that was replaced in its absence stays on its disk until half of its successors 
 **Still open.** A fork within one term is not seen once the leader has dropped the holder's last entry, and `a_fork_within_one_term_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it` is expected to fail.
 A running digest does not help, since the leader would need its value at an index that it cannot know beforehand. To begin a new term whenever a follower returns would, for an election each time, and was not built.
 A holder that is killed before it has saved a commit holds just what it would if the leader had crashed before its own fsync, and Raft must overwrite that. A holder that misses over 1,024 terms is taken on trust.
+
+**Review.** A second independent review brought back a node whose replicas had been moved in its absence, by repair, by a drain, and by a drain after a forced recovery. The others had made a checkpoint and restarted meanwhile.
+Each time the node deleted its replicas, and nothing was reported as lost or forked. A replaced holder of lost writes also kept its replica when the catalog had forked too. The review only read the comparison of terms.

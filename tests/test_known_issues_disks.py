@@ -2,12 +2,24 @@
 
 import re
 import shutil
+from contextlib import suppress
 
+import psycopg
 import pytest
 
-from harness import eventually, readings, wait_until
+from harness import eventually, faketime, readings, wait_until
 from harness.readings import grid
-from test_old_disks import back_up, lose_a_write_unnoticed, lose_one_and_reboot_the_rest, reboot, wipe, write_in_turn
+from test_old_disks import (
+    alone_without_its_list_of_peers,
+    back_up,
+    grow_from_one_node,
+    lose_a_write_unnoticed,
+    lose_one_and_reboot_the_rest,
+    problems,
+    reboot,
+    wipe,
+    write_in_turn,
+)
 
 
 class StillBroken(AssertionError):
@@ -49,6 +61,40 @@ def test_two_bad_disks_are_noticed_even_if_the_copy_was_made_while_the_third_nod
     expect_all_or_nothing(survivor, grid(10))
 
 
+def forget_a_snapshot_and_come_back_late(cluster):
+    """Returns a snapshot of `grid(10)` that no disk knows of."""
+    emptied, old, survivor = cluster.nodes
+    stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+    cluster.sql(readings.create())
+    write_in_turn(cluster, range(5))
+    survivor.kill()
+    restore = back_up(old)
+    copied = stamp()
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    pin = wait_until(lambda: (now := stamp()) > copied + 4_000_000 and now, "no copy's ceiling is this high")
+    cluster.kill([emptied, old])
+    wipe(emptied)()
+    restore()
+    for node in cluster.nodes:
+        node.forget_mark()
+        node.start(env=faketime.env("+15m"))
+    wait_until(lambda: stamp() > pin, "stamps have passed the snapshot again")
+    return pin
+
+
+@known_issue("after a long outage stamps go on from the old ceiling, so those of the forgotten time are issued again")
+def test_a_snapshot_from_a_forgotten_time_keeps_its_answer_or_is_refused_even_after_a_long_outage(up):
+    # A slow election can skip the very stamp by chance, so one refusal proves nothing.
+    for _ in range(4):
+        cluster = up()
+        pin = forget_a_snapshot_and_come_back_late(cluster)
+        with suppress(psycopg.errors.SnapshotTooOld):
+            found = eventually(lambda: readings.read(cluster.node(3), snapshot=str(pin)))
+            if found != sorted(grid(10)):
+                raise StillBroken(f"{len(found)} of the snapshot's {len(grid(10))} rows")
+        cluster.close()
+
+
 @known_issue("nothing is left that tells this start from a first one")
 def test_a_founder_without_a_join_list_that_loses_its_list_of_peers_too_founds_no_rival(up):
     cluster = up(nodes=1)
@@ -62,6 +108,18 @@ def test_a_founder_without_a_join_list_that_loses_its_list_of_peers_too_founds_n
     decided = lambda: re.search("founding a new|waiting for a cluster", founder.log()[earlier:])
     if wait_until(decided, "it has decided")[0] == "founding a new":
         raise StillBroken("it founded a rival")
+
+
+@known_issue("a cluster of one node counts as empty if it has no tables, whatever else it has saved")
+def test_a_new_cluster_that_has_only_users_is_not_given_up_when_an_earlier_one_calls(up):
+    cluster, _ = grow_from_one_node(up)
+    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
+        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
+        eventually(lambda: founder.sql("CREATE USER ann PASSWORD 'a-long-enough-password'"))
+    has_given_way = lambda: "its own cluster is empty" in founder.log()
+    wait_until(lambda: has_given_way() or "other_cluster" in [it.kind for it in problems(founder)], "it has decided")
+    if has_given_way():
+        raise StillBroken("it gave up the user that it had saved")
 
 
 @known_issue("each survivor could be an old disk, and only the lost node could say that it is not")
