@@ -178,12 +178,15 @@ fn operators(table: &mut Table) {
 
 fn fields(table: &mut Table) {
     for ty in ["time", "timestamp", "timestamptz", "interval"] {
-        table.strict(&format!("date_part(text, {ty}) float8; extract(text, {ty}) decimal"), field);
+        table.strict(&format!("date_part(text, {ty}) float8"), field_in_doubles);
+        table.strict(&format!("extract(text, {ty}) decimal"), field);
     }
     table.strict("extract(text, date) decimal", field);
     table.widened("date_part(text, date) float8", "text, timestamp");
-    table.quick("date_part", epochs);
-    table.quick("extract", epochs);
+    table.quick("date_part", |arguments, _| epochs(arguments, |time| time as f64 / 1e6));
+    table.quick("extract", |arguments, _| {
+        epochs(arguments, |time| crate::time::in_seconds(time.into()))
+    });
 
     table.strict(
         "date_trunc(text, timestamp) timestamp; date_trunc(text, timestamptz) timestamptz",
@@ -205,10 +208,35 @@ fn fields(table: &mut Table) {
 }
 
 fn field(a: &[Value], cx: &Context) -> Result<Value<'static>> {
-    let field = unit_for(a[0].text(), cx.types[1], |unit| match cx.types[1] {
-        Type::Interval => field_of_interval(unit, a[1].interval()).map(Some),
-        Type::Time => field_of_clock(unit, a[1].int()).map(Some),
-        ty => field_of_moment(unit, a[1].int(), ty, cx.zone),
+    Ok(unit_for(a[0].text(), cx.types[1], |unit| field_of(unit, &a[1], cx))?.into())
+}
+
+fn field_of(unit: Unit, value: &Value, cx: &Context) -> Option<Option<f64>> {
+    match cx.types[1] {
+        Type::Interval => field_of_interval(unit, value.interval()).map(Some),
+        Type::Time => field_of_clock(unit, value.int()).map(Some),
+        ty => field_of_moment(unit, value.int(), ty, cx.zone),
+    }
+}
+
+/// `extract` is exact, but PostgreSQL's `date_part` adds up a field's parts as doubles, and so rounds
+/// after each.
+fn field_in_doubles(a: &[Value], cx: &Context) -> Result<Value<'static>> {
+    let seconds = |scale: f64| {
+        let sum = |micros: f64| (micros / 1e6).trunc() * scale + micros % 1e6 / (1e6 / scale);
+        Some(field_of(Unit::Microsecond, &a[1], cx)?.map(sum))
+    };
+    let field = unit_for(a[0].text(), cx.types[1], |unit| match unit {
+        Unit::Second => seconds(1.0),
+        Unit::Millisecond => seconds(1e3),
+        Unit::Epoch if cx.types[1] == Type::Interval => {
+            let Interval { months, days, micros } = a[1].interval();
+            let parts = [(months / 12, 365.25), (months % 12, 30.0), (days, 1.0)];
+            let add = |sum, (count, days): (i32, f64)| sum + days * 86_400.0 * f64::from(count);
+            Some(Some(parts.into_iter().fold(micros as f64 / 1e6, add)))
+        }
+        Unit::Epoch if crate::time::is_finite(a[1].int()) => Some(Some(a[1].int() as f64 / 1e6)),
+        _ => field_of(unit, &a[1], cx),
     });
     Ok(field?.into())
 }
@@ -263,11 +291,11 @@ fn constructors(table: &mut Table) {
 }
 
 /// `extract(epoch from ...)` for a batch of finite timestamps, on which buckets and trends are built.
-fn epochs(arguments: &[Argument], _: usize) -> Option<ArrayRef> {
+fn epochs(arguments: &[Argument], in_seconds: impl Fn(i64) -> f64) -> Option<ArrayRef> {
     let [unit, times] = arguments else { return None };
     let is_epoch = unit.is_constant && unit.values.as_string_view_opt()?.value(0) == "epoch";
     let times = times.values.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| is_epoch)?;
-    let seconds = || times.unary::<_, Float64Type>(|time| crate::time::in_seconds(time.into()));
+    let seconds = || times.unary::<_, Float64Type>(in_seconds);
     times
         .values()
         .iter()

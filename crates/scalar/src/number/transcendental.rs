@@ -197,6 +197,11 @@ impl Numeric {
                 _ => Self::from(1).quotient(&power, scale, Rounding::Nearest),
             };
         }
+        // PostgreSQL multiplies a whole power out, for as long as a numeric can hold it.
+        if is_small && weight > MAX_RESULT_DIGITS && weight < f64::from(1 << 17) {
+            let message = format!("a power of over {MAX_RESULT_DIGITS} digits is not supported");
+            return Err(ErrorKind::Unsupported.error(message).with_hint("Use its logarithm."));
+        }
         let extra = exponent.exponent().clamp(0, MAX_CHOSEN_SCALE);
         let logarithm = |fixed: &Fixed| fixed.ln(&self.abs()) * fixed.read(exponent) / &fixed.one;
         let magnitude = exponential(weight, scale, extra, logarithm)?;
