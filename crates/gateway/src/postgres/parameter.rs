@@ -1,5 +1,7 @@
 //! Reads a bound parameter, in PostgreSQL's text or binary format.
 
+use std::net::IpAddr;
+
 use arrow::array::AsArray;
 use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
@@ -116,6 +118,8 @@ fn from_binary(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
         |bytes| fixed(bytes).map(i32::from_be_bytes),
         |bytes| fixed(bytes).map(i64::from_be_bytes),
     );
+    let spelt =
+        |text: &str| spelling::as_text(ty, text).map(|it| ScalarValue::Utf8(Some(it.into())));
     Ok(match *ty {
         Type::BOOL => (fixed(bytes)? != [0]).into(),
         Type::INT2 => i16::from_be_bytes(fixed(bytes)?).into(),
@@ -146,7 +150,16 @@ fn from_binary(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
         Type::TEXT | Type::VARCHAR | Type::BPCHAR => {
             ScalarValue::Utf8(Some(literal::text(bytes)?.into()))
         }
-        Type::NAME => ScalarValue::Utf8(Some(spelling::as_text(ty, literal::text(bytes)?)?.into())),
+        Type::NAME | Type::JSON => spelt(literal::text(bytes)?)?,
+        Type::JSONB if let [1, text @ ..] = bytes => spelt(literal::text(text)?)?,
+        Type::UUID => spelt(&format!("{:032x}", u128::from_be_bytes(fixed(bytes)?)))?,
+        // The family, the length of the mask, whether it is a `cidr`, and the length of the address.
+        Type::INET | Type::CIDR if let [2, mask, _, 4, address @ ..] = bytes => {
+            spelt(&format!("{}/{mask}", IpAddr::from(fixed::<4>(address)?)))?
+        }
+        Type::INET | Type::CIDR if let [3, mask, _, 16, address @ ..] = bytes => {
+            spelt(&format!("{}/{mask}", IpAddr::from(fixed::<16>(address)?)))?
+        }
         _ => return Err(ErrorKind::Unsupported.error(format!("a binary {ty} is not supported"))),
     })
 }
