@@ -18,3 +18,9 @@ only for the values of those rows, and only they have its rows counted.
 (`test_any_earlier_test_protects_a_correlated_subquery`). Nor does a `CASE` for a column of a query further out, or in an
 outer join's `ON` that tests the other side. There is none if the `CASE` or the outer rows call `random()`, since those cannot be computed twice, nor
 for an error that only extreme values give, such as an overflow.
+
+**Review.** An independent review compared some fifty guarded subqueries with PostgreSQL, among outer joins, groupings, windows
+and `IN`, and ten kinds of outer rows with ties, a `LIMIT` or a sample. None was wrong: ties are broken by the data, so both
+readings agree. But a guard in the step of a recursive CTE read the last round twice, which is refused, so a query that had
+worked got `0A000`. A subquery is not guarded there any more, except for counting its rows
+(`case_does_not_make_a_recursion_read_its_last_round_twice`).

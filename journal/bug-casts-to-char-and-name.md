@@ -12,8 +12,10 @@
 
 **A second fix.** A `name` and a `regtype` were described to clients as `text`, and lost their label in a subquery. The binder now keeps a column's label, and the answer's type travels in a mark on the column's name, which the optimiser and cached plans leave alone. `test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type` shows it.
 
-**Still open.** They become `text` where they are merged with other values, as in `CASE`, `UNION` or an array. `tests/test_known_issues_values.py` shows it.
-
 **Review.** An independent review compared 800 uses of twelve spellings of such types with PostgreSQL. No `"char"` gave a wrong answer. A literal of over 63 bytes was not cut beside a `name` in `coalesce`, `greatest` or `CASE`,
-the operand of a `CASE` lost its label, `SELECT name 'a'` gave the column `name`, and `true::name` was `true`. The last is refused, and the others are fixed. The tests above have them. Such a literal is still not cut in a `UNION`, in the array of `ANY` or as
+the operand of a `CASE` lost its label, `SELECT name 'a'` gave the column `name`, and `true::name` was `true`. The last is refused, and the others are fixed. The tests above have them. Such a literal is still not cut in the array of `ANY` or as
 the default of `lag`, nor is an untyped parameter, since the label does not reach those. `tests/test_known_issues_values.py` shows it.
+
+**A second review.** Another independent review tried names in groupings, joins and subqueries. The second fix had made `upper(x::name) ... GROUP BY x::name` fail with `42803`, since the key was marked twice. That is mended. A name now also keeps its type in `CASE`, `coalesce`, `nullif`, `greatest`, set operations and `VALUES`. The same test shows both.
+
+**Still open.** They become `text` in an array, since there are no arrays of names, and in a recursive CTE. `tests/test_known_issues_values.py` shows it.

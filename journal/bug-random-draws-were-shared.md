@@ -20,3 +20,6 @@ in `tests/test_optimiser.py`. `what_is_drawn_once_is_not_drawn_for_each_outer_ro
 
 **Cost.** Such a subquery reads and sorts the outer rows twice, and is computed for each. If the outer rows are random
 themselves, or it draws in `VALUES` or a recursive CTE, it is refused with `0A000`.
+
+**Review.** An independent review tried some twenty more forms with `LATERAL`, `ARRAY`, set operations, `ROLLUP` and `DISTINCT ON`.
+None was wrong. Two are refused with `0A000`, since their outer rows are themselves chosen by `random()`.

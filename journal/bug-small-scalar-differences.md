@@ -12,6 +12,8 @@
 
 **A second fix.** `cbrt` differed in its last digit, since Rust has a function of its own by that name. It now calls glibc's, as `ln` and `sin` do (`test_cbrt_has_the_last_digit_that_postgres_has`). That takes the one `unsafe` declaration outside the fuzzer, and as for those functions, nodes with different C libraries could disagree. Some rare forms, such as `UESCAPE` and `current_user` in `FROM`, got another error than `0A000`, and are now refused or answered (`test_a_rare_form_that_postgres_takes_is_answered_or_refused_as_unsupported`).
 
-**Still open.** The differential test later found that `date_part('epoch', interval)` can differ in its last digit, and that a `numeric` which is too long for us and not for PostgreSQL gets `22003`, and that an untyped parameter within `pg_typeof` is taken for text. All three are in `tests/test_known_issues_values.py`. No fix was tried.
-
 **Review.** An independent review compared 235 powers, far dates, patterns and pictures with PostgreSQL. It found no wrong value. Where `V` shifts a `bigint` beyond its range, PostgreSQL fails, and we answer as it does for a `numeric`.
+
+**A second review.** Another independent review took up two differences that the differential test found later. `date_part` differed in its last digit, and not only for the epoch of an interval, but for seconds and milliseconds of any type, and for epochs over 285 years from 1970. It was rounded once, as `extract` is, where PostgreSQL adds up doubles. It now does the same (`test_date_part_has_the_last_digit_that_postgres_has`). A whole power of over 2,606 digits got `22003` although PostgreSQL can hold it, and now gets `0A000`. The review also checked that the tests' PostgreSQL takes `cbrt` from the host's C library, as we do.
+
+**Still open.** An untyped parameter within `pg_typeof` is taken for text (`tests/test_known_issues_values.py`). No fix was tried.

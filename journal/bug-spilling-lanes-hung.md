@@ -14,3 +14,6 @@ stops the writers, and nobody ever closes the first file.
 which the test makes likely and not certain: without the fix it hung in six runs of seven.
 
 **Cost.** A file and a descriptor for each batch that waits on disk.
+
+**Review.** An independent review ran the test 30 times, and it passed each time. A copy of it without the fix hung in eight runs of
+eight on many cores. Unions, a window and a sort of up to 3 million rows with 64 MiB all ended, with under a hundred open files.

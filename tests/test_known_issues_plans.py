@@ -18,8 +18,10 @@ def test_a_union_of_many_large_scans_fits_a_small_query_memory(up):
     for first in range(0, 600_000, 100_000):
         rows = f"generate_series({first}, {first + 99_999}) n"
         cluster.sql(f"INSERT INTO t SELECT to_timestamp(n / 100), 's' || n % 100, md5(n::text) FROM {rows}")
-    union = " UNION ".join(f"SELECT note || {n} FROM t" for n in range(20))
-    assert cluster.value(f"SELECT count(*) FROM ({union}) x") == 20 * 600_000
+    # All 120 replies are asked for at once, and there is room for seven. Three scans are usually too many.
+    union = " UNION ".join(f"SELECT note || {n} FROM t" for n in range(40))
+    for node in cluster.nodes:
+        assert node.value(f"SELECT count(*) FROM ({union}) x") == 40 * 600_000
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.DivisionByZero, reason="the subquery is computed for every row")

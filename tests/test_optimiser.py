@@ -259,6 +259,10 @@ CASES = {
           FROM {SOME_ZEROS} ORDER BY 1;
         SELECT count(DISTINCT CASE WHEN i % 4 <> 0 THEN (SELECT max(random() / (g + n)) FROM {FOUR}) END) > 145 FROM {TWINS};
         SELECT (SELECT count(*) FROM {FOUR} WHERE n <> 0 AND g / n > 0) FROM {SOME_ZEROS} ORDER BY 1""",
+    "case does not make a recursion read its last round twice": f"""
+        WITH RECURSIVE r(n) AS (SELECT 0 UNION ALL
+          SELECT CASE WHEN n > 0 THEN n + (SELECT max(4 / g) FROM {FOUR} WHERE g = n) ELSE 2 END FROM r WHERE n < 5)
+        SELECT * FROM r ORDER BY 1""",
     "a bucket needs its origin only for a finite time": """
         SELECT date_bin('90 minutes', NULL::timestamptz, '-infinity'::timestamptz);
         SELECT date_bin('1 hour', t, 'infinity'::timestamptz) FROM (VALUES (timestamptz '-infinity'), (NULL)) v(t)""",

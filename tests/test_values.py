@@ -1,16 +1,19 @@
 """A value has one meaning by every way in, as a value to save and as a condition, and it is PostgreSQL's."""
 
+import ipaddress
 import itertools
 import json
 import random
 import urllib.error
 import urllib.request
+import uuid
 from datetime import date, datetime
 from decimal import Decimal
 
 import adbc_driver_flightsql.dbapi
 import pyarrow as pa
 import pytest
+from psycopg.types.json import Json, Jsonb
 
 from harness import flight
 
@@ -261,6 +264,16 @@ def test_a_parameter_of_a_type_that_is_held_as_text_is_spelled_as_in_postgres(bo
             assert ours == theirs, f"{sql} with {text}"
 
 
+def test_such_a_parameter_is_read_in_binary_too(both):
+    """That is how psycopg sends a UUID or an address unless it is told otherwise."""
+    ids = [uuid.UUID(SPELT_ANEW[UUID][0]), uuid.UUID(int=1)]
+    addresses = [*map(ipaddress.ip_interface, SPELT_ANEW[INET]), *map(ipaddress.ip_network, SPELT_ANEW[CIDR])]
+    for value in (*ids, *addresses, Json({"b": 1, "a": "é"}), Jsonb({"b": 1, "a": "é"})):
+        ours, theirs = (it.execute("SELECT %b::text", [value]).fetchall() for it in both)
+        assert ours == theirs
+    assert both[0].execute("SELECT %s::text = ANY (%b)", [str(ids[1]), ids]).fetchall() == [(True,)]
+
+
 def test_uuids_find_their_text_and_a_name_is_cut_for_execute(both):
     (ours, theirs), uuid = both, SPELT_ANEW[UUID][0]
     rows = f"SELECT count(*) FROM (VALUES ('{uuid.lower()}'), ('other')) v(id)"
@@ -296,6 +309,17 @@ def test_a_parameter_whose_text_would_not_do_is_refused(both, oid, text, use):
         f"WITH x AS (SELECT repeat('x', 70)::name n) SELECT n, n = '{'x' * 64}', (SELECT n), (SELECT user) FROM x",
         "SELECT g::text::name, max(g::text::name), any_value(user), lag(user) OVER () FROM generate_series(1, 1) g GROUP BY 1",
         "SELECT DISTINCT pg_typeof(g), pg_typeof(g) FROM generate_series(1, 3) g",
+        "SELECT upper(g::text::name), g::text::name::text FROM generate_series(1, 1) g GROUP BY g::text::name",
+        "SELECT upper(g::text::name::text) FROM generate_series(1, 1) g GROUP BY g::text::name::text",
+        "SELECT coalesce(current_user, 'a'), coalesce('a'::text, user), coalesce('a'::varchar, user), coalesce(pg_typeof(1), NULL)",
+        "SELECT nullif(user, 'a'), nullif('a'::text, user), greatest(user, repeat('x', 70)), least(repeat('a', 70), user)",
+        "SELECT CASE WHEN g = 1 THEN repeat('x', 70) ELSE user END, CASE g WHEN 1 THEN user ELSE 'a'::text END FROM generate_series(1, 2) g",
+        "SELECT upper(coalesce(g::text::name, 'a')) FROM generate_series(1, 1) g GROUP BY coalesce(g::text::name, 'a')",
+        "SELECT current_user, 'a'::text UNION SELECT repeat('x', 70), user UNION SELECT repeat('x', 80), user ORDER BY 1",
+        "SELECT 'a', pg_typeof(1) UNION ALL SELECT user, pg_typeof(true)",
+        f"SELECT x = (SELECT x WHERE false UNION SELECT '{'x' * 64}') FROM (SELECT repeat('x', 70)::name x) q",
+        "SELECT repeat('x', 70)::name INTERSECT SELECT repeat('x', 80)",
+        "VALUES (user, 'a'::text), (repeat('x', 70), user), (NULL, NULL)",
     ],
 )
 def test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type(both, query):
@@ -315,6 +339,22 @@ def test_a_name_from_a_table_has_its_type_from_a_cached_plan_too(both):
         assert answer.fetchall() == [("trefoil", "timestamp with time zone", "trefoil")]
 
 
+@pytest.mark.parametrize("unit", ["second", "millisecond", "epoch"])
+@pytest.mark.parametrize(
+    "start", ["time '10:00'", "timestamp '1020-01-01'", "timestamptz '2420-01-01'", "g * interval '1 mon 1 day'"]
+)
+def test_date_part_has_the_last_digit_that_postgres_has(both, unit, start):
+    query = f"SELECT date_part('{unit}', {start} + g * interval '1.234567 s') FROM generate_series(-999, 999) g ORDER BY g"
+    assert run(both[0], query) == run(both[1], query)
+
+
+def test_a_name_in_one_inserted_row_does_not_cut_the_text_in_another(both):
+    ours, table = both[0], next(_names)
+    run(ours, f"CREATE TABLE {table} (time timestamptz, site text, PRIMARY KEY (time, site))")
+    run(ours, f"INSERT INTO {table} VALUES (now(), current_user), (now(), repeat('x', 70)), ('{DAY}', '{'y' * 80}')")
+    assert run(ours, f"SELECT length(site) FROM {table} ORDER BY 1") == [[b"7"], [b"70"], [b"80"]]
+
+
 def test_cbrt_has_the_last_digit_that_postgres_has(both):
     query = "SELECT cbrt(g), ||/ (g / 7e200::float8), cbrt(g * 1e300::float8) FROM generate_series(-999, 999) g ORDER BY g"
     assert run(both[0], query) == run(both[1], query)
@@ -329,6 +369,8 @@ def test_cbrt_has_the_last_digit_that_postgres_has(both):
         "SELECT date '5874897-01-01' IN (now(), localtimestamp)",
         *("SELECT date '5874897-01-01' = ANY (ARRAY[now()])", "SELECT timestamp '2020-07-01' AT TIME ZONE 'WIB'"),
         *("SELECT to_timestamp('2020 WIB', 'YYYY TZ')", "SELECT * FROM current_date"),
+        *("SELECT nullif(pg_typeof(1), pg_typeof(true))", "SELECT least(pg_typeof(1), pg_typeof(user))"),
+        *(f"SELECT power(10::numeric, {digits}) > 0" for digits in (3000, 20000, 131071)),
     ],
 )
 def test_a_rare_form_that_postgres_takes_is_answered_or_refused_as_unsupported(both, query):

@@ -327,7 +327,6 @@ class ExpressionTrial:
             f"SET TimeZone = '{zone}'; SET trefoil.layout = {random.choice(LAYOUTS)}; SET trefoil.distribute = '{staged}'"
         )
         ours, theirs = reply(client, sql, parameters), reply(self.oracle, sql, parameters)
-        # Libraries of mathematics differ in the last bit of a cube root.
         verdict = judge(ours, theirs)
         if verdict.kind == DIFFERENT and getattr(ours, "sqlstate", "").startswith("22"):
             if self.has_failing_part(maker, ours.sqlstate):

@@ -152,10 +152,23 @@ impl Typer<'_> {
                 arguments.insert(0, now_as(Type::Date)?);
                 self.call(name, arguments)
             }
-            ("coalesce", 1..) => self.coalesce(arguments),
-            ("nullif", 2) => self.null_if(arguments.remove(0), arguments.remove(0)),
+            ("coalesce", 1..) => {
+                let label = Label::among(&arguments);
+                self.marked(self.coalesce(arguments)?, label)
+            }
+            // PostgreSQL compares types by their numbers, and would give one.
+            ("nullif" | "greatest" | "least", 1..)
+                if arguments[0].label == Some(Label::Regtype) =>
+            {
+                Err(refusal(&format!("{name} of a regtype"), "Cast pg_typeof(x) to text."))
+            }
+            ("nullif", 2) => {
+                let label = arguments[0].label.filter(|it| *it == Label::Name);
+                self.marked(self.null_if(arguments.remove(0), arguments.remove(0))?, label)
+            }
             ("greatest" | "least", 1..) => {
-                self.call(name, self.unified(&name.to_uppercase(), arguments)?)
+                let label = Label::among(&arguments).filter(|it| *it == Label::Name);
+                self.marked(self.call(name, self.unified(&name.to_uppercase(), arguments)?)?, label)
             }
             ("date_bin" | "time_bucket", 2 | 3) => self.bucket(name, arguments),
             ("between symmetric", 3) => {

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 use trefoil_scalar::Type;
 
-use super::{Names, Typed, Typer, builtin, error, refusal};
+use super::{Label, Names, Typed, Typer, builtin, error, refusal};
 use crate::failure::into_datafusion;
 
 /// The comparison that an operator is, if it is one.
@@ -361,8 +361,8 @@ impl Typer<'_> {
         let null = ast::Expr::value(ast::Value::Null);
         let results =
             [otherwise.unwrap_or(&null)].into_iter().chain(branches.iter().map(|it| &it.result));
-        let mut results =
-            self.unified("CASE", results.map(|it| self.bind(it, names)).collect::<Result<_>>()?)?;
+        let results = results.map(|it| self.bind(it, names)).collect::<Result<Vec<_>>>()?;
+        let (label, mut results) = (Label::among(&results), self.unified("CASE", results)?);
         let Typed { expr: otherwise, ty, .. } = results.remove(0);
         // DataFusion walks a result once for its type and once more for its nulls, which would double
         // the time for each `CASE` within it. A cast tells it the type.
@@ -374,11 +374,11 @@ impl Typer<'_> {
         if let Some([operand]) = operand.as_deref()
             && operand.expr.is_volatile()
         {
-            return Ok(Typed::new(drawing_once(branches, otherwise)?, ty));
+            return self.marked(Typed::new(drawing_once(branches, otherwise)?, ty), label);
         }
         let is_lazy = ty == Type::Bool && self.hazards.get() > hazards;
         let case =
             if is_lazy { lazily(branches, otherwise) } else { first_of(branches, otherwise) };
-        Ok(Typed::new(case, ty))
+        self.marked(Typed::new(case, ty), label)
     }
 }

@@ -1,15 +1,15 @@
 //! The types that PostgreSQL has for its catalog, and that are held as text here.
 //!
 //! They differ from text in how a literal is read as one: a `name` is cut to 63 bytes, a `"char"` to
-//! one, and the `regtype` `'int4'` is `integer`. A value keeps its label in a column, but loses it in
-//! a `CASE`, a `UNION` or an array. A `"char"` is refused wherever a literal might meet it later.
+//! one, and the `regtype` `'int4'` is `integer`. A value loses its label in an array or a recursive
+//! CTE. A `"char"` is refused wherever a literal might meet it later.
 
 use datafusion::common::Result;
-use datafusion::logical_expr::Expr;
 use trefoil_scalar::Type;
 
 use super::type_names::Target;
 use super::{Typed, Typer, refusal};
+use crate::dialect::called;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Label {
@@ -21,6 +21,13 @@ pub(crate) enum Label {
 impl Label {
     /// Those that a column of an answer can have.
     pub const SHOWN: [Self; 2] = [Self::Name, Self::Regtype];
+
+    /// The label of values that must share a type. Of `name` and `text`, the first wins.
+    pub fn among(values: &[Typed]) -> Option<Self> {
+        let mut typed = values.iter().filter(|it| !matches!(it.ty, Type::Unknown | Type::Varchar));
+        let is_regtype = |it: &Typed| it.label == Some(Self::Regtype) || it.is_null();
+        typed.next()?.label.filter(|label| *label == Self::Name || values.iter().all(is_regtype))
+    }
 
     /// The type's number in PostgreSQL.
     pub fn oid(self) -> u32 {
@@ -35,6 +42,15 @@ impl Label {
 impl Typed {
     pub(super) fn labelled(self, label: Label) -> Self {
         Self { label: Some(label), ..self }
+    }
+
+    fn is_null(&self) -> bool {
+        self.expr.as_literal().is_some_and(|it| it.is_null())
+    }
+
+    /// Whether it has the form that [`Typer::marked`] gives.
+    pub(super) fn is_marked(&self) -> bool {
+        self.label.is_some() && matches!(called(&self.expr), Some(("as_name" | "as_regtype", _)))
     }
 
     /// Fails unless the value can pass for a text from here on.
@@ -81,17 +97,18 @@ impl Typer<'_> {
         Ok(text.labelled(label))
     }
 
-    /// A labelled value in a form that no text has, so that the binder can tell the two apart.
-    pub fn marked(&self, expr: Expr, label: Label) -> Result<Expr> {
+    /// A text with a label, if there is one, in a form that no text has. The binder tells the two apart
+    /// by that.
+    pub fn marked(&self, value: Typed, label: Option<Label>) -> Result<Typed> {
+        let Some(label) = label.filter(|_| !value.is_marked()) else { return Ok(value) };
         let name = if label == Label::Regtype { "as_regtype" } else { "as_name" };
-        Ok(self.call(name, vec![Typed::new(expr, Type::Text)])?.expr)
+        Ok(self.call(name, vec![value])?.labelled(label))
     }
 
     /// A value that is compared with `other`, and takes its type if it has none.
     pub(super) fn beside(&self, value: Typed, other: Option<Label>) -> Result<Typed> {
-        let is_null = value.expr.as_literal().is_some_and(|it| it.is_null());
         match other {
-            Some(label) if value.ty == Type::Unknown && !is_null => {
+            Some(label) if value.ty == Type::Unknown && !value.is_null() => {
                 self.cast_to_label(value, label)
             }
             _ => Ok(value),

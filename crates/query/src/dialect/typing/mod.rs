@@ -204,6 +204,9 @@ impl<'a> Typer<'a> {
             return self.read(text, to);
         } else if value.digits.is_some() && (to.is_integer() || to.is_string()) {
             return self.cast(self.cast(value, Numeric)?, to);
+        } else if value.is_marked() && to == Text {
+            // The text is then another expression, and yet a `GROUP BY` finds the value within it.
+            return Ok(Typed::new(cast(value.expr, arrow), to));
         } else if value.held_as.clone().unwrap_or_else(|| self.arrow(from)) == arrow {
             let digits = value.digits.filter(|_| to == Decimal);
             return Ok(Typed { digits, ..Typed::new(value.expr, to) });

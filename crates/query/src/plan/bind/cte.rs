@@ -145,7 +145,7 @@ impl Binder<'_> {
                 .iter()
                 .map(|it| this.common_sql_type(&[it]))
                 .collect::<Result<_>>()?;
-            let first = this.conform(first, &types)?;
+            let first = this.conform(first, &types, &[])?;
 
             let table = this.new_qualifier(&cte.name).table().to_owned();
             let names = Scope::aliased(None, first.columns.clone(), Some(&cte.alias))?.columns;
@@ -166,7 +166,8 @@ impl Binder<'_> {
                 let what = "an endless recursive CTE of several rows in each round";
                 return Err(refusal(what, "Count the rounds in a column, and stop at a number."));
             }
-            let (start, step) = (Arc::new(first.plan), Arc::new(this.conform(next, &types)?.plan));
+            let (start, step) =
+                (Arc::new(first.plan), Arc::new(this.conform(next, &types, &[])?.plan));
             let plan = LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(
                 table,
                 start,

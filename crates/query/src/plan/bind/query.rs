@@ -19,7 +19,7 @@ use trefoil_scalar::Type;
 use super::decorrelate::or_else;
 use super::scope::{Named, Scope};
 use super::{
-    Binder, Relation, columns_of, contains, error, filter, foreign, named, one_row, project,
+    Binder, Label, Relation, columns_of, contains, error, filter, foreign, named, one_row, project,
     refusal,
 };
 use crate::dialect::RANK;
@@ -204,10 +204,9 @@ impl Binder<'_> {
             let message = format!("each {op} query must have the same number of columns");
             return Err(error(ErrorKind::Syntax, message));
         }
-        let pairs = values_of(&left).into_iter().zip(values_of(&right));
-        let types: Vec<_> =
-            pairs.map(|(a, b)| self.common_sql_type(&[&a, &b])).collect::<Result<_>>()?;
-        let (left, right) = (self.conform(left, &types)?, self.conform(right, &types)?);
+        let (types, labels) = self.common_columns(&[values_of(&left), values_of(&right)])?;
+        let left = self.conform(left, &types, &labels)?;
+        let right = self.conform(right, &types, &labels)?;
         let distinct = |plan| {
             if keeps_copies { plan } else { LogicalPlan::Distinct(Distinct::All(Arc::new(plan))) }
         };
@@ -280,10 +279,9 @@ impl Binder<'_> {
             order.push(lit(0).sort(true, false));
             order.extend(keys.into_iter().map(|(_, key)| key));
         }
-        let values: Vec<_> = branches.iter().map(values_of).collect();
-        let common = |at| self.common_sql_type(&Vec::from_iter(values.iter().map(|row| &row[at])));
-        let types: Vec<_> = (0..values[0].len()).map(common).collect::<Result<_>>()?;
-        let branches = branches.into_iter().map(|branch| self.conform(branch, &types));
+        let (types, labels) =
+            self.common_columns(&Vec::from_iter(branches.iter().map(values_of)))?;
+        let branches = branches.into_iter().map(|branch| self.conform(branch, &types, &labels));
         let (plans, mut columns): (Vec<_>, Vec<_>) =
             branches.map(|it| it.map(|it| (it.plan, it.columns))).collect::<Result<_>>()?;
         let mut columns: Vec<Named> = columns.swap_remove(0);
@@ -294,8 +292,22 @@ impl Binder<'_> {
         Ok(Relation { plan: union(plans)?, columns, order })
     }
 
-    /// A relation with only the columns that it shows, as new columns of these types.
-    pub(super) fn conform(&mut self, relation: Relation, types: &[Type]) -> Result<Relation> {
+    /// The type and the label that rows have in common, for each of their columns.
+    fn common_columns(&self, rows: &[Vec<Expr>]) -> Result<(Vec<Type>, Vec<Option<Label>>)> {
+        let common = |at| {
+            let values = Vec::from_iter(rows.iter().map(|row| &row[at]));
+            Ok((self.common_sql_type(&values)?, self.common_label(&values)?))
+        };
+        (0..rows[0].len()).map(common).collect()
+    }
+
+    /// A relation with only the columns that it shows, as new columns of these types, and any labels.
+    pub(super) fn conform(
+        &mut self,
+        relation: Relation,
+        types: &[Type],
+        labels: &[Option<Label>],
+    ) -> Result<Relation> {
         let (mut columns, mut exprs) = (Vec::new(), Vec::new());
         for ((value, Named { name, .. }), ty) in
             values_of(&relation).into_iter().zip(relation.columns).zip(types)
@@ -303,7 +315,9 @@ impl Binder<'_> {
             let arrow = self.typer.arrow(*ty);
             let column = self.new_column(&name, arrow.clone());
             self.note_type(&column.clone().into(), *ty);
-            exprs.push(named(self.convert(value, &arrow)?, &column));
+            let label = labels.get(columns.len()).copied().flatten();
+            let value = self.for_column(&column, self.convert(value, &arrow)?, label)?;
+            exprs.push(named(value, &column));
             columns.push(Named { name, expr: column.into() });
         }
         Ok(Relation { plan: project(relation.plan, exprs)?, columns, order: Vec::new() })
@@ -318,7 +332,8 @@ impl Binder<'_> {
         }
         let (mut shown, mut columns) = (Vec::new(), Vec::new());
         for at in 0..width {
-            let common = self.common_sql_type(&Vec::from_iter(rows.iter().map(|row| &row[at])))?;
+            let values = Vec::from_iter(rows.iter().map(|row| &row[at]));
+            let (common, label) = (self.common_sql_type(&values)?, self.common_label(&values)?);
             let ty = self.typer.arrow(common);
             for (row, written) in rows.iter_mut().zip(syntax) {
                 // Only its syntax still has the digits of a literal such as 2.50.
@@ -335,6 +350,9 @@ impl Binder<'_> {
             let name = format!("column{}", at + 1);
             columns.push((self.new_column(&name, ty.clone()), ty));
             self.note_type(&columns[at].0.clone().into(), common);
+            for row in &mut rows {
+                row[at] = self.for_column(&columns[at].0, std::mem::take(&mut row[at]), label)?;
+            }
             shown.push(Named { name, expr: columns[at].0.clone().into() });
         }
         let position = self.new_column("position", DataType::Int64);

@@ -44,7 +44,7 @@ impl Binder<'_> {
         let typed = self.typer.bind(&syntax, &names)?;
         typed.check_is_text()?;
         if let Some(label) = typed.label {
-            let expr = self.typer.marked(typed.expr, label)?;
+            let expr = self.typer.marked(typed, Some(label))?.expr;
             self.labels.borrow_mut().insert(expr.clone(), label);
             return Ok(expr);
         }
@@ -145,6 +145,26 @@ impl Binder<'_> {
         let types = values.iter().map(|&value| Ok(self.typed(value.clone())?.ty));
         let common = trefoil_scalar::common_type("column", types.collect::<Result<Vec<_>>>()?);
         common.map_err(into_datafusion)
+    }
+
+    pub(super) fn common_label(&self, values: &[&Expr]) -> Result<Option<Label>> {
+        if values.iter().all(|value| self.label_of(value).is_none()) {
+            return Ok(None);
+        }
+        let values = values.iter().map(|&value| self.typed(value.clone()));
+        Ok(Label::among(&values.collect::<Result<Vec<_>>>()?))
+    }
+
+    /// A text as a value for a column, which hereby gets the label, if there is one.
+    pub(super) fn for_column(
+        &self,
+        column: &Column,
+        text: Expr,
+        label: Option<Label>,
+    ) -> Result<Expr> {
+        let Some(label) = label else { return Ok(text) };
+        self.labels.borrow_mut().insert(column.clone().into(), label);
+        Ok(self.typer.marked(self.typed(text)?, Some(label))?.expr)
     }
 
     /// An expression as a value of another type.

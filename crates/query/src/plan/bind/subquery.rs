@@ -459,7 +459,8 @@ impl Binder<'_> {
             return Err(self.misplaced(lost));
         }
         let Subquery { column, plan: rows, question, can_fail, guard } = subquery;
-        let needed_if = guard.clone().filter(|_| can_fail);
+        // That takes a second reading of the rows, and a recursion's last round can be read only once.
+        let needed_if = guard.clone().filter(|_| can_fail && self.recursions.is_empty());
         match question {
             Question::Value(mut value) => {
                 if let Some(guard) = guard {
