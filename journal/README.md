@@ -77,14 +77,17 @@ Why things are as they are, with what was tried and what failed.
 Each file says how a bug showed, what caused it, how it was fixed and which test shows it. Where it has no paragraph on a review, nobody but its author
 has recorded an attempt to break the fix. The bugs that are still open are in the [README](../README.md#known-issues).
 
+- [The word `password` hid a query from admins](bug-a-word-hid-a-query.md)
 - [Columns that were added after a write made it larger](bug-added-columns-grew-buffered-rows.md)
 - [Aggregates changed or misordered numerics, intervals and arrays](bug-aggregates-of-equal-values.md)
 - [A Flight message of 700 bytes aborted a node](bug-arrows-lengths-were-trusted.md)
 - [A backup's files had their names before they were durable](bug-backup-files-were-named-before-they-were-durable.md)
 - [Backups and restores took away the way back from an upgrade](bug-backups-took-away-the-way-back-from-an-upgrade.md)
+- [A log with a bad sector needed an operator](bug-bad-sector-needs-an-operator.md)
 - [date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
 - [Queries from cached plans escaped the limits that workers keep](bug-cached-plans-escaped-the-limits.md)
 - [A cancelled `DELETE` went on and deleted](bug-cancelled-delete.md)
+- [CASE did not protect a correlated subquery](bug-case-around-a-correlated-subquery.md)
 - [Casts to `"char"` and `name` kept the whole text](bug-casts-to-char-and-name.md)
 - [A column named `user` could not follow its table's name](bug-column-named-user.md)
 - [Conditions on one column were merged wrongly](bug-conditions-merged-wrongly.md)
@@ -99,52 +102,77 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [DISTINCT was dropped above a grouped join](bug-distinct-dropped.md)
 - [After a recovery on a drained node, no new window could be opened](bug-drained-survivor-opens-no-window.md)
 - [An emptied founder founded a rival after a reboot](bug-emptied-founder-founded-a-rival.md)
+- [A partition cannot be taken past an entry that no replica can apply](bug-entry-that-cannot-be-applied.md)
+- [Eviction deadlocked with a large write](bug-eviction-deadlocked-with-a-large-write.md)
+- [Failed fsyncs at a start aborted the process](bug-failed-fsync-aborts-a-start.md)
 - [One failed read or `stat` at a start destroyed the log](bug-failed-read-cuts-off-the-log.md)
 - [Flushes and merges of wide or long rows took gigabytes](bug-flushes-and-merges-outside-the-budget.md)
+- [The tests of a forged replica failed about once in forty runs](bug-forgery-named-another-term.md)
 - [The founder's early disk split the cluster](bug-founders-early-disk.md)
-- [A full disk ended a node that was starting afresh](bug-full-disk-ends-a-node-that-starts-afresh.md)
+- [A full disk ended a node that was joining or starting afresh](bug-full-disk-ends-a-node-that-starts-afresh.md)
+- [A replica was taken for damaged when its folder could not be made again](bug-full-disk-hid-a-replicas-files.md)
 - [A disk that was full for a moment ruined the log](bug-full-disk-ruins-the-log.md)
 - [The audit log could be made to leave things out](bug-gaps-in-the-audit-log.md)
+- [Guesses could be told from the right password by their delay, and were not counted](bug-guesses-told-by-their-delay.md)
 - [A stranger could test guesses at a password without any limit](bug-guessing-without-a-limit.md)
 - [A leader that answered pings and nothing else stalled everyone](bug-half-dead-leader.md)
+- [Two tests failed on a busy host, because the harness did not wait](bug-harness-did-not-wait.md)
+- [Noting the rows that were sent took gigabytes](bug-hashing-copied-shared-texts.md)
 - [The task that hosts replicas gave up after one error, and waited for one replica](bug-hosting-gives-up-or-waits.md)
-- [A batch that an import gave up on can replace a later one](bug-import-batch-lands-after-a-later-one.md)
+- [A write by HTTP could be saved although its client had hung up](bug-http-write-outran-its-hang-up.md)
+- [Idle cursors counted as load, and shut out analysts](bug-idle-cursors-counted-as-load.md)
+- [A batch that an import gave up on could replace a later one](bug-import-batch-lands-after-a-later-one.md)
 - [An import changed values, or skipped a file](bug-import-changed-or-skipped-values.md)
 - [A join of two sorted subqueries was taken for sorted](bug-join-taken-for-sorted.md)
 - [Numbers in JSON were saved as other numbers](bug-json-numbers.md)
 - [`backup --keep` deleted other people's files](bug-keep-deleted-other-peoples-files.md)
 - [Sorts and groupings failed for memory, although they can spill](bug-lanes-too-crowded-to-spill.md)
+- [One large load could overload a small node's log](bug-large-load-overloaded-the-log.md)
+- [Large overwrites can leave followers minutes behind](bug-large-overwrites-outran-followers.md)
+- [A large statement was not all or nothing](bug-large-statement-was-torn.md)
 - [A late copy of a change to the catalog undid a later one](bug-late-copies-of-changes.md)
+- [A late request to join cost a running node its disk](bug-late-request-to-join.md)
+- [A leader whose flush hung stopped its partition's writes](bug-leader-that-cannot-flush-stops-writes.md)
 - [Limits in stages were cut to 32 bits](bug-limits-cut-to-32-bits.md)
 - [Two IN lists were joined as if their operand could not be null](bug-lists-joined-without-nulls.md)
-- [A lone node gave its disk up for a rehearsal, at its next start](bug-lone-node-gave-way-to-a-rehearsal.md)
 - [A node on an old disk could exit, where it should start afresh](bug-log-failed-without-its-cause.md)
+- [A lone node gave its disk up for a rehearsal, at its next start](bug-lone-node-gave-way-to-a-rehearsal.md)
 - [Tags and names had no greatest length](bug-long-tags-and-names.md)
+- [Reading long texts took any amount of memory](bug-long-texts-were-read-by-the-row.md)
+- [Lost machines took a real recovery for a rehearsal](bug-lost-machines-took-a-recovery-for-a-rehearsal.md)
+- [Two kinds of list panicked as parameters](bug-malformed-lists-panicked-as-parameters.md)
 - [Minutes were cut in UTC](bug-minutes-in-utc.md)
 - [Some literals were misread](bug-misread-literals.md)
 - [A rebuild was sent to a full disk, and waited there](bug-move-to-a-node-that-gets-nowhere.md)
 - [A join without an equality lost rows when memory was short](bug-nested-loop-join-loses-rows.md)
 - [New series took any amount of memory](bug-new-series-without-a-bound.md)
+- [A newcomer was promoted before it could vote, and its group then waited for ever](bug-newcomer-promoted-too-soon.md)
 - [A node that was away while every voter was replaced never served again](bug-node-missed-all-new-voters.md)
 - [The note that a replica was outvoted could be lost, or invented](bug-note-of-damage-lost-or-invented.md)
 - [An OFFSET in a subquery skipped rows in no order](bug-offset-loses-its-sort.md)
 - [An old `catalog` file deleted current replicas, and their votes](bug-old-catalog-file-deletes-replicas.md)
 - [An old disk on one node failed queries on the others](bug-old-disk-failed-others-queries.md)
+- [Nodes that had missed a recovery let its survivor give up its disk](bug-old-epoch-vouches-for-a-disk.md)
+- [One failed call of the log ended a node](bug-one-failed-call-ends-a-node.md)
 - [A node deleted what may have been the only copy](bug-only-copy-deleted.md)
 - [A page without TLS could post to a node that has it](bug-origin-without-its-scheme.md)
 - [A panic in a stage passed for the end of its rows](bug-panic-in-a-stage.md)
 - [A `timestamptz` parameter was cast in UTC](bug-parameter-cast-in-utc.md)
 - [A range of one parameter and an interval was refused](bug-parameter-in-a-sum-of-times.md)
 - [Parameters were converted by Arrow's casts](bug-parameters-cast-by-arrow.md)
+- [The dictionaries of Flight SQL's parameters were in no share](bug-parameters-inflated-outside-every-share.md)
 - [A parameter of a type that we lack was read as another value](bug-parameters-of-types-that-we-lack.md)
+- [A recovery, or a pinned number, could show part of a write](bug-part-of-a-write-was-seen.md)
 - [A voter that had been paused set the cluster's time back](bug-paused-voter-set-the-time-back.md)
 - [DataFusion rejected its own plan for several lanes](bug-plan-rejected-for-many-lanes.md)
 - [A power cut could tear more of the log than a start checks](bug-power-cut-in-a-purge.md)
 - [The only replica with the lost rows was outvoted, and a forked catalog crashed its node](bug-proof-of-a-loss-was-outvoted.md)
 - [A paused prune deleted the files of a later backup](bug-prune-deleted-files-of-a-later-backup.md)
+- [Fresh queries failed while all of a partition's flushes hung](bug-queries-fail-while-flushes-hang.md)
 - [Any user could hold up an admin's new password](bug-queue-for-new-passwords.md)
 - [A condition with random() was moved below groups, windows and joins](bug-random-condition-moved.md)
 - [One call of random() was drawn several times](bug-random-drawn-twice.md)
+- [Draws of random() that should be apart were one](bug-random-draws-were-shared.md)
 - [A RANGE frame whose end overflowed took in the nulls](bug-range-frame-overflows.md)
 - [A receipt was honoured after an earlier copy of the disk had run](bug-receipt-honoured-after-an-earlier-copy.md)
 - [A node whose receipt was held by removed nodes stayed mute](bug-receipt-with-removed-holders.md)
@@ -154,6 +182,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A recovery forgot a column that replicas had](bug-recovery-forgets-a-column.md)
 - [A recovery gave up a disk that nobody had named](bug-recovery-gives-up-an-unnamed-disk.md)
 - [A recovery issued stamps again](bug-recovery-issues-a-stamp-again.md)
+- [A recovery left out a window that a survivor held](bug-recovery-left-out-a-new-window.md)
 - [A refused upload left its rows](bug-refused-upload-saved-rows.md)
 - [A rehearsal of a restore ended the running cluster](bug-rehearsal-ends-the-running-cluster.md)
 - [A rehearsal on a removed machine ended the running cluster at its next restart](bug-rehearsal-on-a-removed-machine.md)
@@ -163,11 +192,16 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A restarted replica forgot that it had the last write](bug-restarted-replica-forgot-its-last-write.md)
 - [A restore brought users back without a word](bug-restore-brought-users-back-unannounced.md)
 - [A restore that may have finished could end as refused](bug-restore-ended-as-refused.md)
+- [A restore ignored the log of a damaged replica](bug-restore-ignored-a-damaged-replicas-log.md)
 - [A restore let a thief back in after the password was replaced](bug-restore-let-a-thief-back-in.md)
 - [A restore came back without rows that its copies held](bug-restore-loses-rows-that-copies-hold.md)
 - [Restored nodes took themselves for spare during a move](bug-restored-node-thinks-it-can-be-spared.md)
 - [A restored table could not be queried after a `DELETE`](bug-restored-table-panicked-after-a-delete.md)
+- [A rolling restart failed long answers on the other nodes](bug-rolling-restart-failed-long-answers.md)
 - [Salvaging overwrote the last good copy of some rows](bug-salvage-overwrites-a-live-segment.md)
+- [A scan left out rows after it had passed 4 MiB of replaced or deleted text](bug-scan-ended-at-hidden-text.md)
+- [A second recovery overtook the first on one node](bug-second-recovery-overtook-the-first.md)
+- [The series of old partitions added up, by late rows and by scans](bug-series-of-old-partitions-added-up.md)
 - [EXCEPT and INTERSECT changed intervals and numerics, and a recursive UNION kept equal ones](bug-set-operations-respell-values.md)
 - [The shell changed a script, or skipped the rest of it](bug-shell-changed-or-skipped-statements.md)
 - [One address with thousands of silent sockets kept nodes and clients out](bug-silent-sockets.md)
@@ -176,21 +210,27 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Small differences in scalar functions](bug-small-scalar-differences.md)
 - [Replicas that could have mended themselves stayed out of service](bug-sound-replicas-stay-out-of-service.md)
 - [The catalog demoted a sound voter and kept a dead one](bug-sound-voter-demoted.md)
+- [A grouping on several threads could hang once memory was short](bug-spilling-lanes-hung.md)
 - [`--url 'host=db sslmode=require'` connected without TLS](bug-sslmode-in-keywords.md)
+- [A stage that was too deep to send failed its query](bug-stage-too-deep-to-send.md)
 - [A query that found no descriptors for its stages failed as if a disk had](bug-stages-without-descriptors.md)
 - [A store's keys reached the log, the disk and the shell's history](bug-stores-keys-reached-logs-and-history.md)
 - [Connections took a node's descriptors, and strangers its memory](bug-strangers-took-memory-and-descriptors.md)
+- [A replica that could not flush kept its turn at large writes for good](bug-stuck-replica-keeps-its-turn.md)
 - [A correlated subquery was run for another form of its outer value](bug-subquery-sees-another-spelling.md)
 - [A successor that died before it had a vote left its group short for ever](bug-successor-lost-before-its-vote.md)
 - [Rebooted survivors waited for a lost node, even after its replacement had come](bug-survivors-wait-for-a-lost-node.md)
 - [A folder with another partition's files was served](bug-swapped-folder-was-served.md)
+- [A join over many different tags was refused memory that it did not need](bug-tags-counted-many-times-over.md)
 - [The rules of time zones were out of date](bug-time-zone-rules.md)
-- [A short query can expand to over 1,000 scans, and gets 54000](bug-too-many-scans.md)
+- [A short query that expanded to over 1,000 scans got 54000](bug-too-many-scans.md)
 - [An earlier disk was deleted because it could not be read](bug-unread-disk-was-deleted.md)
 - [Five forms of valid query failed with an error other than 0A000](bug-valid-queries-failed.md)
 - [After a rolling drain, a restart of all nodes killed the catalog](bug-voter-took-memory-for-disk.md)
+- [A wait for a stamp was sometimes counted as planning](bug-wait-for-a-stamp-counted-as-planning.md)
 - [What connections kept was in no share, and a stalled one kept others out](bug-what-connections-keep.md)
 - [An acknowledged upload landed in another table](bug-write-to-a-renamed-table.md)
 - [An acknowledged write destroyed its partition, or ended its nodes](bug-writes-larger-than-they-were-sent.md)
 - [A write read a value otherwise than a query](bug-writes-read-values-otherwise.md)
+- [Writes and connections took a small node past its budget](bug-writes-were-copied-outside-the-budget.md)
 - [An abbreviation meant another zone than the connection's](bug-zone-abbreviations.md)

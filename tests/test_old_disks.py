@@ -266,6 +266,16 @@ def test_a_founder_that_has_saved_rows_in_a_rival_keeps_them_and_says_so_when_it
     assert eventually(lambda: readings.read(founder)) == sorted(grid(range(20, 21)))
 
 
+def test_a_new_cluster_that_has_only_users_is_not_given_up_when_an_earlier_one_calls(up):
+    cluster, _ = grow_from_one_node(up)
+    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
+        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
+        eventually(lambda: founder.sql("CREATE USER ann PASSWORD 'a-long-enough-password'"))
+    has_given_way = lambda: "its own cluster is empty" in founder.log()
+    wait_until(lambda: has_given_way() or "other_cluster" in [it.kind for it in problems(founder)], "it has decided")
+    assert not has_given_way(), "it gave up the user that it had saved"
+
+
 def test_what_a_founder_has_saved_alone_on_an_early_disk_is_kept_when_it_is_found_out(up):
     cluster, restore = grow_from_one_node(up)
     with alone_without_its_list_of_peers(cluster, restore) as founder:

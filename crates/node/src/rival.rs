@@ -3,7 +3,7 @@
 //! A node that has lost its disk and its [list of peers](crate::acquaintances) cannot tell its start from a first
 //! one, and [founds](crate::join) a cluster if nobody calls in time. Its earlier cluster keeps calling, though. While
 //! the new one is still empty, the node gives it up and joins the caller, as it would have before founding. Once it
-//! has tables or other nodes, either side may have saved writes, so it keeps them and tells an operator.
+//! has tables, users or other nodes, either side may have saved writes, so it keeps them and tells an operator.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,7 +44,7 @@ pub(crate) async fn listen(
             continue;
         }
         let caller = format!("node {} of another cluster, at {address},", from.node);
-        if now.tables.is_empty() && now.nodes.len() == 1 {
+        if now.tables.is_empty() && now.users.iter().count() <= 1 && now.nodes.len() == 1 {
             let why = format!("{caller} has this node for a member, and its own cluster is empty");
             let error = ErrorKind::Restart.error(why.clone());
             blocking(move || renew::retire_to_join(&disk, why, address)).await?;
