@@ -73,12 +73,12 @@ Beside the known issues above, the check found these at bb10f10. The README's kn
 ## Direct tests
 
 Twelve promises had never been put to a test by anyone but their authors: P29, P34, P43 to P45, P49, P59, P68, P69, P84, P86 and P93. Each got one short test on real processes,
-and each held. [The list](../docs/promises.md) says what they covered. Two assertions were changed after a trial on 860ddf4. One took a `/health` that never answers for a failure,
+and each held. [The list](../docs/promises.md) says what most of them covered. Two assertions were changed after a trial on 860ddf4. One took a `/health` that never answers for a failure,
 although a node that has yet to be admitted is documented not to serve HTTP. The other became a test of its own, which is finding 4.
 
 ## What was not checked
 
-- Any commit after bb10f10. A second, shorter check of e6783ca follows below.
+- Any commit after bb10f10. Checks of e6783ca and 18fcd35 follow below.
 - Many faults. There were about 190 in all, where the check of 860ddf4 had 367.
 - Backups, upgrades, TLS, zones, and the limits on memory and access, under faults. Most of their promises were checked only by the cases of their former bugs.
 - Real power cuts and separate machines. In the record `kill -9` leaves the page cache, so it tests no fsync.
@@ -102,3 +102,70 @@ Someone else repeated part of it after the fixes that reviews had led to. Each r
 
 No saved write was lost, and no answer was wrong. Findings 2, 3 and 5 above had been fixed, and their runs now pass. The same 168 of the 172 cases hold.
 P46 was broken by [a new finding](bug-log-failed-without-its-cause.md), which was fixed after this check.
+
+## A third check, of 18fcd35
+
+Someone else again checked in the same way, with new seeds. The machine's load was between 55 and 277, except in the last run of the record.
+Reviews found and fixed more bugs meanwhile, among them a wrong answer, which this check did not meet. **No commit after 18fcd35 was checked.**
+
+### The record
+
+| nodes | seeds | faults | number | writes saved | answers checked | promises broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 735 | none | 0 | 224 | 785 | |
+| 3, 5, 7 | 723, 725, 727 | the mix, with each of its 29 kinds | 55 | 12,880 | 26,705 | P54, once |
+| 3 | 743 | old and emptied disks, crashes of all, several faults at once | 12 | 8,244 | 20,316 | |
+| 5, 3, 7 | 726, 734, 737 | restores, forced recoveries, damage, a wrong clock | 15 | 6,205 | 12,850 | |
+| 5 | 733 | rolling restarts, one-way cuts, links that drop large packets | 16 | 2,502 | 4,879 | |
+| 5 | 738 | links that reset connections or lose packets | 18 | 4,241 | 10,484 | P54, once |
+| 5 | 745 | resets alone, at a load of under 9 | 11 | 3,570 | 10,135 | |
+| 3, 5 | 720, 739 | a machine resumed with its mark | 2 | 2,297 | 5,726 | |
+| 3 | 721 | the founder's early disk | 1 | 660 | 1,185 | |
+| 3, 7 | 722, 744 | two bad disks in one power cut | 2 | 2,858 | 2,742 | |
+| 3 | 724 | one node lost, and the others rebooted | 1 | 187 | 641 | P47, a known issue |
+| 3 | 728, 729 | no file descriptors; a folder with another partition's files | 2 | 1,874 | 5,124 | |
+| 4, 4, 5 | 730, 731, 732 | a disk from before it joined; a rolling drain; a disk emptied after a drain | 3 | 5,616 | 11,454 | |
+
+**In these 22 runs, with 138 faults, 51,358 saved writes and 113,026 checked answers, no saved write was lost, no answer was wrong, and no node died.**
+Of 32 lies that were planted in records with faults, the checker caught 31 under the right promise. It reported the other, a stamp that is ten seconds ahead, under P2 and P30
+and not P42. In the record without faults it caught that one too.
+
+Each of the 172 cases of former bugs was run once, and 171 hold. The other is the power cut long after a node was lost, a known issue. A minute of random power cuts lost nothing.
+
+### The project's fault test
+
+| faults | nodes | seed | number | writes saved | answers | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--all-faults --changes` | 3 | 740 | 46 | 138,995 | 100,566 | Passed. |
+| `--all-faults` | 3 | 741 | 45 | 113,488 | 81,152 | Passed. |
+| `--changes`, with full and old disks, recoveries and restores | 5 | 742 | 17 | 45,627 | 44,921 | Passed. |
+
+Twice the test damaged a file in a `former-*` folder, which no longer serves, so those two faults tested nothing.
+
+### Direct tests of what had changed
+
+The record's writes and answers are small, so these were added. All had three nodes.
+
+- **Writes in parts.** One client overwrote 100,000 rows of a table of 103 columns again and again, while nodes were killed, cut off and emptied. The first run failed, by finding 2.
+  The second was ended by a mistake in the test, which took a `57P03` from one layout at the end for a failure. Neither got as far as checking its answers.
+  In the third, with 14 faults and 27 saved writes, all 1,906 answers were whole and fresh, and 1,226 more queries failed with `57P03`.
+- **Answers that lose a node.** Cursors over 400,000 rows that were being corrected lost a node to a kill, a stop or a cut. Fourteen answers of seven shapes had just the rows of their snapshot.
+  The eighth shape, `LIMIT 300000`, failed both times with `53200`, which is the known issue of sorts that do not spill.
+- **Series that are let go of.** Nodes of 512 MiB took late rows for eight partitions of 10,000 tags of 2 kB, through nine faults. All 761 answers were right. Of 836 writes, 320 were refused with `53200`.
+  A first try ended in its set-up, which did not wait after that documented refusal.
+- **Unreadable logs and full disks.** In 20 rounds under load, reads of the log failed for 21 s, or the disk was full for 8 s, or both, on one to three nodes, and often the power was then cut.
+  No node exited, and every layout had the right rows after 19 of them. The other round is finding 4, and ended its run.
+
+### What it found
+
+1. **A pinned stamp between two parts of a write saw half of it** (P10): 55,680 of 100,000 rows. The cluster had never given out that stamp. It is [refused now](bug-part-of-a-write-was-seen.md).
+2. **A replica was not rebuilt in 90 s under back-to-back overwrites** (P47), at a load of over 200. It is now a known issue. Replicas lag under that load at 860ddf4 too.
+3. **A node whose connections are reset stalled the others for over 2 s** (P54): for 3.6 s at a load of 235, and 3.8 s at 72. On a quiet machine, 11 such faults stalled them for at most 1.3 s, so the load may be the cause.
+   At a load of about 150, the fault test saw 2.2 s for one cut, and 2.0 s and 3.6 s for cuts of one node after another. At 160 to 240, it twice saw over 4 s for one full disk, each within a second of another node's return with an old or damaged disk.
+4. **A replica was listed as `ready` just before it had to be copied.** Its disk had been full until a moment before, and a query that was forced to its layout failed with `57P03`. That error is allowed.
+
+### What was not checked
+
+- The direct tests of the first check were not repeated.
+- Snapshots from a time that the disks have forgotten, restores with slow clocks, and a founder that founds a rival, beyond the cases of their former bugs and the faults above.
+- All that the first check left out.
