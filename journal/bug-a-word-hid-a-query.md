@@ -15,3 +15,6 @@ or a string that has such a word, the string that the word is compared with, and
 **Review.** An independent review put secrets into fourteen kinds of query, and found that the fix had let three through which the coarse rule hid. They build a statement in pieces, as
 `format('BACKUP TO %L WITH (aws_secret_access_key = %L)', ...)` does. All strings are now left out after one that names a store's setting, or leaves room for a password.
 `test_a_query_that_builds_a_statement_is_listed_without_its_secret` shows it. A secret that comes before any sign of it, as in an earlier `WITH`, is shown, as it always was.
+
+**Review.** An independent review tried eleven more ways to build a statement. Nine hid the secret, among them all with `format`. Two showed it, since their string ends with `PASSWORD` and the space is a piece of its own.
+That is still open (`test_a_password_that_is_joined_to_its_keyword_by_a_separate_space_is_not_listed`). No fix was tried for lack of time.

@@ -24,3 +24,5 @@ and `IN`, and ten kinds of outer rows with ties, a `LIMIT` or a sample. None was
 readings agree. But a guard in the step of a recursive CTE read the last round twice, which is refused, so a query that had
 worked got `0A000`. A subquery is not guarded there any more, except for counting its rows
 (`case_does_not_make_a_recursion_read_its_last_round_twice`).
+
+**Review.** An independent review tried that change in 260 queries, with thirteen subqueries under five guards in a recursion's start, in its step and after it. None was wrong, and 70 got `0A000`. Of the 160 that it also ran on an earlier build, none is newly refused.

@@ -19,3 +19,6 @@ the default of `lag`, nor is an untyped parameter, since the label does not reac
 **A second review.** Another independent review tried names in groupings, joins and subqueries. The second fix had made `upper(x::name) ... GROUP BY x::name` fail with `42803`, since the key was marked twice. That is mended. A name now also keeps its type in `CASE`, `coalesce`, `nullif`, `greatest`, set operations and `VALUES`. The same test shows both.
 
 **Still open.** They become `text` in an array, since there are no arrays of names, and in a recursive CTE. `tests/test_known_issues_values.py` shows it.
+
+**Review.** An independent review tried the last fixes in 650 queries, which paired names, texts and literals in ten expressions and three set operations. A long text is still not cut as the first argument of `nullif`, or in the column of a `RIGHT JOIN ... USING`,
+and both are described as `text`. `pg_catalog.name 'a'` and `name U&'a'` get `42601`. These are in `tests/test_known_issues_values.py`, and no fix was tried for lack of time.

@@ -12,3 +12,5 @@
 
 **Review.** An independent review passed a decimal through about a hundred functions, aggregates, windows, arrays and kinds of subquery, and compared its rounding with PostgreSQL's. All held but a column that `USING` or `NATURAL JOIN` makes
 of a decimal and a double, which rounded as its left side would. It now has the type that the two have in common, and the same test shows it.
+
+**Review.** An independent review tried that fix in 516 joins of all four kinds, by `USING` and `NATURAL`, over decimals, floats and integers. All agreed with PostgreSQL.

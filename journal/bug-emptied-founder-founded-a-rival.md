@@ -22,5 +22,8 @@ The tests are `test_a_founder_that_has_founded_an_empty_rival_gives_it_up_when_i
 `test_what_a_founder_has_saved_alone_on_an_early_disk_is_kept_when_it_is_found_out`.
 
 **Review.** A second independent review let the old members call a rival that had only a dropped table in its trash, and one that had only a user. The first kept its cluster and named the other.
-The second gave way, since `rival.rs` looked only at tables and nodes. Its disk was kept and named in `status`. A second user now counts too, and nobody has tried to break that.
+The second gave way, since `rival.rs` looked only at tables and nodes. Its disk was kept and named in `status`. A second user now counts too.
 `test_a_new_cluster_that_has_only_users_is_not_given_up_when_an_earlier_one_calls` failed 11 times of 11 without it.
+
+**Review.** An independent review tried that with a second user who cannot log in, and the node kept its cluster. One whose only change was a new password of `trefoil` gave way.
+That is still open (`test_a_new_cluster_whose_first_user_has_a_new_password_is_not_given_up_when_an_earlier_one_calls`). No fix was tried for lack of time.

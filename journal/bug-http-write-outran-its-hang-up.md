@@ -11,3 +11,6 @@ reads from the socket. The write was then begun, and was saved if it reached its
 **The test.** `test_no_write_by_http_gets_ahead_of_the_news_that_its_client_has_hung_up` tries it 900 times.
 
 **The cost.** Four system calls for each `POST`. It was not timed.
+
+**Review.** An independent review tried fifty kept connections that each sent two inserts to a frozen node and closed, with TLS and without. None was saved, where an earlier build saved all fifty. Honest requests by HTTP/1.0, in chunks and with `Connection: close` were all answered.
+A client that shuts down only its sending side counts as gone, and gets `400` or no answer. The earlier build gave it no answer either, and neither saved its rows.

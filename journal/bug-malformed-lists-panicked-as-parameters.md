@@ -9,3 +9,5 @@
 **The tests.** `test_a_list_with_nulls_that_its_type_forbids_is_refused_as_a_parameter` and `a_parameter_that_is_a_list_of_the_fixed_size_0_is_refused`.
 
 **The cost.** Such a list is refused even if the nulls are in another row's items, or in an entry of the dictionary that nothing uses.
+
+**Review.** An independent review tried 84 parameters: lists, fixed lists, list views and structs with forbidden nulls or no items, bare and inside dictionaries, runs, lists and structs. None panicked, where four did in an earlier build.

@@ -13,3 +13,6 @@
 **A second fix.** Other types, such as `uuid`, `jsonb`, `inet` and `"char"`, were still taken as they were sent, and a `name` was not cut. Drivers send the first three for text columns, so they are now read, and spelled as PostgreSQL casts them to text (`postgres/spelling.rs`). Those whose operators differ from text's may only be inserted or cast, and all types that are not listed there are refused. `test_a_parameter_of_a_type_that_is_held_as_text_is_spelled_as_in_postgres` and `test_a_parameter_whose_text_would_not_do_is_refused` show it. An `inet` that is saved now has its mask, and so differs from one that was saved before.
 
 **Review.** An independent review sent some thirty declared types, and psycopg's own classes in both formats. No value was misread. But psycopg sends a UUID or an address in binary, which was still refused. `uuid`, `json`, `jsonb`, `inet` and `cidr` are now read in binary too (`test_such_a_parameter_is_read_in_binary_too`). A list of UUIDs that is inserted into a text column is refused, as any array is.
+
+**Review.** An independent review tried the binary forms afterwards, with 900 random, malformed and misused values against PostgreSQL. None was misread. But a `uuid` is compared with an untyped literal as text, so one in capitals or without hyphens is not equal to it.
+That is still open (`test_a_uuid_parameter_equals_a_literal_in_another_spelling`). No fix was tried for lack of time.

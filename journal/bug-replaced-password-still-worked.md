@@ -34,3 +34,5 @@ A recovery on a restored node is exempt, since its operator holds the disks. The
 
 What is left cannot be fixed while a password is all that a recovery takes. The lone node has the same disk and gets the same messages in two histories. In one, the others were destroyed and no password was changed, and it must recover. In the
 other they changed it. Waiting for every node before a new password counts would close the gap, but nobody could then shut a thief out while a node is down. With five nodes, one that had missed the change learnt it from a single survivor, and refused the old password.
+
+**Review.** An independent review tried that fix with a password that had been replaced twice, and a thief who then set a password of its own and restarted the recovered node. Both other nodes stayed apart, and kept their row.

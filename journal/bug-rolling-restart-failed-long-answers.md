@@ -31,3 +31,6 @@ and once its partition had been purged. It did not try stale reads or a forced r
 
 It found that [the hashing could fail a query](bug-hashing-copied-shared-texts.md). It also found why the test of a lost stage once ran for minutes. A join of a table that
 seems small is done where the rows are read, so the node that the test kills may have no part in the answer. The test now uses a full join, which is always shuffled.
+
+**Review.** An independent review read the change to `test_a_stage_that_is_lost_in_the_middle_of_an_answer_that_cannot_be_repeated_is_unavailable`, and ran it five times. It is as strict as before. Every row has a partner, so the
+full join gives the rows that the inner one gave, and the kills and the demand for `57P03` are unchanged. It no longer happens to cover a join that runs where its rows are read.

@@ -11,3 +11,5 @@ several buffers of growing size. Once a batch has been sent, all of its buffers 
 **The test.** `test_a_join_holds_many_different_tags_in_little_more_memory_than_they_take`.
 
 **The cost.** Such tags are copied once more.
+
+**Review.** An independent review tried 100,000 different tags of up to 183 bytes, in a scan and in a join. All came back unchanged. It did not measure their memory.

@@ -9,3 +9,5 @@
 **The test.** That one, unchanged. It fails without the fix only when the thread is preempted between the two steps, and no test makes that certain.
 
 **The cost.** None.
+
+**Review.** An independent review read the change, and did not try to provoke the race. The same wait is still counted as `worker`, and it now ends before the worker can know of the query.

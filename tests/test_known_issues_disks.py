@@ -10,9 +10,12 @@ import pytest
 from harness import eventually, faketime, readings, wait_until
 from harness.readings import grid
 from test_old_disks import (
+    alone_without_its_list_of_peers,
     back_up,
+    grow_from_one_node,
     lose_a_write_unnoticed,
     lose_one_and_reboot_the_rest,
+    problems,
     reboot,
     wipe,
     write_in_turn,
@@ -105,6 +108,18 @@ def test_a_founder_without_a_join_list_that_loses_its_list_of_peers_too_founds_n
     decided = lambda: re.search("founding a new|waiting for a cluster", founder.log()[earlier:])
     if wait_until(decided, "it has decided")[0] == "founding a new":
         raise StillBroken("it founded a rival")
+
+
+@known_issue("a cluster of one node counts as empty if it has no tables and only its first user, whatever was done to that")
+def test_a_new_cluster_whose_first_user_has_a_new_password_is_not_given_up_when_an_earlier_one_calls(up):
+    cluster, _ = grow_from_one_node(up)
+    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
+        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
+        eventually(lambda: founder.sql("ALTER USER trefoil PASSWORD 'a-long-enough-password'"))
+    has_given_way = lambda: "its own cluster is empty" in founder.log()
+    wait_until(lambda: has_given_way() or "other_cluster" in [it.kind for it in problems(founder)], "it has decided")
+    if has_given_way():
+        raise StillBroken("it gave up the password that it had saved")
 
 
 @known_issue("each survivor could be an old disk, and only the lost node could say that it is not")
