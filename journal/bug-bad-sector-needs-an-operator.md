@@ -20,3 +20,5 @@ An error on shared storage may strike all nodes while each still votes. So a run
 
 **Review.** An independent review tried bad sectors in other small files, in all of the log and in the replicas, and in the logs of three nodes of five at once. Those held. It read the rule for moves, small clusters and nodes that fail in turn.
 It found that [nodes of an earlier epoch could vouch](bug-old-epoch-vouches-for-a-disk.md) for a disk. It also mended a bad sector in `identity` alone: the node now asks by the id in `disk`.
+
+**Review.** Another independent review tried a bad sector in `identity` on two nodes of three at once, for 30 s. Neither gave up its disk, and all rows were served once the error had passed.

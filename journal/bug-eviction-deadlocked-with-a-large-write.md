@@ -11,3 +11,5 @@ in between, took the room for series, and waited for the turn. The first kept th
 **The test.** `test_a_replica_that_is_evicted_in_the_middle_of_a_large_write_lets_another_apply_its_own`.
 
 **The cost.** The evicted replica reads its entry from the log again.
+
+**Review.** An independent review tried large writes and overwrites to four such partitions at once, on a node of 512 MiB whose flushes were not slowed. All were applied, and the totals were right.

@@ -18,3 +18,6 @@ have it wait at each election. So other clients' writes of unknown outcome can s
 **The cost.** A partition keeps about 30 bytes for each import that has written to it.
 
 **Review.** An independent review read the change, with writes in parts and rows that a leader finds it holds already in mind, and ran its tests. It found nothing.
+
+**Review.** Another independent review tried three imports of 2,000 files at once into one table, while it killed and restarted each node twice. Every row had its last value. It also tried one attempt of over 64 MiB, a late one in
+several parts, and a late one after an attempt that only repeated what the table held. No honest batch was dropped, and no late one landed.

@@ -9,3 +9,6 @@
 **The test.** `test_the_writes_of_one_large_copy_do_not_overload_the_log_for_one_another`.
 
 **The cost.** Such a write is refused 20 s later if the log stays overloaded, as when its disk hangs.
+
+**Review.** An independent review tried four loads of 59 MB in a row that overwrote one another, on three nodes of 512 MiB, and killed a peer during each. No row was lost, doubled or left at an older version.
+It found that such loads [take the nodes past their budget](bug-writes-were-copied-outside-the-budget.md), as they did before this fix.

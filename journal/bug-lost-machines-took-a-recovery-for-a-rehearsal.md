@@ -15,3 +15,5 @@ to empty the old machines' disks.
 **Still open.** That last case is new: before the fix for rehearsals, such old machines gave way, and so did a real cluster to its rehearsal. No rule can have both, since
 `test_old_machines_that_return_after_a_restore_of_all_nodes_elsewhere_do_not_serve_their_old_rows`, which is expected to fail, takes the same steps as
 `test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone`. Only the operator knows which it is. The originals win, since they have all that the copies had.
+
+**Review.** An independent review read the fix, and found nothing wrong. A disk stays marked as restored when it is surveyed again, so a rehearsal that is interrupted does not end its epoch.

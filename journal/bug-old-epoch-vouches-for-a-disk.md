@@ -10,3 +10,5 @@ and joined them as an empty node. The cluster then served without the rows that 
 **The test.** `test_nodes_that_missed_a_recovery_do_not_vouch_for_its_survivor` in `tests/test_failing_log.py`.
 
 **The cost.** A node with a lasting bad sector waits for an operator if it missed a recovery, or if it joined after one and the sector is in its catalog. Its log says why.
+
+**Review.** An independent review read the fix, and found nothing wrong.

@@ -16,3 +16,6 @@ as it was before that write, and installs the export. It keeps its position and 
 `no_snapshot_has_some_parts_of_a_write_even_if_the_rest_is_lost`.
 
 **The cost.** A manifest has up to 18 bytes for each recent write in parts. A replica that takes a write back reads all its files once, and keeps the write's series.
+
+**Review.** An independent review tried a lost write that had replaced earlier rows, after a deletion and an added column, and a crash while it was being taken back. The old rows returned, and the write could be sent again.
+It pinned some thousands of honest snapshots that were taken during writes in parts, with a node killed and after a recovery. None was refused or showed part of a write.

@@ -12,3 +12,6 @@ If it had no row, it was taken for the end of the morsel, and the rest was never
 **The test.** `test_a_scan_goes_on_after_megabytes_of_text_that_it_must_not_see`.
 
 **The cost.** Nothing.
+
+**Review.** An independent review tried to lose rows on other paths. It replaced and deleted megabytes of text, flushed and not, and compared with a model on three layouts, with shortcuts on and off: scans, filters, `LIMIT` in both orders,
+aggregates, `DISTINCT ON`, an earlier snapshot, and a restored backup. `verify` passed, and an export had the right number of rows. It read the loops of merges and rollups, which do not end at an empty batch. It found nothing.

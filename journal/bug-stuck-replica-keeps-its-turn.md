@@ -7,3 +7,5 @@
 **The fix.** They count from when it last applied anything.
 
 **The test.** `test_writes_to_a_replica_that_cannot_flush_do_not_prolong_its_turn_at_large_writes` in `tests/test_failing_log.py`.
+
+**Review.** An independent review read the fix, and found nothing wrong.

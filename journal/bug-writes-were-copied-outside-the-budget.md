@@ -20,3 +20,7 @@ A lower limit on entries would refuse an ordinary `COPY` of 64 MiB. The log woul
 
 **Review.** An independent review sent `COPY`s of 57 MB to three nodes of 512 MiB and of 2 GiB, one and four at a time. The small ones [refused many](bug-large-load-overloaded-the-log.md), as they had before.
 The test that is expected to fail reached 580 to 600 MiB, and now goes on if a busy host has one of its uploads refused.
+
+**Review.** Another independent review tried 36 loads of 59 MB in a row, from one client and without faults. The node that received them reached 940 MiB of its 512, and 980 MiB before large writes were sent again, and its peers passed theirs too.
+After four such loads, with peers restarted, `verify` was refused with `53200` for up to 10 s, and once for over 26 s. What holds the memory was not found, and no fix was tried for lack of time.
+`test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes` is expected to fail.

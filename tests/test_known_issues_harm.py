@@ -3,7 +3,9 @@
 import base64
 import contextlib
 import os
+import re
 import time
+from pathlib import Path
 
 import adbc_driver_manager
 import numpy as np
@@ -15,7 +17,7 @@ from harness import PATIENCE, eventually, flight
 from harness.container import MEMORY, MIB
 from harness.waiting import is_passing
 from test_failing_calls import fsyncs
-from test_large_writes import NOTES
+from test_large_writes import NOTES, copy
 
 
 class OverBudget(Exception):
@@ -39,6 +41,20 @@ def test_the_largest_writes_fit_the_smallest_node(up):
             flight.ingest(node, "t", pa.table({"time": times, "k": rows, "note": notes}))
         if (peak := eventually(lambda: node.value("SELECT peak_memory_bytes FROM system.nodes"))) > 512 * MIB:
             raise OverBudget(f"{peak // MIB} MiB")
+
+
+@pytest.mark.xfail(strict=True, raises=OverBudget, reason="what large loads leave behind is not held to the budget")
+def test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes(up):
+    cluster = up(memory=MEMORY)
+    cluster.sql(f"{NOTES} WITH (shards = 16)")
+    notes = [base64.b64encode(os.urandom(420)).decode() for _ in range(100_000)]
+    for version in range(36):
+        with contextlib.suppress(psycopg.OperationalError):
+            copy(cluster.node(1), "t", "".join(f"2026-06-01 00:00:00.{n:06}\t{n % 1000}\t{version}{note}\n" for n, note in enumerate(notes)))
+        # Not by a query, which a node in this state may refuse.
+        status = Path(f"/proc/{cluster.node(1).pid}/status").read_text()
+        if (peak := int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024) > 512 * MIB:
+            raise OverBudget(f"{peak // MIB} MiB after {version + 1} loads")
 
 
 @pytest.mark.xfail(strict=True, raises=NotHeldBack, reason="a backlog is measured in the log, where these writes are tiny")
