@@ -16,25 +16,25 @@ _open = []
 
 
 @contextlib.contextmanager
-def _cluster(dir, nodes, **options):
-    with ports.claim() as base_port:
-        cluster = Cluster(dir, base_port, nodes, **options)
-        _open.append(cluster)
-        try:
-            yield cluster
-        finally:
-            _open.remove(cluster)
-            cluster.close()
+def _cluster(dir, base_port, nodes, **options):
+    cluster = Cluster(dir, base_port, nodes, **options)
+    _open.append(cluster)
+    try:
+        yield cluster
+    finally:
+        _open.remove(cluster)
+        cluster.close()
 
 
 @pytest.fixture
 def unstarted(tmp_path):
     """`unstarted(nodes=3)` is a folder and ports for a cluster, which the test starts itself."""
-    with contextlib.ExitStack() as stack:
+    # One cluster may know another's addresses, so no ports go to another test until all have stopped calling.
+    with contextlib.ExitStack() as blocks, contextlib.ExitStack() as clusters:
 
         def make(nodes=3, **options):
             dir = tmp_path / f"cluster-{len(_open)}"
-            return stack.enter_context(_cluster(dir, nodes, **options))
+            return clusters.enter_context(_cluster(dir, blocks.enter_context(ports.claim()), nodes, **options))
 
         yield make
 
@@ -62,14 +62,14 @@ def small(up):
 def shared_cluster(tmp_path_factory):
     """Three nodes for all of a file's tests, which must leave them running."""
     # They keep their trash also on a host whose disk is nearly full.
-    with _cluster(tmp_path_factory.mktemp("shared"), 3, keep_free="0") as cluster:
+    with ports.claim() as port, _cluster(tmp_path_factory.mktemp("shared"), port, 3, keep_free="0") as cluster:
         yield cluster.start()
 
 
 @pytest.fixture(scope="module")
 def shared_secure_cluster(tmp_path_factory):
     """The same, with TLS and passwords."""
-    with _cluster(tmp_path_factory.mktemp("secure"), 3, secure=True) as cluster:
+    with ports.claim() as port, _cluster(tmp_path_factory.mktemp("secure"), port, 3, secure=True) as cluster:
         yield cluster.start()
 
 

@@ -21,11 +21,12 @@ def test_a_tiny_benchmark_checks_its_answers_and_finds_none_wrong(cluster):
 
 
 VARIED = ["--panels=varied", "--turbines=12", "--sites=6", "--shards=3", "--history=7m"]
-VARIED += ["--panel-rate=40", "--warmup=0s", "--duration=10s", "--json"]
+VARIED += ["--panel-rate=40", "--warmup=0s", "--json"]
 
 
 def test_varied_panels_are_all_answered_and_pass_both_checks(cluster):
-    done = trefoil("bench", "--url", cluster.url, *VARIED, "--analyst-rate=2")
+    # Dashboards have their drop-downs in every other refresh, so only two refreshes are sure to have one.
+    done = trefoil("bench", "--url", cluster.url, *VARIED, "--duration=20s", "--analyst-rate=2")
     report = json.loads(done.stdout)
     assert report["valid"] and report["setup"]["clocks"] == "uneven"
     assert report["misses"] == [] and "not compared" not in done.stderr, done.stderr
@@ -38,7 +39,7 @@ def test_varied_panels_are_all_answered_and_pass_both_checks(cluster):
 
 def test_varied_panels_void_the_run_when_somebody_changes_the_assets_behind_its_back(cluster):
     with ThreadPoolExecutor() as threads:
-        run = threads.submit(trefoil, "bench", "--url", cluster.url, *VARIED, "--seed=1", check=False)
+        run = threads.submit(trefoil, "bench", "--url", cluster.url, *VARIED, "--duration=10s", "--seed=1", check=False)
 
         def has_assets():
             exists = "SELECT count(*) FROM pg_tables WHERE tablename = 'fleet_assets'"
