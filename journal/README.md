@@ -222,6 +222,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Rebooted survivors waited for a lost node, even after its replacement had come](bug-survivors-wait-for-a-lost-node.md)
 - [A folder with another partition's files was served](bug-swapped-folder-was-served.md)
 - [A join over many different tags was refused memory that it did not need](bug-tags-counted-many-times-over.md)
+- [Two more tests failed by chance](bug-tests-met-by-chance.md)
 - [The rules of time zones were out of date](bug-time-zone-rules.md)
 - [A short query that expanded to over 1,000 scans got 54000](bug-too-many-scans.md)
 - [An earlier disk was deleted because it could not be read](bug-unread-disk-was-deleted.md)

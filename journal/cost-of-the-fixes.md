@@ -19,3 +19,20 @@ Release builds ran in turn, three times each, as six nodes on a 32-core machine 
 
 Where the ranges do not overlap, the whole load takes about a tenth more CPU, and a write waits 0.4 ms longer. That would fit the stamp that each upload now asks for, but no fix was measured alone.
 The runs are short and have little history. They had no analysts, so the cost to joins, sorts and `DISTINCT` is not known. No checked answer was wrong.
+
+## A second measurement
+
+860ddf4 against 0d67edf, in the same way. That commit also has writes in parts, the eviction of series, more fsyncs of the log, and the hashes of long answers' rows.
+
+| median (range) | 860ddf4 | 0d67edf |
+| --- | --- | --- |
+| panels per CPU-second, beside ingest | 151 (127 to 152) | 133 (123 to 136) |
+| panels per CPU-second, with ingest stopped | 212 (206 to 216) | 201 (195 to 211) |
+| a panel's p99 wait, in ms | 29.3 (26.5 to 31.5) | 31.9 (30.9 to 34.7) |
+| live rows per CPU-second, in thousands | 153 (150 to 175) | 202 (197 to 203) |
+| bulk rows per CPU-second, in thousands | 1,133 (1,129 to 1,229) | 1,067 (1,048 to 1,120) |
+| a write's median wait without panels, in ms | 4.9 (4.6 to 5.2) | 5.4 (5.4 to 5.5) |
+| a write's p99 wait beside panels, in ms | 10.5 (10.3 to 14.0) | 13.9 (13.1 to 14.5) |
+
+A whole run took 5% more CPU, a write waits 0.5 ms longer, and bulk loads cost 6% more. The gain in live rows is not to be believed, since 860ddf4 gave 218 the first time.
+Long answers and backups, which now read all that they share, were not measured. No checked answer was wrong.
