@@ -80,4 +80,4 @@ were opened, and a window that is opened later is rightly seen, empty, by older 
 By hand, on a 700 MiB file system with two dropped tables: with 100 MiB left only the older one was purged, and when the disk was then filled to the last byte the other
 was too, and writes resumed.
 
-Not tested: a suspended machine, which is recognised by the difference between Linux's boot-time and monotonic clocks.
+A suspended machine is recognised by the difference between Linux's boot-time and monotonic clocks. A test of `clock.rs` checks that rule, but no machine was really suspended.

@@ -51,15 +51,23 @@ struct Setting {
     suspended: Duration,
 }
 
+impl Setting {
+    /// What the clock says on a machine that has by now been suspended for so long in all.
+    fn read(self, suspended: Duration) -> Running {
+        let Self { running, at, .. } = self;
+        let has_slept = suspended > self.suspended + Duration::from_secs(5);
+        Running { has_gap: running.has_gap || has_slept, ..running.after(at.elapsed()) }
+    }
+}
+
 impl RunningClock {
     pub fn set(&self, running: Running) {
         *self.0.lock() = Some(Setting { running, at: Instant::now(), suspended: time_suspended() });
     }
 
     pub fn read(&self) -> Option<Running> {
-        let Setting { running, at, suspended } = (*self.0.lock())?;
-        let has_slept = time_suspended() > suspended + Duration::from_secs(5);
-        Some(Running { has_gap: running.has_gap || has_slept, ..running.after(at.elapsed()) })
+        let setting = (*self.0.lock())?;
+        Some(setting.read(time_suspended()))
     }
 
     pub fn reading(&self) -> Reading {
@@ -81,4 +89,18 @@ fn time_suspended() -> Duration {
 #[cfg(not(target_os = "linux"))]
 fn time_suspended() -> Duration {
     Duration::ZERO
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_running_clock_has_a_gap_if_its_machine_was_suspended_since_it_was_set() {
+        let hour = Duration::from_secs(3600);
+        let running = Running { stamp: Stamp(0), has_gap: false };
+        let setting = Setting { running, at: Instant::now(), suspended: hour };
+        assert!(!setting.read(hour).has_gap);
+        assert!(setting.read(2 * hour).has_gap);
+    }
 }
