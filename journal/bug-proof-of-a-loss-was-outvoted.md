@@ -29,13 +29,20 @@ Each of these let the last copy of the lost writes be overwritten or deleted wit
 | The holder had not saved that its last entry had committed, since only the next entry did that. | A commit that no entry follows is saved within 0.6 s. | `a_follower_saves_that_its_last_entry_has_committed_although_no_other_follows` |
 | Both sides have one term, since they drew the same of 256, or a member started after its node's roll call and drew none. | Every such member draws, from 16 million. | `a_member_that_starts_after_the_roll_call_has_ended_skips_terms_too` |
 | Both sides have one term, since a leader was resumed with its memory. | A member that finds a leader sends it a checksum of the start of its last committed entry. A leader that is not so far yet answers with its own. | `a_fork_within_one_term_is_noticed` |
+| It is within one term, and older than the leader's log. | While a member lacks what a log drops, the log keeps checksums of the first 128 such entries, and of ever fewer later ones. Both sides pick them by the index, so they have one in common near the holder's end. A replaced holder sends its own when it asks. | `a_fork_within_one_term_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it`, `a_fork_within_one_term_is_noticed_after_the_holder_has_been_replaced` |
+| It is within one term, and the one checksum that the holder sends is lost. | Each append carries the checksum of the entry before it, and a follower compares all that it holds already. A leader that is acknowledged more of its own term than it has stops the group. | `no_append_is_taken_on_top_of_another_history_of_the_same_term`, `a_leader_whose_follower_has_more_of_its_term_than_itself_stops_the_group` |
+| The holder has missed over 1,024 terms. | Terms that some member lacks are kept, up to 16,384. A member from before those counts as forked. A replaced one keeps its replica if its last term is forgotten. | `a_fork_is_noticed_however_many_elections_the_holder_has_missed`, `a_replaced_holder_is_not_told_that_entries_are_there_whose_terms_are_forgotten` |
 
 **The cost.** A group keeps 16 bytes for each of its last 1,024 terms, and writes them when it drops the first entry of one. A node does up to three more fsyncs a second while some of its groups are going quiet. A replica
-that was replaced in its absence stays on its disk until half of its successors answer. A slot of the log takes 8 more bytes of memory.
+that was replaced in its absence stays on its disk until half of its successors answer. A slot of the log takes 8 more bytes of memory. While a member is away for longer than the log's tail, a group writes up to about a thousand checksums, some 8 kB, whenever it drops entries.
+An honest node that returns after 16,384 elections stops its groups until an operator names it as lost.
 
-**Still open.** A fork within one term is not seen once the leader has dropped the holder's last entry, and `a_fork_within_one_term_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it` is expected to fail.
-A running digest does not help, since the leader would need its value at an index that it cannot know beforehand. To begin a new term whenever a follower returns would, for an election each time, and was not built.
-A holder that is killed before it has saved a commit holds just what it would if the leader had crashed before its own fsync, and Raft must overwrite that. A holder that misses over 1,024 terms is taken on trust.
+**Still open.** The checksums thin out, so a fork within one term may be missed if the holder had over 128 entries on their way when the leader was copied, and under a 64th as many were lost. To keep them all would have no bound, and to keep the files whenever none fits would
+keep those of nearly every node that returns. `a_fork_of_one_entry_within_one_term_is_noticed_however_far_the_holder_was_behind` is expected to fail.
+
+A holder that is killed before it has saved a commit holds just what it would if the other node had crashed before its own fsync, and Raft must overwrite that, as it does after many an election. No rule at the holder can tell the two apart. The only other way is to
+acknowledge a write later, once all three have it or two have saved that it committed. Every write would then wait for the slowest node or for a second round of fsyncs, and that would still not keep the write, but only name its loss. It was not built.
+`a_holder_that_is_killed_as_soon_as_a_write_is_saved_knows_that_it_was` is expected to fail.
 
 **Review.** A second independent review brought back a node whose replicas had been moved in its absence, by repair, by a drain, and by a drain after a forced recovery. The others had made a checkpoint and restarted meanwhile.
 Each time the node deleted its replicas, and nothing was reported as lost or forked. A replaced holder of lost writes also kept its replica when the catalog had forked too. The review only read the comparison of terms.

@@ -48,7 +48,7 @@ a copy that runs without ever reaching the holders. The model states that as its
 
 Each has one clean stop, two more starts, one copy that can be swapped in and out, one restart of a holder, and any crashes. With revocations, a search of two stops had not
 ended after ten minutes, so that is **not** covered. Nor did 3,000 random walks help: they missed rules that were broken on purpose, and were not kept. The log's simulation covers many stops at random: its 2,000 seeds left 11,002 receipts,
-and put back 238 old disks that had one.
+and put back 238 old disks that had one. `of_two_stops_in_a_row_only_the_later_copy_is_trusted` tells the plainest case of two stops.
 
     cargo test --release -p trefoil-log receipt -- --nocapture
     cargo test --release -p trefoil-log clean_stops -- --nocapture

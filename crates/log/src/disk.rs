@@ -42,6 +42,8 @@ pub(crate) struct Record {
     /// The node's count of reboots when the member was last shown to have forgotten nothing.
     pub cleared: u64,
     pub fork: Option<Fork>,
+    /// The last entry that every member is known to have had at one time. It may trail.
+    pub shared: u64,
 }
 
 /// One group's share of a batch.

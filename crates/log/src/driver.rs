@@ -18,6 +18,7 @@ use trefoil_model::{
 };
 
 use crate::cache::{Cache, weight};
+use crate::check_in::CheckIn;
 use crate::detector::Detector;
 use crate::disk::{Batch, Disk, Update};
 use crate::doubt::Reboots;
@@ -30,7 +31,7 @@ use crate::packet::{Message, Note, Outbox, Packet};
 use crate::receipt::{Receipt, Receipts};
 use crate::roll_call::RollCall;
 use crate::storage::Storage;
-use crate::{Failure, GroupSpec, Options, Roster, Status};
+use crate::{Failure, Fingerprint, GroupSpec, Options, Roster, Status};
 
 pub(crate) enum Input {
     Tick,
@@ -45,7 +46,7 @@ pub(crate) enum Input {
     Hold(PartitionId, Option<String>),
     HeardFrom(MemberId, oneshot::Sender<Result<RunMark>>),
     Check(MemberId, RunMark, oneshot::Sender<Result<()>>),
-    Compare(PartitionId, LogPosition, oneshot::Sender<Result<bool>>),
+    Compare(PartitionId, Fingerprint, oneshot::Sender<Result<bool>>),
     ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
     Suspend(oneshot::Sender<Result<()>>),
     /// What to write and what to remove, of groups that have not been started.
@@ -132,6 +133,7 @@ pub(crate) struct Driver {
     reboots_at_stop: Reboots,
     /// What is to be said from node to node. It leaves even while the groups are mute.
     node_notes: Vec<(MemberId, Note)>,
+    check_in: CheckIn,
     /// Why the disk can no longer be trusted.
     failure: Option<Error>,
     reads: Vec<Read>,
@@ -192,6 +194,7 @@ impl Driver {
             unsaved_receipt: None,
             reboots_at_stop,
             node_notes: Vec::new(),
+            check_in: CheckIn::default(),
             failure: None,
             reads: Vec::new(),
             cached: VecDeque::new(),
@@ -222,6 +225,8 @@ impl Driver {
                 let awake = self.awake.iter().filter_map(|group| self.members.get(group));
                 self.context.uncommitted_bytes = awake.map(Member::uncommitted_bytes).sum();
                 self.with_receipts(Receipts::tick);
+                let voter = self.check_in.tick(self.context.ticks, self.context.lineage.own_mark());
+                self.node_notes.extend(voter.map(|voter| (voter, Note::RollCall)));
                 if self.context.roll_call.tick() {
                     self.touched.extend(&self.awake);
                 }
@@ -249,7 +254,7 @@ impl Driver {
             }
             Input::Compare(group, theirs, reply) => {
                 let member = self.members.get(&group).ok_or_else(removed);
-                let _ = reply.send(member.map(|member| member.conflicts_with(theirs)));
+                let _ = reply.send(member.map(|member| member.may_lack(&theirs)));
             }
             Input::ForceAlone(group, revision, reply) => match self.force_alone(group, revision) {
                 Ok(()) => self.awaiting_next.push(reply),
@@ -276,6 +281,7 @@ impl Driver {
             }
             Input::RevokeReceipts(voters) => {
                 let me = self.context.me;
+                self.check_in = CheckIn::new(me, &voters);
                 self.with_receipts(|receipts| receipts.revoke(me, &voters));
             }
             Input::LeaveReceipt(voters, reply) => {
@@ -321,6 +327,7 @@ impl Driver {
             || writing.or(full).is_some()
             || self.context.receipts.needs_ticks()
             || self.context.roll_call.is_under_way()
+            || self.check_in.has_news(self.context.lineage.own_mark())
     }
 
     /// Acts on a group's member, if it runs.

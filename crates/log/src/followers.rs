@@ -117,6 +117,12 @@ impl Followers {
     /// Notes, and completes, a message that is about to leave.
     pub fn say(&mut self, raft: &mut Raft<Storage>, message: &mut Message) {
         let everyone = everyone_has(raft);
+        if message.msg_type == MessageType::MsgAppend {
+            // The checksum of the entry that these follow, in a field that an append has no use for.
+            let before = raft.store().sample_at(message.index);
+            let before = before.filter(|(position, _)| position.term.0 == message.log_term);
+            message.reject_hint = before.map_or(0, |(_, checksum)| checksum.into());
+        }
         let Some(progress) = raft.mut_prs().get_mut(message.to) else { return };
         match message.msg_type {
             MessageType::MsgHeartbeat => {

@@ -35,6 +35,7 @@
 
 mod budget;
 mod cache;
+mod check_in;
 mod detector;
 mod disk;
 mod doubt;
@@ -85,4 +86,5 @@ pub use refound::{FORCED_TERMS, Origin, Outline, Refounding};
 pub use status::{Hold, Status};
 pub use steering::Roster;
 pub use stepped::{SimulatedDisk, SteppedLog};
+pub use terms::Fingerprint;
 pub use transport::{Lane, Transport};

@@ -15,6 +15,8 @@
 //! that vouches for it carries its mark, and whoever stores that entry remembers the mark too. Every majority
 //! then has a member that knows of the run, and refuses any other copy of the disk, even one with a receipt.
 //!
+//! A node that has no vote in the catalog also [tells](crate::check_in) those that have.
+//!
 //! Not caught: a copy that was made after the peers within reach last heard from its node.
 
 use std::collections::{BTreeMap, BTreeSet};

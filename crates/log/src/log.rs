@@ -8,12 +8,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
-use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, MemberId, PartitionId, Result};
+use trefoil_model::{Error, ErrorKind, LogIndex, MemberId, PartitionId, Result};
 
 use crate::budget::Budget;
 use crate::disk::{Disk, Record};
 use crate::driver::Input;
 use crate::packet::Packet;
+use crate::terms::{Fingerprint, sample_of, sampled_indexes};
 use crate::threads::{Threads, closed, without_panic};
 use crate::wal::Wal;
 use crate::{Group, GroupSpec, Lane, Options, RunMark, Transport};
@@ -118,23 +119,32 @@ impl Log {
         self.ask(|reply| Input::Check(peer, heard, reply)).await
     }
 
-    /// The last entry of a group that the disk knows to be committed, if it has `member` for a voter. May read the
-    /// disk, on the caller's thread.
-    pub fn last_committed_as_voter(
+    /// Stands for the entries of a group that the disk knows to be committed, if it has `member` for a voter. May
+    /// read the disk, on the caller's thread.
+    pub fn fingerprint_as_voter(
         &self,
         group: PartitionId,
         member: MemberId,
-    ) -> Result<Option<LogPosition>> {
+    ) -> Result<Option<Fingerprint>> {
         let record = self.wal.record(group)?.filter(|it| it.membership.voters.contains(&member));
         let Some(Record { base, commit, last, .. }) = record else { return Ok(None) };
-        match LogIndex(commit.min(last)) {
-            index if index <= base.index => Ok(Some(base)),
-            index => Ok(Some(self.saved_entry(group, index)?.position)),
+        let last = match LogIndex(commit.min(last)) {
+            index if index <= base.index => base,
+            index => self.saved_entry(group, index)?.position,
+        };
+        let (terms, mut samples) = (self.wal.terms(group)?, Vec::new());
+        for index in sampled_indexes(last.index.0) {
+            samples.extend(match index > base.index.0 {
+                true => self.wal.entry(group, index)?.as_ref().map(sample_of),
+                false => terms.sample_at(index),
+            });
         }
+        Ok(Some(Fingerprint { last, samples }))
     }
 
-    /// Whether an entry that a former member had committed is from another history than this node's member has.
-    pub async fn conflicts_with(&self, group: PartitionId, theirs: LogPosition) -> Result<bool> {
+    /// Whether what a former member had committed is from another history than this node's member has, or too old
+    /// to tell.
+    pub async fn may_lack(&self, group: PartitionId, theirs: Fingerprint) -> Result<bool> {
         self.ask(|reply| Input::Compare(group, theirs, reply)).await
     }
 
@@ -188,7 +198,7 @@ impl Log {
     }
 
     /// Names the catalog's voters, as the node starts and whenever they change. They are told to
-    /// honour no receipt that another copy of this node's disk may have.
+    /// honour no receipt that another copy of this node's disk may have, and now and then how far this one has got.
     pub fn revoke_receipts(&self, voters: Vec<MemberId>) {
         self.threads.inbox.send(Input::RevokeReceipts(voters), None);
     }

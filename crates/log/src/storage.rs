@@ -16,7 +16,7 @@ use crate::GroupSpec;
 use crate::cache::{Cache, weight};
 use crate::disk::{Ballot, Disk, Record, Update};
 use crate::membership::Membership;
-use crate::terms::Terms;
+use crate::terms::{Sample, Terms, sample_of};
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -25,13 +25,6 @@ struct Slot {
     start: u64,
     end: u64,
     checksum: u32,
-}
-
-/// Of the start of an entry's data, which is enough to tell two writes apart. Zero if it has none.
-fn checksum(entry: &Entry) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(entry.data.len() as u32);
-    hasher.update(&entry.data[..entry.data.len().min(128)]);
-    hasher.finalize()
 }
 
 #[derive(Default)]
@@ -98,7 +91,7 @@ impl Storage {
     fn note(&mut self, entry: &Entry) {
         let start = self.slots.back().map_or(0, |slot| slot.end);
         let end = start + weight(entry) as u64;
-        self.slots.push_back(Slot { term: entry.term, start, end, checksum: checksum(entry) });
+        self.slots.push_back(Slot { term: entry.term, start, end, checksum: sample_of(entry).1 });
         self.changes.extend(Membership::from_entry(entry));
     }
 
@@ -135,28 +128,34 @@ impl Storage {
         self.terms.at(LogIndex(index)).filter(|_| index < self.base())
     }
 
+    /// Whether the term at `index` has been given up for later ones.
+    pub fn has_forgotten(&self, index: LogIndex) -> bool {
+        self.terms.has_forgotten(index)
+    }
+
+    /// Notes that every member has the entries up to `index`. That is not worth a write of its own.
+    pub fn note_shared(&mut self, index: u64) {
+        self.record.shared = self.record.shared.max(index);
+    }
+
     /// The terms of the entries up to `index`, dropped or not.
     pub fn terms_through(&self, index: u64) -> Terms {
         let mut terms = self.terms.clone();
-        terms.note(self.record.base);
-        for (index, slot) in (self.base() + 1..=index).zip(&self.slots) {
-            terms.note(LogPosition { index: LogIndex(index), term: Term(slot.term) });
-        }
+        let entries = (self.base() + 1..=index).map_while(|index| self.sample_at(index));
+        terms.extend(self.record.base, entries, self.record.shared);
         terms
     }
 
-    /// The last entry up to `index` that has data, with its checksum.
-    pub fn sample(&self, index: u64) -> Option<(LogPosition, u32)> {
-        let slots = self.slots.iter().take(index.saturating_sub(self.base()) as usize);
-        let (at, slot) = slots.enumerate().rfind(|(_, slot)| slot.checksum != 0)?;
-        let index = LogIndex(self.base() + 1 + at as u64);
-        Some((LogPosition { index, term: Term(slot.term) }, slot.checksum))
+    /// The entry at `index`, unless it has been dropped and no sample is left of it.
+    pub fn sample_at(&self, index: u64) -> Option<Sample> {
+        let Some(slot) = self.slot(index) else { return self.terms.sample_at(index) };
+        Some((LogPosition { index: LogIndex(index), term: Term(slot.term) }, slot.checksum))
     }
 
-    /// Whether it has an entry at that very position, with other data.
-    pub fn contradicts(&self, position: LogPosition, checksum: u32) -> bool {
-        let slot = self.slot(position.index.0);
-        slot.is_some_and(|slot| slot.term == position.term.0 && slot.checksum != checksum)
+    /// The last entry up to `index` that has data, with its checksum.
+    pub fn sample(&self, index: u64) -> Option<Sample> {
+        let mut slots = self.slots.iter().take(index.saturating_sub(self.base()) as usize);
+        self.sample_at(self.base() + 1 + slots.rposition(|slot| slot.checksum != 0)? as u64)
     }
 
     /// Learns from a peer's terms what it has skipped.

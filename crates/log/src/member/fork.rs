@@ -8,14 +8,15 @@
 //! A forced recovery gives up entries on purpose. So only terms between the same two of those are compared.
 
 use raft::INVALID_ID;
-use raft::eraftpb::MessageType::MsgHeartbeat;
+use raft::eraftpb::{self, MessageType::MsgHeartbeat};
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, LogPosition, NodeId, Result};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, NodeId, Result, Term};
 
 use super::{Context, Member};
 use crate::membership::{member_id, raft_id};
 use crate::packet::{Message, Note};
 use crate::refound::FORCED_TERMS;
+use crate::terms::{Fingerprint, Sample, Terms, sample_of, sampled_indexes};
 
 /// The finding that two members' committed entries differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,26 +64,66 @@ impl Member {
     }
 
     /// Whether an entry that a peer knows to be committed shows a fork.
-    pub fn conflicts_with(&self, theirs: LogPosition) -> bool {
+    fn conflicts_with(&self, theirs: LogPosition) -> bool {
         let now = forcings(self.raft.term);
         self.rival_of(theirs).is_some_and(|it| [it.term.0, theirs.term.0].map(forcings) == [now; 2])
     }
 
-    /// The same, and stops the group if so.
-    pub(super) fn finds_fork(
-        &mut self,
-        from: u64,
-        theirs: LogPosition,
-        context: &mut Context,
-    ) -> bool {
-        let is_fork = self.conflicts_with(theirs) && self.counts_on(from);
-        if is_fork {
-            self.fork_from(from, context);
-        }
-        is_fork
+    /// Whether it has an entry at that very position with other data, as only a leader that was resumed with its
+    /// memory can bring about.
+    fn contradicts(&self, (position, checksum): Sample) -> bool {
+        let ours = self.raft.store().sample_at(position.index.0);
+        ours.is_some_and(|ours| ours.0 == position && ours.1 != checksum)
+            && forcings(position.term.0) == forcings(self.raft.term)
     }
 
-    fn fork_from(&mut self, peer: u64, context: &mut Context) {
+    /// Whether a former member's entries show a fork, or are so old that they would not.
+    pub fn may_lack(&self, Fingerprint { last, samples }: &Fingerprint) -> bool {
+        self.conflicts_with(*last)
+            || samples.iter().any(|&sample| self.contradicts(sample))
+            || self.raft.store().has_forgotten(last.index)
+    }
+
+    /// Stops the group unless its committed entries are among those that a leader has dropped, up to `base`.
+    pub(super) fn compare_dropped(
+        &mut self,
+        from: u64,
+        (base, terms): (LogPosition, &Terms),
+        context: &mut Context,
+    ) -> Result<()> {
+        let shared = LogIndex(base.index.0.min(self.raft.raft_log.committed));
+        let mut samples = sampled_indexes(shared.0).filter_map(|index| terms.sample_at(index));
+        let differs = samples.any(|sample| self.contradicts(sample))
+            || terms.at(shared).is_some_and(|it| self.conflicts_with(it));
+        // Nothing shows that a checkpoint would not overwrite the only copy of some writes.
+        let is_unproven = terms.is_full()
+            && terms.has_forgotten(shared)
+            && forcings(base.term.0) == forcings(self.position(shared.0).term.0);
+        if (differs || is_unproven) && self.counts_on(from) {
+            self.fork_from(from, context);
+            return Ok(());
+        }
+        self.compare(from, base, context)
+    }
+
+    /// Whether an append may be taken. Raft would believe any entry to be its own that has the same position.
+    pub(super) fn fits(&mut self, append: &eraftpb::Message, context: &mut Context) -> bool {
+        let before = LogPosition { index: LogIndex(append.index), term: Term(append.log_term) };
+        let before = (append.reject_hint > 0).then_some((before, append.reject_hint as u32));
+        let last = self.raft.raft_log.last_index();
+        let held = append.entries.iter().take_while(|entry| entry.index <= last).map(sample_of);
+        let Some((rival, _)) = before.into_iter().chain(held).find(|it| self.contradicts(*it))
+        else {
+            return true;
+        };
+        // Until then nothing is lost, and this node's packets will give the leader's disk away.
+        if rival.index.0 <= append.commit && self.counts_on(append.from) {
+            self.fork_from(append.from, context);
+        }
+        false
+    }
+
+    pub(super) fn fork_from(&mut self, peer: u64, context: &mut Context) {
         let mut sides = [context.me.node, member_id(peer).node];
         sides.sort();
         self.note_fork(Fork { sides, forcings: forcings(self.raft.term) }, context);
@@ -96,20 +137,10 @@ impl Member {
         }
     }
 
-    pub(super) fn compare_sample(
-        &mut self,
-        from: u64,
-        position: LogPosition,
-        checksum: u32,
-        context: &mut Context,
-    ) {
-        let log = &self.raft.raft_log;
-        if position.index.0 > log.applied {
+    pub(super) fn compare_sample(&mut self, from: u64, sample: Sample, context: &mut Context) {
+        if sample.0.index.0 > self.raft.raft_log.applied {
             self.send_sample(from, context);
-        } else if log.store.contradicts(position, checksum)
-            && forcings(position.term.0) == forcings(self.raft.term)
-            && self.counts_on(from)
-        {
+        } else if self.contradicts(sample) && self.counts_on(from) {
             self.fork_from(from, context);
         }
     }
@@ -121,8 +152,9 @@ impl Member {
         theirs: LogPosition,
         context: &mut Context,
     ) -> Result<()> {
-        if let Some(LogPosition { index, term }) = self.rival_of(theirs)
-            && !self.finds_fork(from, theirs, context)
+        if self.conflicts_with(theirs) && self.counts_on(from) {
+            self.fork_from(from, context);
+        } else if let Some(LogPosition { index, term }) = self.rival_of(theirs)
             && forcings(term.0) < forcings(self.raft.term)
             && theirs.index <= index
             && self.follows(from)

@@ -67,6 +67,10 @@ impl Member {
         if !self.screen(&mut message, context) {
             return Ok(());
         }
+        if message.msg_type == MsgAppend && is_current && !self.fits(&message, context) {
+            return Ok(());
+        }
+        let record = self.raft.store().record();
         if matches!(message.msg_type, MsgHeartbeat | MsgAppend) {
             if self.follows(message.from) {
                 context.detector.note_gap(message.from, self.raft.election_elapsed);
@@ -104,6 +108,16 @@ impl Member {
                 self.patience.note_lesser_rival();
             }
             MsgHeartbeat if is_current => self.everyone_has = message.index,
+            // Only this leader can have written that entry, so it has been resumed from before it did.
+            MsgAppendResponse
+                if !message.reject
+                    && (self.raft.state, self.raft.term)
+                        == (StateRole::Leader, message.log_term)
+                    && message.index > last =>
+            {
+                self.fork_from(message.from, context);
+                return Ok(());
+            }
             // It acknowledges what it knows to be committed, and this log has something else there.
             MsgAppendResponse
                 if !message.reject
@@ -127,10 +141,7 @@ impl Member {
                 let base = snapshot.take_metadata();
                 let position = LogPosition { index: LogIndex(base.index), term: Term(base.term) };
                 let terms: Terms = postcard::from_bytes(&snapshot.data).unwrap_or_default();
-                let shared = LogIndex(base.index.min(self.raft.raft_log.committed));
-                if !terms.at(shared).is_some_and(|it| self.finds_fork(message.from, it, context)) {
-                    self.compare(message.from, position, context)?;
-                }
+                self.compare_dropped(message.from, (position, &terms), context)?;
                 if self.fork().is_some() {
                     return Ok(());
                 }
@@ -173,7 +184,7 @@ impl Member {
                 }
             }
             Note::Sample(position, checksum) => {
-                self.compare_sample(from, position, checksum, context)
+                self.compare_sample(from, (position, checksum), context)
             }
             Note::Forked(fork) => self.told_of_fork(from, fork, context),
             Note::Doubting { nonce, mark } => {

@@ -316,6 +316,7 @@ impl Member {
             marks.everyone = everyone_has(raft);
             marks.everyone_answering = lead.followers.everyone_answering_has(raft);
         }
+        self.raft.mut_store().note_shared(marks.everyone);
         if let Some(index) = truncation::cut(self.raft.store(), marks, &context.options) {
             self.raft.mut_store().truncate_through(index);
         }

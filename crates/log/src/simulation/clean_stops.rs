@@ -147,6 +147,28 @@ fn nodes_that_all_stop_together_leave_no_receipt() {
     });
 }
 
+/// The model goes only one stop deep.
+#[test]
+fn of_two_stops_in_a_row_only_the_later_copy_is_trusted() {
+    on_all_cores(0..100, |seed| {
+        let mut world = settled_world(seed, None);
+        // Nobody but the holder is left to give the copy away, and the marks of its packets are blanked.
+        (2..NODES).for_each(|node| world.crash(node, FOR_EVER));
+        world.stop_with_receipt(1);
+        world.reboot(1, ms(300));
+        world.nodes[1].back_up();
+        assert!(world.makes_progress().unwrap(), "{}", world.statuses());
+        world.stop_with_receipt(1);
+        world.reboot(1, ms(300));
+        let is_earlier = seed.is_multiple_of(2);
+        if is_earlier {
+            world.nodes[1].go_back();
+            world.steward().suspect(1);
+        }
+        assert_eq!(world.makes_progress().unwrap(), !is_earlier, "{}", world.statuses());
+    });
+}
+
 /// Were the receipt honoured, the disk would lack what the earlier copy has saved since.
 #[test]
 fn a_receipt_is_void_once_an_earlier_copy_of_the_disk_has_run() {

@@ -254,15 +254,16 @@ async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted
 
     cluster.stop(4);
     cluster.start_at(4, checkpoint).await;
-    assert_eq!(cluster.logs[&4].conflicts_with(GROUP, common).await, Ok(false));
-    assert_eq!(cluster.logs[&4].conflicts_with(GROUP, saved).await, Ok(true));
+    assert_eq!(cluster.logs[&4].may_lack(GROUP, common.into()).await, Ok(false));
+    assert_eq!(cluster.logs[&4].may_lack(GROUP, saved.into()).await, Ok(true));
 }
 
 #[tokio::test]
 async fn a_follower_saves_that_its_last_entry_has_committed_although_no_other_follows() {
     let (cluster, groups, term) = Cluster::of_three(Options::default()).await;
     let last = write(&groups[0], term, 1, 10).await;
-    poll(|| cluster.logs[&2].last_committed_as_voter(GROUP, member(2)) == Ok(Some(last))).await;
+    let saved = || cluster.logs[&2].fingerprint_as_voter(GROUP, member(2));
+    poll(|| saved().is_ok_and(|it| it.is_some_and(|it| it.last == last))).await;
 }
 
 #[tokio::test]

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, LogPosition, PartitionId, Result, Severity};
+use trefoil_log::Fingerprint;
+use trefoil_model::{ErrorKind, PartitionId, Result, Severity};
 
 use super::host::Host;
 use crate::net::call::{Call, Handlers};
@@ -17,9 +18,9 @@ use crate::threads::blocking;
 /// How often a node looks whether an operator has taken a kept replica away.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Asks a member whether this committed entry is from another history than its own.
+/// Asks a member whether these committed entries may be from another history than its own.
 #[derive(Serialize, Deserialize)]
-struct Conflicts(PartitionId, LogPosition);
+struct Conflicts(PartitionId, Fingerprint);
 
 impl Call for Conflicts {
     type Reply = Result<bool>;
@@ -27,8 +28,8 @@ impl Call for Conflicts {
 }
 
 pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Conflicts(id, last)| async move {
-        host.log.conflicts_with(id, last).await
+    handlers.serve(host, |host, Conflicts(id, theirs)| async move {
+        host.log.may_lack(id, theirs).await
     });
 }
 
@@ -43,11 +44,11 @@ impl Host {
             let Some(partition) = catalog.partitions().find(|it| it.id == id) else {
                 return Ok(None);
             };
-            Ok(log.last_committed_as_voter(id, me)?.map(|last| (partition.clone(), last)))
+            Ok(log.fingerprint_as_voter(id, me)?.map(|own| (partition.clone(), own)))
         };
-        let Some((partition, last)) = blocking(look).await? else { return Ok(false) };
+        let Some((partition, own)) = blocking(look).await? else { return Ok(false) };
         let nodes = partition.replicas.iter().filter(|it| it.member != me).map(|it| it.member.node);
-        let call = Conflicts(id, last);
+        let call = Conflicts(id, own);
         let replies = join_all(nodes.map(|node| peers.call(node, &call))).await;
         let asked = replies.len();
         let answers = Vec::from_iter(replies.into_iter().flatten().flatten());
@@ -63,7 +64,7 @@ impl Host {
         let dir = self.workshop.disk.replicas().join(id.to_string());
         let message = format!(
             "node {} keeps {}, since partition {id} has gone on without saved writes that this replica \
-             has; copy the data directory to read them, and delete the folder to end this",
+             has, or for too long to tell; copy the data directory to read them, and delete the folder to end this",
             self.workshop.peers.me.node,
             dir.display()
         );
