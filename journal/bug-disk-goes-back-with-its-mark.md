@@ -28,6 +28,11 @@ It read the paths of a power cut between a write and its fsync, and of a forced 
 A second independent review read the proof. It holds if a node has nothing but its disk, its mark and its peers' packets, and if a sound majority must go on while the third node is away. The clock is no help, since the honest node may have been
 down for just as long. But the proof went too far for pinned snapshots, since a client's stamp does not go back with the disks.
 
+A third independent review found that the proof also needs the cluster to have only three nodes. In a larger one, others could have heard from A and B, and did not if those shared no group with them. On eight nodes, two old disks
+lost five seconds of writes in silence although the catalog had run throughout. A node without a vote in the catalog now calls one of its voters each second while it saves batches (`log/src/check_in.rs`), and their answers give an old disk away at its next start.
+`test_two_old_disks_that_share_a_group_only_with_an_absent_node_are_found_out_by_the_catalogs_voters` shows it. It costs such a node two small packets a second. A copy from the last two seconds still passes. The node does not wait for those answers, since its list of voters
+may be old and it could wait for ever, so a group may serve for a moment before its disks are given up.
+
 ## A snapshot from the lost time
 
 **The fix.** After an outage, stamps jump from the last ceiling on the disks to the clocks. No honest history has a stamp in between, so the new leader notes that gap in the catalog, and a pin in it is refused with `72000` and a hint
@@ -35,9 +40,16 @@ that writes may be lost. `test_a_snapshot_from_a_time_that_two_bad_disks_have_fo
 
 **The cost.** One change of the catalog after it has had no leader for 3 s. A stamp that a client has computed, and that falls in such a gap, is refused too.
 
-**What is left.** A pin below that ceiling, which is up to 1.5 s past the copies, may have been issued in the honest history too, with the same disks. After over five minutes stamps do not jump, so that wrong clocks
-cannot end snapshots, and the same stamps are issued again. And if only a partition's disks go back, the catalog has no gap. In each case the disks, the clocks and the pin are those of an honest power cut, through which
-a pinned snapshot is promised to keep its answer. To end all snapshots at every power cut would break that promise, and was not built.
+**After a long outage.** After over five minutes stamps do not jump, so that wrong clocks cannot end snapshots, and neither do they if the clocks are behind. The forgotten stamps were then issued again. Now queries read at only half of their epoch's stamps, and change to the
+other half when stamps go on from the old ceiling (`catalog/src/time/forgotten.rs`). A later pin of the former half is refused. `test_a_snapshot_from_a_forgotten_time_is_refused_after_a_long_outage_or_with_slow_clocks` shows that, and that pins from before and after have their answers.
+It halves the most fresh snapshots that a cluster can take, to 250,000 a second, or 25,000 after a new epoch. The gap of a short outage is now noted however short it is, and in the very entry that raises the ceiling. It used to be in the next one, and was lost if the leader failed between them.
+
+**What is left.** A pin below the old ceiling, which is up to 1.5 s past the copies, may have been issued in the honest history too, with the same disks. A lower ceiling only narrows that. Take a copy that is made after a pin was issued, while a write below it is on its way. If the power fails then,
+the pin is promised an answer, without the write. If the write is saved and read first, and the copy comes back, that answer is wrong, and the disks and the pin are the same. So either every power cut ends the latest snapshots, or a stamp is not given out until every partition has settled
+its earlier writes and the catalog has saved that. The first breaks the promise, and under the second one partition without a leader would stop all queries. The same goes for a partition whose disks go back while the catalog's do not, if no peer notices.
+
+There are only two halves, and they change at most once in a quarter of an hour of running, since to change back would let the forgotten stamps in again. So the second of two long outages in a row is not covered. Each further share would cost as many snapshots again.
+Clocks that are slow by less than the outage look right, and stamps then jump too little. To change halves after every outage would cover that, and would let any short one use up the change that a long one needs.
 
 **Review.** A third independent review pinned snapshots under load through 30 random kills, pauses and power cuts of one, two and three nodes, and read nearly 300 of them afterwards. None was refused, none that was read twice changed, and no disk was accused.
-It also ran the outage of over five minutes, after which a snapshot of 640 rows had 320. `test_a_snapshot_from_a_forgotten_time_keeps_its_answer_or_is_refused_even_after_a_long_outage` shows that, and is expected to fail. The other two cases have no test.
+It also ran the outage of over five minutes, after which a snapshot of 640 rows had 320. That has been mended since.

@@ -34,4 +34,4 @@ clocks, it may answer a snapshot of the first. No fix is complete: both must cou
 chance, and each halving of the chance halves the queries that a cluster can take.
 `a_snapshot_from_a_separate_recovery_of_the_same_copies_is_refused_with_slow_clocks` is expected to fail.
 
-**Cost.** A cluster that has entered a new epoch takes at most 50,000 fresh snapshots a second, and any other 500,000. It used to be a million, beyond which stamps outran time.
+**Cost.** A cluster that has entered a new epoch takes at most 50,000 fresh snapshots a second, and any other 500,000. It used to be a million, beyond which stamps outran time. [A later fix](bug-disk-goes-back-with-its-mark.md#a-snapshot-from-the-lost-time) has halved both.

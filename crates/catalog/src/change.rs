@@ -78,6 +78,8 @@ pub enum Change {
     SetTime(TimeSetting),
     /// Notes that no stamp was issued between this ceiling and the change's own, since nobody led.
     SkipStamps(Stamp),
+    /// Notes that stamps go on from this ceiling, although time may have passed since.
+    ResumeStamps(Stamp),
     /// Brings a dropped table back from the trash.
     RestoreTable {
         /// The table.
@@ -162,6 +164,7 @@ impl Catalog {
                 self.if_it_fits(|catalog| catalog.alter_table(stamp, *table, changes))?;
             }
             Change::SkipStamps(ceiling) => self.time.note_skipped(*ceiling, stamp),
+            Change::ResumeStamps(ceiling) => self.time.note_resumed(*ceiling),
             Change::SetTime(setting) => self.set_time(stamp, *setting),
             Change::RestoreTable { table, name } => {
                 self.if_it_fits(|catalog| catalog.restore_table(stamp, *table, name))?;

@@ -22,7 +22,7 @@ const ID_GAP: u64 = 1_000_000;
 const BEHIND: Duration = Duration::from_secs(10);
 /// A year. There is room for a hundred thousand leaps.
 const LEAP_MICROS: u64 = 365 * 86_400 * 1_000_000;
-/// After a recovery, stamps to read at are this far apart. It divides a millisecond, so that a stamp which is
+/// After a recovery, stamps to read at are this far apart. Twice that divides a millisecond, so that a stamp which is
 /// some time before another is of the same epoch.
 const READ_STEP: i64 = 20;
 /// An epoch's stamps to read at differ from those of the first, and of so many before it.
@@ -45,7 +45,12 @@ impl ReadStamps {
         Stamp(stamp.0 + (self.offset - stamp.0).rem_euclid(self.step))
     }
 
-    fn contains(self, stamp: Stamp) -> bool {
+    /// Every second one of these, from the first or from the second on.
+    pub(crate) fn half(self, is_second: bool) -> Self {
+        Self { step: 2 * self.step, offset: self.offset + self.step * i64::from(is_second) }
+    }
+
+    pub(crate) fn contains(self, stamp: Stamp) -> bool {
         stamp.0.rem_euclid(self.step) == self.offset
     }
 }

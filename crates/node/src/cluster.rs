@@ -71,16 +71,16 @@ impl Cluster for ClusterHandle {
         let catalog = self.catalog();
         pinned.map_or(Ok(()), |pinned| catalog.check_pin_is_of_this_epoch(pinned, fresh))?;
         let stamp = stamp_to_read_at(pinned, fresh)?;
-        catalog.time.check_not_skipped(stamp).map(|()| Snapshot { stamp, catalog })
+        catalog.check_not_forgotten(stamp).map(|()| Snapshot { stamp, catalog })
     }
 
     async fn snapshot_to_write(&self) -> Result<Snapshot> {
         let refused = |_: &_| _ = metrics::WRITES.with(["refused"]).inc();
         // A statement reads at it too, so it must be one that can be pinned.
-        let reads = self.catalog().epoch.read_stamps();
-        let first =
-            self.catalog.write_stamps(None, reads.step as u32).await.inspect_err(refused)?;
-        Ok(Snapshot { stamp: reads.from(first), catalog: self.catalog() })
+        let step = self.catalog().read_stamps().step;
+        let first = self.catalog.write_stamps(None, step as u32).await.inspect_err(refused)?;
+        let catalog = self.catalog();
+        Ok(Snapshot { stamp: catalog.read_stamps().from(first), catalog })
     }
 
     fn lease_cuts(&self) -> CutLease {

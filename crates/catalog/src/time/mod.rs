@@ -14,6 +14,7 @@
 //!   rows are taken. But a month's rest and a wrong clock look the same, so the [`Outage`] is recorded:
 //!   retention waits for an operator's word, and the time follows the clocks if they take it back.
 
+mod forgotten;
 mod problems;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ mod tests;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, Result, Stamp, Table, TimeRange};
+use trefoil_model::{Stamp, Table, TimeRange};
 
 use crate::Catalog;
 
@@ -48,6 +49,10 @@ pub struct Timekeeping {
     outage: Option<Outage>,
     /// The recent pairs of stamps between which none was issued.
     skipped: Vec<(Stamp, Stamp)>,
+    /// The last ceiling from which stamps went on after an outage, without a jump over it.
+    resumed: Option<Stamp>,
+    /// Which half of the epoch's stamps queries have read at since.
+    reads_at_second_half: bool,
     /// Whether the time rests on more than the clock of the node that founded the cluster.
     is_corroborated: bool,
 }
@@ -216,24 +221,6 @@ impl Timekeeping {
     fn setting(&self) -> TimeSetting {
         let Self { outage, is_corroborated, .. } = *self;
         TimeSetting { offset: self.offset(), outage, is_corroborated }
-    }
-
-    pub(crate) fn note_skipped(&mut self, after: Stamp, before: Stamp) {
-        self.skipped.retain(|&(_, end)| end > before.horizon());
-        self.skipped.push((after, before));
-    }
-
-    /// Fails if a snapshot is from a time when the cluster, as its disks tell it, was not running. If it was pinned
-    /// then, they have forgotten that time, and the snapshot would be answered without its writes.
-    pub fn check_not_skipped(&self, snapshot: Stamp) -> Result<()> {
-        if !self.skipped.iter().any(|&(after, before)| after < snapshot && snapshot < before) {
-            return Ok(());
-        }
-        let unknown =
-            format!("snapshot {snapshot} is from a time when the cluster was not serving");
-        Err(ErrorKind::SnapshotTooOld.error(unknown).with_hint(
-            "If trefoil_snapshot() returned it, disks have gone back in time, and saved writes may be lost.",
-        ))
     }
 
     /// Notes that stamps jump ahead, and keeps the time from jumping with them. The next leader then

@@ -103,7 +103,7 @@ impl Batcher {
                 }
                 (grant.first_read, grant.first_write)
             });
-            let step = catalog.epoch.read_stamps().step;
+            let step = catalog.read_stamps().step;
             for (wanted, reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
                 next = next.map(|(read, write)| {

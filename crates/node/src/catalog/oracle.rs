@@ -311,11 +311,17 @@ impl Reign {
             proposed: ceiling,
             deposed: false,
         };
+        let (has_gap, catalog) = (reign.timekeeper.has_gap(), voter.state.borrow().catalog.clone());
+        if has_gap && !reign.timekeeper.would_jump(&catalog.time) {
+            reign.change(Change::ResumeStamps(ceiling), reign.timekeeper.running()).await?;
+        }
         // After an outage, no client may be given a stamp that stands for the time before it.
         reign.keep_time().await?;
         let (time, ceiling) = (reign.timekeeper.running(), voter.state.borrow().ceiling);
-        if StampIssuer::time_behind(time) > ceiling {
-            reign.change(Change::SkipStamps(ceiling), time).await?;
+        if StampIssuer::time_behind(time) > ceiling || (has_gap && time > ceiling) {
+            // No ceiling is logged first, or a successor might find that one, and no gap.
+            let stamp = reign.issuer.issue(1, time, time).expect("none is above the ceiling");
+            reign.commit(Command::Change(stamp, Change::SkipStamps(ceiling))).await?;
         }
         Ok(reign)
     }
@@ -392,7 +398,7 @@ impl Reign {
     /// The reads come first, so that they need not wait for the writes of their own batch.
     async fn grant_stamps(&mut self, wanted: StampsWanted, time: Stamp) -> Result<Grant, Rebuff> {
         metrics::STAMP_REQUESTS.with(["leader"]).inc();
-        let reads = self.voter.state.borrow().catalog.epoch.read_stamps();
+        let reads = self.voter.state.borrow().catalog.read_stamps();
         let for_reads = wanted.reads.saturating_mul(reads.step as u64);
         let total = u32::try_from(for_reads.saturating_add(wanted.for_writes()));
         let too_many = |_| Rebuff::Refused(ErrorKind::Overloaded.error("too many stamps at once"));

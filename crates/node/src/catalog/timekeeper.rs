@@ -82,6 +82,20 @@ impl Timekeeper {
         self.peers.running_clock.read().expect("it was set when the term began")
     }
 
+    /// Whether the running clock has stood still, as it does while every voter is down.
+    pub fn has_gap(&self) -> bool {
+        self.read().has_gap
+    }
+
+    /// Whether it would be moved on to the wall clocks, to close a gap.
+    pub fn would_jump(&self, time: &Timekeeping) -> bool {
+        let clocks = wall_clocks(&read_voters(&self.peers, &self.group));
+        matches!(
+            time.correction(self.running(), true, &clocks, Duration::ZERO),
+            Correction::Adjust(1..)
+        )
+    }
+
     /// Corrects the running clock, or returns a setting that the catalog must take instead.
     pub fn correct(&mut self, time: &Timekeeping) -> Option<TimeSetting> {
         let clocks = wall_clocks(&read_voters(&self.peers, &self.group));

@@ -75,6 +75,7 @@ impl State {
             }
             // The leader tried it first. If it fails after all, it does so on every voter.
             Command::Change(stamp, change) => {
+                self.ceiling = self.ceiling.max(stamp);
                 let applied = Arc::make_mut(&mut self.catalog).apply(stamp, &change);
                 Ok(applied.ok().map(|()| (stamp, change)))
             }

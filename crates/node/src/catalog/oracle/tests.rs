@@ -86,6 +86,22 @@ async fn a_new_leader_starts_above_ceilings_that_it_had_yet_to_apply() {
 }
 
 #[tokio::test]
+async fn the_entry_that_takes_stamps_over_a_gap_also_notes_the_gap() {
+    let (node, later) = (Elected::new().await, CEILING.plus(Duration::from_secs(60)));
+    node.voter.peers.running_clock.set(Running { stamp: later, has_gap: false });
+    node.apply(node.term, CEILING);
+    let mut status = node.group.status();
+    tokio::select! {
+        _ = Reign::begin(&node.voter, &node.group, node.term) => unreachable!("nothing is applied"),
+        _ = status.wait_for(|status| status.committed.0 > 1) => {}
+    }
+    let mut successor = node.voter.state.borrow().clone();
+    successor.apply(&node.group.read(LogIndex(2), 1).unwrap()[0]).unwrap();
+    assert!(successor.ceiling >= later);
+    assert!(successor.catalog.check_not_forgotten(later.minus(Duration::from_secs(9))).is_err());
+}
+
+#[tokio::test]
 async fn a_deposed_leader_issues_nothing_under_its_successors_ceiling() {
     let node = Elected::new().await;
     let mut reign = node.reign().await;
