@@ -26,4 +26,10 @@ The second gave way, since `rival.rs` looked only at tables and nodes. Its disk 
 `test_a_new_cluster_that_has_only_users_is_not_given_up_when_an_earlier_one_calls` failed 11 times of 11 without it.
 
 **Review.** An independent review tried that with a second user who cannot log in, and the node kept its cluster. One whose only change was a new password of `trefoil` gave way.
-That is still open (`test_a_new_cluster_whose_first_user_has_a_new_password_is_not_given_up_when_an_earlier_one_calls`). No fix was tried for lack of time.
+Now a cluster counts as empty only if its audit log has no statement. Each is recorded before it runs, and the node looks once more after it has begun to refuse all changes, so none can slip in between. The second case of the test above shows it.
+
+**A caller that is out of date.** A member that had missed its peer's move called the old address, where a new cluster had been started. That gave way, and then exited at every start with "node 1 is already at". Without `--id` it became a fourth member of the
+other cluster. Now it asks only for the place that it was called by, at its own address. If it is turned down it takes its own disk up again, and does not give way until it is restarted.
+`test_a_new_cluster_stays_when_its_caller_has_only_missed_that_its_peer_has_moved` shows both. It costs the new cluster one restart.
+
+The same review read the argument about the first start, and found no hole. Only a flag, or a file on other storage, could tell the two starts apart.

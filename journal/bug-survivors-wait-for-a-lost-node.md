@@ -17,3 +17,13 @@ In the first, B fails, C returns, and A and C save a write. C then fails again, 
 both, so if they go on in the second, the write of the first is lost. The only way out is to forbid that write, as demoting C does. Then a cluster stops when B fails and C is back, with two sound nodes up, which today needs no operator.
 One of the two must wait, and the present choice is the one that an operator can end without giving anything up, by starting a replacement.
 `test_the_survivors_of_a_lost_node_refuse_until_the_command_that_they_name_and_then_have_every_row` holds the wait to that.
+
+**Review.** A second independent review doubted that argument, and could only make it exact. No protocol does all three of these:
+
+1. Two sound nodes that have not been rebooted serve, whichever two they are and however long one of them was away.
+2. One disk that goes back in a reboot loses no saved write, even while the other holder is down.
+3. Two sound nodes come back from a power cut once the third has been gone for long.
+
+By the first, A and C save a write while B is down, after any absence of C's. That write touches only A's disk, A's memory and C. If A then reboots on a copy from just before, and C is down, A and B are in the very state of the third case, and so is every clock. To go on breaks the second.
+Nothing that A and B agreed on earlier helps, since it is on the copy too. Nor does a note beside the data directory, such as the list of peers, since a copy of the volume has that as well. The first two are promised, so the third must give way. Only storage that is known not to go back with the disk, or a fourth voter, would allow all three.
+`test_a_node_that_is_long_overdue_still_makes_a_majority_and_what_it_saves_then_is_waited_for` runs that history, and would fail under any rule that ends the wait.

@@ -66,7 +66,7 @@ We also removed one rule at a time from the simulated nodes, for seeds 0 to 19:
 | a trusted disk waits for a recovery (the old behaviour) | 7 | missed writes, stamps out of order, a fence too low, no recovery |
 | the longest log is chosen | 8 | writes lost that a disk held |
 | no connection between epochs | 1 | a log contradicts its state machine |
-| a sealed partition gets a new fence | **0** | so that rule rests on argument alone |
+| a sealed partition gets a new fence | **0** | so that rule has only a unit test, in `recovery/plan.rs` |
 
 Three more outages were found once all of this had been put together.
 

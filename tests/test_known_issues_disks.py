@@ -1,5 +1,6 @@
 """What old and lost disks can still do. Each test fails until its bug is mended."""
 
+import itertools
 import re
 import shutil
 from contextlib import suppress
@@ -7,15 +8,12 @@ from contextlib import suppress
 import psycopg
 import pytest
 
-from harness import eventually, faketime, readings, wait_until
+from harness import eventually, readings, wait_until
 from harness.readings import grid
 from test_old_disks import (
-    alone_without_its_list_of_peers,
     back_up,
-    grow_from_one_node,
     lose_a_write_unnoticed,
     lose_one_and_reboot_the_rest,
-    problems,
     reboot,
     wipe,
     write_in_turn,
@@ -61,37 +59,39 @@ def test_two_bad_disks_are_noticed_even_if_the_copy_was_made_while_the_third_nod
     expect_all_or_nothing(survivor, grid(10))
 
 
-def forget_a_snapshot_and_come_back_late(cluster):
-    """Returns a snapshot of `grid(10)` that no disk knows of."""
+def forget_a_snapshot_from_just_after_the_copy(cluster):
+    """Returns a snapshot that is below the copy's ceiling, and its rows, of which no disk has the last."""
     emptied, old, survivor = cluster.nodes
     stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
     cluster.sql(readings.create())
     write_in_turn(cluster, range(5))
     survivor.kill()
-    restore = back_up(old)
-    copied = stamp()
-    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
-    pin = wait_until(lambda: (now := stamp()) > copied + 4_000_000 and now, "no copy's ceiling is this high")
+    seconds = itertools.count(5)
+
+    def attempt():
+        shutil.rmtree(old.dir / "backup", ignore_errors=True)
+        copied, restore, second = stamp(), back_up(old), next(seconds)
+        eventually(lambda: readings.copy(cluster, grid(range(second, second + 1))))
+        return (pin := stamp()) < copied + 900_000 and (pin, restore, grid(second + 1))
+
+    pin, restore, rows = wait_until(attempt, "a write and a snapshot have followed a copy closely")
     cluster.kill([emptied, old])
     wipe(emptied)()
     restore()
-    for node in cluster.nodes:
-        node.forget_mark()
-        node.start(env=faketime.env("+15m"))
-    wait_until(lambda: stamp() > pin, "stamps have passed the snapshot again")
-    return pin
+    reboot(cluster.nodes)
+    return pin, rows
 
 
-@known_issue("after a long outage stamps go on from the old ceiling, so those of the forgotten time are issued again")
-def test_a_snapshot_from_a_forgotten_time_keeps_its_answer_or_is_refused_even_after_a_long_outage(up):
-    # A slow election can skip the very stamp by chance, so one refusal proves nothing.
-    for _ in range(4):
+@known_issue("an honest cluster could have issued the same stamp, with the same disks")
+def test_a_snapshot_from_the_first_moments_of_a_forgotten_time_keeps_its_answer_or_is_refused(up):
+    # A ceiling that is renewed late may be below the snapshot, so one refusal proves nothing.
+    for _ in range(6):
         cluster = up()
-        pin = forget_a_snapshot_and_come_back_late(cluster)
+        pin, rows = forget_a_snapshot_from_just_after_the_copy(cluster)
         with suppress(psycopg.errors.SnapshotTooOld):
             found = eventually(lambda: readings.read(cluster.node(3), snapshot=str(pin)))
-            if found != sorted(grid(10)):
-                raise StillBroken(f"{len(found)} of the snapshot's {len(grid(10))} rows")
+            if found != sorted(rows):
+                raise StillBroken(f"{len(found)} of the snapshot's {len(rows)} rows")
         cluster.close()
 
 
@@ -108,18 +108,6 @@ def test_a_founder_without_a_join_list_that_loses_its_list_of_peers_too_founds_n
     decided = lambda: re.search("founding a new|waiting for a cluster", founder.log()[earlier:])
     if wait_until(decided, "it has decided")[0] == "founding a new":
         raise StillBroken("it founded a rival")
-
-
-@known_issue("a cluster of one node counts as empty if it has no tables and only its first user, whatever was done to that")
-def test_a_new_cluster_whose_first_user_has_a_new_password_is_not_given_up_when_an_earlier_one_calls(up):
-    cluster, _ = grow_from_one_node(up)
-    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
-        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
-        eventually(lambda: founder.sql("ALTER USER trefoil PASSWORD 'a-long-enough-password'"))
-    has_given_way = lambda: "its own cluster is empty" in founder.log()
-    wait_until(lambda: has_given_way() or "other_cluster" in [it.kind for it in problems(founder)], "it has decided")
-    if has_given_way():
-        raise StillBroken("it gave up the password that it had saved")
 
 
 @known_issue("each survivor could be an old disk, and only the lost node could say that it is not")

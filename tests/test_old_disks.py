@@ -1,5 +1,6 @@
 """A disk comes back empty, or as it was some time ago. Its node catches up before it counts."""
 
+import itertools
 import re
 import shutil
 import time
@@ -9,7 +10,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import eventually, readings, trefoil, wait_until
+from harness import eventually, faketime, readings, trefoil, wait_until
+from harness.cluster import Node
 from harness.readings import LAYOUTS, grid
 
 
@@ -266,14 +268,45 @@ def test_a_founder_that_has_saved_rows_in_a_rival_keeps_them_and_says_so_when_it
     assert eventually(lambda: readings.read(founder)) == sorted(grid(range(20, 21)))
 
 
-def test_a_new_cluster_that_has_only_users_is_not_given_up_when_an_earlier_one_calls(up):
+@pytest.mark.parametrize("change", ["CREATE USER ann", "ALTER USER trefoil"])
+def test_a_new_cluster_that_has_only_users_is_not_given_up_when_an_earlier_one_calls(up, change, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", "a-long-enough-password")
     cluster, _ = grow_from_one_node(up)
     with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
         eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
-        eventually(lambda: founder.sql("CREATE USER ann PASSWORD 'a-long-enough-password'"))
+        eventually(lambda: founder.sql(f"{change} PASSWORD 'a-long-enough-password'"))
     has_given_way = lambda: "its own cluster is empty" in founder.log()
     wait_until(lambda: has_given_way() or "other_cluster" in [it.kind for it in problems(founder)], "it has decided")
-    assert not has_given_way(), "it gave up the user that it had saved"
+    assert not has_given_way(), "it gave up the user or the password that it had saved"
+
+
+@pytest.mark.parametrize("number", [("--id", 1), ()], ids=["numbered", "unnumbered"])
+def test_a_new_cluster_stays_when_its_caller_has_only_missed_that_its_peer_has_moved(cluster, number):
+    moved, other, late = cluster.nodes
+    cluster.kill([moved, late])
+    former_port, moved.port = moved.port, late.port + 4
+    moved.start("--config", moved.dir / "config.toml", "--base-port", moved.port)
+    members = lambda: eventually(lambda: other.sql("SELECT node, incarnation FROM system.nodes ORDER BY node"))
+    wait_until(lambda: f":{moved.port}" in str(other.sql("SELECT * FROM system.nodes")), "the catalog has its new address")
+
+    new = Node(cluster, 5)
+    new.port = former_port
+    files = ("--data-dir", new.data, "--pid-file", new.dir / "pid", "--log-file", new.dir / "log")
+    process = new.start("--base-port", new.port, "--threads", 2, *files, *number)
+    try:
+        eventually(lambda: new.value("SELECT trefoil_snapshot()"))
+        with moved.paused(), other.paused():
+            late.start()
+            wait_until(lambda: "asks to start afresh" in new.log(), "it has given way")
+        decided = lambda: re.search("keeps its own cluster|cannot go on|joined as node", new.log())
+        assert wait_until(decided, "it has been answered")[0] == "keeps its own cluster"
+        eventually(lambda: new.value("SELECT trefoil_snapshot()"))
+        assert process.poll() is None and new.value("SELECT count(*) FROM system.nodes") == 1
+        assert members() == [(1, 0), (2, 0), (3, 0)]
+    finally:
+        process.kill()
+        process.wait()
+        new.forget_mark()
 
 
 def test_what_a_founder_has_saved_alone_on_an_early_disk_is_kept_when_it_is_found_out(up):
@@ -358,6 +391,69 @@ def test_a_snapshot_from_a_time_that_two_bad_disks_have_forgotten_is_refused(clu
     assert eventually(lambda: readings.read(survivor, snapshot=str(remembered))) == sorted(grid(5))
     with pytest.raises(psycopg.errors.SnapshotTooOld):
         eventually(lambda: readings.read(survivor, snapshot=str(forgotten)))
+
+
+@pytest.mark.parametrize("clocks", ["+15m", "-1m"])
+def test_a_snapshot_from_a_forgotten_time_is_refused_after_a_long_outage_or_with_slow_clocks(cluster, clocks):
+    emptied, old, survivor = cluster.nodes
+    stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+    cluster.sql(readings.create())
+    write_in_turn(cluster, range(5))
+    remembered = stamp()
+    survivor.kill()
+    restore = back_up(old)
+    copied = stamp()
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    forgotten = wait_until(lambda: (now := stamp()) > copied + 4_000_000 and now, "no copy's ceiling is this high")
+    cluster.kill([emptied, old])
+    wipe(emptied)()
+    restore()
+    for node in cluster.nodes:
+        node.forget_mark()
+        node.start(env=faketime.env(clocks))
+    later = wait_until(lambda: (now := stamp()) > forgotten and now, "stamps have passed the snapshot again")
+    for pin in (remembered, later):
+        assert eventually(lambda: readings.read(survivor, snapshot=str(pin))) == sorted(grid(5))
+    with pytest.raises(psycopg.errors.SnapshotTooOld):
+        eventually(lambda: readings.read(survivor, snapshot=str(forgotten)))
+
+
+def test_two_old_disks_that_share_a_group_only_with_an_absent_node_are_found_out_by_the_catalogs_voters(up):
+    cluster = up(nodes=5, threads=2)
+    wait_until(lambda: len(cluster.sql("SELECT * FROM system.nodes WHERE catalog_voter")) == 5, "all vote")
+    # A partition's replicas are a third of the ring apart, so of three more nodes the first and the last can share one.
+    arguments = {cluster.add_node(): cluster.processes[-1].args[2:] for _ in range(3)}
+    forgetful = list(arguments)[::2]
+    tables = (f"t{number}" for number in itertools.count())
+
+    def make_a_table():
+        cluster.sql(readings.create(table := next(tables), shards=1))
+        eventually(lambda: readings.copy(cluster, grid(5), table))
+        holders = {cluster.node(it.node) for it in cluster.replicas(table)}
+        return holders > set(forgetful) and (table, holders)
+
+    table, holders = wait_until(make_a_table, "a partition is on two nodes that have no vote")
+    for earlier in range(int(table[1:])):
+        cluster.sql(f"DROP TABLE t{earlier}")
+        cluster.sql(f"PURGE TRASH OF t{earlier}")
+    wait_until(lambda: all(len(list((it.data / "replicas").iterdir())) == 1 for it in forgetful), "they have no other")
+    [ignorant] = holders - set(forgetful)
+    ignorant.kill()
+    restores = [back_up(node) for node in forgetful]
+    stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10)), table))
+    written = stamp()
+    wait_until(lambda: stamp() > written + 6_000_000, "each has had time to call every voter")
+    cluster.kill(forgetful)
+    for restore in restores:
+        restore()
+    for node in holders:
+        node.forget_mark()
+        node.start(*arguments.get(node, ()))
+    for node in forgetful:
+        wait_until_retired(node)
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        ignorant.sql(f"SELECT count(*) FROM {table}")
 
 
 def lose_a_write_unnoticed(cluster, forks_the_catalog=True):
@@ -455,6 +551,30 @@ def test_the_survivors_of_a_lost_node_refuse_until_the_command_that_they_name_an
     assert_refuses(survivor)
     trefoil("recover", "--lost", "3", "--url", survivor.url)
     assert eventually(lambda: readings.read(survivor)) == sorted(grid(5))
+
+
+def test_a_node_that_is_long_overdue_still_makes_a_majority_and_what_it_saves_then_is_waited_for(up):
+    """The first half is why the survivors of a lost node cannot write it off, and the second why they then wait."""
+    cluster = up(grace="2s")
+    forgetful, ignorant, overdue = cluster.nodes
+    cluster.sql(readings.create())
+    write_in_turn(cluster, range(5))
+    overdue.kill()
+    stamp = lambda: eventually(lambda: forgetful.value("SELECT trefoil_snapshot()"))
+    gone = stamp()
+    wait_until(lambda: stamp() > gone + 6_000_000, "its grace is long over")
+    ignorant.kill()
+    restore = back_up(forgetful)
+    overdue.start()
+    eventually(lambda: readings.copy(overdue, grid(range(5, 10))))
+
+    cluster.kill([forgetful, overdue])
+    restore()
+    reboot([forgetful, ignorant])
+    wait_until(lambda: any("recover --lost" in it.message for it in problems(ignorant)), "it names the command")
+    assert_refuses(ignorant)
+    overdue.start()
+    assert eventually(lambda: readings.read(ignorant)) == sorted(grid(10))
 
 
 def test_when_every_disk_is_emptied_a_new_cluster_is_founded(cluster):

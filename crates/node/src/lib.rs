@@ -77,6 +77,7 @@ use crate::net::leaders::Leaders;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
 use crate::recovery::{Parts, Recovery};
+use crate::renew::Renewal;
 pub use crate::renew::{finish_retiring, trust_disk};
 use crate::replica::host::{Host, Workshop};
 use crate::replica::scrub::keep_scrubbing;
@@ -180,9 +181,9 @@ async fn assemble(
     vitals: &Vitals,
 ) -> Result<(Arc<Engine>, Arc<Log>, Arc<Door>)> {
     upgrade::recall(&disk)?;
-    let renewed = renew::renew_if_retired(&config, &disk).await?;
+    let renewal = renew::renew_if_retired(&config, &disk).await?;
     // A disk that already has an id may be known to the cluster, however little else is on it.
-    let new_disk = renewed || (!join::has_disk_id(&disk)? && !disk.has_log()?);
+    let new_disk = renewal == Renewal::Done || (!join::has_disk_id(&disk)? && !disk.has_log()?);
     let applicant = join::applicant(&config, join::disk_id(&disk)?);
     let known = Identity::load(&disk)?;
     let door = Door::open(
@@ -250,7 +251,9 @@ async fn assemble(
     };
     if config.join.len() <= 1 {
         let notices = cluster.reporter.notices.clone();
-        vitals.spawn("the disk", rival::listen(door.clone(), catalog.clone(), disk, notices));
+        let may_give_way = renewal != Renewal::TurnedDown;
+        let listening = rival::listen(door.clone(), catalog.clone(), disk, notices, may_give_way);
+        vitals.spawn("the disk", listening);
     }
     let leaders = cluster.leaders.clone();
     let engine = {

@@ -17,9 +17,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::FORMER_DISKS;
+use trefoil_catalog::{Applicant, FORMER_DISKS};
 use trefoil_log::Log;
-use trefoil_model::{Error, ErrorKind, MemberId, Result};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
 
 use crate::acquaintances::Acquaintances;
 use crate::catalog::client::Past;
@@ -41,6 +41,19 @@ struct Retirement {
     next_disk_id: u128,
     /// The nodes that the old catalog knew of.
     peers: Vec<String>,
+    /// The number that another cluster has called it by, if that is all that is wrong with the disk.
+    called_as: Option<NodeId>,
+}
+
+/// What has come of a disk's retirement.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Renewal {
+    /// It was not retired.
+    Needless,
+    /// The node has a new name and an empty disk.
+    Done,
+    /// The cluster that it [gave way](crate::rival) to has no place for it after all, so it keeps its own.
+    TurnedDown,
 }
 
 /// Retires the disk if `error` is its fault. The error is then `StaleDisk`: start the node again, after
@@ -77,7 +90,10 @@ pub fn finish_retiring(config: &Config, why: &str) -> Result<()> {
 
 fn retire(disk: &Disk, why: &str) -> Result<()> {
     let peers = saved_peers(disk);
-    disk.save(FILE, &Retirement { why: why.into(), next_disk_id: rand::random(), peers })
+    disk.save(
+        FILE,
+        &Retirement { why: why.into(), next_disk_id: rand::random(), peers, called_as: None },
+    )
 }
 
 /// The addresses of some nodes in the saved catalog, if that can be read.
@@ -89,9 +105,10 @@ pub(crate) fn saved_peers(disk: &Disk) -> Vec<String> {
     nodes.iter().take(MOST_PEERS).map(|entry| entry.addresses.peer.clone()).collect()
 }
 
-/// Retires a sound disk, so that the node's next process joins the cluster of `peer`.
-pub(crate) fn retire_to_join(disk: &Disk, why: String, peer: String) -> Result<()> {
-    disk.save(FILE, &Retirement { why, next_disk_id: rand::random(), peers: vec![peer] })
+/// Retires a sound disk, so that the node's next process takes the place of `node` in the cluster of `peer`.
+pub(crate) fn retire_to_join(disk: &Disk, why: String, node: NodeId, peer: String) -> Result<()> {
+    let (peers, called_as) = (vec![peer], Some(node));
+    disk.save(FILE, &Retirement { why, next_disk_id: rand::random(), peers, called_as })
 }
 
 /// Gives a retired disk more nodes to apply to. One from before the others joined knows of none.
@@ -102,9 +119,11 @@ pub(crate) fn add_seeds(disk: &Disk, seeds: Vec<String>) -> Result<()> {
     disk.save(FILE, &retirement)
 }
 
-/// If the disk is retired, gets the node a new name and an empty disk, and says that it did.
-pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<bool> {
-    let Some(Retirement { why, next_disk_id, peers }) = disk.load(FILE)? else { return Ok(false) };
+/// If the disk is retired, gets the node a new name and an empty disk.
+pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<Renewal> {
+    let Some(Retirement { why, next_disk_id, peers, called_as }) = disk.load(FILE)? else {
+        return Ok(Renewal::Needless);
+    };
     tracing::warn!(
         "this disk can neither vote nor answer ({why}), so the node asks to start afresh; \
          if it holds the best copy that is left, stop it and see `trefoil recover --help`"
@@ -114,10 +133,23 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     let peers = [peers, noted.map(|noted| noted.addresses).unwrap_or_default()].concat();
     let peers = if recovery::may_be_rehearsal(config, disk).await { Vec::new() } else { peers };
     let seeds = || [&config.join[..], &peers].concat();
-    let applicant = join::applicant(config, next_disk_id);
-    let past = if recovery::is_suspended(disk)? { Past::DamagedCopy } else { Past::Nothing };
-    let (identity, catalog) =
-        join::find_cluster(seeds, None, None, (&applicant, past), config.tls.as_ref()).await?;
+    let applicant =
+        Applicant { node: called_as.or(config.id), ..join::applicant(config, next_disk_id) };
+    let past = match called_as {
+        Some(_) => Past::Rival,
+        None if recovery::is_suspended(disk)? => Past::DamagedCopy,
+        None => Past::Nothing,
+    };
+    let joined = join::find_cluster(seeds, None, None, (&applicant, past), config.tls.as_ref());
+    let (identity, catalog) = match joined.await {
+        Err(refusal) if past == Past::Rival => {
+            tracing::warn!(
+                "the node keeps its own cluster, since the other has turned it down: {refusal}"
+            );
+            return disk.forget(FILE).map(|()| Renewal::TurnedDown);
+        }
+        outcome => outcome?,
+    };
 
     let former = disk.root().join(format!("{}{next_disk_id:032x}", former::PREFIX));
     // Every step can be repeated, as it is after a crash, or once a full disk has room.
@@ -133,7 +165,7 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     fs::create_dir_all(disk.replicas())?;
     join::set_disk_id(disk, next_disk_id)?;
     identity.save(disk, &catalog)?;
-    disk.forget(FILE).map(|()| true)
+    disk.forget(FILE).map(|()| Renewal::Done)
 }
 
 /// Tells a voter of the catalog that a member's node has come back with another disk.

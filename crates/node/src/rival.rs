@@ -2,12 +2,17 @@
 //!
 //! A node that has lost its disk and its [list of peers](crate::acquaintances) cannot tell its start from a first
 //! one, and [founds](crate::join) a cluster if nobody calls in time. Its earlier cluster keeps calling, though. While
-//! the new one is still empty, the node gives it up and joins the caller, as it would have before founding. Once it
-//! has tables, users or other nodes, either side may have saved writes, so it keeps them and tells an operator.
+//! the new one is still empty, the node gives it up and joins the caller, as it would have before founding. Once a
+//! client has changed it or another node has joined, either side may have saved writes, so it keeps them and tells an
+//! operator.
+//!
+//! The call may also come from a member that has yet to hear that its peer has moved away. So the node asks only for
+//! the place that it was called by, and goes back to its own cluster if that is taken.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use trefoil_catalog::{Catalog, EventKind};
 use trefoil_model::{ErrorKind, Result, Severity};
 
 use crate::catalog::client::CatalogClient;
@@ -28,6 +33,7 @@ pub(crate) async fn listen(
     catalog: Arc<CatalogClient>,
     disk: Arc<Disk>,
     notices: Arc<Notices>,
+    may_give_way: bool,
 ) -> Result<()> {
     let (mut calls, me) = (door.foreign_calls(), catalog.peers().me);
     loop {
@@ -44,10 +50,14 @@ pub(crate) async fn listen(
             continue;
         }
         let caller = format!("node {} of another cluster, at {address},", from.node);
-        if now.tables.is_empty() && now.users.iter().count() <= 1 && now.nodes.len() == 1 {
+        if may_give_way && is_untouched(&now) {
             let why = format!("{caller} has this node for a member, and its own cluster is empty");
             let error = ErrorKind::Restart.error(why.clone());
-            blocking(move || renew::retire_to_join(&disk, why, address)).await?;
+            catalog.suspend(ErrorKind::Unavailable.error(why.clone()));
+            // A statement is recorded before it runs. So it shows by now, or it can change nothing.
+            if is_untouched(&catalog.copy.get()) {
+                blocking(move || renew::retire_to_join(&disk, why, me.node, address)).await?;
+            }
             return Err(error);
         }
         let message = format!(
@@ -57,4 +67,10 @@ pub(crate) async fn listen(
         );
         notices.post(KIND, Severity::Unhealthy.problem(KIND, message));
     }
+}
+
+/// Whether no client has tried to change the cluster, and no other node has joined it.
+fn is_untouched(catalog: &Catalog) -> bool {
+    let is_a_change = |kind: EventKind| kind != EventKind::Node && !kind.is_refusal();
+    catalog.nodes.len() == 1 && !catalog.audit.events().any(|event| is_a_change(event.kind))
 }

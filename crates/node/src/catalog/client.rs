@@ -14,7 +14,7 @@ use trefoil_catalog::{
     Applicant, Catalog, Change, Fate, Ledger, PROXY_TIERS, Partition, Request, Subjects,
     Transition, request_is_too_old,
 };
-use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TableId};
+use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result, Stamp, TableId};
 
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
@@ -49,6 +49,8 @@ pub(crate) enum Past {
     Nothing,
     /// A disk that was to take part in a forced recovery, and has turned out to be damaged.
     DamagedCopy,
+    /// An empty cluster of its own, which it gives up only for a place that this one keeps at its address.
+    Rival,
 }
 
 impl Call for Join {
@@ -123,14 +125,23 @@ impl CatalogClient {
             if client.copy.get().nodes.is_empty() {
                 return Err(ErrorKind::Unavailable.error("it has yet to enter its own catalog"));
             }
-            client.note_applicant(&applicant, past);
-            client.check_not_suspended()?;
             let catalog = client.copy.get();
-            // A replacement that asks for a node's number at a new address says the same of that node's disk.
             let is_new = catalog.node_with_disk(applicant.disk).is_none();
+            let predecessor = catalog.predecessor_of(&applicant);
+            let was_there =
+                |old: MemberId| catalog.nodes[&old.node].addresses.peer == applicant.addresses.peer;
+            if past == Past::Rival && is_new && !predecessor.is_some_and(was_there) {
+                return Err(
+                    ErrorKind::InvalidParameter.error("it has no such node at that address")
+                );
+            }
+            // To a recovery, its disk is as empty as any.
+            client
+                .note_applicant(&applicant, if past == Past::Rival { Past::Nothing } else { past });
+            client.check_not_suspended()?;
+            // A replacement that asks for a node's number at a new address says the same of that node's disk.
             let holder = applicant.node.and_then(|node| catalog.nodes.get(&node));
             let displaced = holder.filter(|_| is_new).map(|holder| holder.member);
-            let predecessor = catalog.predecessor_of(&applicant);
             if let Some(old) = displaced.filter(|_| predecessor.is_none())
                 && client.leaders.peers.call(old.node, &Ping).await.is_err()
             {
@@ -153,6 +164,7 @@ impl CatalogClient {
                 // node's entry is moved there, so that the next attempt is that of any emptied disk.
                 (Err(taken), Some(holder))
                     if taken.kind == ErrorKind::InvalidParameter
+                        && past != Past::Rival
                         && client.leaders.peers.call(holder.member.node, &Ping).await.is_err() =>
                 {
                     client

@@ -399,6 +399,28 @@ mod tests {
         }
     }
 
+    /// With the old one, a query could be answered before the replica had applied what lies beyond that.
+    #[test]
+    fn a_sealed_partition_is_fenced_at_the_first_entry_of_the_new_epoch() {
+        let mut partition = Partition {
+            id: PartitionId(1),
+            table: trefoil_model::TableId(1),
+            time: trefoil_model::TimeRange { first: 0, last: 9 },
+            shard: 0,
+            replicas: Vec::new(),
+            preferred_leader: NodeId(1),
+            founders: Vec::new(),
+            incoming: None,
+            leaving: Vec::new(),
+            unsettled: false,
+            revision: 0,
+            phase: Phase::Sealed(Fence { index: LogIndex(5), term: Term(2) }),
+            reopenings: 0,
+        };
+        let beginning = refound(&mut partition, &[], &[empty_disk(1, 10)], Term(9));
+        assert_eq!(partition.phase, Phase::Sealed(Fence { index: beginning.first, term: Term(9) }));
+    }
+
     #[test]
     fn no_plan_counts_on_a_disk_that_may_yet_adopt_an_earlier_one() {
         let make = |all: &[Holdings]| Plan::make(all, &Losses::default(), 7);
