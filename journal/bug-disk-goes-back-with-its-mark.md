@@ -29,7 +29,7 @@ A second independent review read the proof. It holds if a node has nothing but i
 down for just as long. But the proof went too far for pinned snapshots, since a client's stamp does not go back with the disks.
 
 A third independent review found that the proof also needs the cluster to have only three nodes. In a larger one, others could have heard from A and B, and did not if those shared no group with them. On eight nodes, two old disks
-lost five seconds of writes in silence although the catalog had run throughout. A node without a vote in the catalog now calls one of its voters each second while it saves batches (`log/src/check_in.rs`), and their answers give an old disk away at its next start.
+went unnoticed although the catalog had run throughout. A node without a vote in the catalog now calls one of its voters each second while it saves batches (`log/src/check_in.rs`), and their answers give an old disk away at its next start.
 `test_two_old_disks_that_share_a_group_only_with_an_absent_node_are_found_out_by_the_catalogs_voters` shows it. It costs such a node two small packets a second. A copy from the last two seconds still passes. The node does not wait for those answers, since its list of voters
 may be old and it could wait for ever, so a group may serve for a moment before its disks are given up.
 
