@@ -41,7 +41,8 @@ An honest node that returns after 16,384 elections stops its groups until an ope
 keep those of nearly every node that returns. `a_fork_of_one_entry_within_one_term_is_noticed_however_far_the_holder_was_behind` is expected to fail.
 
 A holder that is killed before it has saved a commit holds just what it would if the other node had crashed before its own fsync, and Raft must overwrite that, as it does after many an election. No rule at the holder can tell the two apart. The only other way is to
-acknowledge a write later, once all three have it or two have saved that it committed. Every write would then wait for the slowest node or for a second round of fsyncs, and that would still not keep the write, but only name its loss. It was not built.
+acknowledge a write later, once all three have it or two have saved that it committed. That was tried, with an empty entry after each commit that a voter lacked. The holder's disk then showed the commit. But three of the simulation's stories failed:
+a handover and a clean stop left writes of unknown outcome, and a slow leader took up to 1.7 s to replace. Nearly every lone write also cost a second round of fsyncs. It was taken out again, and not refined, since it would not keep the write but only name its loss.
 `a_holder_that_is_killed_as_soon_as_a_write_is_saved_knows_that_it_was` is expected to fail.
 
 **Review.** A second independent review brought back a node whose replicas had been moved in its absence, by repair, by a drain, and by a drain after a forced recovery. The others had made a checkpoint and restarted meanwhile.
