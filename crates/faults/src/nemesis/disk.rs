@@ -35,7 +35,7 @@ impl FileKind {
 /// Flips a bit in, truncates or deletes one file of this kind. Says which, if there was one.
 pub fn damage(data: &Path, kind: FileKind, rng: &mut impl Rng) -> Result<Option<String>> {
     let mut candidates = Vec::new();
-    list(data, &mut candidates);
+    list_live(data, &mut candidates);
     candidates.retain(|file| FileKind::of(file) == Some(kind));
     candidates.sort();
     let Some(path) = candidates.choose(rng) else { return Ok(None) };
@@ -63,9 +63,13 @@ pub fn damage(data: &Path, kind: FileKind, rng: &mut impl Rng) -> Result<Option<
     }))
 }
 
-fn list(folder: &Path, files: &mut Vec<PathBuf>) {
+fn list_live(folder: &Path, files: &mut Vec<PathBuf>) {
     for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
-        if path.is_dir() { list(&path, files) } else { files.push(path) }
+        // No node reads what an earlier disk has left, so harming that would test nothing.
+        if path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("former-")) {
+            continue;
+        }
+        if path.is_dir() { list_live(&path, files) } else { files.push(path) }
     }
 }
 
