@@ -9,7 +9,9 @@
 
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, MemberId, PartitionId, Result, Term};
+use trefoil_model::{
+    ErrorKind, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
+};
 
 use crate::Log;
 use crate::disk::{Ballot, Record, Update};
@@ -31,6 +33,8 @@ pub struct Outline {
     pub committed: LogIndex,
     /// The last entry of each term after the base, oldest first.
     pub ends: Vec<LogPosition>,
+    /// Two nodes that have committed different entries, if it has heard of a fork.
+    pub fork: Option<[NodeId; 2]>,
 }
 
 impl Outline {
@@ -50,6 +54,12 @@ impl Outline {
     pub fn can_follow(&self, other: &Self) -> bool {
         let committed = self.committed.clamp(self.base.index, self.last().index);
         committed < other.base.index || other.at(committed) == self.at(committed)
+    }
+
+    /// The same, but not where the `other` log has dropped the entries that would show it.
+    pub fn is_known_to_be_within(&self, other: &Self) -> bool {
+        let committed = self.committed.clamp(self.base.index, self.last().index);
+        committed == LogIndex::default() || other.at(committed) == self.at(committed)
     }
 }
 
@@ -132,7 +142,7 @@ impl Log {
 
     /// Describes what the disk holds of a group, if anything. Reads all its entries.
     pub fn outline(&self, group: PartitionId) -> Result<Option<Outline>> {
-        let Some(Record { ballot, base, commit, last, .. }) = self.wal.record(group)? else {
+        let Some(Record { ballot, base, commit, last, fork, .. }) = self.wal.record(group)? else {
             return Ok(None);
         };
         let mut ends: Vec<LogPosition> = Vec::new();
@@ -141,7 +151,8 @@ impl Log {
             ends.pop_if(|end| end.term == position.term);
             ends.push(position);
         }
-        Ok(Some(Outline { term: Term(ballot.term), base, committed: LogIndex(commit), ends }))
+        let (term, fork) = (Term(ballot.term), fork.map(|fork| fork.sides));
+        Ok(Some(Outline { term, base, committed: LogIndex(commit), ends, fork }))
     }
 
     /// Reads an entry from the disk, whether or not it is committed.
@@ -180,7 +191,7 @@ mod tests {
             ends.push(next);
         }
         let base = position(base, base.min(1));
-        Outline { term: Term(9), base, committed: LogIndex(committed), ends }
+        Outline { term: Term(9), base, committed: LogIndex(committed), ends, fork: None }
     }
 
     #[test]

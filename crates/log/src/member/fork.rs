@@ -21,7 +21,7 @@ use crate::terms::{Fingerprint, Sample, Terms, sample_of, sampled_indexes};
 /// The finding that two members' committed entries differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fork {
-    sides: [NodeId; 2],
+    pub sides: [NodeId; 2],
     /// How often the group had been forced by then.
     forcings: u64,
 }

@@ -18,6 +18,7 @@ mod adopt;
 mod partitions;
 mod party;
 mod plan;
+mod sides;
 mod survey;
 mod waiting;
 

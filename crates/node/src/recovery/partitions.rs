@@ -13,10 +13,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Action, Catalog, Change, Partition, Step};
-use trefoil_log::Group;
+use trefoil_log::{Group, Outline, Status};
 use trefoil_model::{ErrorKind, LogPosition, MemberId, NodeId, PartitionId, Result};
 
 use super::party::{Losses, Party};
+use super::sides;
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
@@ -34,16 +35,18 @@ const ATTEMPTS: usize = 10;
 #[derive(Serialize, Deserialize)]
 struct Survey;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Standing {
     /// Whether a majority has just confirmed that it leads.
     leading: bool,
     last: LogPosition,
     fitness: Fitness,
+    /// Its log, if the group has forked.
+    forked: Option<Outline>,
 }
 
 impl Call for Survey {
-    type Reply = HashMap<PartitionId, Standing>;
+    type Reply = Result<HashMap<PartitionId, Standing>>;
     const NAME: &'static str = "survey";
 }
 
@@ -66,11 +69,14 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         let standing = async |(id, group): (PartitionId, Group)| {
             let term = group.status().borrow().term;
             let leading = group.fence(term).await.is_ok();
-            (id, leading, group.status().borrow().last)
+            let Status { last, is_forked, .. } = *group.status().borrow();
+            (id, leading, last, is_forked)
         };
         let all = join_all(host.groups().into_iter().map(standing)).await;
-        let judge =
-            move |(id, leading, last)| (id, Standing { leading, last, fitness: host.fitness(id) });
+        let judge = move |(id, leading, last, is_forked)| {
+            let forked = if is_forked { host.log.outline(id)? } else { None };
+            Ok((id, Standing { leading, last, fitness: host.fitness(id), forked }))
+        };
         blocking(move || all.into_iter().map(judge).collect()).await
     });
     handlers.serve(host, |host, Force { group, revision }| async move {
@@ -92,7 +98,7 @@ pub(super) async fn recover(
 ) -> Result<(Vec<String>, Vec<PartitionId>)> {
     let catalog = client.copy.get();
     let lost = Vec::from_iter(party.losses.nodes.iter().copied().filter(|&it| !party.has(it)));
-    let ask = async |&node: &NodeId| Some((node, peers.call(node, &Survey).await.ok()?));
+    let ask = async |&node: &NodeId| Some((node, peers.call(node, &Survey).await.ok()?.ok()?));
     let standings = join_all(catalog.nodes.keys().map(ask)).await.into_iter().flatten().collect();
     let (losses, stuck) = (&party.losses, Vec::new());
     let mut survivors = Survivors { catalog: &catalog, lost: &lost, losses, standings, stuck };
@@ -194,7 +200,7 @@ impl Survivors<'_> {
     fn verdict(&self, partition: &Partition) -> Result<Verdict> {
         let members = partition.replicas.iter().chain(&partition.leaving).map(|old| old.member);
         let (gone, left): (Vec<_>, Vec<_>) = members.partition(|&member| self.is_gone(member));
-        let standing = |node| self.standings.get(&node).map(|all| all.get(&partition.id).copied());
+        let standing = |node| self.standings.get(&node).map(|all| all.get(&partition.id));
         let left: Vec<_> = left.iter().map(|member| (member.node, standing(member.node))).collect();
         // Its leader may be one that has only just joined.
         let mut all = self.standings.values().filter_map(|all| all.get(&partition.id));
@@ -212,6 +218,14 @@ impl Survivors<'_> {
         }
         let standings = left.into_iter().filter_map(|(node, it)| Some((node, it.flatten()?)));
         let standings = Vec::from_iter(standings);
+        let forked = standings.iter().filter_map(|(node, it)| Some((*node, it.forked.as_ref()?)));
+        let forked = Vec::from_iter(forked);
+        // Only a plan sets a side aside, or looks into the logs of members that have not heard of the fork.
+        let is_given_up = self.losses.partitions.contains(&partition.id);
+        if !forked.is_empty() && (is_given_up || forked.len() < standings.len()) {
+            return Ok(Verdict::NeedsEpoch);
+        }
+        sides::check_one_is_left(partition.id, &forked)?;
         let best = standings.iter().max_by_key(|(_, it)| (it.last.term, it.last.index, it.fitness));
         // Only a plan can put one replica's log together with another's store.
         let soundest = standings.iter().map(|(_, it)| it.fitness).max();
@@ -263,7 +277,7 @@ mod tests {
         };
         let standing = |leading| {
             let (last, fitness) = (LogPosition::default(), Fitness::Whole);
-            HashMap::from([(id, Standing { leading, last, fitness })])
+            HashMap::from([(id, Standing { leading, last, fitness, forked: None })])
         };
         let standings = HashMap::from([(NodeId(2), standing(true)), (NodeId(4), standing(false))]);
         let (catalog, losses) = (&Catalog::default(), &Losses::default());

@@ -151,7 +151,7 @@ struct Posting {
 
 pub(crate) struct Host {
     pub workshop: Workshop,
-    pub(super) log: Arc<Log>,
+    pub log: Arc<Log>,
     pub(super) catalog: Arc<CatalogClient>,
     inquiry: Arc<Inquiry>,
     vitals: Vitals,
