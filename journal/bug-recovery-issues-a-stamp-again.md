@@ -29,9 +29,13 @@ too, as `test_every_statement_of_a_restored_cluster_has_a_snapshot_that_can_be_p
 **Review of that fix.** Another independent review tried, on a restored cluster with proxies for its stamps: `INSERT ... SELECT` and subqueries, `DELETE`, `TRUNCATE`, joins, cursors, prepared statements, stale reads and pins of
 their stamps on another node, `COPY TO`, `verify`, backups and their restore, the trash, and new users. All of it worked.
 
-**Still open.** Two restores of one copy know nothing of each other, and pick the same remainder one time in ten, or at worst in six. If the second has slow
-clocks, it may answer a snapshot of the first. No fix is complete: both must count microseconds from about the same stamp, so they can only share those out by
+**Two restores of one copy.** Their disks know nothing of each other, so they picked the same remainder one time in ten, or at worst in six. But their machines may know. Each node now notes its epoch's
+remainder beside its list of peers, off the data disk, before it serves. A recovery takes the remainder that has been out of use for longest on its machines, so ten in a row share none, whichever copies they are from.
+The tests are `test_restores_of_one_copy_on_the_same_machine_never_read_at_the_same_stamps` and `ten_recoveries_on_the_same_machines_share_no_stamps_whichever_copies_they_are_from`.
+
+**Still open.** Two restores on different machines have nothing in common but the copy, and the eleventh recovery must take a remainder again. If the clocks are slow then, it may answer a snapshot of the other. No fix is
+complete while stamps may not outrun time. A restore cannot tell slow clocks from right ones, so both must count microseconds from about the same stamp. They can only share those out by
 chance, and each halving of the chance halves the queries that a cluster can take.
-`a_snapshot_from_a_separate_recovery_of_the_same_copies_is_refused_with_slow_clocks` is expected to fail.
+`a_snapshot_from_a_recovery_of_the_same_copies_on_other_machines_is_refused_with_slow_clocks` and `a_snapshot_from_over_nine_recoveries_ago_is_refused_with_slow_clocks` are expected to fail.
 
 **Cost.** A cluster that has entered a new epoch takes at most 50,000 fresh snapshots a second, and any other 500,000. It used to be a million, beyond which stamps outran time. [A later fix](bug-disk-goes-back-with-its-mark.md#a-snapshot-from-the-lost-time) has halved both.

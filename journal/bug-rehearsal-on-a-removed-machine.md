@@ -21,11 +21,12 @@ they stay apart and say so. They used to retire.
 disk that missed a recovery is written off in it, while one whose copy took part has a place. So a node now asks the later epoch whether it, or a running voter
 of its own side, is a member there at another address, and stays apart if so. A sole voter asks the same. The tests are
 `test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone` and `test_a_rehearsal_at_a_lost_members_address_leaves_a_stopped_lone_node_alone`.
-The cost is that original disks which are started after a real restore on other machines always stay apart, and serve if they are a majority.
+The cost was that original disks which were started after a real restore on other machines stayed apart, and served if they were a majority.
 
-**Still open.** A node that the rehearsal has named as lost, and that starts without its majority, retires its disk and deletes nothing. It is told exactly what it
-would be told after a real recovery, where it must give way, so only an operator could say which it is.
-`test_a_rehearsal_at_a_members_address_leaves_alone_a_stopped_node_that_it_names_as_lost` is expected to fail.
+**A node that the rehearsal names as lost.** Such a node retired its disk if it started without its majority. It now gives way by itself only to copies that have the addresses of most of the catalog's voters,
+and so run in the cluster's place, or that only its `join` list leads to. Otherwise it [waits for an operator](bug-lost-machines-took-a-recovery-for-a-rehearsal.md#a-restore-in-which-every-disk-is-a-copy), and it never gives
+way to copies that were trusted with `--rehearsal`. The test is `test_a_rehearsal_at_a_members_address_leaves_alone_a_stopped_node_that_it_names_as_lost`. The cost is that after a real restore of
+fewer than most voters, a lost node that returns must be emptied by hand. The catalog now keeps the address of each removed node, which replaces the signs above.
 
 **Review.** An independent review tried a real recovery with a copy on a spare machine, after which the old machines came back. They [stayed apart](bug-lost-machines-took-a-recovery-for-a-rehearsal.md), which is now mended
 for a recovery that has any disk which was not restored.

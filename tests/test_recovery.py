@@ -47,8 +47,8 @@ def restore(node):
     trust(node)
 
 
-def trust(node):
-    trefoil("recover", "--trust-disk", node.dir / "config.toml")
+def trust(node, *flags):
+    trefoil("recover", "--trust-disk", node.dir / "config.toml", *flags)
 
 
 def restore_all(cluster, nodes=None):

@@ -13,6 +13,7 @@ import pytest
 
 from harness import eventually, faketime, readings, trefoil, wait_until
 from harness.command import spawn
+from test_old_disks import lose_a_write_unnoticed
 from test_recovery import (
     assert_everywhere,
     assert_pin_is_refused,
@@ -78,12 +79,12 @@ def stop_and_copy(cluster, nodes):
         shutil.copytree(node.data, node.dir / "copy")
 
 
-def start_copy(copy, data, seeds):
+def start_copy(copy, data, seeds, *flags):
     """Trusts a disk and starts it, from a config file that has nothing of its original's."""
     copy.dir.mkdir(exist_ok=True)
     shutil.move(data, copy.data)
     (copy.dir / "config.toml").write_text(f'data_dir = "{copy.data}"\n')
-    trust(copy)
+    trust(copy, *flags)
     join = ["--join", ",".join(f"127.0.0.1:{port}" for port in seeds)] if seeds else []
     copy.start(
         *("--data-dir", copy.data, "--base-port", copy.port, "--pid-file", copy.dir / "pid"),
@@ -573,7 +574,7 @@ def test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone(up, uns
     rehearsal = unstarted(3)
     rehearsal.node(guest).port, rehearsal.node(guest).peer_port = away.port, away.peer_port
     for node, copy in zip(original.nodes, rehearsal.nodes):
-        start_copy(copy, node.dir / "copy", [copy.peer_port for copy in rehearsal.nodes])
+        start_copy(copy, node.dir / "copy", [copy.peer_port for copy in rehearsal.nodes], "--rehearsal")
     until_whole(rehearsal)
 
     for node in live:
@@ -655,3 +656,51 @@ def test_lost_machines_that_return_give_way_to_a_real_recovery_that_had_a_copy_o
         assert "stay apart" not in node.log()[earlier:]
     for node in (lost, spare, survivor):
         assert eventually(lambda: readings.read(node)) == sorted(rows)
+
+
+def test_restores_of_one_copy_on_the_same_machine_never_read_at_the_same_stamps(up):
+    cluster = up(nodes=1)
+    stop_and_copy(cluster, cluster.nodes)
+    remainders = set()
+    for _ in range(10):
+        restore_all(cluster)
+        remainders.add(eventually(lambda: cluster.value("SELECT trefoil_snapshot()")) % 20)
+    assert len(remainders) == 10
+
+
+@pytest.mark.parametrize("forks_the_catalog", [False, True])
+def test_a_recovery_does_not_choose_between_two_sides_of_a_fork_that_are_both_left(cluster, forks_the_catalog):
+    forgetful, holder, ignorant = cluster.nodes
+    lose_a_write_unnoticed(cluster, forks_the_catalog)
+    eventually(lambda: readings.copy(ignorant, readings.grid(range(20, 21))))
+    holder.start()
+    for node in (holder, ignorant):
+        wait_until(lambda: "the group has forked" in node.log(), f"{node} has heard of the fork")
+
+    forgetful.kill()
+    refusal = recover(holder, forgetful, check=False)
+    assert "nodes 2 and 3 may be on different sides" in refusal.stderr, refusal.stdout
+    ignorant.kill()
+    recover(holder, forgetful, ignorant)
+    assert eventually(lambda: readings.read(holder)) == sorted(readings.grid(10))
+
+
+def test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_writes(up):
+    cluster = up(grace="2s", log_tail="1KiB")
+    forgetful, holder, ignorant = cluster.nodes
+    lose_a_write_unnoticed(cluster, forks_the_catalog=False)
+    [folder] = (holder.data / "replicas").iterdir()
+    added = cluster.add_node()
+    eventually(lambda: ignorant.value("SELECT trefoil_snapshot()"))
+    trefoil("drain", holder.number, "--url", ignorant.url)
+    for second in range(20, 40):
+        write(ignorant, readings.grid([second]))
+    eventually(lambda: ignorant.sql("CHECKPOINT"))
+    until_logs_begin_after(cluster, 20)
+    holder.start()
+    wait_until(lambda: problems(ignorant, "lost_writes"), "its node keeps the replica")
+
+    cluster.kill([forgetful, added])
+    recover(ignorant, forgetful, added)
+    eventually(lambda: holder.value("SELECT trefoil_snapshot()"))
+    assert list(holder.data.glob(f"former-*/replicas/{folder.name}"))

@@ -28,7 +28,7 @@ const READ_STEP: i64 = 20;
 /// An epoch's stamps to read at differ from those of the first, and of so many before it.
 const EPOCHS_AVOIDED: usize = 4;
 
-/// The stamps at which the queries of an epoch read: every `step`th, from `offset` on.
+/// The stamps at which the queries of an epoch read: every `step`th, with one `remainder`.
 ///
 /// A restored cluster cannot know which stamps it has issued and forgotten, and clocks that are slow lead it
 /// over those again. So the stamps that clients may pin say which epoch they are of.
@@ -36,31 +36,45 @@ const EPOCHS_AVOIDED: usize = 4;
 pub struct ReadStamps {
     /// The distance from each to the next.
     pub step: i64,
-    offset: i64,
+    /// What is left of each when it is divided by the step.
+    pub remainder: i64,
 }
 
 impl ReadStamps {
     /// The first that is not below `stamp`.
     pub fn from(self, stamp: Stamp) -> Stamp {
-        Stamp(stamp.0 + (self.offset - stamp.0).rem_euclid(self.step))
+        Stamp(stamp.0 + (self.remainder - stamp.0).rem_euclid(self.step))
     }
 
     /// Every second one of these, from the first or from the second on.
     pub(crate) fn half(self, is_second: bool) -> Self {
-        Self { step: 2 * self.step, offset: self.offset + self.step * i64::from(is_second) }
+        Self { step: 2 * self.step, remainder: self.remainder + self.step * i64::from(is_second) }
     }
 
     pub(crate) fn contains(self, stamp: Stamp) -> bool {
-        stamp.0.rem_euclid(self.step) == self.offset
+        stamp.0.rem_euclid(self.step) == self.remainder
     }
+}
+
+/// What kind of disks a recovery was made from. Where they differ, the later kind here counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Basis {
+    /// Only disks that an operator had trusted. Their originals may still be in use.
+    #[default]
+    Copies,
+    /// A disk that the earlier epoch was running on, so that epoch is over.
+    Originals,
+    /// Copies that an operator has said are only for a rehearsal.
+    Rehearsal,
 }
 
 /// An epoch, as the random ids of the recoveries that led to it. A new cluster has had none.
 ///
 /// A count would not do: two recoveries that were made from the same copy would have the same one.
-/// Beside them are the ids of the first user's passwords, for those recoveries that rested on nothing else.
+/// Beside them are the ids of the first user's passwords, for those recoveries that rested on nothing else, and
+/// the basis of each recovery.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Epoch(Vec<u64>, Vec<u64>);
+pub struct Epoch(Vec<u64>, Vec<u64>, Vec<Basis>);
 
 impl Epoch {
     /// How many recoveries led to it.
@@ -87,13 +101,42 @@ impl Epoch {
             let chosen = free().nth((id % free().count() as u64) as usize);
             taken.push(chosen.expect("it is within the count"));
         }
-        let later = |&offset| ReadStamps { step: READ_STEP, offset };
-        taken.last().map_or(ReadStamps { step: 2, offset: 0 }, later)
+        let later = |&remainder| ReadStamps { step: READ_STEP, remainder };
+        taken.last().map_or(ReadStamps { step: 2, remainder: 0 }, later)
     }
 
     /// The epoch that a recovery with this random id begins.
     pub fn next(&self, id: u64) -> Self {
-        Self([&self.0[..], &[id]].concat(), self.1.clone())
+        Self(
+            [&self.0[..], &[id]].concat(),
+            self.1.clone(),
+            [&self.2[..], &[Basis::default()]].concat(),
+        )
+    }
+
+    /// An id for the next epoch, close to a `random` one, whose stamps to read at have been out of use for
+    /// longest. Each machine remembers the remainders that were `used` on it, the latest last.
+    pub fn next_id(&self, random: u64, used: &[&[i64]]) -> u64 {
+        let idle_for = |id: &u64| {
+            let remainder = self.next(*id).read_stamps().remainder;
+            let ages =
+                used.iter().filter_map(|all| all.iter().rev().position(|&it| it == remainder));
+            ages.min().unwrap_or(usize::MAX)
+        };
+        let ids = (0..READ_STEP as u64).map(|more| random.wrapping_add(more));
+        ids.max_by_key(idle_for).expect("there are some")
+    }
+
+    /// Notes what the last recovery was made from.
+    pub fn note_basis(&mut self, basis: Basis) {
+        self.2.last_mut().into_iter().for_each(|last| *last = basis);
+    }
+
+    /// The basis of the recovery that led here from an `earlier` epoch. All that follows a rehearsal is one too.
+    pub fn basis_after(&self, earlier: &Self) -> Basis {
+        let since = self.2.get(earlier.number()..).unwrap_or_default();
+        let rehearsal = since.iter().find(|&&it| it == Basis::Rehearsal);
+        rehearsal.or(since.first()).copied().unwrap_or_default()
     }
 
     /// Notes which of the first user's passwords the last recovery was ordered with.
@@ -130,8 +173,8 @@ impl Catalog {
             voters: _,
             leaving_voters: _,
             nodes_version: _,
-            ended_epochs: _,
             // These hold as they are.
+            removed_addresses: _,
             expected_nodes: _,
             partitions_placed: _,
             users: _,
@@ -279,8 +322,37 @@ mod tests {
     }
 
     #[test]
+    fn ten_recoveries_on_the_same_machines_share_no_stamps_whichever_copies_they_are_from() {
+        for random in 0..100 {
+            for chain in [1, 3, 10] {
+                let (mut epoch, mut used) = (Epoch::default(), Vec::new());
+                for turn in 0..10 {
+                    let copy = if turn % chain == 0 { Epoch::default() } else { epoch };
+                    epoch = copy.next(copy.next_id(random, &[&[], &used]));
+                    assert!(!used.contains(&epoch.read_stamps().remainder));
+                    used.push(epoch.read_stamps().remainder);
+                }
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a stamp is issued again")]
+    fn a_snapshot_from_over_nine_recoveries_ago_is_refused_with_slow_clocks() {
+        let mut catalog = restored_with_slow_clocks(&catalog_with_windows(1), 0);
+        let (pin, mut used) = (read_stamp(&catalog, at(1990)), Vec::new());
+        for random in 0..10 {
+            used.push(catalog.epoch.read_stamps().remainder);
+            catalog = restored_with_slow_clocks(&catalog, catalog.epoch.next_id(random, &[&used]));
+            let outcome = catalog.check_pin_is_of_this_epoch(pin, at(2000));
+            assert!(outcome.is_err(), "a stamp is issued again");
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "two recoveries issue the same stamp")]
-    fn a_snapshot_from_a_separate_recovery_of_the_same_copies_is_refused_with_slow_clocks() {
+    fn a_snapshot_from_a_recovery_of_the_same_copies_on_other_machines_is_refused_with_slow_clocks()
+    {
         let restored = |id| restored_with_slow_clocks(&catalog_with_windows(1), id);
         let pin = read_stamp(&restored(0), at(1990));
         for id in 1..100 {

@@ -33,7 +33,7 @@ pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;
 pub use capacity::{Usage, is_current};
 pub use change::{Applicant, Change, table_was_dropped};
-pub use epoch::{Epoch, ReadStamps};
+pub use epoch::{Basis, Epoch, ReadStamps};
 pub use ledger::{Excerpt, Ledger};
 pub use placement::{REPLICAS, ShardPlan, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};

@@ -29,7 +29,10 @@ impl Catalog {
                 .error(format!("node {node} has not been drained"))
                 .with_hint(format!("Run `trefoil drain {node}` first.")));
         }
-        Arc::make_mut(entry).addresses = Addresses::default();
+        let Addresses { peer, .. } = std::mem::take(&mut Arc::make_mut(entry).addresses);
+        if !peer.is_empty() {
+            self.removed_addresses.insert(node, peer);
+        }
         self.nodes_version = self.version + 1;
         Ok(())
     }

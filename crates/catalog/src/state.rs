@@ -46,9 +46,8 @@ pub struct Catalog {
     pub capacities: BTreeMap<NodeId, u64>,
     /// The epoch that this catalog belongs to. Its version means nothing in any other.
     pub epoch: Epoch,
-    /// The ids of the earlier epochs that are known to be over: the recovery from each had one of its own
-    /// disks, and not only copies, so it was no rehearsal.
-    pub ended_epochs: Vec<u64>,
+    /// The peer address that each node had when it was last removed. Join lists may still name it.
+    pub removed_addresses: BTreeMap<NodeId, String>,
     /// The stamp of the last forced recovery. No snapshot up to it can be read.
     pub recovered: Stamp,
     /// The stamp of the last change.

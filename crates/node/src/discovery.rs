@@ -10,8 +10,7 @@
 //! answers, it copies the catalog of any node that has a later one with other voters.
 //!
 //! Introductions are the only thing that passes between epochs. They are how a node that has missed
-//! a forced recovery learns that its disk is out of date. But a node whose own side has a majority, and has
-//! been serving, does not give way: the recovery was then made on a node that was only cut off, or on copies.
+//! a forced recovery learns of it, and it then [decides](crate::apart) whether its disk is out of date.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,16 +24,14 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use trefoil_catalog::{Applicant, Catalog, Epoch};
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Severity};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
 
+use crate::apart::{Apart, describe_rival};
 use crate::catalog::client::{CatalogClient, Past};
 use crate::catalog::copy::{Update, Whole};
 use crate::catalog::voter::Voter;
-use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
-use crate::report::Notices;
-use crate::threads::blocking;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
@@ -44,14 +41,6 @@ const PAUSE_PER_NODE: Duration = Duration::from_millis(5);
 /// How many silent nodes are looked for at a time. The catalog's voters come first.
 const MOST_SOUGHT: usize = 16;
 const MOST_HINTS: usize = 4096;
-/// The small file with an epoch of this node's, and a later one that it has refused to give way to.
-const APART: &str = "apart";
-
-/// The later epoch that a node which is in `own` has refused to give way to, if any.
-pub(crate) fn refused_epoch(disk: &Disk, own: &Epoch) -> Result<Option<Epoch>> {
-    let apart: Option<(Epoch, Epoch)> = disk.load(APART)?;
-    Ok(apart.filter(|(then, _)| then == own).map(|(_, refused)| refused))
-}
 
 /// Tells whoever is at an address who is calling, and asks the same.
 #[derive(Serialize, Deserialize)]
@@ -75,36 +64,6 @@ impl Call for CopyCatalog {
     const NAME: &'static str = "copy-catalog-with-other-voters";
 }
 
-/// Asks whether any of these members is part of the answerer's cluster, at another address than this, while
-/// the epoch with this id may still go on.
-#[derive(Serialize, Deserialize)]
-struct HasCopies(u64, Vec<(MemberId, String)>);
-
-impl Call for HasCopies {
-    type Reply = bool;
-    const NAME: &'static str = "has-copies";
-    const TIMEOUT: Duration = Duration::from_secs(2);
-}
-
-/// Whether the `other` node, which answers at an address from a later epoch, is one of a set of copies. Nothing
-/// if it has ceased to answer.
-///
-/// It is if a member that is `running` in this epoch has a place in that one too, at another address. Such a
-/// disk has not missed the recovery: a copy of it took part. But a recovery that had an original disk too was
-/// real. It also is if the node has been removed from this cluster, and only a join list still leads there.
-pub(crate) async fn is_rehearsal(
-    peers: &Arc<Peers>,
-    catalog: &Catalog,
-    (other, address): (MemberId, &str),
-    running: Vec<(MemberId, String)>,
-) -> Option<bool> {
-    let is_listed = catalog.nodes.values().any(|entry| entry.addresses.peer == address);
-    if other == peers.me || (!is_listed && catalog.is_removed(other.node)) {
-        return Some(true);
-    }
-    peers.call_at(address, &HasCopies(catalog.epoch.id(), running)).await.ok()
-}
-
 /// What a node says about itself to any node of its cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Introduction {
@@ -117,8 +76,12 @@ pub(crate) struct Introduction {
     pub leads_catalog: bool,
     /// Whether it is waiting for a [forced recovery](crate::recovery).
     pub is_suspended: bool,
+    /// Whether it waits as a copy that an operator has trusted only for a rehearsal.
+    pub is_rehearsal: bool,
     /// Whether this process has looked for a later epoch, found none, and heard from a leader of its own.
     pub has_served: bool,
+    /// The later epochs for which it is waiting for an operator.
+    pub disputed: Vec<Epoch>,
     /// The nodes with unknown disks that have just asked it for admission.
     pub applicants: Vec<(Applicant, Past)>,
     /// Where it has found other nodes, and where it expects the catalog's voters.
@@ -137,10 +100,8 @@ pub(crate) struct Discovery {
     hints: Mutex<BTreeSet<(NodeId, String)>>,
     hinted: Notify,
     has_looked: AtomicBool,
-    /// What the file [`APART`] says.
-    apart: Mutex<Option<(Epoch, Epoch)>>,
-    disk: Arc<Disk>,
-    notices: Arc<Notices>,
+    is_rehearsal: bool,
+    pub apart: Apart,
 }
 
 impl Discovery {
@@ -149,12 +110,11 @@ impl Discovery {
         peers: Arc<Peers>,
         client: Arc<CatalogClient>,
         voter: Arc<Voter>,
-        (disk, notices): (Arc<Disk>, Arc<Notices>),
+        (apart, is_rehearsal): (Apart, bool),
         handlers: &mut Handlers,
-    ) -> Result<Arc<Self>> {
+    ) -> Arc<Self> {
         let (address, seeds) = (config.advertise.peer.clone(), config.join.clone());
         let (found, hints, hinted, has_looked) = Default::default();
-        let apart = Mutex::new(disk.load(APART)?);
         let discovery = Arc::new(Self {
             peers,
             client,
@@ -165,9 +125,8 @@ impl Discovery {
             hints,
             hinted,
             has_looked,
+            is_rehearsal,
             apart,
-            disk,
-            notices,
         });
         handlers.serve(&discovery, |discovery, Introduce { node, address }| async move {
             discovery.note_hint(node, address);
@@ -177,15 +136,7 @@ impl Discovery {
             let catalog = discovery.client.copy.get();
             (catalog.epoch == epoch && catalog.voters != voters).then(|| catalog.into())
         });
-        handlers.serve(&discovery, |discovery, HasCopies(epoch, members)| async move {
-            let catalog = discovery.client.copy.get();
-            let has_moved = |(member, address): &(MemberId, String)| {
-                let entry = catalog.nodes.get(&member.node).filter(|it| it.member == *member);
-                entry.is_some_and(|it| it.disk != 0 && it.addresses.peer != *address)
-            };
-            !catalog.ended_epochs.contains(&epoch) && members.iter().any(has_moved)
-        });
-        Ok(discovery)
+        discovery
     }
 
     pub fn introduction(&self) -> Introduction {
@@ -204,8 +155,10 @@ impl Discovery {
             version: catalog.version,
             leads_catalog: self.voter.role().1,
             is_suspended,
+            is_rehearsal: self.is_rehearsal,
             has_served: self.has_looked.load(Relaxed)
                 && self.client.copy.settled().borrow().is_some(),
+            disputed: self.apart.disputed(),
             applicants: self.client.applicants(),
             hints: hints.into_iter().collect(),
         }
@@ -268,8 +221,9 @@ impl Discovery {
             if let Err(superseded) = self.look_for(&silent, &catalog, &mut rivals).await {
                 return superseded;
             }
-            self.has_looked.store(true, Relaxed);
-            let longest = if silent.is_empty() { IDLE_PAUSE } else { LONGEST_PAUSE };
+            self.has_looked.store(!self.apart.is_waiting(), Relaxed);
+            let is_idle = silent.is_empty() || self.apart.is_waiting();
+            let longest = if is_idle { IDLE_PAUSE } else { LONGEST_PAUSE };
             let is_as_before = sought.as_ref() == Some(&silent);
             pause = if is_as_before { (pause * 2).min(longest) } else { SHORTEST_PAUSE };
             sought = Some(silent);
@@ -296,13 +250,16 @@ impl Discovery {
             expected.extend(self.seeds());
         }
         let mut answers = self.ask(expected.iter().cloned().chain(hinted));
-        let mut is_split = false;
+        let (mut is_split, was_waiting) = (false, self.apart.is_waiting());
         while let Some((address, answer)) = answers.next().await {
             let Introduction { member: MemberId { node, .. }, epoch, .. } = &answer;
             if *epoch == catalog.epoch {
                 // A copy of a node's disk may have been started elsewhere, and must not replace it.
                 if !answer.is_suspended {
                     self.note(&answer);
+                    if !answer.disputed.is_empty() && !self.apart.is_waiting() {
+                        self.apart.judge(self, None).await?;
+                    }
                     if self.peers.is_suspect(*node) {
                         self.peers.relocate(answer.member, &answer.address);
                     }
@@ -313,64 +270,19 @@ impl Discovery {
             } else if epoch.follows(&catalog.epoch) {
                 // Nor may a cluster that was restored from such copies end the one that they are of.
                 if expected.contains(&address) {
-                    self.give_way_or_stay_apart((&answer, &address), catalog).await?;
+                    self.apart.judge(self, Some((&address, *node, epoch))).await?;
                     is_split = true;
                 }
             } else if !catalog.epoch.follows(epoch) && rivals.insert(epoch.id()) {
-                tracing::error!("{}", describe_rival(&answer, &catalog.epoch));
+                tracing::error!("{}", describe_rival(*node, epoch, &catalog.epoch));
             }
         }
         if !is_split {
-            self.notices.withdraw(APART);
+            self.apart.note_silence();
         }
-        Ok(())
-    }
-
-    /// Whether this node has refused to give way to an epoch, or to one that led to it.
-    pub fn stays_apart_from(&self, other: &Epoch) -> bool {
-        self.apart.lock().as_ref().is_some_and(|(own, refused)| {
-            *own == self.client.copy.get().epoch && (other == refused || other.follows(refused))
-        })
-    }
-
-    /// Fails if this node must give way to one that is in a later epoch. A refusal is saved, so that it
-    /// outlasts an election or a restart.
-    async fn give_way_or_stay_apart(
-        &self,
-        (other, address): (&Introduction, &str),
-        catalog: &Catalog,
-    ) -> Result<()> {
-        let mut message = describe_rival(other, &catalog.epoch);
-        let is_usurper = other.epoch.rests_on_replaced_password(catalog);
-        if is_usurper {
-            message +=
-                "; that node was recovered with a password that had been replaced on this side";
+        if was_waiting {
+            self.apart.judge(self, None).await?;
         }
-        if !self.stays_apart_from(&other.epoch) {
-            let voters = catalog.voters.iter().filter_map(|it| self.peers.address_of(it.node));
-            let mut side: Vec<_> = self.ask(voters).map(|(_, answer)| answer).collect().await;
-            side.push(self.introduction());
-            side.retain(|it| it.epoch == catalog.epoch && !it.is_suspended);
-            let voting =
-                catalog.voters.iter().filter(|&&voter| side.iter().any(|it| it.member == voter));
-            let has_served =
-                voting.count() > catalog.voters.len() / 2 && side.iter().any(|it| it.has_served);
-            if !has_served && !is_usurper {
-                let running = side.into_iter().map(|it| (it.member, it.address)).collect();
-                match is_rehearsal(&self.peers, catalog, (other.member, address), running).await {
-                    Some(true) => {}
-                    Some(false) => return Err(superseded_by(other)),
-                    None => return Ok(()),
-                }
-            }
-            tracing::error!("{message}");
-            let (disk, apart) = (self.disk.clone(), (catalog.epoch.clone(), other.epoch.clone()));
-            *self.apart.lock() = Some(apart.clone());
-            if let Err(error) = blocking(move || disk.save(APART, &apart)).await {
-                tracing::warn!("cannot save that this node stays apart: {error}");
-            }
-        }
-        self.notices.post(APART, Severity::Unhealthy.problem("recovered_apart", message));
         Ok(())
     }
 
@@ -396,18 +308,7 @@ fn is_voter(catalog: &Catalog, node: NodeId) -> bool {
     catalog.voters.iter().chain(&catalog.leaving_voters).any(|voter| voter.node == node)
 }
 
-pub(crate) fn superseded_by(Introduction { member, epoch, .. }: &Introduction) -> Error {
-    let node = member.node;
-    ErrorKind::StaleDisk.error(format!(
-        "the cluster has been recovered without this disk: node {node} is in {epoch}"
-    ))
-}
-
-/// Both sides may have acknowledged writes, so neither gives way to the other by itself.
-fn describe_rival(Introduction { member, epoch, .. }: &Introduction, own: &Epoch) -> String {
-    format!(
-        "node {} is in {epoch} and this node in {own}, which come from separate recoveries or have both \
-         been serving, and stay apart; empty the disks on the side that is to be given up",
-        member.node
-    )
+pub(crate) fn superseded_by(epoch: &Epoch) -> Error {
+    ErrorKind::StaleDisk
+        .error(format!("the cluster has been recovered without this disk, and is in {epoch}"))
 }

@@ -13,7 +13,7 @@
 //! backups/      hard links to the files that a backup has yet to send
 //! suspended     present while the node waits for a forced recovery
 //! recovery      the plan of the last forced recovery
-//! apart         a later epoch that the node has refused to give way to
+//! apart         the later epochs that the node has refused to give way to, or disputes
 //! retired       present from when the disk is found old or damaged until the node has a new name
 //! former-*/     what the disk held before that, until the cluster is known to have it all
 //! apply-delay   put there by an operator, to rehearse lag

@@ -11,6 +11,7 @@
 #![recursion_limit = "256"]
 
 mod acquaintances;
+mod apart;
 mod backup;
 mod bad_sector;
 mod catalog;
@@ -44,6 +45,7 @@ mod vital;
 mod write;
 
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,6 +61,7 @@ use trefoil_query::{Engine, EngineOptions, WorkerCommand};
 use trefoil_resources::Share;
 
 use crate::acquaintances::Acquaintances;
+use crate::apart::Apart;
 pub use crate::backup::check_place;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
@@ -82,6 +85,7 @@ pub use crate::renew::{finish_retiring, trust_disk};
 use crate::replica::host::{Host, Workshop};
 use crate::replica::scrub::keep_scrubbing;
 use crate::replica::seal::{keep_fetching_stragglers, keep_sealing};
+use crate::report::Notices;
 use crate::sole_voter::Inquiry;
 use crate::threads::Threads;
 use crate::vital::Vitals;
@@ -208,7 +212,7 @@ async fn assemble(
         peers_files.iter().for_each(|file| _ = std::fs::remove_file(file));
     }
     let known_peers = Acquaintances::latest(&peers_files, identity.cluster);
-    for file in peers_files {
+    for file in peers_files.clone() {
         vitals.spawn("noting peers", acquaintances::keep_noting(file, identity, copy.clone()));
     }
     let peers =
@@ -230,7 +234,8 @@ async fn assemble(
     vitals.spawn("the log", log.failed().map(Err));
     let log = Arc::new(log);
 
-    let footing = Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
+    let footing =
+        Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone(), peers_files };
     let (cluster, handlers) =
         take_part(&config, &applicant, footing, known_peers, threads, cores, vitals).await?;
     let notices = cluster.reporter.notices.clone();
@@ -279,6 +284,7 @@ struct Footing {
     copy: Arc<CatalogCopy>,
     peers: Arc<Peers>,
     log: Arc<Log>,
+    peers_files: Vec<PathBuf>,
 }
 
 /// Starts all that lies below SQL, and returns it with the calls that it serves.
@@ -292,7 +298,8 @@ async fn take_part(
     vitals: &Vitals,
 ) -> Result<(ClusterHandle, Arc<Handlers>)> {
     let suspension = recovery::prepare(&footing).await?;
-    let Footing { disk, copy, peers, log } = footing;
+    let Footing { disk, copy, peers, log, peers_files } = footing;
+    let remainders = recovery::past_epochs::note(&peers_files, peers.cluster, &copy.get().epoch);
     let (me, leaders) = (peers.me, Leaders::new(peers.clone()));
     let mut handlers = Handlers::default();
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
@@ -301,7 +308,18 @@ async fn take_part(
     let group = config.stamp_group.unwrap_or(trefoil_catalog::STAMP_GROUP);
     let catalog =
         CatalogClient::start(copy.clone(), leaders.clone(), refusal, group, &mut handlers, vitals);
-    let remembered = (known_peers, discovery::refused_epoch(&disk, &copy.get().epoch)?);
+    let notices = Arc::<Notices>::default();
+    let apart = Apart::serve(catalog.clone(), (disk.clone(), notices.clone()), &mut handlers)?;
+    let stance = (apart, suspension.is_some_and(recovery::Suspension::is_rehearsal));
+    let discovery = Discovery::serve(
+        config,
+        peers.clone(),
+        catalog.clone(),
+        voter.clone(),
+        stance,
+        &mut handlers,
+    );
+    let remembered = (known_peers, discovery.clone());
     let inquiry = Inquiry::serve(config, remembered, (log.clone(), catalog.clone()), &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =
@@ -317,16 +335,13 @@ async fn take_part(
         partition => replicas.group(partition),
     };
     net::leaders::serve(peers.clone(), member_of, &mut handlers);
-    let reporter =
-        report::serve(peers.clone(), log.clone(), voter.clone(), host.clone(), &mut handlers);
-    let discovery = Discovery::serve(
-        config,
+    let reporter = report::serve(
         peers.clone(),
-        catalog.clone(),
+        log.clone(),
         voter.clone(),
-        (disk.clone(), reporter.notices.clone()),
+        (host.clone(), notices),
         &mut handlers,
-    )?;
+    );
     let parts = Parts {
         disk: disk.clone(),
         log: log.clone(),
@@ -335,6 +350,7 @@ async fn take_part(
         host: host.clone(),
         discovery,
         applicant: applicant.clone(),
+        remainders,
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
     upgrade::serve(&disk, &mut handlers);

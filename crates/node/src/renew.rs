@@ -262,13 +262,14 @@ pub(crate) fn beside_mark(config: &Config, name: &str) -> Result<Option<PathBuf>
 ///
 /// This is for restoring a cluster from copies of its disks. The node then waits for the others, and
 /// they begin a new epoch with the most that any of them has. What was saved later than that is lost.
-pub fn trust_disk(config: &Config) -> Result<()> {
+/// The copies of a rehearsal deal only with one another, and no other node gives way to them.
+pub fn trust_disk(config: &Config, is_rehearsal: bool) -> Result<()> {
     let disk = Disk::open(&config.data_dir)?;
     if join::Identity::load(&disk)?.is_none() {
         let empty = format!("{} holds no node's data", config.data_dir.display());
         return Err(ErrorKind::InvalidParameter.error(empty));
     }
-    recovery::suspend(&disk)?;
+    recovery::suspend(&disk, is_rehearsal)?;
     disk.forget(FILE)
 }
 

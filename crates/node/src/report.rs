@@ -35,8 +35,9 @@ impl Call for Report {
 pub(crate) struct Notices(Mutex<BTreeMap<String, Problem>>);
 
 impl Notices {
-    pub fn post(&self, key: &str, problem: Problem) {
-        self.0.lock().insert(key.into(), problem);
+    /// Returns whether it is the first under its key.
+    pub fn post(&self, key: &str, problem: Problem) -> bool {
+        self.0.lock().insert(key.into(), problem).is_none()
     }
 
     pub fn withdraw(&self, key: &str) {
@@ -58,11 +59,10 @@ pub(crate) fn serve(
     peers: Arc<Peers>,
     log: Arc<Log>,
     voter: Arc<Voter>,
-    host: Arc<Host>,
+    (host, notices): (Arc<Host>, Arc<Notices>),
     handlers: &mut Handlers,
 ) -> Arc<Reporter> {
     let (workers, started) = (WorkerProcesses::default(), Instant::now());
-    let notices = Arc::default();
     let reporter = Arc::new(Reporter { peers, log, voter, host, workers, notices, started });
     handlers.serve(&reporter, |reporter, Report| async move { reporter.report() });
     reporter

@@ -14,12 +14,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 use trefoil_catalog::{Catalog, Epoch, PartitionKey};
 use trefoil_log::{Group, Hold, Log, RunMark};
-use trefoil_model::{ErrorKind, MemberId, Result};
+use trefoil_model::{MemberId, Result};
 
 use crate::acquaintances::Acquaintances;
 use crate::catalog::client::CatalogClient;
+use crate::discovery::Discovery;
 use crate::net::call::{Call, Handlers};
-use crate::{Config, discovery, join};
+use crate::{Config, join};
 
 /// After a reboot, a cluster that has gone on without this disk is given this long to call.
 const LISTEN_FOR: Duration = Duration::from_secs(2);
@@ -43,19 +44,18 @@ pub(crate) struct Inquiry {
     seeds: Vec<String>,
     /// What the node had noted of its cluster when it started.
     known: Option<Acquaintances>,
-    /// A later epoch that it [stays apart](crate::discovery) from.
-    refused: Option<Epoch>,
+    discovery: Arc<Discovery>,
 }
 
 impl Inquiry {
     pub fn serve(
         config: &Config,
-        (known, refused): (Option<Acquaintances>, Option<Epoch>),
+        (known, discovery): (Option<Acquaintances>, Arc<Discovery>),
         (log, client): (Arc<Log>, Arc<CatalogClient>),
         handlers: &mut Handlers,
     ) -> Arc<Self> {
         let (address, seeds) = (config.advertise.peer.clone(), config.join.clone());
-        let inquiry = Arc::new(Self { log, client, address, seeds, known, refused });
+        let inquiry = Arc::new(Self { log, client, address, seeds, known, discovery });
         handlers.serve(&inquiry, |it, Recall(member)| async move {
             let (me, epoch) = (it.client.peers().me, it.client.copy.get().epoch.clone());
             Ok((me, epoch, it.log.heard_from(member).await?))
@@ -169,21 +169,11 @@ impl Inquiry {
         let Ok(Ok((peer, epoch, heard))) = peers.call_at(address, &Recall(peers.me)).await else {
             return Ok(false);
         };
-        let catalog = self.client.copy.get();
-        let own = &catalog.epoch;
-        let is_apart = self.refused.as_ref().is_some_and(|it| epoch == *it || epoch.follows(it))
-            || epoch.rests_on_replaced_password(&catalog);
-        if epoch == *own {
+        let own = self.client.copy.get().epoch.clone();
+        if epoch == own {
             self.log.check_against(peer, heard).await?;
-        } else if epoch.follows(own) && !is_apart && !self.client.is_suspended() {
-            let (node, running) = (peer.node, vec![(peers.me, self.address.clone())]);
-            match discovery::is_rehearsal(peers, &catalog, (peer, address), running).await {
-                Some(false) => {}
-                verdict => return Ok(verdict.is_some()),
-            }
-            return Err(ErrorKind::StaleDisk.error(format!(
-                "the cluster has been recovered without this disk: node {node} is in {epoch}"
-            )));
+        } else if epoch.follows(&own) && !self.client.is_suspended() {
+            self.discovery.apart.judge(&self.discovery, Some((address, peer.node, &epoch))).await?;
         }
         Ok(true)
     }

@@ -31,6 +31,11 @@ pub struct Options {
     #[arg(long, group = "what", value_name = "FILE", conflicts_with_all = ["lost", "lost_partitions"])]
     trust_disk: Option<PathBuf>,
 
+    /// With --trust-disk, for every copy: these are only to rehearse a restore. They deal only with
+    /// one another, and the cluster that they came from never gives way to them or waits for them.
+    #[arg(long, requires = "trust_disk", conflicts_with_all = ["lost", "lost_partitions"])]
+    rehearsal: bool,
+
     #[command(flatten)]
     client: client::Options,
 }
@@ -56,12 +61,12 @@ fn clause(keyword: &str, numbers: &[impl ToString]) -> String {
 }
 
 pub async fn run(
-    Options { lost, lost_partitions, trust_disk, client: options }: Options,
+    Options { lost, lost_partitions, trust_disk, rehearsal, client: options }: Options,
 ) -> Result<()> {
     let done: Vec<String> = match trust_disk {
         Some(file) => {
             let config = Settings::read(&file)?.config()?;
-            trefoil_node::trust_disk(&config)?;
+            trefoil_node::trust_disk(&config, rehearsal)?;
             vec![format!("the node will start from {} as it is", config.data_dir.display())]
         }
         None => {

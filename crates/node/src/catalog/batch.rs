@@ -135,7 +135,7 @@ impl Batcher {
         wanted: StampsWanted,
     ) -> Result<Grant> {
         let Self { client, lane, tier, witnesses, swapped_until, .. } = self;
-        client.check_not_suspended()?;
+        client.check_may_ask()?;
         let (grant, update) = if route.proxies.is_empty() {
             ask_leader(client, witnesses, catalog, &wanted).await?
         } else {

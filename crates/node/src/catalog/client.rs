@@ -76,6 +76,8 @@ pub(crate) struct CatalogClient {
     pub ledger: RwLock<Ledger>,
     /// What every request is told, once the node is waiting for a forced recovery.
     refusal: Mutex<Option<Error>>,
+    /// What they are told while the node [cannot know](crate::apart) whether its cluster has been replaced.
+    withheld: Mutex<Option<Error>>,
     /// Who has asked to be admitted, and when.
     applicants: Mutex<VecDeque<(Applicant, Past, Instant)>>,
     pub(super) leaders: Arc<Leaders>,
@@ -103,12 +105,13 @@ impl CatalogClient {
         let (proxied, proxying): (_, Vec<_>) =
             (0..PROXY_TIERS).map(|_| mpsc::channel(QUEUE)).unzip();
         let (reopeners, reopening) = mpsc::channel(QUEUE);
-        let (ledger, applicants, hurry) = Default::default();
+        let (ledger, withheld, applicants, hurry) = Default::default();
         let refusal = Mutex::new(refusal);
         let client = Arc::new(Self {
             copy,
             ledger,
             refusal,
+            withheld,
             applicants,
             leaders,
             stamp_group,
@@ -138,7 +141,7 @@ impl CatalogClient {
             // To a recovery, its disk is as empty as any.
             client
                 .note_applicant(&applicant, if past == Past::Rival { Past::Nothing } else { past });
-            client.check_not_suspended()?;
+            client.check_may_ask()?;
             // A replacement that asks for a node's number at a new address says the same of that node's disk.
             let holder = applicant.node.and_then(|node| catalog.nodes.get(&node));
             let displaced = holder.filter(|_| is_new).map(|holder| holder.member);
@@ -214,8 +217,14 @@ impl CatalogClient {
         self.refusal.lock().is_some()
     }
 
-    pub(super) fn check_not_suspended(&self) -> Result<()> {
-        self.refusal.lock().clone().map_or(Ok(()), Err)
+    /// Refuses every request for now, or ceases to.
+    pub fn withhold(&self, refusal: Option<Error>) {
+        *self.withheld.lock() = refusal;
+    }
+
+    pub(super) fn check_may_ask(&self) -> Result<()> {
+        let refusal = self.refusal.lock().clone();
+        refusal.or_else(|| self.withheld.lock().clone()).map_or(Ok(()), Err)
     }
 
     /// The nodes that are asking this one for admission.
@@ -355,7 +364,7 @@ impl CatalogClient {
     }
 
     async fn petition(&self, wish: Wish) -> Result<(), Unconfirmed> {
-        self.check_not_suspended().map_err(|error| Unconfirmed { maybe_done: false, error })?;
+        self.check_may_ask().map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let catalog = self.copy.get();
         let petition = Petition { version: catalog.version, wish };
         let (_, update) = self.leaders.ask(&Electorate::from(&*catalog), &petition).await?;

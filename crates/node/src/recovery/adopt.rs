@@ -26,7 +26,7 @@ pub(crate) async fn prepare(footing: &Footing) -> Result<Option<Suspension>> {
     }
 }
 
-async fn adopt(plan: &Plan, Footing { disk, copy, peers, log }: &Footing) -> Result<()> {
+async fn adopt(plan: &Plan, Footing { disk, copy, peers, log, .. }: &Footing) -> Result<()> {
     let groups = refoundings(plan, peers.me);
     let is_kept = |it: &&Refounding| matches!(it.origin, Origin::Source | Origin::Follower);
     let mut kept: BTreeSet<_> = groups.iter().filter(is_kept).map(|it| it.group).collect();

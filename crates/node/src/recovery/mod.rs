@@ -17,6 +17,7 @@
 mod adopt;
 mod partitions;
 mod party;
+pub(crate) mod past_epochs;
 mod plan;
 mod sides;
 mod survey;
@@ -29,7 +30,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
-use trefoil_catalog::{Applicant, Catalog, Epoch};
+use trefoil_catalog::{Applicant, Basis, Catalog, Epoch};
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result};
 
@@ -65,11 +66,19 @@ pub(crate) struct Suspension {
     ticket: u64,
     /// Whether some plan may be counting on this disk.
     is_surveyed: bool,
-    /// Whether an operator has trusted it, so that it may be a copy of a disk that is still in use.
-    is_restored: bool,
+    /// Whether an operator has trusted it, and for what. It may then be a copy of a disk that is still in use.
+    basis: Basis,
 }
 
 impl Suspension {
+    fn is_restored(self) -> bool {
+        self.basis != Basis::Originals
+    }
+
+    pub fn is_rehearsal(self) -> bool {
+        self.basis == Basis::Rehearsal
+    }
+
     /// What the node's clients are told until it knows more.
     pub fn refusal(self) -> Error {
         waiting::refusal("it is looking for the other nodes")
@@ -77,11 +86,9 @@ impl Suspension {
 }
 
 /// Has the node wait for a recovery when it next starts.
-pub(crate) fn suspend(disk: &Disk) -> Result<()> {
-    disk.save(
-        SUSPENSION,
-        &Suspension { ticket: rand::random(), is_surveyed: false, is_restored: true },
-    )
+pub(crate) fn suspend(disk: &Disk, is_rehearsal: bool) -> Result<()> {
+    let basis = if is_rehearsal { Basis::Rehearsal } else { Basis::Copies };
+    disk.save(SUSPENSION, &Suspension { ticket: rand::random(), is_surveyed: false, basis })
 }
 
 /// Whether [`suspend`] was the last thing to happen to the disk.
@@ -101,8 +108,10 @@ pub(crate) fn last_epoch(disk: &Disk) -> Result<Epoch> {
 
 /// Whether the disk may be a copy in a rehearsal, which must keep away from the nodes in its catalog.
 pub(crate) async fn may_be_rehearsal(config: &Config, disk: &Disk) -> bool {
-    if matches!(disk.load(SUSPENSION), Ok(None | Some(Suspension { is_restored: false, .. }))) {
-        return false;
+    match disk.load(SUSPENSION).map(|it: Option<Suspension>| it.map(|it| it.basis)) {
+        Ok(None | Some(Basis::Originals)) => return false,
+        Ok(Some(Basis::Rehearsal)) => return true,
+        Ok(Some(Basis::Copies)) | Err(_) => {}
     }
     let (Ok(Some(Identity { member, .. })), Ok(copy)) =
         (disk.load("identity"), CatalogCopy::load(disk))
@@ -185,6 +194,8 @@ pub(crate) struct Parts {
     pub discovery: Arc<Discovery>,
     /// What this node tells the catalog about itself.
     pub applicant: Applicant,
+    /// What this machine remembers of [earlier epochs](past_epochs).
+    pub remainders: Vec<i64>,
 }
 
 /// This node's side of forced recoveries.
@@ -250,6 +261,12 @@ impl Recovery {
         }))
     }
 
+    /// Whether the node has met a restore that it cannot tell from a rehearsal.
+    #[cfg(all(test, target_os = "linux"))]
+    pub fn is_disputed(&self) -> bool {
+        !self.parts.discovery.apart.disputed().is_empty()
+    }
+
     /// `trefoil recover --lost`. Returns what it did, in words.
     pub async fn without(
         self: &Arc<Self>,
@@ -258,7 +275,8 @@ impl Recovery {
     ) -> Result<Vec<String>> {
         let Parts { client, discovery, .. } = &self.parts;
         let mut search = waiting::Search::new(client.copy.get());
-        let is_restored = matches!(*self.stage.borrow(), Stage::Suspended(own) if own.is_restored);
+        let is_restored =
+            matches!(*self.stage.borrow(), Stage::Suspended(own) if own.is_restored());
         let password_id = (!is_restored).then(|| search.catalog.users.first_password_id());
         // The first rounds may only tell of more nodes, or of their new addresses.
         for _ in 0..1 + usize::from(self.is_confined(&search)) {
@@ -336,16 +354,16 @@ impl Recovery {
         self.check_is_for_me(to)?;
         let _turn = self.changing.lock().await;
         let stage = self.stage.borrow().clone();
-        let (ticket, is_restored) = match stage {
-            Stage::Running => (rand::random(), false),
-            Stage::Suspended(suspension) => (suspension.ticket, suspension.is_restored),
+        let (ticket, basis) = match stage {
+            Stage::Running => (rand::random(), Basis::Originals),
+            Stage::Suspended(suspension) => (suspension.ticket, suspension.basis),
             Stage::Restarting(_) => {
                 let restarting = format!("node {} is about to restart", to.member.node);
                 return Err(ErrorKind::Unavailable.error(restarting));
             }
         };
         let (disk, suspension) =
-            (self.parts.disk.clone(), Suspension { ticket, is_surveyed: true, is_restored });
+            (self.parts.disk.clone(), Suspension { ticket, is_surveyed: true, basis });
         blocking(move || disk.save(SUSPENSION, &suspension)).await?;
         // One that was waiting already goes on telling its clients for what.
         if !self.parts.client.is_suspended() {

@@ -259,7 +259,9 @@ mod tests {
             version: 0,
             leads_catalog: member.node == NodeId(3),
             is_suspended: restored.contains(&member.node.0),
+            is_rehearsal: false,
             has_served: false,
+            disputed: Vec::new(),
             applicants: Vec::new(),
             hints: Vec::new(),
         };

@@ -14,7 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Catalog, Change, NodeEntry, Partition, Phase, Placement, REPLICAS, Step};
+use trefoil_catalog::{
+    Basis, Catalog, Change, NodeEntry, Partition, Phase, Placement, REPLICAS, Step,
+};
 use trefoil_log::FORCED_TERMS;
 use trefoil_model::{
     Column, ErrorKind, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp,
@@ -22,6 +24,7 @@ use trefoil_model::{
 };
 
 use super::party::Losses;
+use super::sides;
 use super::survey::{Holding, Holdings};
 use crate::replica::holding::Fitness;
 
@@ -64,7 +67,7 @@ pub(super) fn latest_catalog(all: &[Holdings]) -> &Arc<Catalog> {
 }
 
 impl Plan {
-    /// `id` is drawn at random, and names the new epoch. Fails if that would give up more than these `losses`.
+    /// `id` is drawn at random, and leads to the new epoch's. Fails if that would give up more than these `losses`.
     pub fn make(all: &[Holdings], losses: &Losses, id: u64) -> Result<Self> {
         // Such a disk may adopt the earlier plan at any moment, and would then have missed this one.
         let earlier = BTreeSet::from_iter(all.iter().flat_map(|it| &it.earlier_tickets));
@@ -73,6 +76,9 @@ impl Plan {
             return Err(ErrorKind::Unavailable.error(late));
         }
         let mut catalog = Catalog::clone(latest_catalog(all));
+        let of_epoch = all.iter().filter(|it| it.catalog.epoch == catalog.epoch);
+        let logs = Vec::from_iter(of_epoch.map(|it| (it.member.node, &it.catalog_log)));
+        sides::check_one_is_left(PartitionId::CATALOG, &logs)?;
         // The end of a restore may be among the changes that were lost, so its replicas are kept.
         let known = BTreeSet::from_iter(catalog.partitions().map(|it| it.id));
         catalog.abandon_restores();
@@ -84,10 +90,16 @@ impl Plan {
         let term = Term(highest.0 + FORCED_TERMS);
 
         let (mut holders, widened) = holders(&catalog, all);
-        let mut stranded = BTreeMap::new();
+        let (mut stranded, mut estranged) = (BTreeMap::new(), BTreeSet::new());
         for partition in catalog.partitions() {
             let Some(holders) = holders.get_mut(&partition.id) else { continue };
+            if !losses.partitions.contains(&partition.id) {
+                let logs = Vec::from_iter(holders.iter().map(|(node, it)| (*node, &it.log)));
+                sides::check_one_is_left(partition.id, &logs)?;
+            }
             let further = rank(holders);
+            let apart = take_estranged(holders, partition, all);
+            estranged.extend(apart.into_iter().map(|node| (node, partition.id)));
             // Naming most of its nodes gives up a partition whose survivors have no rows to read.
             let named = partition.nodes().filter(|&it| losses.has_disk_of(it, &catalog)).count();
             let is_given_up = named * 2 >= partition.replicas.len()
@@ -102,7 +114,7 @@ impl Plan {
             format!("; node {node} has more of {id} than any sound replica, but is damaged")
         }));
         losses.check_has(&catalog, lacking, &details)?;
-        let left_out = left_out((&catalog, &known), all, &holders);
+        let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
         let written_off = seat(&mut catalog, all, ceiling);
         let mut recalled = Vec::new();
         for (id, wider) in widened {
@@ -118,10 +130,15 @@ impl Plan {
             let holders = holders.get(&partition.id).map_or(&[][..], Vec::as_slice);
             partitions.insert(partition.id, refound(partition, holders, all, term));
         }
-        if all.iter().any(|it| !it.is_restored && it.catalog.epoch == catalog.epoch) {
-            catalog.ended_epochs.push(catalog.epoch.id());
-        }
+        // A disk that is not a copy speaks only for its own epoch.
+        let counted = all
+            .iter()
+            .filter(|it| it.basis != Basis::Originals || it.catalog.epoch == catalog.epoch);
+        let basis = counted.map(|it| it.basis).max().unwrap_or_default();
+        let id =
+            catalog.epoch.next_id(id, &Vec::from_iter(all.iter().map(|it| &it.remainders[..])));
         catalog.begin_epoch(id, ceiling, clocks[clocks.len() / 2]);
+        catalog.epoch.note_basis(basis);
         losses.password_id.into_iter().for_each(|id| catalog.epoch.note_password(id));
 
         let mut summary = vec![format!("the catalog carries on in {}", catalog.epoch)];
@@ -224,6 +241,22 @@ fn rank(holders: &mut Vec<Holder>) -> Option<NodeId> {
     holders.splice(..0, source);
     let end = holders.first().map(|(_, it)| it.end()).unwrap_or_default();
     (furthest.1.has_entries() && furthest.1.end() > end).then_some(furthest.0)
+}
+
+/// Takes out the former replicas that their nodes have not removed, and that the first holder is not known to
+/// cover. A node removes one only once its successors have shown that they lack none of its writes.
+fn take_estranged(
+    holders: &mut Vec<Holder>,
+    partition: &Partition,
+    all: &[Holdings],
+) -> Vec<NodeId> {
+    let Some(&(_, source)) = holders.first() else { return Vec::new() };
+    let is_estranged = |(node, holding): &mut Holder| {
+        all.iter().any(|it| it.member.node == *node && it.basis == Basis::Originals)
+            && partition.placements().all(|it| it.member.node != *node)
+            && !holding.log.is_known_to_be_within(&source.log)
+    };
+    holders.extract_if(1.., is_estranged).map(|(node, _)| node).collect()
 }
 
 impl Holding {
@@ -373,6 +406,8 @@ fn refound(
 #[cfg(test)]
 mod tests {
     use trefoil_catalog::{Addresses, Applicant};
+    use trefoil_log::Outline;
+    use trefoil_model::TimeRange;
 
     use super::*;
 
@@ -388,12 +423,14 @@ mod tests {
                 expected_nodes: 1,
             },
             ticket,
-            is_restored: false,
+            basis: Basis::Originals,
             earlier_tickets: BTreeSet::new(),
             catalog: Arc::default(),
             tentative: None,
             catalog_term: Term::default(),
             ceiling: Stamp::default(),
+            catalog_log: Outline::default(),
+            remainders: Vec::new(),
             clock: 0,
             replicas: BTreeMap::new(),
         }
@@ -419,6 +456,40 @@ mod tests {
         };
         let beginning = refound(&mut partition, &[], &[empty_disk(1, 10)], Term(9));
         assert_eq!(partition.phase, Phase::Sealed(Fence { index: beginning.first, term: Term(9) }));
+    }
+
+    #[test]
+    fn a_sealed_partition_is_read_behind_a_new_fence_whether_its_log_passes_the_old_one_or_not() {
+        let (disk, term) = (empty_disk(1, 10), Term(FORCED_TERMS + 1));
+        for last in [LogIndex(3), LogIndex(9)] {
+            let mut partition = Partition {
+                id: PartitionId(7),
+                table: TableId(1),
+                time: TimeRange { first: 0, last: 1 },
+                shard: 0,
+                replicas: vec![Placement { member: disk.member, layout: 0, newcomer: false }],
+                preferred_leader: disk.member.node,
+                founders: vec![disk.member],
+                incoming: None,
+                leaving: Vec::new(),
+                unsettled: false,
+                revision: 0,
+                phase: Phase::Sealed(Fence { index: LogIndex(5), term: Term(1) }),
+                reopenings: 0,
+            };
+            let ends = vec![LogPosition { index: last, term: Term(1) }];
+            let holding = Holding {
+                log: Outline { committed: last, ends, ..Outline::default() },
+                fitness: Fitness::Whole,
+                reaches: last,
+                rests_on: LogIndex::default(),
+                values: Vec::new(),
+            };
+            let holders = [(disk.member.node, &holding)];
+            refound(&mut partition, &holders, std::slice::from_ref(&disk), term);
+            // A lower fence lets a replica answer without the last writes, and a higher one is never reached.
+            assert_eq!(partition.seal(), Some(Fence { index: LogIndex(last.0 + 1), term }));
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Applicant, Catalog};
+use trefoil_catalog::{Applicant, Basis, Catalog};
 use trefoil_log::{Log, Outline};
 use trefoil_model::{Column, LogIndex, MemberId, PartitionId, Result, Stamp, Term};
 
@@ -20,8 +20,8 @@ pub(super) struct Holdings {
     pub member: MemberId,
     pub applicant: Applicant,
     pub ticket: u64,
-    /// Whether an operator has trusted it, so that it may be a copy.
-    pub is_restored: bool,
+    /// Whether an operator has trusted it, and for what.
+    pub basis: Basis,
     /// Those of the plan that began its epoch.
     pub earlier_tickets: BTreeSet<u64>,
     /// The latest catalog that it knows to have been committed.
@@ -30,8 +30,12 @@ pub(super) struct Holdings {
     pub tentative: Option<Arc<Catalog>>,
     /// Its term in the catalog's group.
     pub catalog_term: Term,
+    /// Its log there, if it has one.
+    pub catalog_log: Outline,
     /// The highest stamp that it knows may have been issued.
     pub ceiling: Stamp,
+    /// Those of the stamps at which its machine's [epochs](super::past_epochs) have read.
+    pub remainders: Vec<i64>,
     /// What its wall clock says.
     pub clock: i64,
     pub replicas: BTreeMap<PartitionId, Holding>,
@@ -51,7 +55,7 @@ pub(super) struct Holding {
 }
 
 pub(super) async fn take(parts: &Parts, suspension: Suspension) -> Result<Holdings> {
-    let Suspension { ticket, is_restored, .. } = suspension;
+    let Suspension { ticket, basis, .. } = suspension;
     let Parts { log, client, voter, host, .. } = parts;
     log.suspend().await?;
     let stores = host.stores().await?;
@@ -63,12 +67,14 @@ pub(super) async fn take(parts: &Parts, suspension: Suspension) -> Result<Holdin
         member: parts.discovery.peers.me,
         applicant: parts.applicant.clone(),
         ticket,
-        is_restored,
+        basis,
         earlier_tickets: BTreeSet::new(),
         ceiling: copy.changed,
         catalog: copy,
         tentative: None,
         catalog_term: Term::default(),
+        catalog_log: Outline::default(),
+        remainders: parts.remainders.clone(),
         clock: voter.times().0,
         replicas: BTreeMap::new(),
     };
@@ -103,6 +109,7 @@ impl Holdings {
             }
         }
         self.ceiling = self.ceiling.max(state.ceiling);
+        self.catalog_log = outline;
         Ok(())
     }
 

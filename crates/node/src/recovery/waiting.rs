@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::join_all;
-use trefoil_catalog::Catalog;
+use trefoil_catalog::{Basis, Catalog};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
 
 use super::party::Party;
@@ -68,6 +68,12 @@ pub(super) async fn is_in_place(
         .await
 }
 
+/// Whether a `node` is part of a declared rehearsal that the `other` has not entered.
+fn rehearses(node: &Introduction, other: &Introduction) -> bool {
+    let (epoch, earlier) = (&node.epoch, &other.epoch);
+    node.is_rehearsal || (epoch.follows(earlier) && epoch.basis_after(earlier) == Basis::Rehearsal)
+}
+
 impl Recovery {
     /// Ends only if the cluster has gone on without this disk.
     pub(super) async fn keep_trying(self: &Arc<Self>) -> Error {
@@ -112,7 +118,7 @@ impl Recovery {
         if (successor.is_some() || !own.is_surveyed) && self.is_spare(&party, &search.catalog).await
         {
             return match successor {
-                Some(successor) => Ok(Some(superseded_by(successor))),
+                Some(successor) => Ok(Some(superseded_by(&successor.epoch))),
                 None => self.resume().await.map(|()| None),
             };
         }
@@ -146,15 +152,16 @@ impl Recovery {
 
     /// Whether this is a restored node that keeps to its join list.
     pub(super) fn is_confined(&self, search: &Search) -> bool {
-        matches!(*self.stage.borrow(), Stage::Suspended(own) if own.is_restored)
-            && !search.is_at_home
+        let Stage::Suspended(own) = *self.stage.borrow() else { return false };
+        own.is_rehearsal() || (own.is_restored() && !search.is_at_home)
     }
 
     /// Adds to the advice about a missing node, if that may only not have been looked for.
     pub(super) fn explain(&self, mut error: Error, search: &Search) -> Error {
         if self.is_confined(search) {
             let advice = error.hint.take().unwrap_or_default();
-            let more = "A restored node calls on a running one only if its join list leads there.";
+            let more = "A restored node calls on a running one only if its join list leads there, and copies \
+                that were trusted with --rehearsal deal only with one another.";
             return error.with_hint(format!("{advice} {more}"));
         }
         error
@@ -180,7 +187,8 @@ impl Recovery {
             let may_have_plan = is_surveyed && other.epoch.follows(&me.epoch);
             let is_seed = || discovery.seeds().any(|seed| seed == *address);
             (!is_confined || other.is_suspended || may_have_plan || is_seed())
-                && !discovery.stays_apart_from(&other.epoch)
+                && rehearses(other, &me) == rehearses(&me, other)
+                && !discovery.apart.keeps_from(&other.epoch)
         };
         let mut answers = Vec::from_iter(answers.into_iter().filter(counts).map(|(_, it)| it));
         let is_me = |other: &Introduction| other.member.node == me.member.node;

@@ -263,7 +263,7 @@ impl Machine {
 
         let (log, copy, runtime) = (Arc::new(log), CatalogCopy::load(&disk)?, Handle::current());
         let peers = Peers::new(me, CLUSTER, None, copy.watch(), runtime.clone());
-        let footing = Footing { disk, copy, peers, log: log.clone() };
+        let footing = Footing { disk, copy, peers, log: log.clone(), peers_files: Vec::new() };
         let applicant = join::as_founder_if_first(applicant, &config, &footing.copy.get());
         let threads = Threads::only(&runtime);
         let (cluster, handlers) =
