@@ -22,6 +22,15 @@ Reviews of 860ddf4 listed faults that they suspected from reading, or saw once a
 
 | suspected | outcome |
 | --- | --- |
+| Two restored nodes each take themselves for spare during a move (seeds 626 and 1222). | True, and [mended](bug-restored-node-thinks-it-can-be-spared.md). |
+| A replica that has just been dropped from its group is passed over for a shorter log (seed 1127). | True, and [mended](bug-restore-loses-rows-that-copies-hold.md). |
+| Seeds 1476 and 2203 had not been traced. | A node that was present was written off. [Mended](bug-restore-loses-rows-that-copies-hold.md) with seed 735. |
+| In a restore, a damaged replica yields to a shorter one. | True, and [mended](bug-restore-ignored-a-damaged-replicas-log.md). |
+| Nodes that were named as lost, and reach no survivor, form their own majority. | True, and nothing can tell it from a cut network. Once they meet a survivor, they [stay apart and say so](bug-cut-off-node-takes-the-cluster.md). |
+| No test fails without the rule that a recovery gives a sealed partition a new fence. | Now `a_sealed_partition_is_read_behind_a_new_fence_whether_its_log_passes_the_old_one_or_not` does. |
+| A change to the simulation's check of snapshots from before a recovery was never reviewed. | An independent review read it. It asks every node that is present for exactly `72000`, where any failure used to pass, and half the time it pins the last stamp that was issued. It is stricter than it was. |
+| `--changes` checks nothing after a forced recovery. | It now checks every step that the recovery had to keep. The simulation also deletes rows, adds columns and restores tables across recoveries. |
+| On five nodes, the fault test lets `recover` lose every earlier write. | Narrowed, but not exact. It excuses a statement that touched a window in which some partition was only on lost nodes, or was moving, since a client cannot see which partition has a row. The simulation holds each partition against what each disk had. |
 
 ## The store
 

@@ -34,9 +34,9 @@ use crate::net::leaders::{Leaders, Rebuff};
 use crate::threads::{Pool, blocking};
 use crate::vital::Vitals;
 
-const HOLDS: &str = "backups";
+pub(crate) const HOLDS: &str = "backups";
 /// In a replica's folder: the files that have been fetched, and those that are being fetched.
-pub(super) const STAGED: &str = "from-backup";
+pub(crate) const STAGED: &str = "from-backup";
 const ARRIVING: &str = "from-backup.part";
 const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(600);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);

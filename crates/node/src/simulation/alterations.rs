@@ -15,6 +15,7 @@ use trefoil_query::Cluster;
 
 use super::clients::{self, Clients};
 use super::machine::RunningNode;
+use super::restores;
 use super::weather::{any, ms, up_to};
 use super::world::world;
 
@@ -53,7 +54,7 @@ pub async fn keep_altering(clients: Clients) {
     loop {
         let call = world().spawn(async move {
             _ = clients
-                .on(world().any_machine().id, |node| alter(node, rand::random_range(0..8)))
+                .on(world().any_machine().id, |node| alter(node, rand::random_range(0..9)))
                 .await;
         });
         let _ = timeout(ms(400), call).await;
@@ -84,6 +85,7 @@ async fn alter(node: Arc<RunningNode>, choice: u32) -> Option<()> {
             cluster.delete(counted).await.ok()?;
             checker.count("rows deleted", total);
         }
+        8 => restores::back_up_and_restore(node.clone(), ALTERED).await?,
         _ => {
             let column = |column: &Column| -> (String, ArrayRef) {
                 let numbers = (0..4).map(|site| match &*column.name {

@@ -39,6 +39,7 @@ mod poison;
 mod proxies;
 mod recoveries;
 mod replacing;
+mod restores;
 mod weather;
 mod world;
 

@@ -4,7 +4,7 @@
 //! windows open and replicas move. Then comes a disaster, in which each machine meets a [`Fate`]. More
 //! crashes interrupt the recovery, and the absent machines return while the clients are at work again.
 //!
-//! Meanwhile other tables undergo [alterations]. The usual [checker](super::checker) judges the time between two recoveries. Across one:
+//! Meanwhile other tables undergo [alterations] and [restores]. The usual [checker](super::checker) judges the time between two recoveries. Across one:
 //!
 //! - The cluster serves again with no more help than [the documents](crate::recovery) ask for.
 //! - If it has not declared a forced recovery, it has lost nothing, and the same checker goes on.
@@ -34,7 +34,7 @@ use super::machine::{Machine, RunningNode};
 use super::network::Traffic;
 use super::weather::{Weather, any, ms, up_to};
 use super::world::{World, world};
-use super::{alterations, endure_all, seeds_to_run};
+use super::{alterations, endure_all, restores, seeds_to_run};
 use crate::disk::Disk;
 
 /// Set in a process whose seed is to be such a story.
@@ -49,7 +49,9 @@ const STORM: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Long enough for every request that was under way to have landed or been given up.
 const QUIET: Duration = Duration::from_secs(20);
-const COVERAGE: [&str; 11] = [
+const COVERAGE: [&str; 13] = [
+    "tables restored",
+    "restored tables that were recovered",
     "columns added",
     "rows deleted",
     "new epochs",
@@ -530,6 +532,7 @@ impl Story {
         self.until("a write to every partition", || self.clients.write_everywhere()).await;
         self.until("every earlier snapshot", || self.clients.read_all_again()).await;
         self.until("the altered table", || alterations::check(self.clients)).await;
+        self.until("the restored tables", || restores::check(self.clients)).await;
         self.until("equal digests", || self.world.digests_agree()).await;
     }
 
