@@ -10,3 +10,6 @@ acknowledgement. If it restarted before it had saved the end of its doubt, it ne
 **Tests.** `a_learner_has_not_caught_up_until_it_has_said_that_it_is_in_no_doubt`, and the upheavals.
 
 **The cost.** After an election, a promotion waits for one heartbeat.
+
+**Review.** An independent review read the fix. A member says that it is in doubt until the end of that is saved, so one answer to a heartbeat is proof enough, and a leader forgets the answer if the member asks to be vouched for again.
+A leader with a learner that it cannot promote yet still sends heartbeats, so the wait ends. The review also added, drained, emptied and killed nodes at random in clusters of three to seven, and no group was left without a leader.

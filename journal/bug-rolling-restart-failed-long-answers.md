@@ -17,11 +17,29 @@ connection broke now goes to the end of the line, up to three times, and is not 
 
 **The tests.** `tests/test_long_answers.py`, those in `sent.rs`, and `the_last_replica_that_is_left_is_asked_again_if_its_node_is_back`.
 
-**The cost.** Each row of an answer of over 256 KiB is hashed, and takes 16 bytes of a scratch file. That file grows no larger than the memory
-for queries. An answer that goes on computes its first part twice.
+**The cost.** Each row of an answer of over 256 KiB is hashed, and takes 16 bytes of a scratch file. That file grows no larger than a sixteenth
+of the free disk. An answer that goes on computes its first part twice.
 
-**What is left.** A query that calls `random()` would give other rows. A snapshot can be read for only ten minutes, and the notes must fit in memory
-when they are needed. Such an answer still fails. `test_a_rolling_restart_fails_no_long_answer_that_cannot_be_repeated` shows the first case.
+**The second fix.** At first the notes had to fit the memory for queries, and no query that called `random()` was run again.
+
+- Notes that do not fit an eighth of that memory are now sorted on the disk, and looked up there. That takes a second file, and a read and a write for each row that is left out.
+- If a query draws only in its last step, which makes its select list, its rows are noted by the other columns, and by those that the random values are made from. Rows that agree in all of those can
+  stand for one another, so the rest of the answer may have new draws. It costs sending those columns along.
+
+The tests are `runs_that_break_off_anywhere_send_each_row_as_often_as_the_answer_has_it`, `an_answer_with_random_values_goes_on_with_each_row_once` and
+`test_a_rolling_restart_fails_no_long_answer_with_random_values`. On real processes, nodes of 512 MiB were restarted after 4.6 million of 7 million rows, and each row came once. Sixteen shapes of query with `random()`
+lost each holder in turn, in stages and without: 25 answers were whole and right, and 7 failed with `57P03`.
+
+**What is left.** An answer still fails if its rows are filtered, sorted or united after `random()` was called for them, if its snapshot has passed the horizon, or if the disk has no room for its notes. The README names a test of each.
+These ways out were worked through, and not built:
+
+- *A seed for each statement.* Another replica draws for the rows in another order, so the same seed chooses other rows. A draw would have to be a hash of the row's primary key, which every
+  scan would then have to read and every join to carry, and which groups and `unnest` do not have. To leave out just the rows that were sent gives the others a second chance, which is a wrong sample.
+- *Reading on from another replica.* The layouts have no order in common, so there is no place to go on from. For the same reason no record of a fixed size can say which rows were sent.
+- *Keeping an old snapshot.* Once merges have dropped the replaced rows, the only copy of that snapshot is in the files that the stopping process holds open. To keep it on the other replicas too,
+  an idle cursor would have to hold back the horizon of a partition without a bound.
+- *Handing the rest of a reply over.* A stopping node could wait until the node that was asked has spilled all the rest. That would cover all three, outside stages. But a node has 2 s to hand over and exit, and
+  those answers are the longest. It would break one promise to keep another.
 
 **Review.** An independent review killed each holder in turn under open cursors, and compared their answers with undisturbed ones. It tried `LIMIT` and
 `OFFSET` without an order, ties in `ORDER BY`, `DISTINCT ON` and windows, sums and statistics of floats, `array_agg`, `string_agg`, duplicate rows, `now()`,

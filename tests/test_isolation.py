@@ -128,7 +128,7 @@ def test_a_stage_that_is_lost_in_the_middle_of_an_answer_that_cannot_be_repeated
     cluster.settle()
     # Far more than the buffers on its way can hold. A full join is always shuffled, so every node has a part of
     # the answer. An inner one whose table seems small is joined where its rows are read, which may not be node 2.
-    sql = "SELECT a.time, a.k, b.k, b.v, random() FROM r a FULL JOIN r b USING (time)"
+    sql = "SELECT a.time, a.k, b.k, b.v FROM r a FULL JOIN r b USING (time) WHERE random() < 2"
     with cluster.node(1).connect() as connection, pytest.raises(psycopg.Error) as raised:
         connection.execute("SET trefoil.distribute = on")
         with connection.cursor().copy(f"COPY ({sql}) TO STDOUT") as copy:

@@ -11,9 +11,9 @@ class Interrupted(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=Interrupted, reason="another run would give other rows")
-def test_a_rolling_restart_fails_no_long_answer_that_cannot_be_repeated(up):
+def test_a_rolling_restart_fails_no_long_answer_whose_rows_are_chosen_at_random(up):
     try:
-        rows = fetch_through_restarts(up(nodes=4), "SELECT k, v, random() FROM t", "off")
+        rows = fetch_through_restarts(up(nodes=4), "SELECT k, v FROM t WHERE random() < 2", "off")
     except psycopg.errors.CannotConnectNow as error:
         if "part of the way" not in str(error):
             raise

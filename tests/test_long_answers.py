@@ -62,6 +62,13 @@ def test_a_rolling_restart_fails_no_query_in_stages_on_another_node(up, order):
     assert len(rows) == ROWS and ((rows if order else sorted(rows)) == answer()) is True
 
 
+@pytest.mark.parametrize("source, distribute", [("t", "off"), ("t FULL JOIN (SELECT time, k FROM t) b USING (time, k)", "on")], ids=["plain", "in stages"])
+def test_a_rolling_restart_fails_no_long_answer_with_random_values(up, source, distribute):
+    rows = fetch_through_restarts(up(nodes=4), f"SELECT k + random() / 2, v, random() FROM {source}", distribute)
+    assert len(rows) == ROWS and (sorted((int(k), v) for k, v, _ in rows) == answer()) is True
+    assert len({drawn for _, _, drawn in rows}) > ROWS * 0.99
+
+
 def test_noting_the_rows_that_are_sent_makes_no_copies_of_a_long_text_that_many_share(up):
     cluster = up(nodes=1, threads=2, memory="1GiB")
     cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")

@@ -5,6 +5,7 @@
 //! snapshot, and leaves out the rows that have been [sent](crate::sent), so nobody can tell. One whose
 //! many lanes had too little memory each to spill is run again too, with only one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DataFusionError, ScalarValue};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, lit};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{self, BoxStream};
@@ -23,7 +24,7 @@ use trefoil_router::{Class, Kind};
 
 use crate::bulk::{self, Bulk};
 use crate::explain::{self, Analysis};
-use crate::failure::{contain, from_datafusion};
+use crate::failure::{contain, from_arrow, from_datafusion};
 use crate::host::Host;
 use crate::leaf::{FEW_GROUPS, Route, TotalsExec};
 use crate::operators::with_stand_ins;
@@ -74,6 +75,8 @@ struct Attempt {
     staging: Option<Staging>,
     plan: Arc<dyn ExecutionPlan>,
     task: Arc<TaskContext>,
+    /// If its rows have random values, the columns that [tell them apart](with_key_to_draws).
+    key: Option<Vec<usize>>,
 }
 
 /// The error of a plan that has turned out too large to run in the node. It then goes to a worker,
@@ -262,6 +265,9 @@ impl Execution {
 
     /// Routes the scans of an optimised plan, and plans for the sizes that this reveals.
     async fn attempt(&self, plan: &LogicalPlan) -> Result<Attempt> {
+        let keyed = (self.wanted == Wanted::Rows).then(|| with_key_to_draws(plan)).flatten();
+        let (keyed, key) = keyed.unzip();
+        let plan = keyed.as_ref().unwrap_or(plan);
         let mut scans = table::scans(plan).map_err(from_datafusion)?;
         if self.native {
             table::find_groupings(plan, &self.states, &mut scans).map_err(from_datafusion)?;
@@ -313,7 +319,15 @@ impl Execution {
             physical = state.query_planner().create_physical_plan(&plan, state).await;
         }
         let plan = if staging.is_some() { physical } else { physical.and_then(with_stand_ins) };
-        Ok(Attempt { routes, class, size, staging, plan: plan.map_err(from_datafusion)?, task })
+        Ok(Attempt {
+            routes,
+            class,
+            size,
+            staging,
+            plan: plan.map_err(from_datafusion)?,
+            task,
+            key,
+        })
     }
 
     fn allows_many_rows(&self, plan: &LogicalPlan) -> bool {
@@ -425,8 +439,12 @@ impl Cursor {
             };
             match batch {
                 Ok(Some(batch)) if batch.num_rows() == 0 => {}
-                Ok(Some(batch)) => match self.sent.pass(batch)? {
-                    batch if batch.num_rows() == 0 => {}
+                Ok(Some(batch)) => match self.sent.pass(batch, self.attempt.key.as_deref())? {
+                    batch if batch.num_rows() == 0 => tokio::task::yield_now().await,
+                    batch if self.attempt.key.is_some() => {
+                        let wanted = Vec::from_iter(0..self.plan.schema().fields().len());
+                        return batch.project(&wanted).map(Some).map_err(from_arrow);
+                    }
                     batch => return Ok(Some(batch)),
                 },
                 Ok(None) => return self.sent.check_end().map(|()| None),
@@ -468,10 +486,9 @@ impl Cursor {
         let is_crowded = self.attempt.size != Size::Narrow && memory::is_for_spilling(&error);
         let has_sent = self.sent.rows() > 0;
         let is_interrupted = routes.iter().any(|route| route.tally.get().interrupted);
+        let would_differ = || self.attempt.key.is_none() && draws_lots(&self.plan);
         let curable = match nodes {
-            _ if has_sent && (error.kind != ErrorKind::Unavailable || draws_lots(&self.plan)) => {
-                false
-            }
+            _ if has_sent && (error.kind != ErrorKind::Unavailable || would_differ()) => false,
             _ if is_crowded => true,
             // Some plans cannot be shipped, which shows as any of several errors.
             Some(_) => !matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::DivisionByZero),
@@ -502,7 +519,7 @@ impl Cursor {
         }
         // The last attempt gives its memory back only as it stops.
         let began = Instant::now();
-        while let Err(why) = self.sent.rewind() {
+        while let Err(why) = self.sent.rewind().await {
             if why.kind != ErrorKind::OutOfMemory || began.elapsed() > STOPPING {
                 tracing::info!(%why, "a query cannot be run again");
                 return Err(error);
@@ -529,6 +546,25 @@ fn draws_lots(plan: &LogicalPlan) -> bool {
         Ok(if is_volatile { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     !matches!(walk, Ok(TreeNodeRecursion::Continue))
+}
+
+/// If a plan draws only for the values that it ends with, adds the columns that those are made from, and
+/// says which columns then have no random value. Rows that agree in these can stand for one another,
+/// so another run may draw anew for those that are left.
+fn with_key_to_draws(plan: &LogicalPlan) -> Option<(LogicalPlan, Vec<usize>)> {
+    let LogicalPlan::Projection(Projection { expr: outputs, input, .. }) = plan else {
+        return None;
+    };
+    if !outputs.iter().any(Expr::is_volatile) || draws_lots(input) {
+        return None;
+    }
+    let drawn = outputs.iter().filter(|output| output.is_volatile());
+    let sources = BTreeSet::from_iter(drawn.flat_map(Expr::column_refs)).into_iter().enumerate();
+    let sources =
+        sources.map(|(at, it)| Expr::Column(it.clone()).alias(format!("drawn from {at}")));
+    let outputs = Vec::from_iter(outputs.iter().cloned().chain(sources));
+    let key = (0..outputs.len()).filter(|&at| !outputs[at].is_volatile()).collect();
+    Some((LogicalPlan::Projection(Projection::try_new(outputs, input.clone()).ok()?), key))
 }
 
 fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {

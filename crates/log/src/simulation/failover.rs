@@ -99,3 +99,14 @@ fn a_leader_that_is_far_from_the_others_gives_way_and_is_tried_again_ever_more_s
         assert!(term(&world) <= before + 2, "seed {seed}");
     });
 }
+
+/// A write crosses that distance many times, each behind others, which can take over 2 s.
+#[test]
+#[should_panic(expected = "it still leads")]
+fn a_leader_that_is_just_under_two_ticks_from_the_others_gives_way_too() {
+    let mut world = settled(0);
+    assert_eq!(world.leader(THREE), Some(0));
+    world.delay_to[0] = ms(70);
+    let is_replaced = |world: &World| world.leader(THREE).is_some_and(|leader| leader != 0);
+    assert!(world.run_until(2 * SECOND, is_replaced).unwrap(), "it still leads");
+}

@@ -57,7 +57,7 @@ async fn a_reply_that_breaks_off_is_not_counted() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_long_reply_that_breaks_off_restarts_the_query_unless_it_has_sent_random_rows() {
+async fn a_long_reply_that_breaks_off_restarts_the_query_unless_it_draws_below_its_select_list() {
     let cluster = TestCluster::with_readings(300).await;
     let padding = "x".repeat(798);
     let wide = &format!("SELECT time, nullif(sensor, '') || '{padding}' AS padding FROM readings");
@@ -83,9 +83,47 @@ async fn a_long_reply_that_breaks_off_restarts_the_query_unless_it_has_sent_rand
 
     let cluster = TestCluster::with_readings(300).await;
     cluster.link(3).cut_after(12 << 20);
-    let drawn = format!("SELECT *, random() FROM ({wide}) a");
+    let drawn = format!("SELECT *, random() FROM ({wide}) a UNION ALL SELECT now(), '', 0");
     let error = cluster.try_rows(&drawn, &by_blocks).await.unwrap_err();
     assert_eq!((error.kind, error.advice()), (ErrorKind::Unavailable, "Run the query again."));
+}
+
+fn by_blocks() -> Settings {
+    Settings { routing: trefoil_router::Policy::FewestBlocks, ..Settings::default() }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_answer_with_random_values_goes_on_with_each_row_once() {
+    // Only the value that is drawn for tells these rows apart.
+    let row = "(extract(epoch FROM time)::bigint % 1000 * 1000 + turbine) * 2";
+    let padded = format!("nullif(sensor, '') || '{}'", "x".repeat(798));
+    let query = |draw| format!("SELECT {padded}, {row} + floor({draw})::bigint FROM readings");
+    let cluster = TestCluster::with_readings(300).await;
+    cluster.link(3).cut_after(12 << 20);
+    let mut found = cluster.try_rows(&query("random()"), &by_blocks()).await.unwrap();
+    assert!(cluster.link(3).is_cut());
+    let mut expected = cluster.rows(&query("0.5")).await;
+    found.sort();
+    expected.sort();
+    assert!(found == expected, "{} rows instead of {}", found.len(), expected.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "is older than the horizon")]
+async fn a_long_answer_survives_the_loss_of_a_node_when_its_snapshot_has_become_old() {
+    // Node 3 has far more of it than the buffers on its way can hold.
+    let column = |nth| format!("nullif(sensor, '{nth}') || '{}'", "x".repeat(798));
+    let sql = format!("SELECT {} FROM readings", Vec::from_iter((0..8).map(column)).join(", "));
+    let cluster = TestCluster::with_readings(300).await;
+    let answer = cluster.engine.run(&Query::new(&sql), Vec::new(), &by_blocks()).await;
+    let mut batches = answer.unwrap().batches;
+    batches.next().await.unwrap().unwrap();
+    cluster.world.pass(std::time::Duration::from_secs(20 * 60));
+    cluster.write_readings(-20..-19).await;
+    cluster.link(3).cut();
+    while let Some(batch) = batches.next().await {
+        batch.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
