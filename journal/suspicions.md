@@ -51,3 +51,11 @@ Reviews of 860ddf4 listed faults that they suspected from reading, or saw once a
 
 | suspected | outcome |
 | --- | --- |
+| Salvaging may truncate a live segment, through a link that an earlier copy left behind. | Reproduced, and [fixed](bug-salvage-overwrites-a-live-segment.md). |
+| A replica that was moved away and back is deleted before the catalog is saved, and after a crash starts without its votes. | Reproduced, and [fixed](bug-old-catalog-file-deletes-replicas.md). |
+| `DROP TABLE a, b` may say that it was refused after it has dropped `a`. | [Fixed](bug-write-to-a-renamed-table.md): it is one change now. `test_tables_that_are_dropped_by_one_statement_go_together` shows it. |
+| An I/O error while a damaged replica's format is checked fails that replica until its node restarts. | It cannot happen, nor could it at 860ddf4. `check_format` passes over a file or a folder that it cannot read, and fails only for a header of another version. This was settled by reading. |
+| A member of a sleeping group whose answers were lost, and not its entries, may count as behind for ever, since the scrub sees equal indexes. | [The fix](bug-sleeping-leader-left-a-member-behind.md) of the related bug covers it, by reading. It wakes a group whose leader lists a member as lagging, and that is the very list that `status` goes by. This form was not reproduced. |
+| A late request to join may displace a running node's disk. | Reproduced, and [fixed](bug-late-request-to-join.md). |
+| One run left a returned node "catching up" for longer than the scrub should allow. | Not seen again. The lost answers above would explain it. |
+| A node whose connections are reset stalled the others for over 2 s, perhaps only because the machine was loaded. | It was not the load. Two waits are [fixed, and one cause is open](bug-resets-were-waited-out.md). |

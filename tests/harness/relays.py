@@ -35,6 +35,8 @@ class Relays:
         self.muzzled = set()
         #: Nodes whose connections are closed at their next message, which is lost.
         self.cut = set()
+        #: The same, at their next large message in either direction.
+        self.reset = set()
         self._listeners = []
 
     def __enter__(self):
@@ -93,7 +95,7 @@ class Relays:
                     found = re.search(rb"127\.0\.1\.(\d+):", data)
                     sender = int(found[1]) if found else 0
                     ends[0] = sender if to else ends[0]
-                if self.cut & {sender, to}:
+                if self.cut & {sender, to} or (len(data) > LARGE and self.reset.intersection(ends)):
                     break
                 link = tuple(ends if to else reversed(ends))
                 is_stalled |= len(data) > LARGE and bool(self.choked & {sender, to} or link in self.choked_links)

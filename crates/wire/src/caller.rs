@@ -19,7 +19,7 @@ use crate::Pipe;
 use crate::frame::{Frame, Kind, MAX_CALLS, MAX_MESSAGE_BYTES, WINDOW, nonsense, position, weight};
 use crate::grants::{Inflow, Progress};
 use crate::outlet::Outlet;
-use crate::pump::{End, pump};
+use crate::pump::{End, LOOKS_PER_TICK, pump};
 
 /// Nothing more is sent while this much waits for the pipe.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -69,6 +69,8 @@ struct Calls {
     last_id: u64,
     open: HashMap<u64, OpenCall>,
     broken: Option<(Broken, Instant)>,
+    /// The last call that was open at the last look, and at how many looks before that it was.
+    awaited: (Option<u64>, u32),
 }
 
 struct OpenCall {
@@ -266,6 +268,15 @@ impl End for Line {
         if self.calls.lock().open.is_empty() {
             used.await;
         }
+    }
+
+    /// Each new call is as good as a probe. Calls that wait by design are probed ever more seldom.
+    fn is_impatient(&self) -> bool {
+        let calls = &mut *self.calls.lock();
+        let (last, (before, looks)) = (calls.open.keys().max().copied(), calls.awaited);
+        let looks = if last.is_some() && last == before { looks.saturating_add(1) } else { 0 };
+        calls.awaited = (last, looks);
+        looks.is_power_of_two() && looks <= LOOKS_PER_TICK
     }
 }
 

@@ -3,6 +3,9 @@
 //!
 //! Silence is counted in ticks that really ran, so a process that was paused first reads what came
 //! meanwhile. Nothing ticks while nothing is expected.
+//!
+//! A connection may be reset at the other end alone, and this one finds that out only by sending. So a
+//! caller that is kept waiting probes well before the first tick.
 
 use std::future::poll_fn;
 use std::io;
@@ -19,6 +22,8 @@ use crate::outlet::Outlet;
 
 /// The other end is probed after each silent tick, and given up after this many.
 const SILENT_TICKS: u32 = 4;
+/// How often in each tick an end is asked whether to probe early.
+pub(crate) const LOOKS_PER_TICK: u32 = 8;
 /// A probe may be stuck behind a long frame, so its reader shows unasked that it is there.
 const ALIVE_EVERY_BYTES: usize = 1 << 20;
 /// A busy connection lets its thread's other tasks run after reading this much.
@@ -33,6 +38,11 @@ pub(crate) trait End {
 
     /// Waits until there is reason to care whether the other end is alive.
     async fn concerned(&self);
+
+    /// Looks at what it is waiting for, and says whether to probe now.
+    fn is_impatient(&self) -> bool {
+        false
+    }
 }
 
 /// Runs a connection until it ends, and says why it did.
@@ -89,7 +99,12 @@ async fn keep_probing(end: &impl End, heard: &AtomicBool, tick: Duration) -> io:
         if silent_ticks == 0 {
             end.concerned().await;
         }
-        tokio::time::sleep(tick).await;
+        for _ in 0..LOOKS_PER_TICK {
+            tokio::time::sleep(tick / LOOKS_PER_TICK).await;
+            if end.is_impatient() {
+                end.outlet().signal(Kind::Probe, 0);
+            }
+        }
         silent_ticks = if heard.swap(false, SeqCst) { 0 } else { silent_ticks + 1 };
         match silent_ticks {
             0 => {}

@@ -195,6 +195,23 @@ async fn a_silent_connection_is_given_up_and_the_next_call_dials_again() {
 }
 
 #[tokio::test]
+async fn a_call_finds_a_reset_that_only_the_other_end_has_seen_before_the_first_tick() {
+    // A tick never comes sooner than this. The reset is found in a quarter of it.
+    let (tick, began) = (Duration::from_secs(24), std::time::Instant::now());
+    let caller = Caller::new(Handle::current(), tick, move || {
+        let (near, mut far) = duplex(10_000);
+        // It takes the request, and the next thing that it is sent is answered by a reset.
+        tokio::spawn(async move {
+            let mut bytes = [0; 100];
+            far.read(&mut bytes).await.and(far.read(&mut bytes).await)
+        });
+        async { Ok(split(near).into()) }
+    });
+    assert_eq!(all(caller.call(b"x", Bytes::new())).await, Err(true));
+    assert!(began.elapsed() < tick);
+}
+
+#[tokio::test]
 async fn notes_arrive_in_order() {
     let (caller, parrot) = parrot();
     let notes = [Bytes::from(vec![1; MIB]), Bytes::new(), "last".into()];

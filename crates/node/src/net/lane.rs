@@ -19,6 +19,8 @@ use crate::upgrade;
 /// The last byte is the version of everything that nodes send each other.
 const MAGIC: [u8; 8] = *b"trefoil\x04";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// TCP waits a whole second before it repeats a handshake, so a second and a third are begun after this long.
+const CONNECT_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(400)];
 /// A paused process still accepts connections, but answers no handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_AFTER: Duration = Duration::from_secs(1);
@@ -104,7 +106,8 @@ pub(crate) async fn dial(
     tls: Option<&Arc<Tls>>,
     greeting: Greeting,
 ) -> io::Result<Stream> {
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let connecting = first_to_end(|| TcpStream::connect(address));
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
     socket.set_nodelay(true)?;
     let mut stream = match tls {
         None => socket.into(),
@@ -115,6 +118,20 @@ pub(crate) async fn dial(
     };
     say(&mut stream, &greeting).await?;
     Ok(stream)
+}
+
+async fn first_to_end<F: Future>(connect: impl Fn() -> F) -> F::Output {
+    let after = async |delay| {
+        tokio::time::sleep(delay).await;
+        connect().await
+    };
+    let [second, third] = CONNECT_AGAIN_AFTER;
+    tokio::select! {
+        biased;
+        outcome = connect() => outcome,
+        outcome = after(second) => outcome,
+        outcome = after(third) => outcome,
+    }
 }
 
 /// Calls over a lane. It dials when first used, and again after a failure.
@@ -175,4 +192,27 @@ pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut Stream) ->
     stream.read_exact(&mut body).await?;
     upgrade::check_peer(theirs).map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
     postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::FutureExt;
+    use futures::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_handshake_that_is_lost_is_not_waited_for() {
+        for lost in 0..3 {
+            let begun = AtomicUsize::new(0);
+            let connect = || match begun.fetch_add(1, Relaxed) < lost {
+                true => pending().left_future(),
+                false => ready(()).right_future(),
+            };
+            tokio::time::timeout(Duration::from_secs(30), first_to_end(connect)).await.unwrap();
+            assert_eq!(begun.into_inner(), lost + 1);
+        }
+    }
 }
