@@ -16,7 +16,11 @@ An error on shared storage may strike all nodes while each still votes. So a run
 
 **An attempt that failed.** At first a yes was acted on at once. Two nodes had the error, so the question waited for a majority, and was answered just because the error had passed. The file is now read once more after a yes.
 
-**Still open.** A node that can read neither `identity` nor `disk` cannot name its disk, and still exits. Its address would name a member, but nothing would show that the disk is that member's, or of that epoch. The test is in `tests/test_known_issues_io.py`.
+**A disk that cannot name itself.** A node that could read neither `identity` nor `disk` still exited, since nothing would show that the disk is any member's. But that need not be shown. Starting afresh does two things.
+It displaces the member at the node's address, so the node asks about that one. And it sets the files aside, where they are [kept](bug-unread-disk-was-deleted.md) until they can be read and say whose they are. The cluster, the peers and
+the epoch's number come from the list of peers, which is not on the disk. Without that list, a disk that has a plan of a recovery and cannot read it only waits. A disk that cannot read even its new note of retirement
+never applies to the cluster, so it displaces nobody: the node waits, and goes on if the error passes. The tests are `test_a_node_that_can_read_none_of_its_files_is_rebuilt_without_an_operator`, the one after it, and the cases `*` of
+`test_logs_that_cannot_be_read_are_kept_while_the_cluster_needs_them` and `test_nodes_that_missed_a_recovery_do_not_vouch_for_its_survivor`.
 
 **Review.** An independent review tried bad sectors in other small files, in all of the log and in the replicas, and in the logs of three nodes of five at once. Those held. It read the rule for moves, small clusters and nodes that fail in turn.
 It found that [nodes of an earlier epoch could vouch](bug-old-epoch-vouches-for-a-disk.md) for a disk. It also mended a bad sector in `identity` alone: the node now asks by the id in `disk`.

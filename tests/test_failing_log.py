@@ -133,6 +133,41 @@ def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unsta
         assert eventually(lambda: readings.read(cluster, layout=layout)) == rows
 
 
+def test_a_node_that_can_read_none_of_its_files_is_rebuilt_without_an_operator(unstarted, fsyncs):
+    cluster = unstarted().start(fsyncs.env)
+    rows, node = filled(cluster), cluster.node(3)
+    node.kill()
+    with fsyncs.failing(node.data / "*", "read"):
+        revive(cluster, fsyncs)
+        wait_until(lambda: not node.is_running() or "start afresh" in node.log(), "it has decided")
+        assert "start afresh" in node.log()
+        # A disk that cannot read even a new file takes nobody's place.
+        since_retiring = lambda: node.log().partition("cannot go on")[2]
+        wait_until(lambda: "keeps its disk" in since_retiring(), "it has started over, and waits again")
+        assert incarnation(cluster, 3) == 0
+    wait_until(lambda: incarnation(cluster, 3) == 1, "it has a new name")
+    assert eventually(lambda: readings.read(node)) == rows
+
+
+def test_a_founder_that_can_read_none_of_its_old_files_finds_its_peers_and_keeps_the_files(unstarted, fsyncs):
+    cluster = unstarted().start(fsyncs.env)
+    rows, node = filled(cluster), cluster.node(1)
+    wait_until(lambda: len((node.dir / "peers").read_text().splitlines()) == 3, "it has noted both peers")
+    node.kill()
+    node.forget_mark()
+    config = node.dir / "config.toml"
+    config.write_text("".join(it for it in config.read_text().splitlines(True) if not it.startswith("join")))
+    with fsyncs.failing(f"{node.data}/former-*", "read"):
+        with keeping_its_files(fsyncs, node) as admitted, fsyncs.failing(f"{node.data}/[!r]*", "read"):
+            revive(cluster, fsyncs)
+            wait_until(lambda: not node.is_running() or admitted(), "it has ended, or been admitted again")
+            assert node.is_running()
+        kinds = lambda: [it.kind for it in cluster.sql("SELECT kind FROM system.problems")]
+        wait_until(lambda: "kept_disk" in kinds(), "it says that it keeps what it cannot read")
+    assert list(node.data.glob("former-*/replicas/*/manifest"))
+    assert eventually(lambda: readings.read(node)) == rows
+
+
 def test_a_running_node_that_cannot_read_its_entries_is_rebuilt_without_an_operator(unstarted, fsyncs):
     """A start reads only the end of each batch, and a group reads its entries later."""
     cluster = unstarted().start(fsyncs.env)
@@ -148,11 +183,12 @@ def test_a_running_node_that_cannot_read_its_entries_is_rebuilt_without_an_opera
     assert eventually(lambda: readings.read(node)) == rows
 
 
-def test_logs_that_cannot_be_read_are_kept_while_the_cluster_needs_them(unstarted, fsyncs):
+@pytest.mark.parametrize("file", ["log/*.raftlog", "*"])
+def test_logs_that_cannot_be_read_are_kept_while_the_cluster_needs_them(unstarted, fsyncs, file):
     cluster = unstarted().start(fsyncs.env)
     rows, victims = filled(cluster), cluster.nodes[1:]
     cluster.kill(victims)
-    with fsyncs.failing("*/node-[23]/data/log/*.raftlog", "read"):
+    with fsyncs.failing(f"*/node-[23]/data/{file}", "read"):
         revive(cluster, fsyncs)
         has_asked = lambda node: "may not go yet" in node.log() or not node.is_running()
         wait_until(lambda: all(map(has_asked, victims)), "both have asked whether they may go")
@@ -162,13 +198,14 @@ def test_logs_that_cannot_be_read_are_kept_while_the_cluster_needs_them(unstarte
     assert [incarnation(cluster, node.number) for node in victims] == [0, 0]
 
 
-@pytest.mark.parametrize("file", ["log/*.raftlog", "catalog"])
+@pytest.mark.parametrize("file", ["log/*.raftlog", "catalog", "*"])
 def test_nodes_that_missed_a_recovery_do_not_vouch_for_its_survivor(unstarted, fsyncs, file):
     cluster = unstarted().start(fsyncs.env)
     _, (survivor, *lost) = filled(cluster), cluster.nodes
     cluster.kill(lost)
     recover(survivor, *lost)
     eventually(lambda: readings.copy(survivor, grid(range(25, 26))))
+    wait_until(lambda: (survivor.dir / "peers").read_text().split()[1] == "1", "it has noted the new epoch")
     survivor.kill()
     with fsyncs.failing(f"{survivor.data}/{file}", "read"):
         # The other two are a sound majority of their own epoch, while the survivor cannot start.
@@ -226,6 +263,21 @@ def test_nodes_that_find_their_disks_full_as_they_first_start_wait_for_room(unst
     rows = filled(cluster)
     for layout in LAYOUTS:
         assert readings.read(cluster, layout=layout) == rows
+
+
+def test_a_replica_whose_log_has_had_no_room_is_not_ready_until_it_can_answer(unstarted, fsyncs):
+    cluster = unstarted(log_tail="1KiB", buffer="16KiB").start(fsyncs.env)
+    cluster.sql(readings.create(shards=1))
+    eventually(lambda: readings.copy(cluster, grid(1)))
+    cluster.settle()
+    full = cluster.node(3)
+    reported = lambda: next(it for it in cluster.replicas() if it.node == full.number)
+    with fsyncs.failing(f"{full.data}/log/*.raftlog", "write", errno.ENOSPC):
+        for second in range(1, 100):
+            eventually(lambda: readings.copy(cluster, grid(range(second, second + 1))))
+        wait_until(lambda: reported().state == "catching_up", "it is not called ready")
+    wait_until(lambda: reported().state == "ready", "it is ready")
+    assert eventually(lambda: readings.read(cluster, layout=reported().layout)) == sorted(grid(100))
 
 
 @pytest.mark.parametrize("nodes", [1, 3])

@@ -54,6 +54,8 @@ def test_one_full_follower_holds_nobody_up_and_catches_up_later(cluster, replica
     assert cluster.value("SELECT count(*) FROM notes") == PLENTY
     [full] = [r for r in cluster.replicas("notes") if r.node == replicas[2].node]
     assert full.rows < PLENTY, "its buffer is bounded"
+    states = lambda: {r.node: r.state for r in cluster.replicas("notes")}
+    wait_until(lambda: states()[full.node] == "catching_up", "it is not called ready, since it cannot answer")
 
     link.unlink()
     cluster.settle()

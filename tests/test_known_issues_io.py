@@ -7,19 +7,8 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from test_failing_calls import fsyncs, pytestmark, revive
+from test_failing_calls import fsyncs, pytestmark
 from test_failing_log import one_partition
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without those files it does not know whose disk it has")
-def test_a_node_that_can_read_none_of_its_files_is_rebuilt_without_an_operator(unstarted, fsyncs):
-    cluster = unstarted().start(fsyncs.env)
-    node = cluster.node(3)
-    node.kill()
-    with fsyncs.failing(node.data / "*", "read"):
-        revive(cluster, fsyncs)
-        wait_until(lambda: not node.is_running() or "start afresh" in node.log(), "it has decided")
-    assert "start afresh" in node.log()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write is saved, and there is no memory to apply it in")

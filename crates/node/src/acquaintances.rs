@@ -58,6 +58,10 @@ impl Acquaintances {
         lists.filter(|list| list.cluster == cluster).max_by_key(|list| list.as_of)
     }
 
+    pub fn epoch_number(&self) -> u64 {
+        self.as_of.0
+    }
+
     pub fn is_ahead_of(&self, catalog: &Catalog) -> bool {
         self.as_of > as_of(catalog)
     }

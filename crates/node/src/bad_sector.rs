@@ -18,13 +18,15 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Epoch, why_needed};
 use trefoil_log::Log;
-use trefoil_model::{Error, ErrorKind, Result, Severity};
+use trefoil_model::{Error, ErrorKind, NodeId, Result, Severity};
 
+use crate::acquaintances::Acquaintances;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::Disk;
 use crate::join::{Identity, call_seed, which_cluster};
 use crate::net::call::{Call, Handlers};
+use crate::net::lane::ClusterId;
 use crate::net::peers::Peers;
 use crate::report::{Notices, Report};
 use crate::threads::blocking;
@@ -40,13 +42,50 @@ const SMALL_FILES: [&str; 5] = ["identity", "catalog", HOSTED, "voter", "disk"];
 
 /// Asks any node whether its cluster can do without a disk that is in an epoch. An error says why not.
 #[derive(Serialize, Deserialize)]
-struct MayGo(Name, Epoch);
+struct MayGo(Name, KnownEpoch);
 
-/// Either file that names a disk may be the one with the bad sector.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// Either file that names a disk may be the one with the bad sector, or both.
+#[derive(Serialize, Deserialize)]
 enum Name {
     Identity(Identity),
     DiskId(u128),
+    /// That of the member which a new disk would replace here. Should this one be another's, it is
+    /// [kept](crate::former).
+    Place {
+        address: String,
+        node: Option<NodeId>,
+        cluster: Option<ClusterId>,
+    },
+}
+
+/// The list of peers, which is not on the disk, has only the number of its epoch.
+#[derive(Serialize, Deserialize)]
+enum KnownEpoch {
+    Whole(Epoch),
+    Number(u64),
+}
+
+impl KnownEpoch {
+    fn of(disk: &Disk, noted: Option<&Acquaintances>) -> Option<Self> {
+        if let Ok(copy) = CatalogCopy::load(disk) {
+            return Some(Self::Whole(copy.get().epoch.clone()));
+        }
+        // A node that has joined since the last recovery has no plan of it.
+        match (recovery::last_epoch(disk), noted.map_or(0, Acquaintances::epoch_number)) {
+            (Ok(epoch), noted) if epoch.number() as u64 >= noted => Some(Self::Whole(epoch)),
+            (_, 0) => None,
+            (_, noted) => Some(Self::Number(noted)),
+        }
+    }
+
+    fn check_is(&self, peers: &Epoch) -> Result<()> {
+        let own = match self {
+            Self::Whole(own) if own != peers => own.to_string(),
+            Self::Number(own) if *own != peers.number() as u64 => format!("epoch {own}"),
+            _ => return Ok(()),
+        };
+        Err(ErrorKind::Unavailable.error(format!("a peer is in {peers}, and this disk in {own}")))
+    }
 }
 
 impl Call for MayGo {
@@ -60,13 +99,14 @@ pub(crate) fn serve(client: Arc<CatalogClient>, peers: Arc<Peers>, handlers: &mu
         // A stamp comes with the latest catalog.
         client.stamp().await?;
         let catalog = client.copy.get();
-        if catalog.epoch != epoch {
-            let message = format!("a peer is in {}, and this disk in {epoch}", catalog.epoch);
-            return Err(ErrorKind::Unavailable.error(message));
-        }
+        epoch.check_is(&catalog.epoch)?;
         let member = match name {
             Name::Identity(it) => Some(it.member).filter(|&member| catalog.is_current(member)),
             Name::DiskId(id) => catalog.node_with_disk(id).map(|entry| entry.member),
+            Name::Place { address, node, .. } => {
+                let here = catalog.nodes.values().find(|entry| entry.addresses.peer == address);
+                here.map(|entry| entry.member).filter(|it| node.is_none_or(|node| node == it.node))
+            }
         };
         let stranger =
             || ErrorKind::Unavailable.error("a peer's cluster has no place for this disk");
@@ -86,9 +126,15 @@ pub(crate) fn serve(client: Arc<CatalogClient>, peers: Arc<Peers>, handlers: &mu
 /// blocks until the sector can be read, which gives `Restart`, or until the disk may go, which gives `StaleDisk`.
 pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Error {
     let verdict = || {
-        let name = match Identity::load(disk) {
-            Ok(identity) => Name::Identity(identity?),
-            Err(_) => Name::DiskId(disk.load("disk").ok()??),
+        let noted = renew::noted_peers(config, disk).ok().flatten();
+        let name = match (Identity::load(disk), disk.load("disk")) {
+            (Ok(identity), _) => Name::Identity(identity?),
+            (Err(_), Ok(Some(id))) => Name::DiskId(id),
+            (Err(_), _) => Name::Place {
+                address: config.advertise.peer.clone(),
+                node: config.id,
+                cluster: noted.as_ref().map(|noted| noted.cluster),
+            },
         };
         // A disk that waits for a recovery has no running cluster that could do without it.
         if recovery::is_suspended(disk) != Ok(false) || seeds(config, disk).is_empty() {
@@ -97,11 +143,15 @@ pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Erro
         let mut files = Vec::from(SMALL_FILES.map(|name| disk.root().join(name)));
         files.extend(renew::entries_named(&disk.log(), "").into_iter().chain([disk.log()]));
         let file = files.into_iter().find(|file| read_error(file).is_some())?;
-        // A node that has joined since the last recovery has no plan of it, and its peers then refuse.
-        let saved = CatalogCopy::load(disk).map(|copy| copy.get().epoch.clone());
-        let question = MayGo(name, saved.or_else(|_| recovery::last_epoch(disk)).ok()?);
+        let question = MayGo(name, KnownEpoch::of(disk, noted.as_ref())?);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
         let passed = runtime.block_on(wait_out(config, disk, &question, file));
+        if let (Err(_), Name::Place { .. }) = (&passed, &question.0) {
+            tracing::warn!(
+                "the disk cannot say whose it is, and the cluster can do without the one that was \
+                 here; the node will start afresh on it once it can read what it writes there"
+            );
+        }
         Some(passed.err().unwrap_or_else(|| ErrorKind::Restart.error("the disk reads again")))
     };
     (error.kind == ErrorKind::Io).then(verdict).flatten().unwrap_or(error)
@@ -115,7 +165,7 @@ pub(crate) async fn keep_watching(
     log: Arc<Log>,
     notices: Arc<Notices>,
 ) -> Result<()> {
-    let question = MayGo(Name::Identity(identity), epoch);
+    let question = MayGo(Name::Identity(identity), KnownEpoch::Whole(epoch));
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let Some(file) = log.take_unreadable() else { continue };
@@ -175,6 +225,7 @@ async fn ask(config: &Config, seed: &str, question: &MayGo) -> Result<()> {
         Name::Identity(identity) => Some(identity.cluster),
         // No other cluster knows that id.
         Name::DiskId(_) => which_cluster(seed, None, tls).await?.cluster,
+        Name::Place { cluster, .. } => which_cluster(seed, cluster, tls).await?.cluster,
     };
     let cluster = cluster.ok_or_else(|| ErrorKind::Unavailable.error("a peer has no cluster"))?;
     call_seed(seed, cluster, tls, question).await?
@@ -182,6 +233,8 @@ async fn ask(config: &Config, seed: &str, question: &MayGo) -> Result<()> {
 
 fn seeds(config: &Config, disk: &Disk) -> Vec<String> {
     let mut seeds = [renew::saved_peers(disk), config.join.clone()].concat();
+    seeds
+        .extend(renew::noted_peers(config, disk).into_iter().flatten().flat_map(|it| it.addresses));
     seeds.retain(|seed| *seed != config.advertise.peer && !seed.is_empty());
     seeds
 }

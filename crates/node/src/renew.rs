@@ -105,6 +105,18 @@ pub(crate) fn saved_peers(disk: &Disk) -> Vec<String> {
     nodes.iter().take(MOST_PEERS).map(|entry| entry.addresses.peer.clone()).collect()
 }
 
+/// The list of peers of the disk's cluster, or of the one that last ran here if the disk cannot be read.
+pub(crate) fn noted_peers(config: &Config, disk: &Disk) -> Result<Option<Acquaintances>> {
+    let files = join::peers_files(config)?;
+    let cluster = match disk.load::<join::Identity>("identity") {
+        Err(error) if error.kind == ErrorKind::Io => {
+            files.iter().find_map(|file| Some(Acquaintances::load(file).ok()??.cluster))
+        }
+        identity => identity.ok().flatten().map(|it| it.cluster),
+    };
+    Ok(cluster.and_then(|cluster| Acquaintances::latest(&files, cluster)))
+}
+
 /// Retires a sound disk, so that the node's next process takes the place of `node` in the cluster of `peer`.
 pub(crate) fn retire_to_join(disk: &Disk, why: String, node: NodeId, peer: String) -> Result<()> {
     let (peers, called_as) = (vec![peer], Some(node));
@@ -128,8 +140,7 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<Ren
         "this disk can neither vote nor answer ({why}), so the node asks to start afresh; \
          if it holds the best copy that is left, stop it and see `trefoil recover --help`"
     );
-    let (identity, files) = (disk.load::<join::Identity>("identity"), join::peers_files(config)?);
-    let noted = identity.ok().flatten().and_then(|it| Acquaintances::latest(&files, it.cluster));
+    let noted = noted_peers(config, disk)?;
     let peers = [peers, noted.map(|noted| noted.addresses).unwrap_or_default()].concat();
     let peers = if recovery::may_be_rehearsal(config, disk).await { Vec::new() } else { peers };
     let seeds = || [&config.join[..], &peers].concat();

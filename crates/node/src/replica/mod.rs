@@ -207,7 +207,9 @@ impl Replica {
 
     pub fn report(&self) -> ReplicaReport {
         let (status, stats) = (self.group.status().borrow().clone(), self.store.stats());
-        let behind = status.committed.0.saturating_sub(stats.applied.0) > CATCHING_UP_BEYOND;
+        let tolerated = if self.is_out_of_room() { 0 } else { CATCHING_UP_BEYOND };
+        let behind = status.committed.0.saturating_sub(stats.applied.0) > tolerated
+            || status.needs_checkpoint.is_some();
         let is_adrift = status.leader.is_none() && !self.is_resting.load(Relaxed);
         let doubt = status.doubt.map(ReplicaState::InDoubt);
         let state = match self.progress.borrow().setback.clone().or(doubt) {

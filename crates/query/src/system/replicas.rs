@@ -1,10 +1,10 @@
 //! `system.nodes`, `system.replicas` and `system.tables`: the catalog, joined to what each node says.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement, TableEntry};
-use trefoil_model::{ReplicaReport, ReplicaState, Table, Task};
+use trefoil_model::{LogIndex, NodeId, PartitionId, ReplicaReport, ReplicaState, Table, Task};
 
 use super::computed::Columns;
 use crate::{Cluster, NodeReport};
@@ -80,15 +80,20 @@ pub(super) async fn replicas(
     cluster: Arc<dyn Cluster>,
     tables: Vec<Arc<TableEntry>>,
 ) -> Vec<ReplicaRow> {
-    let (mut reports, mut down) = (HashMap::new(), HashMap::new());
+    let (mut reports, mut down, mut held_up) = (HashMap::new(), HashMap::new(), HashSet::new());
     for (node, report) in cluster.reports().await {
         match report {
             Ok(report) => {
+                for (&id, member) in &report.memberships.groups {
+                    held_up.extend(member.lagging.iter().map(|peer| (peer.node, id)));
+                    held_up.extend(member.is_full.then_some((node, id)));
+                }
                 reports.extend(report.replicas.into_iter().map(|r| ((node, r.partition), r)))
             }
             Err(error) => down.extend([(node, error.message)]),
         }
     }
+    note_stragglers(&mut reports, &held_up);
     let catalog = cluster.catalog();
     let mut rows = Vec::new();
     for entry in &tables {
@@ -109,6 +114,27 @@ pub(super) async fn replicas(
         }
     }
     rows
+}
+
+/// A replica whose log takes no entries, or has yet to be sent those that it missed, knows of none that it
+/// lacks. Only its peers' reports show that it could not answer.
+fn note_stragglers(
+    reports: &mut HashMap<(NodeId, PartitionId), ReplicaReport>,
+    held_up: &HashSet<(NodeId, PartitionId)>,
+) {
+    let mut committed = HashMap::<_, LogIndex>::new();
+    for report in reports.values() {
+        let furthest = committed.entry(report.partition).or_default();
+        *furthest = report.committed.max(*furthest);
+    }
+    for key in held_up {
+        if let Some(report) = reports.get_mut(key)
+            && report.state == ReplicaState::Ready
+            && report.committed < committed[&report.partition]
+        {
+            report.state = ReplicaState::CatchingUp;
+        }
+    }
 }
 
 pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {

@@ -1,0 +1,13 @@
+# A replica that could not answer was listed as `ready`
+
+**How it showed.** A replica whose disk had been full was `ready` in `status` just before it had to be copied, and a query that was forced to its layout failed with `57P03`. It was not only a moment:
+with writes of the log failing on one node, its replica was `ready` at entry 2 for as long as that lasted, while its peers were at 101. `system.problems` had the truth all along.
+
+**The cause.** A replica judged itself by its own log. One whose log takes no entries knows of none that it lacks. One whose store had no room was allowed 64 entries of lag, although it refuses every query that needs one of them.
+
+**The fix.** [`system.replicas`](../crates/query/src/system/replicas.rs) has the reports of all nodes. It calls a replica `catching_up` if a peer has committed more, and its leader says that it lags or its own log is full.
+A replica says so itself if it needs a checkpoint, or has stopped applying for want of room.
+
+**The tests.** `test_a_replica_whose_log_has_had_no_room_is_not_ready_until_it_can_answer` and `test_one_full_follower_holds_nobody_up_and_catches_up_later`.
+
+**The cost.** None. A node's own metrics still have only its own view, and any report can be out of date by the time that it is read.
