@@ -17,4 +17,8 @@ or a string that has such a word, the string that the word is compared with, and
 `test_a_query_that_builds_a_statement_is_listed_without_its_secret` shows it. A secret that comes before any sign of it, as in an earlier `WITH`, is shown, as it always was.
 
 **Review.** An independent review tried eleven more ways to build a statement. Nine hid the secret, among them all with `format`. Two showed it, since their string ends with `PASSWORD` and the space is a piece of its own.
-That is still open (`test_a_password_that_is_joined_to_its_keyword_by_a_separate_space_is_not_listed`). No fix was tried for lack of time.
+
+**The second fix.** The rules had guessed where in a query the secret stands, and a query can put it anywhere. Now a sign anywhere hides every string, also if the sign is split among strings, or lies beyond the 4 KiB that are kept.
+The strings of a `WHERE` clause cannot reach the answer, and say which rows were read or deleted, so they are hidden only by a sign in the same condition. That shows more of a `DELETE` than before. A user gains nothing by the rest, since
+parameters are not listed either. `test_a_query_that_builds_a_statement_is_listed_without_its_secret` and the test after it show the first half, and `a_sign_hides_the_strings_of_no_other_condition` the second.
+A secret that is written as a number, or in a query with no sign at all, cannot be told from any other value. The whole text of a query of over 4 KiB is now searched once for a sign.

@@ -36,3 +36,10 @@ What is left cannot be fixed while a password is all that a recovery takes. The 
 other they changed it. Waiting for every node before a new password counts would close the gap, but nobody could then shut a thief out while a node is down. With five nodes, one that had missed the change learnt it from a single survivor, and refused the old password.
 
 **Review.** An independent review tried that fix with a password that had been replaced twice, and a thief who then set a password of its own and restarted the recovered node. Both other nodes stayed apart, and kept their row.
+
+**Review of the proof.** An independent review found the argument sound for a node that nobody could tell, and found two cases that it was wrongly taken to cover. Both were reproduced, and are fixed.
+
+- With two survivors of five, of which one knew the new password, the thief won if it asked the other before that had learnt it. The recovery fetched the later catalog, and never looked at its passwords. It now does, before any node is
+  suspended (`test_a_replaced_password_recovers_no_survivors_of_which_one_knows_the_new_one`).
+- A node that was up, and is no voter of the catalog, had the new password only in memory when `ALTER USER` returned. After a crash of all, it took the old one. A new password of `trefoil` now waits until each node that answers has saved it,
+  for the 2 s after which a node counts as away (`test_a_new_password_of_the_first_user_waits_until_every_running_node_has_saved_it`). A voter has the change in its log, and refused the old password in that case already.

@@ -4,11 +4,7 @@ import signal
 
 import pytest
 
-from harness import eventually, trefoil, wait_until
-
-
-class Listed(AssertionError):
-    pass
+from harness import eventually, trefoil
 
 
 class Recovered(AssertionError):
@@ -30,12 +26,3 @@ def test_the_first_users_replaced_password_recovers_no_node_that_has_missed_the_
     eventually(lambda: away.sql("SELECT 1"))
     if trefoil("recover", "--lost", "1,2", "--url", with_stolen_password, check=False).returncode == 0:
         raise Recovered
-
-
-@pytest.mark.xfail(strict=True, raises=Listed, reason="a string that ends with the word leaves no room for a secret")
-def test_a_password_that_is_joined_to_its_keyword_by_a_separate_space_is_not_listed(up):
-    node = up(1).node(1)
-    node.sql("SELECT concat_ws(' ', 'ALTER', 'USER', 'ada', 'PASSWORD', 'hunter2') AS built")
-    listed = lambda: [row.sql for row in node.sql("SELECT sql FROM system.queries") if row.sql.endswith("built")]
-    if "hunter2" in str(wait_until(listed, "the query is listed")):
-        raise Listed

@@ -11,6 +11,7 @@ import signal
 import socket
 import ssl
 import struct
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,6 +22,7 @@ import pytest
 from harness import PATIENCE, eventually, trefoil, wait_until
 from harness.bucket import bucket
 from harness.clients import TABLE, Refused, User
+from harness.fsync import Fsyncs
 from harness.relays import Relays
 from harness.wire import message
 
@@ -205,6 +207,43 @@ def test_a_login_at_a_node_that_missed_a_new_password_ends_when_the_node_hears_o
         assert refusal.value.sqlstate == "28000"
 
 
+def test_a_replaced_password_recovers_no_survivors_of_which_one_knows_the_new_one(up):
+    cluster = up(5, secure=True)
+    trefoil("status", "--wait", "--url", cluster.url)
+    *lost, knowing, away = cluster.nodes
+    away.kill(signal.SIGTERM)
+    with eventually(knowing.connect) as admin:
+        eventually(lambda: admin.execute("ALTER USER trefoil PASSWORD 'replaced'"))
+        eventually(lambda: admin.execute(TABLE.format("IF NOT EXISTS afterwards")))
+    wait_until(lambda: b"afterwards" in (knowing.data / "catalog").read_bytes(), "the change is saved")
+    cluster.kill([*lost, knowing])
+
+    away.start()
+    with eventually(away.connect) as thief:
+        knowing.start()
+
+        def is_turned_away():
+            with pytest.raises(psycopg.Error) as refusal:
+                thief.execute("RECOVER WITHOUT NODE 1, 2, 3")
+            return "new password" in str(refusal.value)
+
+        wait_until(is_turned_away, "the thief is refused for its password")
+    assert not any((node.data / "suspended").exists() for node in (knowing, away))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD")
+def test_a_new_password_of_the_first_user_waits_until_every_running_node_has_saved_it(unstarted, tmp_path):
+    """The fourth node is no voter, so after a crash it has only its copy of the catalog to judge a `RECOVER` by."""
+    fsyncs = Fsyncs(tmp_path)
+    cluster = unstarted(4, secure=True).start(fsyncs.env)
+    trefoil("status", "--wait", "--url", cluster.url)
+    [[slow]] = wait_until(lambda: cluster.sql("SELECT node FROM system.nodes WHERE NOT catalog_voter"), "all report")
+    with cluster.connect() as admin, fsyncs.hanging(cluster.node(slow).data / "catalog.new"):
+        began = time.monotonic()
+        admin.execute("ALTER USER trefoil PASSWORD 'replaced'")
+        assert time.monotonic() - began > 1.5, "it gives up on a node only as on one that is down, after 2 s"
+
+
 def test_no_node_gives_way_to_a_recovery_by_a_password_that_it_has_replaced(up):
     cluster = up(secure=True)
     first, second, away = cluster.nodes
@@ -375,12 +414,22 @@ def test_no_word_hides_a_query_from_the_admins(shared_secure_cluster, sign):
         "format('BACKUP TO %L WITH (aws_secret_access_key = %L)', 's3://bucket', 'hunter2')",
         "'ALTER ' || 'USER ada PASSWORD ' || quote_literal('hunter2')",
         "format('%s PASSWORD %L', 'ada', 'hunter2')",
+        "concat_ws(' ', 'ALTER', 'USER', 'ada', 'PASSWORD', 'hunter2')",
+        "(WITH s AS (SELECT 'hunter2' AS p) SELECT format('ALTER USER ada PASSWORD %L', p) FROM s)",
+        "'PASS' || 'WORD ' || 'hunter2'",
     ],
 )
 def test_a_query_that_builds_a_statement_is_listed_without_its_secret(shared_secure_cluster, built):
     node, name = shared_secure_cluster.node(1), f"built_{os.urandom(4).hex()}"
     node.sql(f"SELECT {built} AS {name}")
     listed = lambda: [row.sql for row in node.sql("SELECT sql FROM system.queries") if row.sql.endswith(name)]
+    assert "hunter2" not in str(wait_until(listed, "the query is listed"))
+
+
+def test_a_password_is_not_listed_although_its_keyword_is_beyond_what_is_kept_of_the_query(shared_secure_cluster):
+    node, name = shared_secure_cluster.node(1), f"long_{os.urandom(4).hex()}"
+    node.sql(f"WITH {name} AS (SELECT 'hunter2' AS p{' ' * 5000}) SELECT 'PASSWORD ' || p FROM {name}")
+    listed = lambda: [row.sql for row in node.sql("SELECT sql FROM system.queries") if name in row.sql]
     assert "hunter2" not in str(wait_until(listed, "the query is listed"))
 
 

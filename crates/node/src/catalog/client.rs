@@ -186,6 +186,10 @@ impl CatalogClient {
                 // Any stamp brings the changes below it. A node that gets none follows when it can.
                 let _ = client.write_stamps(None, 1).await;
             }
+            if client.copy.get().version >= version {
+                let _ = tokio::time::timeout(CatchUp::TIMEOUT, client.copy.until_password_saved())
+                    .await;
+            }
         });
         {
             // A query then gets its stamp without waking any other thread of this node.

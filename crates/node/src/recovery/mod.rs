@@ -283,7 +283,13 @@ impl Recovery {
             self.gather(&mut search).await?;
         }
         let losses = Losses { nodes: lost.to_vec(), partitions: emptied.to_vec(), password_id };
-        let party = self.gather(&mut search).await?.without(losses, &search.catalog)?;
+        let party = self.gather(&mut search).await?;
+        if password_id.is_some_and(|id| search.catalog.users.has_replaced(id)) {
+            return Err(ErrorKind::LoginRefused
+                .error("another node knows that the first user has been given a new password")
+                .with_hint("Log in at that node, with the new password."));
+        }
+        let party = party.without(losses, &search.catalog)?;
         let is_enough = party.check_is_enough_for(&search.catalog);
         let has_leader =
             async || timeout(ELECTION_PATIENCE, client.stamp()).await.is_ok_and(|it| it.is_ok());

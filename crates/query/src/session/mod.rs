@@ -37,7 +37,7 @@ pub use sql::{
     number_placeholders,
 };
 use sql::{Command, Target, Values};
-pub(crate) use sql::{Lexer, Token, discreet, parse_query, redact, without_secrets};
+pub(crate) use sql::{Lexer, Token, beginning, discreet, parse_query, redact, without_secrets};
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use variables::Variables;

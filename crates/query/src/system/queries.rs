@@ -19,7 +19,7 @@ use super::computed::Columns;
 use super::monitoring::millis;
 use crate::leaf::{Route, Tally};
 use crate::monitor::{Ending, Monitor, Outcome, Phase, PhaseTimes, Stopwatch};
-use crate::session::{discreet, redact, without_secrets};
+use crate::session::{beginning, discreet, redact, without_secrets};
 use crate::{Answer, Cluster, Engine};
 
 const MAX_RECENT: usize = 1000;
@@ -113,8 +113,8 @@ impl Queries {
     }
 
     pub fn begin(self: &Arc<Self>, sql: &Arc<str>, client: &Option<Arc<Client>>) -> Running {
-        let kept = sql.floor_char_boundary(MAX_SQL_BYTES);
-        let sql = if kept == sql.len() { sql.clone() } else { sql[..kept].into() };
+        let is_short = sql.len() <= MAX_SQL_BYTES;
+        let sql = if is_short { sql.clone() } else { beginning(sql, MAX_SQL_BYTES).into() };
         let progress = Mutex::new(Progress {
             is_irrevocable: false,
             cached: false,

@@ -26,7 +26,7 @@ pub(crate) use lexer::{Lexer, Token};
 pub use named::{Arguments, Declaration, Direction, Named};
 pub use placeholders::number_placeholders;
 pub(crate) use query::parse as parse_query;
-pub(crate) use secrets::{discreet, redact, without_secrets};
+pub(crate) use secrets::{beginning, discreet, redact, without_secrets};
 pub(super) use values::{Cell, Plain, Values};
 
 use self::backup::Verb;

@@ -22,48 +22,87 @@ pub(crate) fn redact(sql: &str) -> Cow<'_, str> {
     }
 }
 
-/// A query, or its beginning, without the comments and the values that may hold a secret. All that says what
-/// it reads and computes is shown.
+/// A query, or its beginning, without the comments and the values that may hold a secret.
+///
+/// Any string may be a piece of a statement that the query builds, so one sign hides them all. But those of a
+/// `WHERE` clause only choose rows, and say which were read or deleted. They are hidden only by a sign in the
+/// same condition. No sign hides more than parameters would.
 pub(crate) fn without_secrets(sql: &str) -> Cow<'_, str> {
-    if first_sign(sql).is_none() {
+    if !may_hold_secret(sql) {
         return sql.into();
     }
-    let (mut lexer, mut shown) = (Lexer::new(sql), String::new());
-    // A statement about users gets into a query for want of a semicolon, or as a text for `format`.
+    let (lexemes, unread) = lexemes(sql);
+    let mut shown = String::new();
+    // A statement about users gets into a query for want of a semicolon.
     let (mut is_about_users, mut follows_sign, mut previous) = (false, false, "");
+    for run in lexemes.chunk_by(|one, next| one.condition == next.condition) {
+        let text = Vec::from_iter(run.iter().map(|it| it.written)).join(" ");
+        let hides_strings = run[0].condition.is_none() || may_hold_secret(&text);
+        for Lexeme { comments, token, written, .. } in run {
+            shown += &redact(comments);
+            if first_sign(comments).is_some() {
+                shown += if comments.trim_end().ends_with("*/") { " */ " } else { "\n" };
+            }
+            let is_secret = match token {
+                Token::Text(_) => hides_strings || is_about_users,
+                Token::Word(_) | Token::Quoted(_) | Token::Number(_) => {
+                    follows_sign && is_about_users
+                }
+                _ => false,
+            };
+            shown += if is_secret { HIDDEN } else { written };
+            is_about_users |= names_a_user((previous, written));
+            follows_sign = (follows_sign && is_any(written, &["=", "by", "to"]))
+                || comes_before_a_secret(written.trim_matches('"'));
+            previous = written;
+        }
+    }
+    if !unread.is_empty() {
+        shown = format!("{shown} {HIDDEN}");
+    }
+    shown.into()
+}
+
+/// The first bytes of a text, with a sign of a secret if only the rest had one.
+pub(crate) fn beginning(sql: &str, bytes: usize) -> String {
+    let kept = &sql[..sql.floor_char_boundary(bytes)];
+    let loses_sign = !may_hold_secret(kept) && first_sign(sql).is_some();
+    if loses_sign { format!("{kept} /* goes on to a password */") } else { kept.into() }
+}
+
+struct Lexeme<'a> {
+    /// With the spaces before the token.
+    comments: &'a str,
+    token: Token<'a>,
+    written: &'a str,
+    /// In a `WHERE` clause, a number that it shares with all up to the next `AND` or `OR`.
+    condition: Option<usize>,
+}
+
+/// The tokens of a text, and the rest of it if it ends inside a quotation or a comment.
+fn lexemes(sql: &str) -> (Vec<Lexeme<'_>>, &str) {
+    const AFTER_WHERE: [&str; 9] =
+        [";", "group", "having", "order", "limit", "offset", "union", "intersect", "except"];
+    let (mut lexer, mut lexemes) = (Lexer::new(sql), Vec::new());
+    let (mut depth, mut depth_of_where, mut conditions) = (0, None, 0);
     loop {
         let before = lexer;
-        let Ok(rest) = lexer.next_start() else { return (shown + &redact(before.rest())).into() };
-        let comments = lexer.since(before);
-        shown += &redact(comments);
-        if first_sign(comments).is_some() {
-            shown += if comments.trim_end().ends_with("*/") { " */ " } else { "\n" };
-        }
-        let start = lexer;
-        let (token, written) = match lexer.next() {
-            Ok(Token::End) => return shown.into(),
-            Ok(token) => (token, lexer.since(start)),
-            // It has been cut off inside a quotation.
-            Err(_) if follows_sign || is_about_users => return (shown + HIDDEN).into(),
-            Err(_) => return (shown + &redact(rest)).into(),
+        let Ok(rest) = lexer.next_start() else { return (lexemes, before.rest()) };
+        let (comments, start) = (lexer.since(before), lexer);
+        let Ok(token) = lexer.next() else { return (lexemes, rest) };
+        let written = lexer.since(start);
+        depth += i32::from(written == "(") - i32::from(written == ")");
+        depth_of_where = match depth_of_where {
+            None => is_any(written, &["where"]).then_some(depth),
+            Some(own) if depth < own || (depth == own && is_any(written, &AFTER_WHERE)) => None,
+            within => within,
         };
-        match token {
-            Token::Text(_) if follows_sign || is_about_users => shown += HIDDEN,
-            Token::Text(_) => {
-                shown += &redact(written);
-                is_about_users = awaits_a_secret(written);
-            }
-            Token::Word(_) | Token::Quoted(_) | Token::Number(_)
-                if follows_sign && is_about_users =>
-            {
-                shown += HIDDEN
-            }
-            _ => shown += written,
+        conditions += usize::from(is_any(written, &["and", "or"]));
+        let condition = depth_of_where.map(|_| conditions);
+        lexemes.push(Lexeme { comments, token, written, condition });
+        if written.is_empty() {
+            return (lexemes, "");
         }
-        is_about_users |= names_a_user((previous, written));
-        let links = ["=", "by", "to"].iter().any(|it| written.eq_ignore_ascii_case(it));
-        follows_sign = (follows_sign && links) || comes_before_a_secret(written.trim_matches('"'));
-        previous = written;
     }
 }
 
@@ -106,7 +145,7 @@ pub(super) fn without_password(sql: &str) -> String {
 
 /// The error of a text, without any quotation from it if it may hold a secret.
 pub(crate) fn discreet(sql: &str, error: Error) -> Error {
-    if !error.message.contains(['"', '\'', ':']) || first_sign(sql).is_none() {
+    if !error.message.contains(['"', '\'', ':']) || !may_hold_secret(sql) {
         return error;
     }
     // Our own parser ends with what it expected, which is never from the text.
@@ -138,15 +177,10 @@ fn first_sign(sql: &str) -> Option<usize> {
     None
 }
 
-/// Whether a string may be part of a statement whose secret is in another string.
-fn awaits_a_secret(text: &str) -> bool {
-    let leaves_room = |end: usize| {
-        let rest = text[end..].trim_end_matches(['\'', '$']);
-        rest.contains('%') || rest.ends_with([' ', '='])
-    };
-    words(text).zip(words(text).skip(1)).any(names_a_user)
-        || words(text).any(names_a_store_setting)
-        || first_sign(text).is_some_and(leaves_room)
+/// Whether a text has a sign of a secret, or its strings have one when they are joined.
+fn may_hold_secret(sql: &str) -> bool {
+    let strings = Vec::from_iter(sql.split('\'').skip(1).step_by(2));
+    first_sign(sql).is_some() || ["", " "].iter().any(|it| first_sign(&strings.join(it)).is_some())
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
@@ -199,28 +233,58 @@ mod tests {
     fn a_query_loses_only_what_may_be_a_secret() {
         for (sql, shown) in [
             ("SELECT /* password hunter2 */ 1 FROM t", "SELECT /* password [hidden] */ 1 FROM t"),
-            ("SELECT -- alter user a\n-- hunter2\n'x'", "SELECT -- alter user [hidden]\n'x'"),
-            (
-                "SELECT password, 'x' AS identified FROM t",
-                "SELECT password, 'x' AS identified FROM t",
-            ),
-            ("SELECT 'password=hunter2', 'x'", "SELECT 'password [hidden], 'x'"),
-            ("SELECT password = 'hunter2', 'x'", "SELECT password = [hidden], 'x'"),
+            ("SELECT -- alter user a\n-- hunter2\n'x'", "SELECT -- alter user [hidden]\n[hidden]"),
+            ("SELECT password, 1 AS identified", "SELECT password, 1 AS identified"),
+            ("SELECT 'hunter2' AS password", "SELECT [hidden] AS password"),
+            ("SELECT 'password=hunter2'", "SELECT [hidden]"),
             ("SELECT * FROM alter role, t WHERE v = 1", "SELECT * FROM alter role, t WHERE v = 1"),
             (
                 "SELECT f('ALTER USER a %L', 'hunter2') FROM t",
-                "SELECT f('ALTER USER [hidden], [hidden]) FROM t",
+                "SELECT f([hidden], [hidden]) FROM t",
             ),
+            ("SELECT 'PASS' || 'WORD ' || 'hunter2'", "SELECT [hidden] || [hidden] || [hidden]"),
             (
-                "SELECT x || ' PASSWORD ' || 'hunter2'",
-                "SELECT x || ' PASSWORD [hidden] || [hidden]",
+                "SELECT f('ALTER', x, 'USER', 'hunter2')",
+                "SELECT f([hidden], x, [hidden], [hidden])",
             ),
             ("SELECT 1 ALTER USER a PASSWORD hunter2", "SELECT 1 ALTER USER a PASSWORD [hidden]"),
             ("SELECT 1 ALTER USER a PASSWROD 'hunter2'", "SELECT 1 ALTER USER a PASSWROD [hidden]"),
             ("SELECT 1, password = 'hunter2", "SELECT 1, password = [hidden]"),
-            ("SELECT 1 /* password hunter2", "SELECT 1 /* password [hidden]"),
+            ("SELECT 1 /* password hunter2", "SELECT 1 [hidden]"),
         ] {
             assert_eq!(without_secrets(sql), shown);
+        }
+    }
+
+    #[test]
+    fn the_error_of_a_query_does_not_quote_what_it_has_built_from_pieces() {
+        let error = trefoil_model::ErrorKind::Syntax.error("\"PASSWORD hunter2\" is no number");
+        let shown = discreet("SELECT ('PASS' || 'WORD ' || 'hunter2')::int", error);
+        assert!(!shown.message.contains("hunter2"));
+    }
+
+    #[test]
+    fn a_sign_hides_the_strings_of_no_other_condition() {
+        for sql in [
+            "DELETE FROM t WHERE 'create user' <> 'hunter2' AND site = 'shown'",
+            "DELETE FROM t WHERE site = /* password */ lower('shown')",
+            "SELECT 'PASSWORD' FROM t WHERE site IN ('shown') UNION SELECT 'hunter2'",
+            "SELECT (SELECT 1 WHERE f(a) = 'shown'), 'hunter2', 'PASSWORD'",
+            "SELECT 1 WHERE site = 'shown' OR password IN ('a', 'hunter2')",
+            "SELECT 1 WHERE site = 'shown' AND true ALTER USER a AND 'hunter2'",
+        ] {
+            let shown = without_secrets(sql);
+            assert!(shown.contains("'shown'") && !shown.contains("hunter2"), "{shown}");
+        }
+    }
+
+    #[test]
+    fn a_secret_is_hidden_wherever_its_query_is_cut() {
+        let sql =
+            "WITH s AS (SELECT 'hunter2' AS p, 'é' /* a */) -- b\nSELECT 'PASSWORD ' || p FROM s";
+        for bytes in 0..sql.len() {
+            let kept = beginning(sql, bytes);
+            assert!(!without_secrets(&kept).contains("hunter"), "{kept}");
         }
     }
 
