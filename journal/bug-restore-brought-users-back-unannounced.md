@@ -12,3 +12,5 @@ Beside that, `--as ''` made a table that no statement could name.
 **What it cost.** Nothing.
 
 **Review.** An independent review restored a dropped admin, a user with a quote in its name, and a user whose password had been replaced since. The first two were named, and the third kept its new password.
+
+**Review.** Another independent review found that `--as` still took a name of 20,000 bytes, far over the limit that `CREATE TABLE` has. It is now held to that limit, as the end of `test_a_table_whose_new_series_were_deleted_can_be_queried_when_restored` shows.

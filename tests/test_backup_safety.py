@@ -18,7 +18,7 @@ import pytest
 from harness import PATIENCE, eventually, trefoil, wait_until
 from harness.bucket import bucket
 from harness.command import spawn
-from harness.fsync import Fsyncs
+from harness.fsync import Fsyncs, Power
 
 TABLE = "CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))"
 DIRECT = {"NO_PROXY": "*", "no_proxy": "*"}
@@ -156,6 +156,38 @@ def test_a_lone_node_takes_a_place_in_its_data_directory_only_where_neither_can_
     node.start()
     expected = rows(cluster)
     assert restored(cluster, node.data / "place") == expected
+
+
+def test_a_node_deletes_none_of_the_folders_that_its_data_directory_held_before_it(unstarted):
+    cluster = unstarted(nodes=1)
+    data = cluster.node(1).data
+    notes, *others = plant(data, "scratch/notes.txt", "former-employees/list.txt")
+    with pytest.raises(AssertionError, match="up exited"):
+        cluster.start()
+    assert notes.exists() and "a node would empty it" in cluster.node(1).log()
+
+    notes.unlink()
+    [own] = plant(data, f"former-{1:032x}/replicas/1/manifest")
+    with_table(cluster.start())
+    wait_until(lambda: not own.exists(), "it has deleted what an earlier disk left")
+    assert all(file.exists() for file in others)
+
+
+def test_a_backup_in_a_folder_outlasts_a_power_cut_as_soon_as_it_is_confirmed(unstarted, tmp_path):
+    """A lone node may have the place in its data directory, and so on the disk whose power is cut."""
+    fsyncs, cluster = Fsyncs(tmp_path), unstarted(nodes=1)
+    node = with_table(cluster.start()).node(1)
+    # The place is made by the command, whose fsyncs are not recorded.
+    backup(cluster, place := node.data / "mine")
+    node.kill()
+    power = Power(node)
+    node.start(env=fsyncs.env)
+    add(cluster, 100, 100, day=2)
+    name = backup(cluster, place, "--keep", "1")["backup"]
+    power.cut()
+    node.start()
+    assert [it["backup"] for it in listed(place)] == [name]
+    assert rows(cluster) == restored(cluster, place)
 
 
 def test_a_place_of_an_earlier_format_is_refused_untouched(shared_cluster, tmp_path):
@@ -360,6 +392,7 @@ def test_a_table_whose_new_series_were_deleted_can_be_queried_when_restored(up, 
     cluster.sql(f"RESTORE FROM '{place}' WITH (table = 't', as = 'u')")
     assert cluster.sql("SELECT count(*), sum(v) FROM u") == cluster.sql("SELECT count(*), sum(v) FROM t")
     assert "empty name" in refusal(cluster, "restore", place, "--table", "t", "--as", "")
+    assert "at most 255 bytes" in refusal(cluster, "restore", place, "--table", "t", "--as", "n" * 256)
 
 
 def test_a_restore_names_the_users_that_it_brings_back(up, tmp_path):

@@ -263,7 +263,7 @@ def test_an_earlier_disk_is_not_deleted_because_it_cannot_be_read(unstarted, fsy
     for one in other, cluster:
         one.kill(one.nodes)
     # Only its identity shows that it is from another cluster, and its catalog that it is ahead.
-    former = shutil.copytree(other.node(1).data, node.data / "former-1")
+    former = shutil.copytree(other.node(1).data, node.data / f"former-{1:032x}")
     with fsyncs.failing(f"{former}/[ic]*", "read"):
         node.start(env=fsyncs.env)
         is_named = lambda: "kept_disk" in [it.kind for it in node.sql("SELECT kind FROM system.problems")]

@@ -43,6 +43,7 @@ impl Disk {
     /// Fails before it changes anything if the directory has a file of another version.
     pub fn open(root: &Path) -> Result<Self> {
         check_formats(root)?;
+        check_has_no_strangers_folder(root)?;
         let at_root = |error: io::Error| Error::from(error).context(root.display());
         fs::create_dir_all(root).map_err(at_root)?;
         let lock = File::create(root.join("lock")).map_err(at_root)?;
@@ -158,6 +159,24 @@ fn recode(version: u8, body: &[u8]) -> Vec<u8> {
     body.iter().map(|&byte| if version == format::REHEARSAL { !byte } else { byte }).collect()
 }
 
+/// Fails if a directory that no node has used has a `scratch` folder with somebody's files, since each start empties that.
+fn check_has_no_strangers_folder(root: &Path) -> Result<()> {
+    for own in ["lock", "disk", "identity"] {
+        if exists(&root.join(own))? {
+            return Ok(());
+        }
+    }
+    let scratch = root.join("scratch");
+    let is_spill = |name: &str| name.starts_with("datafusion-") || name.starts_with("worker-");
+    let mut entries = fs::read_dir(&scratch).into_iter().flatten().flatten();
+    if entries.all(|it| it.file_name().to_str().is_some_and(is_spill)) {
+        return Ok(());
+    }
+    Err(ErrorKind::InvalidParameter
+        .error(format!("{} is not a node's, and a node would empty it", scratch.display()))
+        .with_hint("Move it away, or give the node an empty data directory."))
+}
+
 fn check_formats(root: &Path) -> Result<()> {
     let entries =
         |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
@@ -230,6 +249,20 @@ mod tests {
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(dir.path().join("number"), bytes).unwrap();
         assert_eq!(disk.load::<u32>("number").unwrap_err().kind, ErrorKind::Corrupt);
+    }
+
+    #[test]
+    fn a_new_node_does_not_empty_a_scratch_folder_that_was_there_before_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let notes = dir.path().join("scratch/notes");
+        fs::create_dir_all(&notes).unwrap();
+        for _ in 0..2 {
+            assert!(Disk::open(dir.path()).is_err() && notes.exists());
+        }
+        fs::remove_dir(&notes).unwrap();
+        drop(Disk::open(dir.path()).unwrap());
+        fs::create_dir(&notes).unwrap();
+        assert!(Disk::open(dir.path()).is_ok() && !notes.exists());
     }
 
     #[test]

@@ -103,10 +103,17 @@ pub(crate) async fn look_after(
     me: MemberId,
     notices: Arc<Notices>,
 ) -> Result<()> {
-    let folders = entries_named(disk.root(), PREFIX);
+    let mut folders = entries_named(disk.root(), PREFIX);
+    folders.retain(|dir| is_named_by_a_node(dir));
     let each = |dir| look_after_one(dir, disk.clone(), &copy, me, &notices);
     futures::future::join_all(folders.into_iter().map(each)).await;
     Ok(())
+}
+
+/// Whether a folder has the id of a disk or of an epoch in its name. Any other is somebody else's.
+fn is_named_by_a_node(dir: &Path) -> bool {
+    let id = dir.file_name().and_then(|name| name.to_str()?.strip_prefix(PREFIX));
+    id.is_some_and(|id| matches!(id.len(), 16 | 32) && id.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 async fn look_after_one(

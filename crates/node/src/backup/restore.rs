@@ -279,6 +279,7 @@ fn narrow(backup: &mut Backup, table: &str, name: String) -> Result<()> {
     if name.is_empty() {
         return Err(ErrorKind::InvalidParameter.error("a table cannot have an empty name"));
     }
+    trefoil_model::check_name(&name)?;
     (backup.users, backup.decoys) = Default::default();
     backup.tables.retain(|it| it.table.name == table);
     let missing =

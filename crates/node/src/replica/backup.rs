@@ -250,12 +250,12 @@ impl Service {
     async fn keep_releasing(self: Arc<Self>) -> Result<()> {
         loop {
             tokio::time::sleep(HOLD_LAPSES_AFTER / 10).await;
-            let all = fs::read_dir(self.host.workshop.disk.root().join(HOLDS));
+            let all = jobs_in(&self.host.workshop.disk.root().join(HOLDS));
             let mut lapsed = Vec::new();
             {
                 let mut heard = self.heard.lock();
-                for job in all.into_iter().flatten().flatten() {
-                    heard.entry(job.path()).or_insert_with(Instant::now);
+                for job in all {
+                    heard.entry(job).or_insert_with(Instant::now);
                 }
                 lapsed.extend(heard.extract_if(|_, last| last.elapsed() > HOLD_LAPSES_AFTER));
             }
@@ -373,6 +373,14 @@ impl Service {
     }
 }
 
+/// The folders of holds. An operator may have put backups in a folder of that name, to restore them.
+fn jobs_in(holds: &Path) -> Vec<PathBuf> {
+    let is_job =
+        |name: &str| u64::from_str_radix(name, 16).is_ok_and(|id| format!("{id:016x}") == name);
+    let entries = fs::read_dir(holds).into_iter().flatten().flatten();
+    entries.filter(|it| it.file_name().to_str().is_some_and(is_job)).map(|it| it.path()).collect()
+}
+
 /// Held files that are missing or damaged say nothing against the backup, or against another attempt.
 fn worth_holding_again(error: trefoil_model::Error) -> trefoil_model::Error {
     trefoil_model::Error { kind: ErrorKind::Unavailable, ..error }
@@ -420,5 +428,19 @@ impl Replica {
             [STAGED, ARRIVING].map(|name| remove_dir_if_present(&home.join(name)).ok())
         })
         .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_jobs_holds_lapse_and_nothing_else_in_their_folder() {
+        let holds = tempfile::tempdir().unwrap();
+        for name in ["00000000000000a7", "data", "backups", "2027"] {
+            fs::create_dir(holds.path().join(name)).unwrap();
+        }
+        assert_eq!(jobs_in(holds.path()), [holds.path().join("00000000000000a7")]);
     }
 }
