@@ -8,3 +8,5 @@ replicas were reported as damaged, with their files "missing". A local file syst
 **The fix.** It is listed in any case, and counts as empty only if it is not there.
 
 **The test.** `no_error_that_passes_ends_a_node_or_outlasts_itself`, at seeds 12 and 37. The fix costs nothing.
+
+**Review.** An independent review read the change, and found nothing. A folder counts as empty only if listing it says that it is not there, and any other error of making or listing it fails the opening, which is tried again.

@@ -9,3 +9,6 @@
 **The test.** `test_a_leader_whose_flush_hangs_holds_up_no_writes`, in `tests/test_failing_log.py`.
 
 **The cost.** Writes still stall for those 5 s. A leader whose flushes merely take that long falls behind its log, as a slow follower does.
+
+**Review.** An independent review read the change, for whatever relies on a leader's store being close behind its log. The search for repeated rows waits for a fence, and otherwise logs the write whole. It found nothing.
+With the leader's flush hanging, it then overwrote 9,000 rows 24 times, often with the values that the leader's store still had, and deleted some in between. Every answer was right, and `verify` passed afterwards.

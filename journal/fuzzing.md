@@ -60,7 +60,7 @@ The other is an index out of bounds in a malformed list, probably of a fixed siz
 ## What it does not show
 
 - **Behind a checksum that fits, raft-engine's own parser still panics** on some records, in `log_batch.rs`. That takes a collision of
-  CRC-32, or someone who can write to the node's disk. It is not mended, and so that target makes only plain mutations.
+  CRC-32, or someone who can write to the node's disk. A start [now catches that panic](bug-failed-read-cuts-off-the-log.md), and takes the log for damaged. The target still makes only plain mutations.
 - A replica's files get few tries, since each writes a directory. Longer runs may well find more indexes out of bounds. I chose not to
   turn every panic in a scan into `Corrupt`: a real bug would then condemn all three replicas at once.
 - Peers' calls and greetings are decoded by postcard into plain types, and have no target of their own beyond the catalog's. What a node

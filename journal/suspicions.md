@@ -17,6 +17,28 @@ Reviews of 860ddf4 listed faults that they suspected from reading, or saw once a
 
 | suspected | outcome |
 | --- | --- |
+| A failed read of the log's last `.rewrite` file cuts it short, and quiet groups lose their votes unnoticed. | The cause was real, and is mended for all of the log's files: nothing is changed once a read has failed, and each batch records how far purges have written. [bug-failed-read-cuts-off-the-log.md](bug-failed-read-cuts-off-the-log.md); `damage_to_the_last_file_of_a_purge_is_not_taken_for_a_tear`, and the sweep of a start's calls. |
+| A purge that finds no room forgets which groups were removed, and their records come back. | True of the library by reading, and never reproduced. A purge now waits for room, and any other failure of it ends the process before a file is deleted. [bug-full-disk-ruins-the-log.md](bug-full-disk-ruins-the-log.md); `test_the_log_outlives_a_full_disk_as_it_changes_files_and_purges_them`. |
+| `EIO` on creating or writing a log file, on writing the mark, or on opening the log's folder ends the node. | Real, and fixed. [bug-one-failed-call-ends-a-node.md](bug-one-failed-call-ends-a-node.md). |
+| `EIO` on making or listing a new replica's folder, on two nodes, leaves its partition down for good. | Real, and fixed. [bug-hosting-gives-up-or-waits.md](bug-hosting-gives-up-or-waits.md); `test_replicas_that_none_of_their_nodes_could_open_are_opened_again`. |
+| After one node's log was cut short, a power cut of all left the nodes waiting, with that node new to its groups. | The log was cut by a failed read, which no longer happens. The wait for a newcomer is [bug-newcomer-promoted-too-soon.md](bug-newcomer-promoted-too-soon.md). `test_random_failing_calls_and_power_cuts_lose_nothing_and_need_no_operator` mixes both faults. |
+| After `EIO` on two nodes, each replica waited 15 s for its damaged peer before it turned to the sound one. | Real, and fixed: a damaged peer says so at once. [bug-sound-replicas-stay-out-of-service.md](bug-sound-replicas-stay-out-of-service.md). |
+| Two early rounds of failing calls ended with a log that was called corrupt, for an unknown reason. | The message is that of [bug-full-disk-ruins-the-log.md](bug-full-disk-ruins-the-log.md), and `ENOSPC` was among those rounds' faults. They cannot be repeated, and a thousand rounds since that fix had none. |
+| A power cut while the log changes files leaves an earlier file that still ends in zeros. | Not by a power cut. The library trims and syncs the old file before it creates the next, and in 50 watched changes an fsync always came just before the creation. The random rounds cut the power while the log changes files all the time. |
+| Three ways of retrying a failed fsync in disguise were mended by argument alone. | A fetched file whose fsync failed was seen to be deleted, and fetched again. The log was started 56 times with failing fsyncs between power cuts, and lost nothing ([bug-failed-fsync-aborts-a-start.md](bug-failed-fsync-aborts-a-start.md)). The parent of a new folder was only read again. The tests' library still cannot drop the pages of a failed fsync, so none of the three has a test of that. |
+| raft-engine's parser panics on a record whose checksum fits. | It does, and a start catches that and takes the log for damaged (`Wal::open`). That was read, and has no test. [fuzzing.md](fuzzing.md) said otherwise, and is corrected. |
+| A new place for backups is not synced in its parent, so a power cut takes the whole first backup. | Real by reading, and fixed. [bug-backup-files-were-named-before-they-were-durable.md](bug-backup-files-were-named-before-they-were-durable.md). `test_a_backup_in_a_folder_outlasts_a_power_cut_as_soon_as_it_is_confirmed` cuts the power after a later backup. |
+| A deletion that a prune gave up on reaches the bucket late, after another backup has shared that file. | Real, and fixed: a prune deletes only names that no backup can use again. [bug-prune-deleted-files-of-a-later-backup.md](bug-prune-deleted-files-of-a-later-backup.md). |
+| `restore --as ''` makes a table that no statement can name. | Real, and fixed. A name that is too long was still taken, and is now refused too. [bug-restore-brought-users-back-unannounced.md](bug-restore-brought-users-back-unannounced.md). |
+| A whole restore into a live cluster brings back dropped users without a word. | Real, and fixed: a note names each. The same file. |
+| Connections keep statements and portals outside every share of memory. | Real, and fixed. [bug-what-connections-keep.md](bug-what-connections-keep.md). |
+| Without TLS, a node that missed the first password of `trefoil` gives out a lasting admin's connection. | Real, and fixed. [bug-replaced-password-still-worked.md](bug-replaced-password-still-worked.md); `test_a_login_at_a_node_that_missed_a_new_password_ends_when_the_node_hears_of_it` shows the same rule for a login with a password. |
+| `/* password */` hides a query's text from admins. | Real, and fixed. [bug-a-word-hid-a-query.md](bug-a-word-hid-a-query.md). |
+| A user without a role pushes an admin's change of password out of the audit log. | Real, and fixed. [bug-gaps-in-the-audit-log.md](bug-gaps-in-the-audit-log.md). |
+| The shell's history keeps a store's keys. | Real, and fixed. [bug-stores-keys-reached-logs-and-history.md](bug-stores-keys-reached-logs-and-history.md). |
+| Other local accounts can read a data folder, or a backup in a folder that existed. | Real, and fixed. [bug-data-folder-open-to-all.md](bug-data-folder-open-to-all.md), [bug-keep-deleted-other-peoples-files.md](bug-keep-deleted-other-peoples-files.md). |
+| A writer's `TRUNCATE` leaves no event in the audit log. | True, and meant: that log is for changes of the cluster, and no deletion of rows is in it. [bug-gaps-in-the-audit-log.md](bug-gaps-in-the-audit-log.md). |
+| Once, at a load of 94, a new cluster of three with TLS did not serve within 60 s. | Not reproduced, and its logs were not kept. Over 30 clusters of three to six nodes with TLS were started on a host as crowded, and each served. |
 
 ## Recoveries
 
