@@ -21,7 +21,7 @@ Reviews of 860ddf4 listed faults that they suspected from reading, or saw once a
 | A purge that finds no room forgets which groups were removed, and their records come back. | True of the library by reading, and never reproduced. A purge now waits for room, and any other failure of it ends the process before a file is deleted. [bug-full-disk-ruins-the-log.md](bug-full-disk-ruins-the-log.md); `test_the_log_outlives_a_full_disk_as_it_changes_files_and_purges_them`. |
 | `EIO` on creating or writing a log file, on writing the mark, or on opening the log's folder ends the node. | Real, and fixed. [bug-one-failed-call-ends-a-node.md](bug-one-failed-call-ends-a-node.md). |
 | `EIO` on making or listing a new replica's folder, on two nodes, leaves its partition down for good. | Real, and fixed. [bug-hosting-gives-up-or-waits.md](bug-hosting-gives-up-or-waits.md); `test_replicas_that_none_of_their_nodes_could_open_are_opened_again`. |
-| After one node's log was cut short, a power cut of all left the nodes waiting, with that node new to its groups. | The log was cut by a failed read, which no longer happens. The wait for a newcomer is [bug-newcomer-promoted-too-soon.md](bug-newcomer-promoted-too-soon.md). `test_random_failing_calls_and_power_cuts_lose_nothing_and_need_no_operator` mixes both faults. |
+| After one node's log was cut short, a power cut of all left the nodes waiting, with that node new to its groups. | The log was cut by a failed read, which no longer happens. The wait itself is mended too: `test_a_power_cut_that_takes_a_disk_back_to_before_it_had_its_replicas_needs_no_operator`. |
 | After `EIO` on two nodes, each replica waited 15 s for its damaged peer before it turned to the sound one. | Real, and fixed: a damaged peer says so at once. [bug-sound-replicas-stay-out-of-service.md](bug-sound-replicas-stay-out-of-service.md). |
 | Two early rounds of failing calls ended with a log that was called corrupt, for an unknown reason. | The message is that of [bug-full-disk-ruins-the-log.md](bug-full-disk-ruins-the-log.md), and `ENOSPC` was among those rounds' faults. They cannot be repeated, and a thousand rounds since that fix had none. |
 | A power cut while the log changes files leaves an earlier file that still ends in zeros. | Not by a power cut. The library trims and syncs the old file before it creates the next, and in 50 watched changes an fsync always came just before the creation. The random rounds cut the power while the log changes files all the time. |
