@@ -259,9 +259,8 @@ mod tests {
         for _ in 0..2 {
             assert!(Disk::open(dir.path()).is_err() && notes.exists());
         }
-        fs::remove_dir(&notes).unwrap();
-        drop(Disk::open(dir.path()).unwrap());
-        fs::create_dir(&notes).unwrap();
+        // Once a node has used the directory, the folder is its own.
+        fs::write(dir.path().join("lock"), "").unwrap();
         assert!(Disk::open(dir.path()).is_ok() && !notes.exists());
     }
 
