@@ -11,10 +11,12 @@ That alone left rows of 62 MiB at 650 MiB, since one is flushed and another merg
 and one that is larger than the share keeps it until its leader has applied it. The default limit on connections follows the budget.
 
 **What is left.** The gateway's parts, its message, the entry and the log's own batch are still four copies. A dozen loads of 60 MB that do not compress took the node to 590 MiB, and entries of 128 MiB to 860 MiB.
+A second attempt [ended what loads left behind](bug-loads-in-a-row-added-up.md), and the copies that buffers made as they grew. A node by itself now takes the largest entry in 495 MiB, which is three copies and no margin.
+A leader with followers also copies it into a packet for each, and again if it resends one: entries of 60 MiB took it to 500 MiB. Packets that share the entry's memory would bring that down to the same three copies, and were not built.
 A lower limit on entries would refuse an ordinary `COPY` of 64 MiB. The log would have to take an entry in pieces.
 
 **The tests.** `test_the_longest_rows_fit_the_smallest_node`, `test_a_small_node_takes_only_as_many_connections_as_it_has_memory_for` and `the_memory_of_a_write_that_outlives_its_statement_stays_reserved`.
-`test_the_largest_writes_fit_the_smallest_node` is expected to fail.
+`test_the_largest_writes_fit_three_of_the_smallest_nodes` is expected to fail.
 
 **The cost.** A node of under 1.6 GiB refuses rows that it used to take, and one of under 2.5 GiB takes fewer connections unless it is told otherwise. Large loads that come at once wait longer for one another, and are sooner refused with `53000`.
 
@@ -22,5 +24,4 @@ A lower limit on entries would refuse an ordinary `COPY` of 64 MiB. The log woul
 The test that is expected to fail reached 580 to 600 MiB, and now goes on if a busy host has one of its uploads refused.
 
 **Review.** Another independent review tried 36 loads of 59 MB in a row, from one client and without faults. The node that received them reached 940 MiB of its 512, and 980 MiB before large writes were sent again, and its peers passed theirs too.
-After four such loads, with peers restarted, `verify` was refused with `53200` for up to 10 s, and once for over 26 s. What holds the memory was not found, and no fix was tried for lack of time.
-`test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes` is expected to fail.
+After four such loads, with peers restarted, `verify` was refused with `53200` for up to 10 s, and once for over 26 s. That has [been mended since](bug-loads-in-a-row-added-up.md).

@@ -1,11 +1,49 @@
 """`--memory` is divided into shares, and a node stays within it."""
 
+import base64
+import contextlib
+import os
 from pathlib import Path
 
-from harness import trefoil
+import adbc_driver_manager
+import numpy as np
+import psycopg
+import pyarrow as pa
 
-MIB = 2**20
+from harness import eventually, flight, trefoil, wait_until
+from harness.container import MEMORY, MIB, check_peaks, status_bytes
+from test_large_writes import NOTES, copy
+
 FAULT = Path(__file__).parents[1] / "scripts/fault.sh"
+
+
+def largest_write(second):
+    """Rows that come to 125 MiB in the log, since hardly a text comes twice in one part."""
+    rows = np.arange(1400, dtype="int32")
+    notes = pa.DictionaryArray.from_arrays(rows % 170, [base64.b64encode(os.urandom(70_000)).decode() for _ in range(170)])
+    times = pa.array(np.full(len(rows), 1_780_272_000 + second), pa.timestamp("s", "UTC"))
+    return pa.table({"time": times, "k": rows, "note": notes})
+
+
+def test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log(up):
+    node = up(1, memory=MEMORY).node(1)
+    node.sql(f"{NOTES} WITH (shards = 1)")
+    # A busy host may leave its outcome unknown.
+    with contextlib.suppress(adbc_driver_manager.Error):
+        flight.ingest(node, "t", largest_write(0))
+    wait_until(lambda: node.value("SELECT count(*) FROM t") == 1400, "the write has been applied")
+    eventually(lambda: node.sql("CHECKPOINT"))
+    wait_until(lambda: status_bytes(node, "RssAnon") < 120 * MIB, "the node holds less than the entry")
+
+
+def test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes(up):
+    cluster = up(memory=MEMORY)
+    cluster.sql(f"{NOTES} WITH (shards = 16)")
+    notes = [base64.b64encode(os.urandom(420)).decode() for _ in range(100_000)]
+    for version in range(6):
+        with contextlib.suppress(psycopg.OperationalError):
+            copy(cluster.node(1), "t", "".join(f"2026-06-01 00:00:00.{n:06}\t{n % 1000}\t{version}{note}\n" for n, note in enumerate(notes)))
+    check_peaks(cluster)
 
 
 def test_a_small_node_stays_within_its_memory_while_history_is_loaded_and_a_node_is_lost(up):

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import threading
 
@@ -20,6 +21,17 @@ def resident_bytes(pid):
     with contextlib.suppress(OSError, IndexError):
         return int(text_of_process(pid, "statm").split()[1]) * os.sysconf("SC_PAGE_SIZE")
     return 0
+
+
+def status_bytes(node, name):
+    """A figure of the kernel's, such as `VmHWM` for the peak. A node that is past its budget may refuse a query."""
+    return int(re.search(name + r":\s*(\d+) kB", text_of_process(node.pid, "status"))[1]) * 1024
+
+
+def check_peaks(cluster, limit=512 * MIB):
+    peaks = [status_bytes(node, "VmHWM") // MIB for node in cluster.nodes]
+    print(f"peaks in MiB: {peaks}")
+    assert max(peaks) * MIB <= limit
 
 
 def text_of_process(pid, name):

@@ -1,5 +1,6 @@
 //! What the driver asks of a disk, be it the write-ahead log or a simulated one.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use raft::eraftpb::Entry;
@@ -103,15 +104,27 @@ pub(crate) trait Disk {
         to: u64,
         max_bytes: usize,
     ) -> Result<Vec<Entry>> {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        for index in from..=to {
-            let Some(entry) = self.entry(group, index)? else { break };
-            bytes += weight(&entry);
-            if bytes > max_bytes && !entries.is_empty() {
-                break;
-            }
+        gather(from..=to, max_bytes, |index| self.entry(group, index))
+    }
+}
+
+/// Reads entries up to the first that is missing, and within `max_bytes`.
+pub(crate) fn gather(
+    indexes: RangeInclusive<u64>,
+    max_bytes: usize,
+    read: impl Fn(u64) -> Result<Option<Entry>>,
+) -> Result<Vec<Entry>> {
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for index in indexes {
+        let Some(entry) = read(index)? else { break };
+        bytes += weight(&entry);
+        if bytes <= max_bytes || entries.is_empty() {
             entries.push(entry);
         }
-        Ok(entries)
+        // The next may be as large, and would be read for nothing.
+        if bytes >= max_bytes {
+            break;
+        }
     }
+    Ok(entries)
 }

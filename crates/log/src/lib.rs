@@ -58,6 +58,7 @@ mod membership;
 mod memory;
 mod options;
 mod packet;
+mod readers;
 mod receipt;
 mod refound;
 mod reserve;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::election::ELECTION_TICKS;
 
 const MIB: usize = 1 << 20;
+const BYTES_FOR_A_READER: usize = 32 * MIB;
 
 /// Timing and limits. Every queue of bytes admits one item of any size while it has room.
 #[derive(Clone, Debug)]
@@ -30,6 +31,8 @@ pub struct Options {
     pub backlog_bytes: usize,
     /// Bytes of recent entries, of all groups, that stay in memory once they are on disk.
     pub cache_bytes: usize,
+    /// How many threads may read entries from the disk at once. Each holds two copies of a batch.
+    pub readers: usize,
     /// The size at which old files of the write-ahead log are deleted, after moving what is still
     /// needed out of them. A sixteenth as much is set aside for when the disk is full.
     pub wal_bytes: usize,
@@ -53,6 +56,7 @@ impl Default for Options {
             uncommitted_bytes: 64 * MIB,
             backlog_bytes: 256 * MIB,
             cache_bytes: 64 * MIB,
+            readers: 16,
             wal_bytes: 512 * MIB,
             mark: None,
             new_disk: false,
@@ -66,6 +70,7 @@ impl Options {
     /// memory once.
     pub fn fit_memory(&mut self, bytes: usize) {
         self.cache_bytes = self.cache_bytes.min(bytes / 3);
+        self.readers = self.readers.min(bytes / BYTES_FOR_A_READER).max(1);
         self.backlog_bytes = self.backlog_bytes.min(bytes - self.cache_bytes);
         self.uncommitted_bytes = self.uncommitted_bytes.min(self.backlog_bytes / 2);
     }

@@ -18,6 +18,9 @@ use crate::disk::{Ballot, Disk, Record, Update};
 use crate::membership::Membership;
 use crate::terms::{Sample, Terms, sample_of};
 
+/// A start reads so many bytes of entries at a time.
+const LOAD_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Copy)]
 struct Slot {
     term: u64,
@@ -56,12 +59,16 @@ impl Storage {
             is_newcomer: spec.newcomer,
             ..Record::default()
         });
-        let indexes = record.base.index.0 + 1..=record.last;
+        let (mut index, last) = (record.base.index.0 + 1, record.last);
         let mut storage = Self { record, terms: disk.terms(spec.id)?, ..Self::default() };
-        for index in indexes {
-            let missing =
-                || ErrorKind::Corrupt.error(format!("entry {index} is missing from the log"));
-            storage.note(&disk.entry(spec.id, index)?.ok_or_else(missing)?);
+        while index <= last {
+            let entries = disk.entries(spec.id, index, last, LOAD_BYTES)?;
+            if entries.is_empty() {
+                let missing = format!("entry {index} is missing from the log");
+                return Err(ErrorKind::Corrupt.error(missing));
+            }
+            entries.iter().for_each(|entry| storage.note(entry));
+            index += entries.len() as u64;
         }
         Ok(storage)
     }

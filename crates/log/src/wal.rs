@@ -22,12 +22,13 @@ use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result};
 use trefoil_resources::metrics::FSYNC;
 
 use crate::Options;
-use crate::disk::{Batch, Disk, Record};
+use crate::disk::{Batch, Disk, Record, gather};
 use crate::doubt::Reboots;
 use crate::files::{Files, catch_folder_failure, purging};
 use crate::format::{check_alignment, check_format, note_format};
 use crate::lineage;
 use crate::mark::Mark;
+use crate::readers::{Readers, on_own_thread};
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
 use crate::terms::Terms;
@@ -65,6 +66,7 @@ pub(crate) struct Wal {
     me: MemberId,
     marks: Vec<File>,
     pub reserve: Mutex<Reserve>,
+    readers: Readers,
     /// The number of the last batch. Only one thread writes.
     sequence: AtomicU64,
 }
@@ -160,7 +162,8 @@ impl Wal {
         }
         let marks = options.mark.iter().chain([&beside]).map(|path| open_mark(path));
         let (marks, reserve) = (marks.collect::<Result<_>>()?, reserve.into());
-        let wal = Self { engine, files, me, marks, reserve, sequence: sequence.into() };
+        let readers = Readers::new(options.readers);
+        let wal = Self { engine, files, me, marks, reserve, readers, sequence: sequence.into() };
         // The doubt is on disk before the mark says that there is no new one.
         let reboots = (!is_current).then_some(wal.reboots()?.one_more());
         wal.write(&Batch { reboots, ..Batch::default() })?;
@@ -240,12 +243,19 @@ impl Wal {
     /// Deletes old files if there are too many, after moving what is still needed out of them. It waits
     /// for room if it must. After an error there may be no other purge.
     pub fn purge(&self) -> Result<()> {
-        let purged = purging(|| catch_folder_failure(|| self.engine.purge_expired_files()));
+        let purge = || purging(|| catch_folder_failure(|| self.engine.purge_expired_files()));
+        // It reads the entries that it moves. It may wait for long, so it takes nobody's turn.
+        let purged = on_own_thread(purge);
         // The files are sound, but the engine may have forgotten what it had yet to write to them.
         purged
             .map_err(|error| ErrorKind::Restart.error(error.to_string()))?
             .map(drop)
             .map_err(failure)
+    }
+
+    fn read(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
+        let read = || self.engine.get_entry::<Entries>(group.0, index);
+        (1..READ_ATTEMPTS).fold(read(), |outcome, _| outcome.or_else(|_| read())).map_err(failure)
     }
 
     /// Has a purge or a write that is waiting fail instead.
@@ -268,8 +278,18 @@ impl Disk for Wal {
     }
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
-        let read = || self.engine.get_entry::<Entries>(group.0, index);
-        (1..READ_ATTEMPTS).fold(read(), |outcome, _| outcome.or_else(|_| read())).map_err(failure)
+        self.readers.run(|| self.read(group, index))
+    }
+
+    fn entries(
+        &self,
+        group: PartitionId,
+        from: u64,
+        to: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>> {
+        let read = |index| self.read(group, index);
+        self.readers.run(|| gather(from..=to, max_bytes, read))
     }
 }
 

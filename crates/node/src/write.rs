@@ -1,6 +1,6 @@
 //! A statement's rows, from the node that took them to their partitions' leaders.
 //!
-//! The rows are split into one write for each partition, and all are sent at once. A write is sent
+//! The rows are split into one write for each partition, and all are sent at once, as far as the memory allows. A write is sent
 //! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
 //! undo a correction that came after it.
 
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
 use trefoil_model::{
@@ -69,7 +70,13 @@ impl Writer {
         } else {
             blocking(move || encode(&entry, rows, now)).await?
         };
-        let save = |write| self.clone().save(write, attempt);
+        // Each is copied several times on its way, also by this node if it has a replica.
+        let most = (Share::Log.bytes() / 2) as usize;
+        let (in_flight, writer) = (&Semaphore::new(most), &self);
+        let save = |write: Write| async move {
+            let _room = in_flight.acquire_many(write.rows.size().min(most) as u32).await;
+            writer.clone().save(write, attempt).await
+        };
         let outcomes = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
         outcome_of_statement(outcomes.collect().await, total, "saved")
     }
@@ -219,8 +226,9 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
         }
         Ok(())
     };
-    for part in rows.earlier.iter() {
-        deal(part.decode()?, Some(part))?;
+    // Each part is let go once it has been dealt.
+    for part in rows.earlier {
+        deal(part.decode()?, Some(&part))?;
     }
     rows.last.map_or(Ok(()), |rows| deal(rows, None))?;
     Ok(writes.into_values().collect())

@@ -24,6 +24,9 @@ const GROW_RATE: f64 = 0.05;
 const FASTEST_GROWTH: f64 = 4e9;
 const PAUSES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(1));
 
+/// What a few large writes can leave with the allocator between two looks, whatever the budget.
+const TIGHT_BELOW: u64 = 512 << 20;
+
 static PRESSURE: AtomicU8 = AtomicU8::new(Pressure::None as u8);
 static WORKER_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -56,13 +59,20 @@ pub struct Governor {
     reserve: u64,
     scale: f64,
     pause: Duration,
+    is_tight: bool,
 }
 
 impl Governor {
     /// A governor for this budget.
     pub fn new(budget: &Budget) -> Self {
         let (total, reserve) = (budget.total(), budget.of(Share::Runtime));
-        Self { total, reserve, scale: 1.0, pause: Duration::ZERO }
+        Self { total, reserve, scale: 1.0, pause: Duration::ZERO, is_tight: false }
+    }
+
+    /// Whether the allocator should keep no free memory at all. To ask for it back is not enough, since much has
+    /// by then gone into pages that are hardly used.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
     }
 
     /// Takes one look, and says how long to wait for the next. `resident` reads the process's own memory, and
@@ -82,6 +92,8 @@ impl Governor {
     /// Sets the scale and the pause.
     fn decide(&mut self, used: impl Fn() -> u64, purge: impl FnOnce()) -> Pressure {
         let mut headroom = self.total.saturating_sub(used());
+        // Being tight makes room, so it ends only once there is more.
+        self.is_tight = headroom < TIGHT_BELOW + if self.is_tight { TIGHT_BELOW / 4 } else { 0 };
         if headroom < 2 * self.reserve {
             purge();
             headroom = self.total.saturating_sub(used());

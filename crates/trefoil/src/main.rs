@@ -6,6 +6,7 @@
 #[macro_use]
 mod display;
 
+mod allocator;
 mod backup;
 mod bench;
 mod certs;
@@ -38,7 +39,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use console::style;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A column store whose three replicas hold the same rows in three orders.
 #[derive(Parser)]

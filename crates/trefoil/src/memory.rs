@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use trefoil_resources::{Budget, Governor, Share, available_memory, resident_memory};
 
+use crate::allocator;
 use crate::settings::{Size, Tuning};
 
 const MIB: u64 = 1 << 20;
@@ -29,19 +30,15 @@ pub fn budget(tuning: &Tuning) -> Result<Budget> {
 /// Starts the thread that keeps the process within the budget that it has installed.
 pub fn start_governor() -> std::io::Result<()> {
     let mut governor = Governor::new(Budget::current());
+    let usual_delay = allocator::purge_delay();
     let govern = move || {
         loop {
-            std::thread::sleep(governor.step(|| resident_memory().unwrap_or(0), purge));
+            let pause = governor.step(|| resident_memory().unwrap_or(0), allocator::purge);
+            allocator::set_purge_delay(if governor.is_tight() { 0 } else { usual_delay });
+            std::thread::sleep(pause);
         }
     };
     std::thread::Builder::new().name("governor".into()).spawn(govern).map(drop)
-}
-
-/// Has the allocator give back now the free memory that it would otherwise keep for a second.
-#[allow(unsafe_code)]
-fn purge() {
-    // SAFETY: it takes no pointer, and may be called on any thread at any time.
-    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 /// The memory of each of so many nodes on this host.

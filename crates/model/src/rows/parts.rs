@@ -48,6 +48,15 @@ impl std::ops::Deref for Parts {
     }
 }
 
+impl IntoIterator for Parts {
+    type Item = EncodedRows;
+    type IntoIter = std::vec::IntoIter<EncodedRows>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
 impl From<EncodedRows> for Parts {
     fn from(only: EncodedRows) -> Self {
         Self(vec![only])

@@ -1,0 +1,18 @@
+# Large loads in a row added up in a node's memory
+
+**How it showed.** One client's `COPY`s of 59 MB took a node of 512 MiB to 980 MiB in two dozen loads, and its peers to 800 MiB. Ten seconds after the last, it still held 490 MiB that no share knew of.
+
+**The causes.** There were three. With the allocator's arenas turned off, the process's map showed one block of 10 to 18 MiB for each thread that applies entries.
+
+- raft-engine reads a whole batch to get one entry, copies it, and keeps the copy for the calling thread until that reads another. Up to 16 threads apply entries, and none of them ends. All could also be reading at once.
+- The allocator keeps freed memory for a second. Asking for it back was not enough: the same loads peaked at 670 MiB, and at 520 MiB with no delay. Probably small pages are cut from that memory first, and then keep it.
+- The node that received a load held its parts until all were split, and then sent all its writes at once, each with its copies.
+
+**The fix.** The log is read back on a thread that ends with the read, one at a time for each 32 MiB of the share `log`. A purge has such a thread too. With under 512 MiB of room, the allocator keeps nothing.
+Buffers of 32 MiB and more go to the C library, which grows them without a copy. Parts are dropped as they are split, and a statement has at most half of the share `log` on its way, or one write.
+Ten loads now take that node to about 430 MiB, and its peers to 340 MiB, where they took 810 and 650.
+
+**The tests.** `test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes` and `test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log`. Both fail without the fix.
+
+**The cost.** Each read of the log from the disk starts a thread, and on a node of under 1.3 GiB such reads go one at a time. Without the allocator's delay, the loads took up to two thirds longer, on a host that was too crowded for a good measurement.
+A large load into a cluster without a majority is refused later on a small node, since its writes find that out a few at a time.
