@@ -20,9 +20,12 @@ before it read any, and each of its batches kept all the text of a tag. Nobody k
 **The cost.** The manifest has one more field. Busy partitions whose series together pass two fifths of the budget take turns, each with a flush and a reading of its series. If the flush that would make room hangs, dormant replicas wait for it.
 A scan knows the price only of the partitions that it has planned. Idle cursors that hold a quarter of the budget in series make other scans of old partitions fail after 30 s.
 
-**What is open.** A scan that begins while a replica is awake takes no loan, and keeps the series after the replica has let go. Idle cursors can add those up until the node is near its budget and refuses more, and the next late row
-then passes it (`test_idle_cursors_do_not_keep_the_series_of_partitions_that_were_being_written`, which is expected to fail). A share of a third of the budget for such scans was tried. It lowered one peak only from 520 to about 505 MiB,
-and let idle cursors shut out scans of fresh rows, so it was left out. A smaller share would hold up ordinary scans. The mend is probably to have a stalled scan let go of its dictionary, and borrow it again when it goes on.
+**Idle cursors.** A scan that began while a replica was awake took no loan, and kept the series after the replica had let go. A share of a third of the budget for such scans was tried, and let idle cursors shut out scans of fresh rows.
+Now such a scan holds the series only while it makes a batch, and borrows them if it goes on after the replica has become dormant (`test_idle_cursors_do_not_keep_the_series_of_partitions_that_were_being_written`).
+That costs a copy of the list of the buffer's chunks for each batch.
+
+**What is open.** That showed a second cause. With tags of 2 kB a batch is 8 MB, and up to seven of them wait between the scan and an idle client, of which one is counted. Five such cursors bring a node of 512 MiB to where it refuses more,
+and the next late row takes it to 550 MiB (`test_the_rows_that_idle_cursors_have_read_ahead_are_counted`, which is expected to fail). Smaller batches would only take more cursors. Each queue on the way would have to reserve what it holds, and there was no time for that.
 
 **Review.** An independent review ran overwrites, deletions and a self-join over six days whose series did not fit, on three nodes of 512 MiB, and killed one every 12 s. Every count and sum was right, and the replicas agreed.
 It also ran joins and unions of old partitions beside idle cursors. It only read how a query takes its views again. It found two things, and both are mended.

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from harness import eventually, wait_until
-from harness.container import MEMORY, MIB
+from harness.container import MEMORY, MIB, status_bytes
 from harness.fsync import Fsyncs
 
 KEY = "time timestamptz, k int, PRIMARY KEY (time, k)"
@@ -39,6 +39,14 @@ def check_peak(cluster, limit=512 * MIB):
 
 def late_rows(days):
     return "INSERT INTO t VALUES " + ", ".join(f"('2026-06-{day:02} 00:01', '{1:2000}')" for day in days)
+
+
+def idle_cursor(cluster, day, stack, column="k"):
+    """A connection whose cursor `c` has given its first row, and that row."""
+    connection = stack.enter_context(cluster.connect())
+    query = f"SELECT {column} FROM t WHERE time >= '2026-06-{day:02}' AND time < '2026-06-{day + 1:02}'"
+    connection.execute(f"BEGIN; DECLARE c CURSOR FOR {query}")
+    return connection, connection.execute("FETCH 1 FROM c").fetchall()
 
 
 def test_late_rows_for_many_partitions_with_many_series_stay_within_the_budget(up):
@@ -89,6 +97,38 @@ def test_a_scan_of_many_partitions_with_many_series_stays_within_the_budget(up):
         rows = eventually(lambda: cluster.sql("SELECT time, k FROM t WHERE k LIKE '%12345'"))
         assert sorted((row.time.day, row.k) for row in rows) == [(day, f"{12345:2000}") for day in range(1, DAYS + 1)]
         check_peak(cluster)
+
+
+def test_idle_cursors_do_not_keep_the_series_of_partitions_that_were_being_written(up):
+    days, rows = 4, 4_000_000
+    cluster = with_many_series(up, days)
+    # Too many for a cursor to read ahead, so its scan cannot end.
+    for day in range(1, days + 1):
+        cluster.sql(f"INSERT INTO t SELECT timestamptz '2026-06-{day:02} 01:00' + g * interval '1 ms', 'short' FROM generate_series(1, {rows}) g")
+    cluster.sql("CHECKPOINT")
+    restart(cluster.node(1))
+
+    def opened(day, stack):
+        # A node that has just loaded series may be near its budget for a moment.
+        with contextlib.suppress(psycopg.errors.OutOfMemory):
+            cluster.sql(f"SELECT time FROM t WHERE time = '2026-06-{day:02} 00:01'")
+            return idle_cursor(cluster, day, stack, "time" if day > 1 else "right(k, 5)")
+
+    with contextlib.ExitStack() as stack:
+        cursors = []
+        for day in range(1, days + 1):
+            eventually(lambda: cluster.sql(late_rows([day])))
+            cursors.append(wait_until(lambda: opened(day, stack), "there is room for a cursor"))
+        # It takes about 215 MiB, and 345 or more with the series of all the days.
+        wait_until(lambda: status_bytes(cluster.node(1), "RssAnon") < 280 * MIB, "the node has let go of the series")
+        print(f"held: {status_bytes(cluster.node(1), 'RssAnon') // MIB} MiB")
+        # The first goes on, though its replica has long been dormant.
+        (connection, _), *others = cursors
+        for other, _ in others:
+            other.execute("CLOSE c")
+        connection.execute(f"MOVE {SERIES + rows - 1000} IN c")
+        last = [tag for [tag] in connection.execute("FETCH ALL FROM c")]
+    assert len(last) == 1000 and set(last) <= {"short", *(f"{k:5}" for k in range(1, SERIES + 1))}
 
 
 def test_a_partition_cannot_outgrow_the_room_for_series_by_resting_in_between(up):

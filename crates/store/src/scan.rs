@@ -157,16 +157,27 @@ impl View {
     /// `columns` are positions in the table, in any order, possibly none. Batches have the
     /// matching projection of [`Table::arrow_schema`](trefoil_model::Table::arrow_schema).
     /// Refuses a stamp below the horizon.
+    ///
+    /// A scan may last for as long as its client likes. So it keeps the replica's series only if the replica does not:
+    /// from the start if that is dormant, and otherwise [once it has become so](Morsel::series_to_load).
     pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
         self.check_scan(stamp, columns)?;
         let awake = Self(self.0.awake()?);
         awake.0.check_tests(stamp, filter)?;
-        awake.morsels(Sieve::new(&awake.0, stamp, filter), columns)
+        awake.plan(Sieve::new(&awake.0, stamp, filter), columns, self.is_dormant())
     }
 
     /// Plans a scan of a view that is awake.
     pub(crate) fn morsels(&self, sieve: Sieve, columns: &[usize]) -> Result<Vec<Morsel>> {
-        let scan = Arc::new(Scan::new(&self.0, sieve, columns)?);
+        self.plan(sieve, columns, true)
+    }
+
+    fn plan(&self, sieve: Sieve, columns: &[usize], keeps_series: bool) -> Result<Vec<Morsel>> {
+        let mut scan = Scan::new(&self.0, sieve, columns)?;
+        if !keeps_series {
+            scan.version = self.0.with_dictionary(self.0.dictionary.emptied());
+        }
+        let scan = Arc::new(scan);
 
         let mut morsels: Vec<Morsel> = Vec::new();
         let mut add = |piece: Piece, blocks: usize| {
@@ -177,6 +188,7 @@ impl View {
                     blocks: 0,
                     pieces: VecDeque::new(),
                     reading: None,
+                    woken: None,
                     last_batch_rows: 0,
                 });
             }
@@ -220,8 +232,11 @@ impl View {
 
 /// What the morsels of one scan share.
 struct Scan {
+    /// It may lack its dictionary.
     version: Arc<Version>,
     sieve: Sieve,
+    /// The part of the series that the sieve wants.
+    share: f64,
     schema: SchemaRef,
     roles: Vec<ColumnRole>,
     /// No rows, with the values that are wanted, each once.
@@ -235,10 +250,11 @@ impl Scan {
         let roles: Vec<ColumnRole> = columns.iter().map(|&column| table.role(column)).collect();
         let values = (0..table.values.len()).filter(|&at| roles.contains(&ColumnRole::Value(at)));
         let blank = RowSet::of(values.map(|value| Cells::new(table, value)).collect());
-        Ok(Self { version: Arc::clone(version), sieve, schema, roles, blank })
+        let share = share_of_series(version, &sieve);
+        Ok(Self { version: Arc::clone(version), sieve, share, schema, roles, blank })
     }
 
-    fn batch(&self, rows: RowSet, may_code: bool) -> Result<RecordBatch> {
+    fn batch(&self, version: &Version, rows: RowSet, may_code: bool) -> Result<RecordBatch> {
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         let times = TimestampMicrosecondArray::from(rows.times);
         let times: ArrayRef = Arc::new(times.with_data_type(ColumnType::Timestamp.arrow()));
@@ -246,7 +262,7 @@ impl Scan {
         let values = values.collect::<Result<Vec<(usize, ArrayRef)>>>()?;
         let column = |role: &ColumnRole| match *role {
             ColumnRole::Time => Ok(Arc::clone(&times)),
-            ColumnRole::Tag(tag) => self.version.dictionary.gather(tag, &rows.series, may_code),
+            ColumnRole::Tag(tag) => version.dictionary.gather(tag, &rows.series, may_code),
             ColumnRole::Value(value) => {
                 Ok(Arc::clone(&values[values.partition_point(|(at, _)| *at < value)].1))
             }
@@ -276,6 +292,8 @@ pub struct Morsel {
     pieces: VecDeque<Piece>,
     /// The position of the segment that is being read, its reader, and any narrower sieve for it.
     reading: Option<(usize, Reader, Option<Sieve>)>,
+    /// The version with its series, if they had to be loaded again.
+    woken: Option<Arc<Version>>,
     /// A guess at the size of the next.
     last_batch_rows: usize,
 }
@@ -288,8 +306,8 @@ impl Morsel {
 
     /// About what reading it to the end costs.
     pub fn cost(&self) -> Cost {
-        let Scan { version, sieve, .. } = &*self.scan;
-        let (share, time) = (share_of_series(version, sieve), sieve.time);
+        let Scan { version, sieve, share, .. } = &*self.scan;
+        let (share, time) = (*share, sieve.time);
         let cost = |piece: &Piece| match piece {
             Piece::Chunk(at) => cost_of_chunk(&version.buffer[*at], share, time),
             Piece::Segment(at, blocks) => {
@@ -298,6 +316,24 @@ impl Morsel {
         };
         let cost: Cost = self.pieces.iter().map(cost).sum();
         Cost { rows: cost.rows * SCAN_OPERATIONS, ..cost }
+    }
+
+    /// The memory of the replica's series, if it has let go of them since the scan began. The next batch
+    /// then loads them, and the morsel keeps them.
+    pub fn series_to_load(&self) -> Option<u64> {
+        self.scan.version.dictionary.unkept_bytes()
+    }
+
+    /// The version with its series, for one batch.
+    fn awake(&mut self) -> Result<Arc<Version>> {
+        let version = self.woken.as_ref().unwrap_or(&self.scan.version);
+        if !version.dictionary.is_empty() {
+            return Ok(Arc::clone(version));
+        }
+        match version.dictionary.if_kept() {
+            Some(dictionary) => Ok(version.with_dictionary(dictionary)),
+            None => version.awake().map(|woken| Arc::clone(self.woken.insert(woken))),
+        }
     }
 
     /// As [`next`](Self::next), but a tag that is text may come as a dictionary with 32-bit keys.
@@ -316,29 +352,29 @@ impl Morsel {
     }
 
     fn next_batch(&mut self, may_code: bool) -> Result<Option<RecordBatch>> {
-        let mut rows = self.scan.blank.emptied();
+        let (version, mut rows) = (self.awake()?, self.scan.blank.emptied());
         if self.scan.sieve.bands.is_empty() {
             rows.reserve(self.last_batch_rows);
-            self.fill(&mut rows)?;
+            self.fill(&version, &mut rows)?;
             self.last_batch_rows = rows.len();
         } else {
             // Few rows may pass, and only those need their tags.
             let mut all = rows.emptied();
             while rows.len() < BATCH_ROWS / 4 && rows.bytes() < BATCH_BYTES {
                 all.clear();
-                self.fill(&mut all)?;
+                self.fill(&version, &mut all)?;
                 if all.len() == 0 {
                     break;
                 }
                 rows.extend_in_bands(&all, &self.scan.sieve.bands);
             }
         }
-        (rows.len() > 0).then(|| self.scan.batch(rows, may_code)).transpose()
+        (rows.len() > 0).then(|| self.scan.batch(&version, rows, may_code)).transpose()
     }
 
     /// Reads blocks until there are rows for a batch, or no more.
-    fn fill(&mut self, rows: &mut RowSet) -> Result<()> {
-        let Scan { version, sieve, blank, .. } = &*self.scan;
+    fn fill(&mut self, version: &Version, rows: &mut RowSet) -> Result<()> {
+        let Scan { sieve, blank, .. } = &*self.scan;
         loop {
             // Rows that were replaced or deleted leave their text behind, and a batch of none would end the scan.
             if rows.len() == 0 {

@@ -131,7 +131,12 @@ impl Version {
         }
         let filled = self.dictionary.filled(&self.table);
         let dictionary = filled.inspect_err(|error| self.alarm.note(error))?;
-        Ok(Arc::new(Self { dictionary, ..Self::clone(self) }))
+        Ok(self.with_dictionary(dictionary))
+    }
+
+    /// The same content, with another handle on its dictionary.
+    pub fn with_dictionary(&self, dictionary: Handle) -> Arc<Self> {
+        Arc::new(Self { dictionary, ..self.clone() })
     }
 
     /// How many series there are.

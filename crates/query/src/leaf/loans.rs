@@ -2,7 +2,8 @@
 //!
 //! Their cache has a bound, but a scan keeps a dictionary for as long as it reads, which a slow client can
 //! make very long. So a scan borrows room for each, and waits while there is none. Scans of one partition
-//! share its dictionary, and so they share the loan.
+//! share its dictionary, and so they share the loan. A scan of a replica that is awake holds nothing between
+//! batches, and borrows only if it goes on after the replica has become dormant.
 //!
 //! A scan never waits for a loan that only its own progress would end. But two scans of one query may
 //! wait for each other, and idle cursors for nothing. So once no loan has ended for a while, there is a second
@@ -38,7 +39,13 @@ pub(super) struct Loans {
 
 /// Room for one replica's series. One that is not dormant needs none.
 #[derive(Clone, Default)]
-pub(super) struct Loan(#[expect(dead_code, reason = "it is only held")] Option<Arc<Permit>>);
+pub(super) struct Loan(Option<Arc<Permit>>);
+
+impl Loan {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+}
 
 struct Permit {
     loans: Arc<Loans>,
@@ -77,17 +84,29 @@ impl Loans {
         if !view.is_dormant() {
             return Some(Loan::default());
         }
+        self.try_take_bytes(partition, view.series_bytes())
+    }
+
+    fn try_take_bytes(self: &Arc<Self>, partition: PartitionId, bytes: u64) -> Option<Loan> {
         self.shared(partition).or_else(|| {
-            let room = self.usual.clone().try_acquire_many_owned(self.size(view)).ok()?;
+            let room = self.usual.clone().try_acquire_many_owned(self.size(bytes)).ok()?;
             Some(self.lend(partition, room))
         })
     }
 
     pub async fn take(self: &Arc<Self>, partition: PartitionId, view: &View) -> Result<Loan> {
-        if let Some(loan) = self.try_take(partition, view) {
+        if !view.is_dormant() {
+            return Ok(Loan::default());
+        }
+        self.take_bytes(partition, view.series_bytes()).await
+    }
+
+    /// A loan for series that take so many bytes.
+    pub async fn take_bytes(self: &Arc<Self>, partition: PartitionId, bytes: u64) -> Result<Loan> {
+        if let Some(loan) = self.try_take_bytes(partition, bytes) {
             return Ok(loan);
         }
-        self.wait_for(partition, self.size(view)).await
+        self.wait_for(partition, self.size(bytes)).await
     }
 
     async fn wait_for(self: &Arc<Self>, partition: PartitionId, size: u32) -> Result<Loan> {
@@ -120,8 +139,8 @@ impl Loans {
     }
 
     /// Never nothing, since such loans would pass those who wait, and look to them like progress.
-    fn size(&self, view: &View) -> u32 {
-        (view.series_bytes() >> 10).max(1).min(self.capacity.into()) as u32
+    fn size(&self, bytes: u64) -> u32 {
+        (bytes >> 10).max(1).min(self.capacity.into()) as u32
     }
 
     fn shared(&self, partition: PartitionId) -> Option<Loan> {

@@ -229,7 +229,13 @@ impl Reader {
             if self.current.is_none() {
                 self.current = self.morsels.take().await?;
             }
-            let Some((partition, morsel, _)) = &mut self.current else { return Ok(None) };
+            let Some((partition, morsel, loan)) = &mut self.current else { return Ok(None) };
+            if loan.is_empty()
+                && let Some(bytes) = morsel.series_to_load()
+            {
+                let taken = self.morsels.loans.take_bytes(*partition, bytes).await;
+                *loan = taken.map_err(|error| self.morsels.blame(*partition, error))?;
+            }
             match if self.may_be_coded { morsel.next_coded() } else { morsel.next() } {
                 None => self.current = None,
                 Some(Ok(batch)) => self.rest = Some(relabel(&batch, &self.schema)?),

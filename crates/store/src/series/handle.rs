@@ -141,6 +141,22 @@ impl Handle {
         Ok(Self { held: Some(held), shared: Arc::clone(&self.shared) })
     }
 
+    /// One that does not hold the dictionary.
+    pub fn emptied(&self) -> Self {
+        Self { held: None, shared: Arc::clone(&self.shared) }
+    }
+
+    /// One that holds the dictionary, if the replica keeps that in memory anyway.
+    pub fn if_kept(&self) -> Option<Self> {
+        let held = self.shared.places.lock().kept.clone()?;
+        Some(Self { held: Some(held), shared: Arc::clone(&self.shared) })
+    }
+
+    /// The memory of the dictionary, if neither this handle nor the replica keeps it.
+    pub fn unkept_bytes(&self) -> Option<u64> {
+        self.is_empty().then(|| Some(self.shared.places.lock().file.as_ref()?.memory))?
+    }
+
     /// Says that the dictionary which it holds is about to grow, and so outgrow its file.
     pub fn take_back(&self) {
         let mut places = self.shared.places.lock();
