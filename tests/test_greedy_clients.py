@@ -19,13 +19,13 @@ import pytest
 
 from harness import PATIENCE, eventually, flight, wait_until
 from harness.command import BINARY, environment
-from harness.container import MIB
+from harness.container import MIB, check_peaks
 from harness.wire import Wire, message, query
 
 TABLE = "CREATE TABLE t (time timestamptz, k int, v float8, note text, PRIMARY KEY (time, k))"
 SYNC = message(b"S")
 #: Kinds of frame in HTTP/2.
-HEADERS, WINDOW_UPDATE = 1, 8
+DATA, HEADERS, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 4, 6, 8
 
 
 def fill(cluster, rows):
@@ -282,6 +282,78 @@ def test_half_sent_calls_have_one_limit_for_the_node(small):
         with flight.connect(small.node(1)) as connection, connection.cursor() as cursor:
             cursor.execute("SELECT 1")
             assert cursor.fetchall() == [(1,)]
+
+
+class Http2:
+    """A connection for Flight SQL that never lets the node send more than its first window."""
+
+    def __init__(self, node, stack):
+        self.peer = stack.enter_context(socket.create_connection(("127.0.0.1", node.flight_port), PATIENCE))
+        self.frames = stack.enter_context(self.peer.makefile("rb"))
+        self.peer.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + flight._frame(SETTINGS, 0, 0))
+        #: What a call may send before it is read.
+        self.window = dict(struct.iter_unpack("!HI", self.read_until(SETTINGS)))[4]
+        self.read_until(WINDOW_UPDATE)
+        self.peer.sendall(flight._frame(SETTINGS, 1, 0))
+
+    def read_until(self, kind, stream=0):
+        while True:
+            length, (found, _, of) = int.from_bytes(self.frames.read(3), "big"), struct.unpack("!BBI", self.frames.read(6))
+            body = self.frames.read(length)
+            if (found, of) == (kind, stream):
+                return body
+
+    def call(self, method, stream, body, ends):
+        headers = flight.put_frames(b"")[0].split(flight._frame(SETTINGS, 0, 0))[1][9:].replace(b"DoPut", method)
+        pieces = [flight._frame(DATA, 0, stream, body[at : at + 16384]) for at in range(0, len(body), 16384)]
+        self.peer.sendall(b"".join([flight._frame(HEADERS, 4, stream, headers), *pieces, flight._frame(DATA, 1, stream) * ends]))
+
+
+def test_calls_that_wait_with_full_windows_fit_the_smallest_node(small):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with contextlib.ExitStack() as stack:
+        for peer in [Http2(small.node(1), stack) for _ in range(1000)]:
+            peer.call(b"DoPut", 1, struct.pack("!BI", 0, 8 * MIB).ljust(peer.window, b"\0"), ends=False)
+            peer.peer.sendall(flight._frame(PING, 0, 0, bytes(8)))
+            peer.read_until(PING)
+        check_peaks(small)
+
+
+def test_answers_that_nobody_reads_do_not_add_up(small):
+    small.sql(TABLE)
+    small.sql("INSERT INTO t SELECT '2026-06-01', g, 0, repeat('x', 4000) || g FROM generate_series(1, 200) g")
+    # Its answer is one piece, so the query has ended before the client reads any.
+    sql = "SELECT k, max(note) FROM t GROUP BY k"
+    for _ in range(4):
+        small.sql(sql)
+    ticket = flight._field(1, flight.command("StatementQuery", sql))
+    with contextlib.ExitStack() as stack:
+        for peer in [Http2(small.node(1), stack) for _ in range(3)]:
+            for stream in range(1, 500, 2):
+                peer.call(b"DoGet", stream, struct.pack("!BI", 0, len(ticket)) + ticket, ends=True)
+                peer.read_until(HEADERS, stream)
+        assert eventually(lambda: small.value("SELECT 1")) == 1
+    assert len(eventually(lambda: small.sql(sql))) == 200
+    check_peaks(small)
+
+
+@pytest.mark.parametrize("place", ["command", "metadata", "copy"])
+def test_a_long_message_stays_counted_for_as_long_as_its_load_may_keep_it(up, place):
+    node, padding = up(1).node(1), b" " * (30 * MIB)
+    node.sql(TABLE)
+    used = lambda share: node.value("SELECT used_bytes FROM system.memory WHERE share = %s", [share])
+    with contextlib.ExitStack() as stack:
+        if place == "copy":
+            rows = b"2026-06-01\t1\t1\tx\n" * 1000
+            stack.enter_context(Wire(node)).send(query(f"COPY t FROM STDIN /*{padding.decode()}*/"), message(b"d", rows))
+        else:
+            batch = pa.record_batch({"time": ["2026-06-01"], "k": [1]})
+            command = flight.command("StatementIngest", "t", field=2) + flight._field(99, padding if place == "command" else b"")
+            client = stack.enter_context(pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}"))
+            writer = stack.enter_context(client.do_put(pa.flight.FlightDescriptor.for_command(command), batch.schema)[0])
+            writer.write_with_metadata(batch, pa.py_buffer(padding if place == "metadata" else b""))
+        wait_until(lambda: used("loads"), "the load has begun")
+        wait_until(lambda: used("loads") + used("messages") > len(padding) / 2, "the message is counted")
 
 
 def test_the_dictionaries_of_unfinished_updates_have_one_limit_for_the_node(small):

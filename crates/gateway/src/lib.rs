@@ -11,6 +11,7 @@ mod postgres;
 mod probes;
 mod standalone;
 mod supervised;
+mod unsent;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -11,7 +11,7 @@ use trefoil_query::session::{Outcome, Statement};
 use trefoil_query::{Answer, Session};
 
 use crate::postgres::{parameter, types};
-use crate::supervise;
+use crate::{supervise, unsent};
 
 /// What a statement did, or has begun to do.
 pub(crate) enum Effect {
@@ -71,7 +71,9 @@ pub(crate) async fn run(
         execute(session, statement, parameters, &types).await
     };
     Ok(match supervise(work, time_out).await? {
-        Outcome::Rows(answer) => Effect::Rows(answer.until_even_if_unread(for_rows)),
+        Outcome::Rows(answer) => {
+            Effect::Rows(unsent::answer(answer).until_even_if_unread(for_rows))
+        }
         Outcome::Deleted(rows) => Effect::Done { command: "DELETE", rows: rows as usize },
         Outcome::Inserted(rows) => Effect::Done { command: "INSERT", rows },
         Outcome::Done(command) => Effect::Done { command, rows: 0 },

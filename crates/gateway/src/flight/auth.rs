@@ -67,6 +67,11 @@ impl Drop for Place<'_> {
     }
 }
 
+/// How many calls may be waiting for their answers, besides one for each connection.
+pub(super) fn most_calls() -> usize {
+    (Budget::current().total() / BUDGET_FOR_A_CALL) as usize
+}
+
 /// Who made a call.
 pub(super) fn client<T>(request: &tonic::Request<T>) -> Result<Arc<Client>, Status> {
     let client = request.extensions().get::<Arc<Client>>().cloned();
@@ -86,7 +91,7 @@ where
     S::Future: Send,
 {
     let waiting = Calls::new(MAX_WAITING);
-    let unanswered = Calls::new((Budget::current().total() / BUDGET_FOR_A_CALL) as usize);
+    let unanswered = Calls::new(most_calls());
     tower::service_fn(move |mut request: Request<Body>| {
         let (service, logins, waiting) = (service.clone(), logins.clone(), waiting.clone());
         let unanswered = unanswered.clone();

@@ -19,6 +19,7 @@ use flatbuffers::VerifierOptions;
 use trefoil_model::{Error, ErrorKind, Result, decode_untrusted};
 use trefoil_query::session::off_the_reactor;
 
+use super::meter::Arrival;
 use crate::{MAX_MESSAGE_BYTES, message_too_large};
 
 /// The most that a header may come to. Its parts can be shared, so its own length is no bound.
@@ -57,8 +58,20 @@ impl Decoder {
             let dictionary = message.header_as_dictionary_batch().and_then(|it| it.data());
             size(dictionary.or(message.header_as_record_batch())?, &data.data_body).ok()
         };
-        let dictionaries: usize = self.dictionary_bytes.values().sum();
-        dictionaries + header(&data.data_header).ok().and_then(inflated).unwrap_or(0)
+        self.bytes() + header(&data.data_header).ok().and_then(inflated).unwrap_or(0)
+    }
+
+    /// The same for a message that may still be arriving.
+    pub fn bytes_with_arrival(&self, arrival: &Arrival) -> usize {
+        match arrival {
+            Arrival::Part(received) => self.bytes() + received,
+            Arrival::Whole(data) => self.bytes_with(data),
+        }
+    }
+
+    /// About the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.dictionary_bytes.values().sum()
     }
 
     /// After an error, the decoder must not be used again.

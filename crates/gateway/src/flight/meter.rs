@@ -1,79 +1,198 @@
-//! Charges a call's messages to the node's budget while they arrive.
+//! Gathers a call's messages, and has their memory counted while they arrive and for as long as they are held.
 //!
-//! tonic gathers a whole message before we see any of it, so many calls that each sent most of a
-//! long one could take any amount of memory. This follows gRPC's framing (a flag, a length, and that
-//! many bytes) on the way in.
+//! tonic gathers a whole message before we see any of it, and keeps the buffer of the longest until its call ends. So
+//! this follows gRPC's framing (a flag, a length, and that many bytes) itself, and tonic sees nothing of a `DoPut`.
+//!
+//! A request, or the command and the schema of a `DoPut`, count against the node's messages until the call ends.
+//! Batches count against whatever will hold their rows. A call that held memory of one kind while it waited for
+//! another could otherwise wait for a call that waits for it.
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use arrow_flight::FlightData;
+use axum::body::BodyDataStream;
 use bytes::{Buf, Bytes};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use hyper::body::{Frame, SizeHint};
+use prost::Message;
+use tokio::sync::Mutex;
+use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::Request;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_query::session::Reservation;
 
 use super::status;
-use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large};
+use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, MESSAGE_STALL, message_too_large, unsent};
 
 const PREFIX_BYTES: usize = 5;
+/// A command and a schema that come to no more are not counted once they have arrived. A wide table's do not.
+const FREE_OPENING_BYTES: usize = 2 * FREE_MESSAGE_BYTES;
 
-/// The same request, with a body that fails if a message is too long or there is no room for it.
-pub(super) fn metered(request: Request<Body>, memory: Reservation) -> Request<Body> {
-    request.map(|body| {
-        let state = (axum::body::Body::new(body).into_data_stream(), Framing::default(), memory);
-        let chunks = stream::try_unfold(state, async |(mut chunks, mut framing, mut memory)| {
-            let Some(chunk) = memory.unless_stalled(crate::MESSAGE_STALL, chunks.next()).await?
-            else {
-                return Ok(None);
-            };
-            // tonic would pass a cancelled call off as a complete one, and its rows would be saved.
-            let chunk = chunk.map_err(|error| {
-                ErrorKind::Protocol.error(format!("the call broke off: {error}"))
-            })?;
-            if framing.advance(chunk.clone())? {
-                memory.release();
-            }
-            if framing.received > FREE_MESSAGE_BYTES {
-                memory.grow_to(framing.received).await?;
-            }
-            Ok(Some((chunk, (chunks, framing, memory))))
-        });
-        Body::new(axum::body::Body::from_stream(
-            chunks.map(|chunk: Result<Bytes>| chunk.map_err(|error| status(&error))),
-        ))
-    })
+/// What a call is sending. It is among the request's extensions.
+pub(super) type SharedInflow = Arc<Mutex<Inflow>>;
+
+pub(super) struct Inflow {
+    chunks: BodyDataStream,
+    /// What is left of the last chunk.
+    rest: Bytes,
+    framing: Framing,
+    memory: Reservation,
+    /// The bytes of the earlier messages that `memory` covers.
+    kept: usize,
+    has_schema: bool,
 }
 
-/// How far the current message has come.
+/// The next news of a `DoPut`.
+pub(super) enum Arrival {
+    /// So many bytes of a long batch have come, and need room before more are read.
+    Part(usize),
+    Whole(FlightData),
+}
+
+/// The same request, whose messages fail if they are too long or there is no room for them.
+pub(super) fn metered(request: Request<Body>, memory: Reservation) -> Request<Body> {
+    let (mut head, body) = request.into_parts();
+    let chunks = axum::body::Body::new(body).into_data_stream();
+    let (rest, framing, kept, has_schema) = Default::default();
+    let inflow = Arc::new(Mutex::new(Inflow { chunks, rest, framing, memory, kept, has_schema }));
+    head.extensions.insert(inflow.clone());
+    if head.uri.path().ends_with("/DoPut") {
+        return Request::from_parts(head, Body::empty());
+    }
+    let messages = stream::try_unfold(inflow, async |inflow| {
+        let message = inflow.lock().await.next_to_keep().await?;
+        Result::Ok(message.map(|message| (message, inflow)))
+    });
+    let messages = messages.map_err(|error| status(&error));
+    Request::from_parts(head, Body::new(axum::body::Body::from_stream(messages)))
+}
+
+impl Inflow {
+    /// The next message up to the schema, and after that the next long step of one.
+    pub async fn next(&mut self) -> Result<Option<Arrival>> {
+        if !self.has_schema {
+            let message = self.next_to_keep().await?.map(flight_data).transpose()?;
+            self.has_schema = message.as_ref().is_some_and(|it| !it.data_header.is_empty());
+            if self.kept <= FREE_OPENING_BYTES {
+                self.memory.release();
+            }
+            return Ok(message.map(Arrival::Whole));
+        }
+        while self.fill().await? {
+            if let Some(message) = self.framing.advance(&mut self.rest)? {
+                return flight_data(message).map(|message| Some(Arrival::Whole(message)));
+            }
+            if let received @ FREE_MESSAGE_BYTES.. = self.framing.message.len() {
+                return Ok(Some(Arrival::Part(received)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads all that is still sent, and keeps none of it.
+    pub async fn discard(&mut self) {
+        self.framing = Framing::default();
+        self.memory.release();
+        while let Some(Ok(_)) = self.chunks.next().await {}
+    }
+
+    /// The next message with its prefix, which stays counted.
+    async fn next_to_keep(&mut self) -> Result<Option<Bytes>> {
+        while self.fill().await? {
+            let message = self.framing.advance(&mut self.rest)?;
+            self.kept += message.as_ref().map_or(0, Bytes::len);
+            if let held @ FREE_MESSAGE_BYTES.. = self.kept + self.framing.message.len() {
+                self.memory.grow_to(held).await?;
+            }
+            if message.is_some() {
+                return Ok(message);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Waits for bytes, and says whether there are any.
+    async fn fill(&mut self) -> Result<bool> {
+        // A cancelled call must not pass for a complete one, or its rows would be saved.
+        let broken = |why: String| ErrorKind::Protocol.error(format!("the call broke off: {why}"));
+        while self.rest.is_empty() {
+            self.rest = match self.memory.unless_stalled(MESSAGE_STALL, self.chunks.next()).await? {
+                Some(chunk) => chunk.map_err(|error| broken(error.to_string()))?,
+                None if self.framing.message.is_empty() => return Ok(false),
+                None => return Err(broken("its last message is not whole".into())),
+            };
+        }
+        Ok(true)
+    }
+}
+
+fn flight_data(message: Bytes) -> Result<FlightData> {
+    let mut data = FlightData::decode(message.slice(PREFIX_BYTES..))
+        .map_err(|error| ErrorKind::Protocol.error(format!("a message is malformed: {error}")))?;
+    // Rows are counted by their body, and would keep all of the message that it lies in.
+    if data.data_body.len() < message.len() / 2 {
+        data.data_body = Bytes::copy_from_slice(&data.data_body);
+    }
+    Ok(data)
+}
+
+/// What has come of the current message, with its prefix.
 #[derive(Default)]
 struct Framing {
-    prefix: [u8; PREFIX_BYTES],
-    /// Its bytes so far, with those of the prefix.
-    received: usize,
+    message: Vec<u8>,
 }
 
 impl Framing {
-    /// Follows the next bytes, and says whether a message ended among them.
-    fn advance(&mut self, mut bytes: impl Buf) -> Result<bool> {
-        let mut ended = false;
-        while bytes.has_remaining() {
-            if self.received < PREFIX_BYTES {
-                self.prefix[self.received] = bytes.get_u8();
-                self.received += 1;
-            }
-            if self.received < PREFIX_BYTES {
-                continue;
-            }
-            let length = (&self.prefix[1..]).get_u32() as usize;
-            if length > MAX_MESSAGE_BYTES {
-                return Err(message_too_large());
-            }
-            let missing = PREFIX_BYTES + length - self.received;
-            let here = missing.min(bytes.remaining());
-            bytes.advance(here);
-            self.received = if here == missing { 0 } else { self.received + here };
-            ended |= here == missing;
+    /// Takes bytes up to the end of the message, and gives that once it is whole.
+    fn advance(&mut self, bytes: &mut Bytes) -> Result<Option<Bytes>> {
+        self.take_up_to(PREFIX_BYTES, bytes);
+        let Some(mut prefix) = self.message.get(..PREFIX_BYTES) else { return Ok(None) };
+        if prefix.get_u8() != 0 {
+            return Err(ErrorKind::Unsupported.error("gRPC's compression is not supported"));
         }
-        Ok(ended)
+        let length = prefix.get_u32() as usize;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(message_too_large());
+        }
+        let end = PREFIX_BYTES + length;
+        self.take_up_to(end, bytes);
+        Ok((self.message.len() == end).then(|| std::mem::take(&mut self.message).into()))
+    }
+
+    /// Memory is taken as bytes arrive, never as they are announced.
+    fn take_up_to(&mut self, end: usize, bytes: &mut Bytes) {
+        let held = self.message.len();
+        let more = bytes.split_to(end.saturating_sub(held).min(bytes.len()));
+        if self.message.capacity() < held + more.len() {
+            self.message.reserve_exact((4 * (held + more.len())).min(end) - held);
+        }
+        self.message.extend_from_slice(&more);
+    }
+}
+
+/// The body of a reply, which [counts](unsent) until it has been written.
+pub(super) struct Outflow(pub Body);
+
+impl hyper::body::Body for Outflow {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        Pin::new(&mut self.0).poll_frame(context).map_ok(|frame| frame.map_data(unsent::chunk))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_hint()
     }
 }
 
@@ -81,23 +200,31 @@ impl Framing {
 mod tests {
     use super::*;
 
+    /// The messages in some bytes, and the length of what follows them.
+    fn messages(bytes: &[u8], piece: usize) -> Result<(Vec<Bytes>, usize)> {
+        let (mut framing, mut messages) = (Framing::default(), Vec::new());
+        for mut chunk in bytes.chunks(piece).map(Bytes::copy_from_slice) {
+            while !chunk.is_empty() {
+                messages.extend(framing.advance(&mut chunk)?);
+            }
+        }
+        Ok((messages, framing.message.len()))
+    }
+
     #[test]
     fn messages_are_followed_wherever_the_bytes_are_cut() {
         let bytes = b"\0\0\0\0\x02ab\0\0\0\0\0\0\0\0\0\x09abc";
         for piece in 1..=bytes.len() {
-            let mut framing = Framing::default();
-            let ended: Vec<_> =
-                bytes.chunks(piece).map(|it| framing.advance(it).unwrap()).collect();
-            assert!(ended[6 / piece] && ended[11 / piece]);
-            assert_eq!(framing.received, PREFIX_BYTES + 3);
+            let (whole, rest) = messages(bytes, piece).unwrap();
+            assert_eq!(whole, [&bytes[..7], &bytes[7..12]]);
+            assert_eq!(rest, PREFIX_BYTES + 3);
         }
-        let error = Framing::default().advance(&b"\0\x7f\0\0\0"[..]).unwrap_err();
-        assert_eq!(error.kind, ErrorKind::TooLarge);
+        assert_eq!(messages(b"\0\x7f\0\0\0", 5).unwrap_err().kind, ErrorKind::TooLarge);
     }
 
     #[test]
     fn fuzz_grpc_framing() {
         let valid = [b"\0\0\0\0\x02ab\0\0\0\0\0\0\0\0\0\x09abc"];
-        trefoil_fuzz::Fuzzer::new(20_000).run(&valid, |_, bytes| Framing::default().advance(bytes));
+        trefoil_fuzz::Fuzzer::new(20_000).run(&valid, |_, bytes| messages(bytes, 7));
     }
 }

@@ -23,6 +23,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
+use tonic::body::Body;
 use tonic::metadata::{KeyAndValueRef, MetadataValue};
 use tonic::transport::Server;
 use tonic::{Code, Request, Status};
@@ -37,10 +38,10 @@ use crate::{MAX_MESSAGE_BYTES, Shared, accept, stopped, supervise};
 /// Besides those that begin with `trefoil.`, the headers that are taken as settings.
 const SETTINGS: [&str; 3] = ["timezone", "statement_timeout", "application_name"];
 const MAX_CALLS_PER_CONNECTION: u32 = 256;
-/// What a call may send before it is read.
-const CALL_WINDOW: u32 = 512 << 10;
-/// Calls that wait for memory must not use up the window of those that are about to free it.
-const CONNECTION_WINDOW: u32 = MAX_CALLS_PER_CONNECTION * CALL_WINDOW;
+/// What a call may send before it is read, at the least and at the most.
+const CALL_WINDOWS: (u64, u64) = (64 << 10, 512 << 10);
+/// No share counts that, so the windows of all the calls that there can be come to this part of the budget.
+const WINDOWS_SHARE: u64 = 4;
 const FRAME_BYTES: u32 = 128 << 10;
 /// How often a quiet connection is asked whether it is still there.
 const PING_INTERVAL: Duration = Duration::from_secs(5 * 60);
@@ -59,15 +60,20 @@ pub(crate) async fn serve(
     queries: Handle,
 ) -> Result<()> {
     let (messages, logins) = (Budget::clone(&shared.messages), shared.logins.clone());
+    let calls = auth::most_calls() + logins.security.limits.connections;
     let connections = accept::connections(shared.listen(listener)?, &logins, Protocol::Flight);
     let service = FlightServiceServer::new(Door { shared, queries })
         .max_decoding_message_size(MAX_MESSAGE_BYTES)
         .map_request(move |request| meter::metered(request, messages.reservation()));
+    let service = service.map_response(|reply| reply.map(|body| Body::new(meter::Outflow(body))));
+    let window = trefoil_resources::Budget::current().total() / WINDOWS_SHARE / calls as u64;
+    let window = window.clamp(CALL_WINDOWS.0, CALL_WINDOWS.1) as u32;
     let service = auth::authenticated(service, logins);
     Server::builder()
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
-        .initial_stream_window_size(CALL_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
+        .initial_stream_window_size(window)
+        // Calls that wait for memory must not use up the window of those that are about to free it.
+        .initial_connection_window_size(MAX_CALLS_PER_CONNECTION * window)
         .max_frame_size(FRAME_BYTES)
         .http2_keepalive_interval(Some(PING_INTERVAL))
         .serve_with_incoming(service, connections.map(Ok::<_, std::io::Error>))
@@ -79,6 +85,8 @@ pub(crate) async fn serve(
 struct Caller {
     session: Session,
     settings: Vec<(String, String)>,
+    /// It keeps the call's request counted.
+    inflow: meter::SharedInflow,
 }
 
 impl Caller {
@@ -108,7 +116,8 @@ impl Door {
                 settings.push((name.to_string(), value.to_owned()));
             }
         }
-        Ok(Caller { session: self.shared.session(auth::client(request)?), settings })
+        let inflow = request.extensions().get().cloned().expect("every call is metered");
+        Ok(Caller { session: self.shared.session(auth::client(request)?), settings, inflow })
     }
 
     async fn on_query_threads<T: Send + 'static>(

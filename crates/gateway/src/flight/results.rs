@@ -17,6 +17,7 @@ use tonic::Status;
 use trefoil_query::Answer;
 
 use super::status;
+use crate::unsent;
 
 /// The schema of a statement's answer. Clients insist that it is the same when the statement is described and when it
 /// is run, and the planner may know only then that a column has no nulls.
@@ -50,7 +51,10 @@ pub(super) fn messages(answer: Answer) -> impl Stream<Item = Result<FlightData, 
         Ok(batch) => portable(&batch, &schema).map_err(FlightError::from),
         Err(error) => Err(status(&error).into()),
     });
-    encoder.build(batches).map_err(Status::from)
+    // The last of them may wait long after the answer has ended.
+    let counted =
+        |data: FlightData| FlightData { data_body: unsent::chunk(data.data_body), ..data };
+    encoder.build(batches).map_ok(counted).map_err(Status::from)
 }
 
 fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {

@@ -14,13 +14,14 @@ use arrow_flight::{
     SchemaResult, Ticket,
 };
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::{Answer, Session};
 
+use super::meter::{Arrival, Inflow};
 use super::statement::Handle;
 use super::{Caller, DRAIN_TIME, Door, metadata, results, status, upload};
 use crate::{supervise, unless_silent};
@@ -106,13 +107,13 @@ impl FlightService for Door {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        let (caller, mut rest) = (self.caller(&request)?, request.into_inner().fuse());
-        let first = unless_silent(rest.try_next())
-            .await
-            .map_err(|error| status(&error))??
-            .unwrap_or_default();
+        let caller = self.caller(&request)?;
+        let mut inflow = caller.inflow.clone().lock_owned().await;
+        let first = match unless_silent(inflow.next()).await.flatten().map_err(|it| status(&it))? {
+            Some(Arrival::Whole(first)) => first,
+            _ => FlightData::default(),
+        };
         let command = command(first.flight_descriptor.as_ref().map_or(&[], |it| &it.cmd));
-        let mut messages = stream::iter([Ok(first)]).chain(rest);
         let count = |rows| DoPutUpdateResult { record_count: rows as i64 }.encode_to_vec();
 
         let reply = match command.map_err(|error| status(&error))? {
@@ -121,33 +122,32 @@ impl FlightService for Door {
                 let ingest = async |session: &mut Session| {
                     check_appends(&command)?;
                     supervise(
-                        upload::save(session, &command.table, &mut messages),
+                        upload::save(session, &command.table, arrivals(first, &mut inflow)),
                         session.time_out(),
                     )
                     .await
                 };
                 let rows = caller.call(ingest).await;
                 if rows.is_err() {
-                    drain(messages).await;
+                    drain(&mut inflow).await;
                 }
                 count(rows?)
             }
             command => {
                 let put = async move |session: &mut Session| {
-                    let parameters = (&mut messages).map_err(upload::broken);
                     let reply = match command {
                         Command::CommandStatementUpdate(it) => {
                             Handle::new(it.query).update(session).await.map(count)
                         }
                         Command::CommandPreparedStatementUpdate(it) => {
                             Handle::from_bytes(it.prepared_statement_handle)?
-                                .update_with(session, parameters)
+                                .update_with(session, arrivals(first, &mut inflow))
                                 .await
                                 .map(count)
                         }
                         Command::CommandPreparedStatementQuery(it) => {
                             let bound = Handle::from_bytes(it.prepared_statement_handle)?
-                                .bind(parameters)
+                                .bind(arrivals(first, &mut inflow))
                                 .await;
                             bound.map(|it| {
                                 DoPutPreparedStatementResult {
@@ -159,7 +159,7 @@ impl FlightService for Door {
                         other => Err(unsupported(other.type_url())),
                     };
                     if reply.is_err() {
-                        drain(messages).await;
+                        drain(&mut inflow).await;
                     }
                     reply
                 };
@@ -246,10 +246,17 @@ fn replies<T: Send + 'static, const N: usize>(all: [T; N]) -> Response<Replies<T
     Response::new(stream::iter(all.map(Ok)).boxed())
 }
 
+/// All that a `DoPut` sends, of which the first message has been read.
+fn arrivals(first: FlightData, inflow: &mut Inflow) -> BoxStream<'_, Result<Arrival>> {
+    let rest = stream::try_unfold(inflow, |inflow| async move {
+        Ok(inflow.next().await?.map(|arrival| (arrival, inflow)))
+    });
+    stream::iter([Ok(Arrival::Whole(first))]).chain(rest).boxed()
+}
+
 /// A client that is cut off while it sends may report only that, and not our error.
-async fn drain(mut messages: impl futures::Stream<Item = Result<FlightData, Status>> + Unpin) {
-    let rest = async { while let Some(Ok(_)) = messages.next().await {} };
-    let _ = tokio::time::timeout(DRAIN_TIME, rest).await;
+async fn drain(inflow: &mut Inflow) {
+    let _ = tokio::time::timeout(DRAIN_TIME, inflow.discard()).await;
 }
 
 /// A table needs a primary key, which Arrow cannot express. A guess at one would have rows replace one another.

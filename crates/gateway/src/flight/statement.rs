@@ -21,6 +21,7 @@ use trefoil_query::{Answer, Session};
 use trefoil_resources::Share;
 
 use super::ipc::{Decoded, Decoder};
+use super::meter::Arrival;
 use super::results::{answer_schema, portable_type};
 use crate::standalone::{self, Effect, Repeated};
 use crate::{MAX_MESSAGE_BYTES, message_too_large, supervise, unless_silent};
@@ -30,14 +31,14 @@ const MAX_BOUND_BYTES: usize = 1 << 20;
 /// The most values in the arrays of one row of parameters, which are cast in the node.
 const MAX_ARRAY_VALUES: usize = 1 << 20;
 /// Parameters that take less once they are inflated are covered by the limit on calls.
-const UNRESERVED_BYTES: usize = 256 << 10;
+const UNRESERVED_BYTES: usize = 64 << 10;
 
 /// The memory of larger ones. An update needs that of loads and of messages while it holds this, so it is neither's.
 static INFLATED: LazyLock<Budget> = LazyLock::new(|| Budget::new(Share::Loads.bytes() as usize));
 
-/// Waits for room for what a decoder will hold once it has decoded a message.
-async fn reserve(memory: &mut Reservation, decoder: &Decoder, message: &FlightData) -> Result<()> {
-    memory.grow_to(decoder.bytes_with(message).saturating_sub(UNRESERVED_BYTES)).await
+/// Waits for room for so many bytes of parameters.
+async fn reserve(memory: &mut Reservation, bytes: usize) -> Result<()> {
+    memory.grow_to(bytes.saturating_sub(UNRESERVED_BYTES)).await
 }
 
 #[derive(Message)]
@@ -79,15 +80,27 @@ impl Handle {
     }
 
     /// The same statement, with these parameters in place of any that it had.
-    pub async fn bind(self, messages: impl Stream<Item = Result<FlightData>>) -> Result<Self> {
+    pub async fn bind(self, messages: impl Stream<Item = Result<Arrival>>) -> Result<Self> {
         let (mut messages, mut parameters, mut bytes) = (pin!(messages), Vec::new(), 0);
-        while let Some(message) = unless_silent(messages.try_next()).await?? {
-            let message = FlightData { flight_descriptor: None, ..message };
-            bytes += size_of::<FlightData>() + message.encoded_len();
-            if bytes > MAX_BOUND_BYTES {
+        let mut memory = INFLATED.reservation();
+        loop {
+            let next = unless_silent(messages.try_next());
+            let arriving = match memory.unless_stalled(crate::LOAD_STALL, next).await??? {
+                None => break,
+                Some(Arrival::Part(received)) => received,
+                Some(Arrival::Whole(FlightData { data_header, data_body, .. })) => {
+                    // A copy, which does not keep the rest of its message.
+                    let data_header = Bytes::copy_from_slice(&data_header);
+                    let message = FlightData { data_header, data_body, ..FlightData::default() };
+                    bytes += size_of::<FlightData>() + message.encoded_len();
+                    parameters.push(message);
+                    0
+                }
+            };
+            if bytes + arriving > MAX_BOUND_BYTES {
                 return Err(parameters_too_large());
             }
-            parameters.push(message);
+            reserve(&mut memory, bytes + arriving).await?;
         }
         Ok(Self { parameters, ..self })
     }
@@ -122,14 +135,15 @@ impl Handle {
 
     /// Runs a statement for its effect, with the parameters that are bound. Returns the number of rows written.
     pub async fn update(&self, session: &mut Session) -> Result<usize> {
-        self.update_with(session, stream::iter(self.parameters.clone().into_iter().map(Ok))).await
+        let parameters = self.parameters.clone().into_iter().map(Arrival::Whole);
+        self.update_with(session, stream::iter(parameters.map(Ok))).await
     }
 
     /// The same for each row of these parameters, or once if they have no columns.
     pub async fn update_with(
         &self,
         session: &mut Session,
-        messages: impl Stream<Item = Result<FlightData>>,
+        messages: impl Stream<Item = Result<Arrival>>,
     ) -> Result<usize> {
         let (statement, time_out) = (self.statement()?, session.time_out());
         let mut repeated = Repeated::new(session, &statement)?;
@@ -138,14 +152,11 @@ impl Handle {
             let (mut schema, mut memory) = (Arc::new(Schema::empty()), INFLATED.reservation());
             loop {
                 let next = unless_silent(messages.try_next());
-                let Some(message) = memory.unless_stalled(crate::LOAD_STALL, next).await??? else {
+                let Some(arrival) = memory.unless_stalled(crate::LOAD_STALL, next).await??? else {
                     break;
                 };
-                // Others get their turn between messages, unless dictionaries stay.
-                if decoder.bytes_with(&FlightData::default()) <= UNRESERVED_BYTES {
-                    memory.release();
-                }
-                reserve(&mut memory, &decoder, &message).await?;
+                reserve(&mut memory, decoder.bytes_with_arrival(&arrival)).await?;
+                let Arrival::Whole(message) = arrival else { continue };
                 match decoder.decode(message)? {
                     Decoded::Schema(sent) => schema = sent,
                     Decoded::Batch(batch, _) if batch.num_columns() > 0 => {
@@ -155,6 +166,10 @@ impl Handle {
                         }
                     }
                     _ => {}
+                }
+                // Others get their turn between messages, unless dictionaries stay.
+                if decoder.bytes() <= UNRESERVED_BYTES {
+                    memory.release();
                 }
             }
             if schema.fields().is_empty() { repeated.push(Vec::new()).await } else { Ok(()) }
@@ -168,7 +183,7 @@ impl Handle {
         let (mut decoder, mut rows) = (Decoder::default(), Vec::new());
         let mut memory = INFLATED.reservation();
         for message in &self.parameters {
-            reserve(&mut memory, &decoder, message).await?;
+            reserve(&mut memory, decoder.bytes_with(message)).await?;
             if let Decoded::Batch(batch, _) = decoder.decode(message.clone())? {
                 for row in 0..batch.num_rows().min(2 - rows.len()) {
                     rows.push(values(&batch, row)?);

@@ -24,7 +24,7 @@ use super::results::{self, Format};
 use super::{Failure, body};
 use crate::accept::Unframed;
 use crate::standalone::{self, Effect};
-use crate::{Shared, supervise};
+use crate::{Shared, supervise, unsent};
 
 /// An answer is held back up to this length, so that an error within it can still set the status.
 const HELD_BYTES: usize = 256 << 10;
@@ -97,12 +97,14 @@ async fn respond(
         (results::encode(answer, format, session.zone()).fuse(), Vec::new());
     while held.len() < HELD_BYTES {
         let Some(chunk) = chunks.try_next().await? else {
-            return Ok(([(CONTENT_TYPE, format.media_type())], held).into_response());
+            let whole = unsent::chunk(held.into());
+            return Ok(([(CONTENT_TYPE, format.media_type())], whole).into_response());
         };
         held.extend_from_slice(&chunk);
     }
     // A later error breaks the connection before the last chunk, which every client reports.
-    let body = Body::from_stream(stream::iter([Ok(held.into())]).chain(chunks));
+    let body =
+        Body::from_stream(stream::iter([Ok(held.into())]).chain(chunks).map_ok(unsent::chunk));
     Ok(([(CONTENT_TYPE, format.media_type())], body).into_response())
 }
 

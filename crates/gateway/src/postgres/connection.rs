@@ -336,8 +336,9 @@ impl<'a> Connection<'a> {
             vec![format.into(); width],
         ));
         self.outbox.flush().await?;
+        let mut is_first = true;
         loop {
-            let next = unless_silent(self.inbox.next());
+            let next = unless_silent(self.inbox.next_of_copy(std::mem::take(&mut is_first)));
             let Frame { tag, body } =
                 copy.memory().unless_stalled(crate::LOAD_STALL, next).await???;
             match tag {

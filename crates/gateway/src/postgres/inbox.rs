@@ -36,7 +36,10 @@ pub(super) struct Inbox {
     unwanted: usize,
     /// Covers the frame that is arriving, or else the one that was last handed out.
     memory: Reservation,
-    handed_out: bool,
+    /// The length of the frame that was last handed out.
+    handed_out: Option<usize>,
+    /// That of a long statement which is still running, and stays covered.
+    kept: usize,
     last_arrival: Instant,
 }
 
@@ -48,7 +51,8 @@ impl Inbox {
             buffer: BytesMut::new(),
             unwanted: 0,
             memory,
-            handed_out: false,
+            handed_out: None,
+            kept: 0,
             last_arrival: Instant::now(),
         }
     }
@@ -60,9 +64,32 @@ impl Inbox {
 
     /// The next frame. After an error there is none, and every later call fails too.
     pub async fn next(&mut self) -> Result<Frame> {
-        if std::mem::take(&mut self.handed_out) {
+        self.kept = 0;
+        if self.handed_out.take().is_some() {
             self.memory.release();
         }
+        self.read_frame().await
+    }
+
+    /// The next frame of a `COPY`. The frame that began it is still in memory.
+    pub async fn next_of_copy(&mut self, is_first: bool) -> Result<Frame> {
+        if is_first {
+            self.kept =
+                self.kept.max(self.handed_out.filter(|&it| it > FREE_MESSAGE_BYTES).unwrap_or(0));
+        }
+        if self.kept == 0 {
+            return self.next().await;
+        }
+        while self.unwanted == 0 && self.buffer.len() < 5 {
+            let Self { socket, buffer, last_arrival, memory, .. } = self;
+            memory
+                .unless_stalled(crate::LOAD_STALL, read(socket, buffer, 0, last_arrival))
+                .await??;
+        }
+        self.read_frame().await
+    }
+
+    async fn read_frame(&mut self) -> Result<Frame> {
         self.discard_unwanted().await?;
         self.fill(5).await?;
         let (tag, length) = (self.buffer[0], self.length_at(1));
@@ -77,10 +104,10 @@ impl Inbox {
             let more = read(socket, buffer, end - buffer.len(), last_arrival);
             memory.unless_stalled(crate::MESSAGE_STALL, unless_silent(more)).await???;
             if self.buffer.len() > FREE_MESSAGE_BYTES {
-                room = self.memory.grow_to(self.buffer.len()).await;
+                room = self.memory.grow_to(self.kept + self.buffer.len()).await;
             }
         }
-        self.handed_out = true;
+        self.handed_out = Some(end);
         if let Err(error) = room {
             self.unwanted = end;
             return Ok(Frame { tag, body: Err(error) });

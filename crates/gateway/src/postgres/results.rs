@@ -72,10 +72,10 @@ impl Cursor {
                 ));
         }
         Ok(Self {
-            batches: answer.batches.fuse(),
+            batch: RecordBatch::new_empty(answer.schema.clone()),
+            batches: crate::unsent::answer(answer).batches.fuse(),
             types,
             zone,
-            batch: RecordBatch::new_empty(answer.schema),
             rows: 0..0,
             columns: None,
             position: 0,

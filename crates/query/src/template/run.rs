@@ -54,6 +54,8 @@ type Batches = BoxStream<'static, trefoil_model::Result<RecordBatch>>;
 
 /// A door prints a batch whole, and rows may share their texts until then. So a larger one is cut.
 const PIECE_BYTES: usize = 1 << 20;
+/// A whole answer of up to this size is not reserved.
+const UNRESERVED_BYTES: usize = 16 << 10;
 const MAX_ROW_BYTES: usize = 64 << 20;
 
 /// What runs keep for later ones.
@@ -182,7 +184,7 @@ impl Run<'_> {
     /// reserved meanwhile.
     fn reserved(&self, rows: RecordBatch) -> Result<Batches> {
         let bytes = expanded_bytes(&rows);
-        if bytes <= PIECE_BYTES || self.caches.is_none() {
+        if bytes <= UNRESERVED_BYTES || self.caches.is_none() {
             return Ok(stream::iter([Ok(rows)]).boxed());
         }
         let memory =
