@@ -9,3 +9,6 @@
 **The test.** `test_the_dictionaries_of_unfinished_updates_have_one_limit_for_the_node`.
 
 **The cost.** Updates with very large batches of parameters go one at a time, and are refused with `53000` after waiting for 10 s. The pool is not shown in `system.memory`.
+
+**Review.** An independent review read the change. Parameters that are bound to a query were still in no share while they arrived, and the 256 KiB that each call could keep came to most of a small node. Both now count from 64 KiB on.
+It also found, on real nodes, that [any long message stayed with its call](bug-idle-calls-kept-their-messages.md).

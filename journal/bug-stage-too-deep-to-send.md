@@ -13,3 +13,5 @@ fails is run again on one node, but not once it has given a row, and another par
 **Cost.** Such a query runs on one node.
 
 **Limits.** Deep expressions low in a deep stage can still pass the limit. Only running the query again covers those.
+
+**Review.** An independent review only read the change. The depth is counted without recursion, and anew below each boundary between stages. It found nothing.

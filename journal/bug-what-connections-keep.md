@@ -14,3 +14,6 @@ all but stopped while others wait. Short HTTP bodies reserve nothing. A dropped 
 **The cost.** A very slow client can lose its message or its load when the node is busy.
 
 **Review.** An independent review read the change, and found nothing. It did not attack it.
+
+**Review.** Another independent review tried, on a node of 512 MiB, 14 to 20 connections each with a statement, a bound parameter, a setting or a savepoint of 15 to 40 MiB, idle or with an answer unread. All were counted or refused,
+but for [the statement of a `COPY`](bug-idle-calls-kept-their-messages.md).

@@ -63,6 +63,12 @@ Reviews of 860ddf4 listed faults that they suspected from reading, or saw once a
 
 | suspected | outcome |
 | --- | --- |
+| A few idle cursors make a node seem saturated, and analysts are refused. | True of the queue, and [mended](bug-idle-cursors-counted-as-load.md). Idle cursors can still use up a small node's query memory: five over a table of long texts did, and other large queries then got `53200`. |
+| Flight SQL's dictionaries are in no share until a batch comes. | True of parameters, and [mended](bug-parameters-inflated-outside-every-share.md). The same was true of [any long message](bug-idle-calls-kept-their-messages.md), which is mended too. |
+| A cancelled write gives back its reservation and keeps its rows. | True, and [mended](bug-writes-were-copied-outside-the-budget.md): `the_memory_of_a_write_that_outlives_its_statement_stays_reserved`. |
+| Each connection can keep 128 MiB of statements and of portals, in no share. | True, and [mended](bug-what-connections-keep.md): `test_what_connections_keep_has_one_limit_for_the_node`. [Unread answers](bug-unread-answers-added-up.md) were in no share either. |
+| A query got `53200` once while nodes were being killed. Can a node that is over its budget refuse an ordinary query so? | Yes. With less room than half of the share `runtime`, a node refuses analysts' scans and operators with `53200`, as [the guide](../docs/memory.md#staying-within-it) says. A node that catches up reads its log back, which [could keep it there](bug-loads-in-a-row-added-up.md) and no longer does. That one case was not traced, so this is only its likely cause. |
+| The limit on replicas that `tests/test_budget.py` expects was changed from 1,146 to 1,092 to fit the program. | An independent check found both right in their time. It is 5% of 512 MiB and half of three caches, at 96 KiB each. Those caches had 32%, and have had 30% since two points went to `plans`. The guide still said 2,300 for each GiB, and now says 2,200. |
 
 ## Answers
 
