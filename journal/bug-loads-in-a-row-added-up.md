@@ -10,9 +10,9 @@
 
 **The fix.** The log is read back on a thread that ends with the read, one at a time for each 32 MiB of the share `log`. A purge has such a thread too. With under 512 MiB of room, the allocator keeps nothing.
 Buffers of 32 MiB and more go to the C library, which grows them without a copy. Parts are dropped as they are split, and a statement has at most half of the share `log` on its way, or one write.
-Ten loads now take that node to about 430 MiB, and its peers to 340 MiB, where they took 810 and 650.
+Ten loads now take that node to about 430 MiB, and its peers to 340 MiB, where they took 810 and 650. Three dozen took it to 477 MiB, which it reached in the first sixteen.
 
-**The tests.** `test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes` and `test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log`. Both fail without the fix.
+**The tests.** `test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes` and `test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log`. Both fail without the fix. The first makes six loads, for the sake of its time and its margin.
 
 **The cost.** Each read of the log from the disk starts a thread, and on a node of under 1.3 GiB such reads go one at a time. Without the allocator's delay, the loads took up to two thirds longer, on a host that was too crowded for a good measurement.
 A large load into a cluster without a majority is refused later on a small node, since its writes find that out a few at a time.
