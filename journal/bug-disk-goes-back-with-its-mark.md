@@ -53,3 +53,6 @@ Clocks that are slow by less than the outage look right, and stamps then jump to
 
 **Review.** A third independent review pinned snapshots under load through 30 random kills, pauses and power cuts of one, two and three nodes, and read nearly 300 of them afterwards. None was refused, none that was read twice changed, and no disk was accused.
 It also ran the outage of over five minutes, after which a snapshot of 640 rows had 320. That has been mended since.
+
+After the change of halves, the random kills, pauses and power cuts were run again, and seven nodes were killed, stopped and rebooted at random under load. No pin changed or was refused, and no disk was accused. After three outages in a row, on one node and on four,
+earlier pins, stale reads, `INSERT ... SELECT`, deletions and backups all worked.

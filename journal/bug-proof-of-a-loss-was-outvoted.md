@@ -29,7 +29,7 @@ Each of these let the last copy of the lost writes be overwritten or deleted wit
 | The holder had not saved that its last entry had committed, since only the next entry did that. | A commit that no entry follows is saved within 0.6 s. | `a_follower_saves_that_its_last_entry_has_committed_although_no_other_follows` |
 | Both sides have one term, since they drew the same of 256, or a member started after its node's roll call and drew none. | Every such member draws, from 16 million. | `a_member_that_starts_after_the_roll_call_has_ended_skips_terms_too` |
 | Both sides have one term, since a leader was resumed with its memory. | A member that finds a leader sends it a checksum of the start of its last committed entry. A leader that is not so far yet answers with its own. | `a_fork_within_one_term_is_noticed` |
-| It is within one term, and older than the leader's log. | While a member lacks what a log drops, the log keeps checksums of the first 128 such entries, and of ever fewer later ones. Both sides pick them by the index, so they have one in common near the holder's end. A replaced holder sends its own when it asks. | `a_fork_within_one_term_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it`, `a_fork_within_one_term_is_noticed_after_the_holder_has_been_replaced` |
+| It is within one term, and older than the leader's log. | While a member lacks what a log drops, the log keeps checksums of the first 128 such entries, and of ever fewer later ones. Both sides pick them by the index, so they have one in common near the holder's end. A replaced holder counts as lacking all up to its removal, and sends its own checksums when it asks. | `a_fork_within_one_term_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it`, `a_fork_within_one_term_is_noticed_after_the_holder_has_been_replaced`, `a_fork_within_one_term_is_noticed_if_the_holder_was_replaced_before_any_entry_was_dropped` |
 | It is within one term, and the one checksum that the holder sends is lost. | Each append carries the checksum of the entry before it, and a follower compares all that it holds already. A leader that is acknowledged more of its own term than it has stops the group. | `no_append_is_taken_on_top_of_another_history_of_the_same_term`, `a_leader_whose_follower_has_more_of_its_term_than_itself_stops_the_group` |
 | The holder has missed over 1,024 terms. | Terms that some member lacks are kept, up to 16,384. A member from before those counts as forked. A replaced one keeps its replica if its last term is forgotten. | `a_fork_is_noticed_however_many_elections_the_holder_has_missed`, `a_replaced_holder_is_not_told_that_entries_are_there_whose_terms_are_forgotten` |
 

@@ -45,6 +45,9 @@ pub(crate) struct Record {
     pub fork: Option<Fork>,
     /// The last entry that every member is known to have had at one time. It may trail.
     pub shared: u64,
+    /// The last entry that removed a member. That one still counts for `shared` until the entry is dropped, since
+    /// it may come back and ask whether the group has all that it had.
+    pub last_removal: u64,
 }
 
 /// One group's share of a batch.

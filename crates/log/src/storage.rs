@@ -142,7 +142,9 @@ impl Storage {
 
     /// Notes that every member has the entries up to `index`. That is not worth a write of its own.
     pub fn note_shared(&mut self, index: u64) {
-        self.record.shared = self.record.shared.max(index);
+        if self.record.last_removal <= self.base() {
+            self.record.shared = self.record.shared.max(index);
+        }
     }
 
     /// The terms of the entries up to `index`, dropped or not.
@@ -178,7 +180,11 @@ impl Storage {
 
     /// The next change of membership, if it is at or before `index`.
     pub fn take_change(&mut self, index: u64) -> Option<Membership> {
-        self.changes.pop_front_if(|change| change.since <= index)
+        let change = self.changes.pop_front_if(|change| change.since <= index)?;
+        if self.record.membership.members().any(|old| change.members().all(|new| new != old)) {
+            self.record.last_removal = change.since;
+        }
+        Some(change)
     }
 
     /// Whether the group has never had a member but its one founder, as far as this log knows.

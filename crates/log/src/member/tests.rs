@@ -173,6 +173,28 @@ fn a_fork_within_one_term_is_noticed_after_the_holder_has_been_replaced() {
     assert!(!leader.0.may_lack(&fingerprint(&with_history(1, 10, "rival"))));
 }
 
+#[test]
+fn a_fork_within_one_term_is_noticed_if_the_holder_was_replaced_before_any_entry_was_dropped() {
+    let mut leader = with_history(2, 100, "rival");
+    let store = leader.0.raft.mut_store();
+    store.note_shared(9);
+    let successors = Membership::founded_by(&[2, 3, 4].map(member_id));
+    let change = Membership { since: 101, term: 1, ..successors }.to_entry();
+    store.update(
+        GROUP,
+        Ballot { term: 1, vote: 2 },
+        101,
+        vec![Entry { index: 101, term: 1, ..change }],
+    );
+    store.take_change(101).unwrap();
+    drop_through(&mut leader, 101, 101);
+    assert!(leader.0.may_lack(&fingerprint(&with_history(1, 10, "saved"))));
+    assert!(!leader.0.may_lack(&fingerprint(&with_history(1, 10, "rival"))));
+
+    leader.0.raft.mut_store().note_shared(101);
+    assert_eq!(leader.0.raft.store().record().shared, 101);
+}
+
 /// A known issue. No sample lies between the entry at which the histories part and the holder's last.
 #[test]
 #[should_panic(expected = "the fork goes unseen")]
