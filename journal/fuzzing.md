@@ -55,7 +55,10 @@ Seed 1406 was still running when that ended. An independent review ran it again:
 
 The two targets for Arrow's messages ran for 45 minutes each, with seed 29 and about 360 million tries. `fuzz_arrow_streams` found nothing. The other found two panics in Arrow's cast of a parameter's list, which were [mended later](bug-malformed-lists-panicked-as-parameters.md).
 One is a null behind a dictionary in a list whose type forbids nulls. On a real node it failed only its statement.
-The other is an index out of bounds in a malformed list, probably of a fixed size, at try 105,402. It was not reproduced on a node. So no fuzzer of the two kinds has yet had a whole hour without a finding.
+The other is an index out of bounds in a malformed list, probably of a fixed size, at try 105,402. It was not reproduced on a node.
+
+The fuzzer of writes later had a whole hour without a finding: 3,640 s on 84baa26, over seeds 2000 to 2714, with 478 loads saved and 237 refused. That was before the gateway began to
+[gather Flight's messages itself](bug-idle-calls-kept-their-messages.md). Since then it has had two minutes, over seeds 3000 to 3020, and found nothing.
 
 ## What it does not show
 
