@@ -17,3 +17,5 @@ replica. A plan lists the replicas that may have entries which it leaves out, an
 
 **Review.** An independent review read every path that deletes a replica or a former disk, and ran the two that could still take an only copy. One was [a founder's early disk](bug-emptied-founder-founded-a-rival.md) that had saved rows alone.
 The other was [the holder of lost writes](bug-proof-of-a-loss-was-outvoted.md), once it had been replaced. Both are now kept.
+
+**Review.** Another independent review followed the guide's steps for a kept disk, and got its rows back. It also ran recoveries after a fork, and found that they [gave up a side, or deleted its only copy](bug-recovery-chose-a-side-of-a-fork.md).

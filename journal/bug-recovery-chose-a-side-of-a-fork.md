@@ -14,6 +14,8 @@ are not both left. Otherwise it is refused, and names two nodes of which one mus
 
 **Cost.** A survivor of the same side that is too far behind to prove it must be named too. Where the recovery needs a new epoch, the refusal comes once the nodes are suspended, and they stay so until the command is given again.
 
+**Not covered.** Only logs are compared. From reading, a node that has no vote, and whose copy of a forked catalog followed the side that is given up, could still supply the latest catalog. Name it too. This was not tried.
+
 **A replica that had been replaced.** A node keeps such a replica if its successors lack writes that it has, and `status` names it. A later recovery took it for one that was merely far behind, and deleted it. A former
 replica on a disk that was not restored is now set aside, unless the chosen log shows that it has all of it. `test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_writes` shows it. So a node that was away
 while its replicas were rebuilt, and returns just for a recovery, may be left with a folder `former-*` that it did not need.

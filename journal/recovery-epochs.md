@@ -78,6 +78,11 @@ Three more outages were found once all of this had been put together.
 - **A wipe followed at once by new addresses**, in the independent fault run. The empty node asked for its number at a new address, and waited for an operator. That is
   what every replaced container does, so it now takes the place of a node that does not answer.
 
+Since the stories have restored tables too, seeds 100,000 to 100,999 have passed. A seed takes 1.9 s of one core in the profile `checked`, so 10,000 would take over five hours of one.
+
+The guide's procedures were also followed in turn on one cluster of real processes: adding, restarting, draining and removing a node, a wrong folder, an empty disk, a rehearsal, a restore,
+`recover --lost`, and getting a kept disk's rows back with `export` and `import`. A second cluster took writes beside it throughout, and failed none. Zones, `--lost-partitions` and new addresses were not part of that run.
+
 ## Addresses and versions
 
 Nodes that all moved never found each other, because only the catalog's leader could record an address. They now
