@@ -291,6 +291,7 @@ mod tests {
         check("CSV", b"epoch,k,v,w\n", BadCopyFormat, "line 1:");
         check("CSV", b"epoch,k,v\nepoch,k,\"v\n", BadCopyFormat, "line 2:");
         check("CSV HEADER", b"a\nepoch,,v\n", NullKey, "line 2, column \"k\":");
+        check("CSV HEADER", b"time,k,v\repoch,k,v\r", BadCopyFormat, "line ");
         check("", b"noon\tk\tv\n", InvalidText, "line 1, column \"time\":");
         check("", b"epoch\t\xff\tv\n", BadData, "line 1, column \"k\":");
         check("BINARY", b"epoch,k,v\nepoch,k,v\n", BadCopyFormat, "line 1:");

@@ -62,6 +62,10 @@ impl DelimitedReader {
         let line = input[..end].strip_suffix(b"\r").unwrap_or(&input[..end]);
         let length = input.len().min(end + 1);
 
+        // All the rows of such a file would be skipped as its header.
+        if self.in_header && memchr_iter(b'\r', line).any(|at| line.get(at + 1) != Some(&b'\n')) {
+            return Err(malformed("lines must end in LF or CRLF, and not in CR alone"));
+        }
         self.past_end_mark = line == END_MARK;
         if self.past_end_mark || std::mem::take(&mut self.in_header) {
             return Ok(Step::Skip(length));
