@@ -11,3 +11,5 @@
 **Cost.** `EXECUTE` now refuses, with `42804`, arguments that PostgreSQL refuses, such as a `text` expression for an `int`.
 
 **Review.** An independent review compared about 400 pairs of a declared parameter and a condition, and 32 `EXECUTE`s of a `DELETE`, with PostgreSQL in New York's zone. It also tried 24 of Arrow's types through Flight SQL, with lists and dictionaries among them. The casts held. It found two older bugs, which are in `bug-parameters-of-types-that-we-lack.md` and `bug-parameter-in-a-sum-of-times.md`.
+
+**Review.** An independent review sent parameters of 39 types, as text and in binary, to 66 kinds of use, and 25 of Arrow's types by Flight SQL. It found that a binary array [lost its lower bound](bug-binary-array-lost-its-bounds.md). The conversions held.

@@ -7,7 +7,7 @@ use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{ErrorKind, Result};
 use trefoil_query::session::literal::{self, POSTGRES_EPOCH, fixed};
 use trefoil_scalar::{Interval, Numeric, Zone, text, to_array};
 
@@ -174,16 +174,15 @@ fn timestamp(ty: &Type, micros: i64) -> ScalarValue {
 fn binary_elements(bytes: &[u8], mut push: impl FnMut(Option<&[u8]>) -> Result<()>) -> Result<()> {
     let mut reader = Reader(bytes);
     let (dimensions, _has_nulls, _element_type) = (reader.int()?, reader.int()?, reader.int()?);
-    let (count, _first_index) = match dimensions {
+    let (count, first_index) = match dimensions {
         0 => (0, 1),
-        1 => (reader.int()?, reader.int()?),
-        _ => return Err(malformed_array()),
+        _ => (reader.int()?, reader.int()?),
     };
+    if !matches!(dimensions, 0 | 1) || first_index != 1 {
+        let error = ErrorKind::Unsupported.error("an array has one dimension, and starts at 1");
+        return Err(error.with_hint("Send a flat array whose lower bound is 1."));
+    }
     (0..count).try_for_each(|_| push(reader.value()?))
-}
-
-fn malformed_array() -> Error {
-    ErrorKind::InvalidText.error("an array is malformed, or has more than one dimension")
 }
 
 #[cfg(test)]
