@@ -106,6 +106,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn ready(&mut self) -> Result<()> {
+        self.session.end_implicit(true);
         for (name, reported) in REPORTED.into_iter().zip(&mut self.reported) {
             let value = self.session.setting(name)?;
             if reported.as_deref() != Some(value) {
@@ -241,6 +242,7 @@ impl<'a> Connection<'a> {
             match (std::mem::replace(&mut portal.stage, Stage::Spent), &prepared.statement) {
                 (Stage::Reading(cursor), _) => {
                     self.session.check_fetch()?;
+                    cursor.check_zone(self.session.zone())?;
                     self.save_batch().await?;
                     cursor
                 }

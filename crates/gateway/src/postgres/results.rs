@@ -82,6 +82,16 @@ impl Cursor {
         })
     }
 
+    /// PostgreSQL works out a cursor's later rows in the zone of each fetch, and ours cannot change theirs.
+    pub fn check_zone(&self, zone: Tz) -> Result<()> {
+        if zone.to_string() == self.zone.to_string() {
+            return Ok(());
+        }
+        Err(ErrorKind::Unsupported
+            .error("TimeZone has changed since the cursor was opened")
+            .with_hint("Set it before opening the cursor."))
+    }
+
     /// Sends rows up to `limit`, and returns their number.
     pub async fn send(
         &mut self,

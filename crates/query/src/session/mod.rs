@@ -55,6 +55,8 @@ pub struct Session {
     /// What `RESET` goes back to.
     initial: Variables,
     transaction: Option<Transaction>,
+    /// Outside one, the statements of a message or a pipeline share this, once any has changed a setting.
+    implicit: Option<Box<Transaction>>,
     progress: Arc<Mutex<Progress>>,
     /// Held while the connection allows stale reads.
     cuts: Option<CutLease>,
@@ -111,6 +113,7 @@ impl Session {
             variables,
             initial,
             transaction,
+            implicit: None,
             progress,
             cuts,
             batches_inserts,
@@ -161,8 +164,8 @@ impl Session {
     /// Applies a setting that came with the connection. `RESET` keeps it.
     pub async fn configure(&mut self, name: &str, value: &str) -> Result<()> {
         self.set(name, value, false).await?;
+        self.end_implicit(true);
         self.initial = self.variables.clone();
-        self.mind_staleness();
         Ok(())
     }
 
@@ -194,6 +197,7 @@ impl Session {
         if let Some(transaction) = &mut self.transaction {
             transaction.failed = true;
         }
+        self.end_implicit(false);
         self.batch.take_if(|batch| !self.batches_inserts || batch.is_empty());
         self.progress.lock().account_for(error)
     }
@@ -496,7 +500,7 @@ impl Session {
                 Outcome::Done("BEGIN")
             }
             Command::SetTransaction { read_only } => {
-                self.transaction.iter_mut().for_each(|open| open.read_only |= read_only);
+                self.current().read_only |= read_only;
                 Outcome::Done("SET")
             }
             Command::Commit => Outcome::Done(self.commit()),
@@ -649,7 +653,8 @@ impl Session {
             .is_some_and(|it| it.password_id == request)
         {
             self.client = Arc::new(Client { password_id: request, ..Client::clone(&self.client) });
-            let in_transaction = self.transaction.iter_mut().map(|open| &mut open.after_commit);
+            let open = self.transaction.iter_mut().chain(self.implicit.as_deref_mut());
+            let in_transaction = open.flat_map(|it| [&mut it.after_commit, &mut it.after_rollback]);
             for variables in in_transaction.chain([&mut self.variables, &mut self.initial]) {
                 variables.settings.client = Some(self.client.clone());
             }
@@ -663,7 +668,8 @@ impl Session {
                 format!("cannot write while the connection is pinned to snapshot {stamp}");
             return Err(ErrorKind::ReadOnly.error(message));
         }
-        if self.variables.read_only || self.transaction.as_ref().is_some_and(|it| it.read_only) {
+        let open = self.transaction.as_ref().or(self.implicit.as_deref());
+        if self.variables.read_only || open.is_some_and(|it| it.read_only) {
             return Err(ErrorKind::ReadOnly
                 .error("cannot write in a read-only transaction")
                 .with_hint("End it, and check default_transaction_read_only."));
@@ -678,10 +684,9 @@ impl Session {
         if pinned.is_some() && pinned != self.variables.settings.snapshot {
             self.engine.cluster().snapshot(pinned).await?;
         }
-        match &mut self.transaction {
-            None if local => return Ok(()),
-            Some(transaction) if !local => transaction.after_commit.set(name, value)?,
-            _ => {}
+        let transaction = self.current();
+        if !local {
+            transaction.after_commit.set(name, value)?;
         }
         self.variables = changed;
         Ok(())
@@ -694,8 +699,8 @@ impl Session {
             let initial = self.initial.get(name).map_or("", |(_, value)| value).to_owned();
             return self.set(name, &initial, local).await;
         }
+        self.current().after_commit = self.initial.clone();
         self.variables = self.initial.clone();
-        self.transaction.iter_mut().for_each(|open| open.after_commit = self.initial.clone());
         Ok(())
     }
 

@@ -3,6 +3,9 @@
 //! A transaction groups no writes: each is saved as it is made. It exists because drivers open one
 //! around everything. What it can undo, it does undo, which is the effect of `SET` and the state of
 //! having failed. A rollback that would have to undo a write is an error that says so.
+//!
+//! As in PostgreSQL, the statements of one message are an implicit transaction. So `SET LOCAL` holds for
+//! the rest of them.
 
 use trefoil_model::{Error, ErrorKind, Result};
 
@@ -13,7 +16,7 @@ const MAX_SAVEPOINTS: usize = 1000;
 
 /// What lies between `BEGIN` and its end.
 pub(super) struct Transaction {
-    after_rollback: Variables,
+    pub after_rollback: Variables,
     /// The connection's variables without the effects of `SET LOCAL`.
     pub after_commit: Variables,
     pub read_only: bool,
@@ -44,6 +47,16 @@ pub enum TransactionStatus {
 }
 
 impl Transaction {
+    fn new(variables: &Variables) -> Self {
+        Self {
+            after_rollback: variables.clone(),
+            after_commit: variables.clone(),
+            read_only: false,
+            failed: false,
+            savepoints: Vec::new(),
+        }
+    }
+
     /// The newest savepoint of this name.
     fn find(&self, name: &str) -> Result<usize> {
         self.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(|| {
@@ -80,18 +93,29 @@ impl Session {
     pub(super) fn begin(&mut self) -> &mut Transaction {
         self.transaction.get_or_insert_with(|| {
             self.progress.lock().changed = false;
-            Transaction {
-                after_rollback: self.variables.clone(),
-                after_commit: self.variables.clone(),
-                read_only: false,
-                failed: false,
-                savepoints: Vec::new(),
-            }
+            self.implicit.take().map_or_else(|| Transaction::new(&self.variables), |it| *it)
         })
+    }
+
+    /// The transaction that is open, or else the implicit one.
+    pub(super) fn current(&mut self) -> &mut Transaction {
+        match &mut self.transaction {
+            Some(open) => open,
+            None => self.implicit.get_or_insert_with(|| Transaction::new(&self.variables).into()),
+        }
+    }
+
+    /// Ends the implicit transaction, if there is one. A door calls this before it says that it is ready.
+    pub fn end_implicit(&mut self, commits: bool) {
+        if let Some(ended) = self.implicit.take() {
+            self.variables = if commits { ended.after_commit } else { ended.after_rollback };
+            self.mind_staleness();
+        }
     }
 
     /// PostgreSQL answers `ROLLBACK` if the transaction had failed. We do only if that is true.
     pub(super) fn commit(&mut self) -> &'static str {
+        self.end_implicit(true);
         let Some(mut transaction) = self.transaction.take() else { return "COMMIT" };
         let has_written = transaction.forget(0) || self.progress.lock().changed;
         if transaction.failed && !has_written {
@@ -103,6 +127,7 @@ impl Session {
     }
 
     pub(super) fn rollback(&mut self) -> Result<&'static str> {
+        self.end_implicit(false);
         let Some(mut transaction) = self.transaction.take() else { return Ok("ROLLBACK") };
         let has_written = transaction.forget(0) || self.progress.lock().changed;
         self.variables = transaction.after_rollback;

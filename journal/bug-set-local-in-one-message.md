@@ -1,0 +1,12 @@
+# SET LOCAL did nothing for the rest of its message
+
+**How it showed.** `SET LOCAL TIME ZONE 'America/New_York'; DELETE ... WHERE time < '2026-10-02'`, sent as one message or one pipeline, deleted by the connection's zone. `SET TRANSACTION READ ONLY; DELETE ...` deleted.
+A `SET` stayed in force when a later statement of its message failed.
+
+**Cause.** PostgreSQL makes an implicit transaction of those statements. Here each stood alone, and `SET LOCAL` outside `BEGIN` was accepted and ignored.
+
+**Fix.** The first change of a setting outside a transaction opens an implicit one. It ends when the node says that it is ready, or at an error, and `BEGIN` takes it over. It groups no writes.
+
+**Test.** `test_the_statements_of_one_message_share_their_settings` in `tests/test_syntax.py`.
+
+**Cost.** None.
