@@ -163,14 +163,11 @@ impl Run<'_> {
         for (number, fragment, purpose) in &template.inputs {
             // On the heap, so that a run without inputs does not carry their state about.
             let outcome = Box::pin(self.input(template, fragment, purpose)).await;
-            self.arguments.outcomes[*number] = outcome.map_err(|declined| match declined {
-                // A full plan may not need the input, and tells.
-                Declined::Failed(error) if subqueries::is_of_values(&error) => Declined::Unsuited,
-                other => other,
-            })?;
+            self.arguments.outcomes[*number] = outcome.map_err(unless_of_values)?;
         }
         let scans = self.scans(template, &template.query)?;
-        let batches = match self.rows(&template.query, scans, false).await? {
+        let rows = self.rows(&template.query, scans, false).await;
+        let batches = match rows.map_err(unless_of_values)? {
             // A worker cuts its answer as it sends it.
             Rows::Streamed(answer) if self.caches.is_none() => answer.batches,
             Rows::Streamed(answer) => answer.batches.map_ok(in_pieces).try_flatten().boxed(),
@@ -321,6 +318,14 @@ impl Run<'_> {
             caches.compiled.insert(variant.clone(), compiled.clone(), bytes);
         }
         compiled
+    }
+}
+
+/// A full plan knows the literals, and so may not need the rows that an error comes of. It tells.
+fn unless_of_values(declined: Declined) -> Declined {
+    match declined {
+        Declined::Failed(error) if subqueries::is_of_values(&error) => Declined::Unsuited,
+        other => other,
     }
 }
 
