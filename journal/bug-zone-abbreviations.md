@@ -13,3 +13,6 @@
 **Not done.** An abbreviation that only the connection's zone knows, such as `WIB`, is refused with `0A000`.
 
 **Review.** An independent review ran queries with `CST` again and again while it changed the connection's zone among Shanghai, Chicago and UTC, and got PostgreSQL's answers. This fix had made `Z` an abbreviation in the general reader of times and not in the quick one. The instant was the same, but the test that compares the two failed. Both now read it as UTC.
+
+**Review.** An independent review found that `to_char(t, 'TZ')` gave `-03` in a zone that was set as `'UTC+3'`, where PostgreSQL gives `UTC`. A function knows only such a zone's offset, so `TZ` now gets `0A000` there, unless that is zero
+(`test_a_zone_that_is_only_an_offset_has_no_abbreviation` in `tests/test_syntax.py`).

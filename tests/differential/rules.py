@@ -2,10 +2,12 @@
 
 They are offsets in subqueries, constants that appear only as the plan is optimised, several conditions
 on one column, `DISTINCT` over grouped joins, joins of sorted sides with ties, more rows than one batch,
-set operations on numerics and intervals, and arguments of `EXECUTE`. Each query is run with cached plans
+set operations on numerics and intervals, arguments of `EXECUTE`, and an `ORDER BY` after the brackets
+around a `LIMIT`. Each query is run with cached plans
 and without, and in stages. Some choose the rows of a `DELETE`.
 """
 
+import re
 from dataclasses import replace
 from random import Random
 
@@ -60,6 +62,13 @@ class RuleMaker(Maker):
             return super().limited(query, rows)
         query = self.sorted(query)
         return replace(query, sql=f"{query.sql}{self.one_of('', '', ' LIMIT ALL', ' LIMIT 4294967297')} OFFSET 2")
+
+    def query(self, depth, outer, outermost=False, width=None):
+        query = super().query(depth, outer, outermost, width)
+        parts = re.fullmatch(r"(.*) (ORDER BY [^()]*) (LIMIT \d+)", query.sql, re.DOTALL)
+        if outermost and parts and Random(query.sql).random() < 0.5:
+            return replace(query, sql="({0} {2}) {1}".format(*parts.groups()))
+        return query
 
     def table(self, depth, outer, before=()):
         if self.chance(0.75):

@@ -169,6 +169,7 @@ fn growth(name: &str, arguments: &[Argument], result: &DataType) -> Option<usize
             rest.iter().all(Argument::is_small).then_some(CASE_GROWTH)
         }
         ("~" | "~*" | "!~" | "!~*", [pattern]) => pattern.is_pattern().then_some(1),
+        ("~~*" | "!~~*", [pattern]) => pattern.is_name().then_some(1),
         ("replace", [from, to]) if from.is_name() && to.is_name() => {
             Some(to.text()?.len().div_ceil(from.text()?.len().max(1)).max(1))
         }

@@ -33,7 +33,7 @@ async fn predicates_become_filters_that_lose_no_row() {
         ("region NOT LIKE 'no%'", "(region < 'no' or region >= 'np')", EXACT),
         ("region LIKE 'no_t%'", "(region >= 'no' and region < 'np') and region LIKE no_t%", EXACT),
         ("region NOT LIKE 'no_x%'", "region NOT LIKE no_x%", EXACT),
-        ("region ILIKE 'NO%'", "region ILIKE NO%", EXACT),
+        ("region ILIKE 'NO%'", r#"~~*(region, Utf8View("NO%"))"#, EXACT),
         ("sensor NOT IN ('s1', 's2', 's3', 's4', NULL)", "false", EXACT),
         ("turbine = 1 OR sensor = 's1'", "turbine = 1 OR sensor = s1", EXACT),
         (

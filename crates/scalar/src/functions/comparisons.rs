@@ -12,7 +12,7 @@ use trefoil_model::Result;
 use super::{MIXED_NUMBERS, Table};
 use crate::column::internal;
 use crate::function::{Body, Context};
-use crate::text::like;
+use crate::text::{is_like, lower};
 use crate::{Argument, Type, Value};
 
 const OPERATORS: &str = "= <> < <= > >=";
@@ -98,9 +98,13 @@ pub(super) fn holds(operator: &str, left: &Value, right: &Value, cx: &Context) -
         "<=" => left.compare(right).is_le(),
         ">" => left.compare(right).is_gt(),
         ">=" => left.compare(right).is_ge(),
+        _ if operator.contains("~~") => {
+            let fold = if operator.ends_with('*') { lower } else { std::convert::identity };
+            is_like(left.text(), right.text(), fold)? != operator.starts_with('!')
+        }
         _ => {
-            let source = if operator.contains("~~") { &like(right.text())? } else { right.text() };
-            let pattern = cx.pattern(source, if operator.ends_with('*') { "i" } else { "" })?;
+            let pattern =
+                cx.pattern(right.text(), if operator.ends_with('*') { "i" } else { "" })?;
             pattern.is_match(left.text()) != operator.starts_with('!')
         }
     })

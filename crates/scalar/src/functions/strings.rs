@@ -12,6 +12,7 @@ use super::Table;
 use crate::function::{Context, check_size};
 use crate::number::{out_of_range, read_by_picture, write_by_picture};
 use crate::text::{self, excerpt, hex};
+use crate::text::{lower, upper};
 use crate::{Numeric, Type, Value};
 
 /// The key words that cannot be a name without quotes.
@@ -218,16 +219,6 @@ fn unknown_encoding(name: &str) -> Error {
     let kind = if name == "escape" { ErrorKind::Unsupported } else { ErrorKind::InvalidParameter };
     kind.error(format!("unrecognized encoding: \"{}\"", excerpt(name)))
         .with_hint("Use hex or base64.")
-}
-
-/// Case is changed a character at a time, so that `ß` stays as it is.
-fn upper(character: char) -> char {
-    let mut changed = character.to_uppercase();
-    changed.next().filter(|_| changed.len() == 0).unwrap_or(character)
-}
-
-fn lower(character: char) -> char {
-    character.to_lowercase().next().unwrap_or(character)
 }
 
 /// Splits a text after so many characters, or before the last so many if the count is negative.

@@ -6,12 +6,22 @@ mod pattern;
 use std::fmt::{self, Write};
 
 pub use array::for_each_element;
-pub(crate) use pattern::{Pattern, Patterns, like, like_pattern, similar_to_regex};
+pub(crate) use pattern::{Pattern, Patterns, is_like, like_pattern, similar_to_regex};
 use trefoil_model::{Error, ErrorKind, Result};
 
 use crate::number::{parse_float, parse_integer, write_float};
 use crate::time::{self, Moment};
 use crate::{Numeric, Type, Value, Zone};
+
+/// Case is changed a character at a time, so that `ß` stays as it is.
+pub(crate) fn upper(character: char) -> char {
+    let mut changed = character.to_uppercase();
+    changed.next().filter(|_| changed.len() == 0).unwrap_or(character)
+}
+
+pub(crate) fn lower(character: char) -> char {
+    character.to_lowercase().next().unwrap_or(character)
+}
 
 /// As much of a client's text as an error message should repeat.
 pub fn excerpt(text: &str) -> String {

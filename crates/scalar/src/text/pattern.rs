@@ -5,7 +5,7 @@
 //! matches that start first, PostgreSQL takes the longest, or the shortest if the first quantifier
 //! is not greedy, while the library takes the one whose alternatives were written first.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::iter::Peekable;
 use std::ops::Range;
 use std::str::Chars;
@@ -15,7 +15,7 @@ use regex_automata::meta::Regex;
 use regex_automata::{Anchored, Input, MatchKind};
 use trefoil_model::{Error, ErrorKind, Result};
 
-use super::excerpt;
+use super::{excerpt, lower, upper};
 
 const MAX_PATTERN_BYTES: usize = 1 << 16;
 const MAX_COMPILED_BYTES: usize = 1 << 20;
@@ -50,19 +50,34 @@ pub(crate) fn like_pattern(pattern: &str, escape: &str) -> Result<String> {
     Ok(out)
 }
 
-/// The regular expression that matches what a `LIKE` pattern does.
-pub(crate) fn like(pattern: &str) -> Result<String> {
-    let (pattern, mut out) = (like_pattern(pattern, "\\")?, String::from("^"));
-    let mut rest = pattern.chars();
-    while let Some(next) = rest.next() {
-        match next {
-            '%' => out += ".*",
-            '_' => out += ".",
-            '\\' => out.extend(['\\'].into_iter().chain(rest.next())),
-            _ => out.extend(next.is_ascii_punctuation().then_some('\\').into_iter().chain([next])),
+/// Whether a text matches a `LIKE` pattern, once `fold` has been applied to the characters of both.
+pub(crate) fn is_like(text: &str, pattern: &str, fold: fn(char) -> char) -> Result<bool> {
+    if pattern.ends_with('\\') {
+        like_pattern(pattern, "\\")?;
+    }
+    let (mut text, mut pattern) = (text.chars(), pattern.chars());
+    // Where both were after the latest `%`. After a mismatch, that takes one more character.
+    let mut resume = None;
+    loop {
+        let fits = match pattern.next() {
+            Some('%') => {
+                resume = Some((text.clone(), pattern.clone()));
+                true
+            }
+            Some('_') => text.next().is_some(),
+            Some('\\') => text.next().map(fold) == pattern.next().map(fold),
+            Some(plain) => text.next().map(fold) == Some(fold(plain)),
+            None if text.as_str().is_empty() => return Ok(true),
+            None => false,
+        };
+        if !fits {
+            let Some((later, rest)) = &mut resume else { return Ok(false) };
+            if later.next().is_none() {
+                return Ok(false);
+            }
+            (text, pattern) = (later.clone(), rest.clone());
         }
     }
-    Ok(out + "$")
 }
 
 /// The regular expression for a `SIMILAR TO` pattern. What lies between two escaped double quotes
@@ -110,6 +125,17 @@ fn unsupported(what: &str) -> Error {
     error.with_hint("Combine several matches with AND and NOT, or compare the captured groups.")
 }
 
+/// The capitals and small letters of a range's characters that lie outside it.
+fn cases_beyond(first: char, last: char) -> impl Iterator<Item = char> {
+    /// No later character has another case.
+    const LAST_CASED: char = '\u{1e943}';
+    static CASED: LazyLock<Vec<char>> =
+        LazyLock::new(|| ('A'..=LAST_CASED).filter(|&it| lower(it) != upper(it)).collect());
+    let cased = CASED[CASED.partition_point(|&it| it < first)..].iter();
+    let cases = cased.take_while(move |&&it| it <= last).flat_map(|&it| [lower(it), upper(it)]);
+    cases.filter(move |it| !(first..=last).contains(it))
+}
+
 /// Translates one regular expression.
 struct Translation<'a> {
     rest: Peekable<Chars<'a>>,
@@ -117,13 +143,25 @@ struct Translation<'a> {
     /// Whether newlines end what `.` and `[^x]` match.
     stops_at_newline: bool,
     is_expanded: bool,
+    /// The library's own way of ignoring case takes `µ` for `μ`, and `İ` for no `i`.
+    ignores_case: bool,
     /// Whether the first quantifier or alternation prefers a longer match.
     is_greedy: Option<bool>,
 }
 
 impl Translation<'_> {
-    fn literal(&mut self, character: char) {
+    fn exactly(&mut self, character: char) {
         self.out += &format!("\\x{{{:x}}}", u32::from(character));
+    }
+
+    /// A character that is no end of a range.
+    fn literal(&mut self, character: char) {
+        if !self.ignores_case {
+            return self.exactly(character);
+        }
+        self.out.push('[');
+        [lower(character), upper(character)].into_iter().for_each(|it| self.exactly(it));
+        self.out.push(']');
     }
 
     fn digits(&mut self, radix: u32, most: usize) -> Option<u32> {
@@ -131,7 +169,8 @@ impl Translation<'_> {
         u32::from_str_radix(&digits.take(most).collect::<String>(), radix).ok()
     }
 
-    fn escape(&mut self) -> Result<()> {
+    /// The character that an escape stands for. One that stands for anything else is written out.
+    fn escape(&mut self) -> Result<Option<char>> {
         let bad = || invalid("invalid escape \\ sequence");
         let code = match self.rest.next().ok_or_else(bad)? {
             other if !other.is_ascii_alphanumeric() => Some(other.into()),
@@ -156,26 +195,28 @@ impl Translation<'_> {
                     _ => return Err(bad()),
                 };
                 self.out.extend(self.out.ends_with('\\').then_some(letter));
-                return Ok(());
+                return Ok(None);
             }
         };
-        self.literal(code.and_then(char::from_u32).ok_or_else(bad)?);
-        Ok(())
+        code.and_then(char::from_u32).ok_or_else(bad).map(Some)
     }
 
     fn bracket(&mut self) -> Result<()> {
         let is_negated = self.rest.next_if_eq(&'^').is_some();
         self.out += if is_negated { "[^" } else { "[" };
+        let (mut previous, mut other_cases) = (None, BTreeSet::new());
         for place in 0.. {
+            let mut member = None;
             match self.rest.next().ok_or_else(|| invalid("brackets [] not balanced"))? {
                 ']' if place > 0 => break,
-                '\\' => self.escape()?,
+                '\\' => member = self.escape()?,
                 '-' if place > 0 && self.rest.peek() != Some(&']') => self.out.push('-'),
                 '[' if self.rest.next_if_eq(&':').is_some() => {
                     let name: String = self.rest.by_ref().take_while(|&it| it != ']').collect();
                     self.out += &match name.as_str() {
                         "alpha:" => "\\p{Alphabetic}".into(),
                         "alnum:" => "\\p{Alphabetic}0-9".into(),
+                        "upper:" | "lower:" if self.ignores_case => "\\p{Alphabetic}".into(),
                         "upper:" => "\\p{Uppercase}".into(),
                         "lower:" => "\\p{Lowercase}".into(),
                         "word:" => "\\w".into(),
@@ -194,8 +235,22 @@ impl Translation<'_> {
                 '[' if matches!(self.rest.peek(), Some('.' | '=')) => {
                     return Err(unsupported("collating elements"));
                 }
-                other => self.literal(other),
+                other => member = Some(other),
             }
+            let Some(last) = member else { continue };
+            let first = previous.replace(last).filter(|_| self.out.ends_with('-')).unwrap_or(last);
+            if !self.ignores_case {
+                self.exactly(last);
+            } else if !self.out.ends_with('-') && self.rest.peek() != Some(&'-') {
+                self.literal(last);
+            } else {
+                self.exactly(last);
+                other_cases.extend(cases_beyond(first, last));
+            }
+        }
+        other_cases.into_iter().for_each(|it| self.exactly(it));
+        if self.out.len() > MAX_COMPILED_BYTES {
+            return Err(unsupported("so many states"));
         }
         self.out += if is_negated && self.stops_at_newline { "\\n]" } else { "]" };
         Ok(())
@@ -230,7 +285,7 @@ impl Translation<'_> {
                     return Err(invalid("quantifier operand invalid"));
                 }
                 _ if is_quantifier => self.quantifier(next)?,
-                '\\' => self.escape()?,
+                '\\' => self.escape()?.into_iter().for_each(|it| self.literal(it)),
                 '[' => self.bracket()?,
                 '(' if self.rest.next_if_eq(&'?').is_some() => match self.rest.next() {
                     Some(':') => self.out += "(?:",
@@ -289,13 +344,19 @@ impl Pattern {
             }
         }
         let (rest, out) = (source.chars().peekable(), String::new());
-        let mut translation =
-            Translation { rest, out, stops_at_newline: by_lines.0, is_expanded, is_greedy: None };
+        let mut translation = Translation {
+            rest,
+            out,
+            stops_at_newline: by_lines.0,
+            is_expanded,
+            ignores_case,
+            is_greedy: None,
+        };
         match is_literal {
             true => source.chars().for_each(|it| translation.literal(it)),
             false => translation.run()?,
         }
-        let modes = [(ignores_case, "i"), (!by_lines.0, "s"), (by_lines.1, "m"), (true, "u")];
+        let modes = [(!by_lines.0, "s"), (by_lines.1, "m"), (true, "u")];
         let modes: String = modes.into_iter().filter(|mode| mode.0).map(|mode| mode.1).collect();
         let compile = |kind, end: &str| {
             let config = Regex::config().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES));

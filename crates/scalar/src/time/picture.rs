@@ -132,6 +132,13 @@ pub(crate) fn write_by_picture(subject: Subject, picture: &str) -> Result<String
                 let hint = "Intervals are not tied to specific calendar dates.";
                 return Err(ErrorKind::InvalidTime.error(message).with_hint(hint));
             }
+            // PostgreSQL gives the letters that the zone was set with, and only its offset is known here.
+            None if field.pattern == "TZ"
+                && matches!(subject, Subject::Timestamp(_, Some(Zone::Fixed(offset))) if offset != 0) =>
+            {
+                let message = "TZ is not supported in a time zone that is only an offset";
+                return Err(ErrorKind::Unsupported.error(message).with_hint("Use OF."));
+            }
             None => {
                 let (word, width) = word(field.pattern, civil, offset, subject);
                 let word = if field.is_lower { word.to_lowercase() } else { word };

@@ -43,5 +43,10 @@ fn operands<'a>(expr: &'a Expr, operator: &str) -> Option<(&'a Expr, &'a Expr)> 
 }
 
 fn arguments<'a>(expr: &'a Expr, function: &str) -> Option<&'a [Expr]> {
+    // A decimal that the query casts to a double is the same number.
+    let expr = match expr {
+        Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64 => &cast.expr,
+        other => other,
+    };
     called(expr).filter(|(name, _)| *name == function).map(|(_, arguments)| arguments)
 }

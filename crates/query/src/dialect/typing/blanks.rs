@@ -47,6 +47,11 @@ pub(super) fn name_of(expr: &Expr) -> Option<&str> {
     Blank::named(id).map(|_| id.as_str())
 }
 
+/// Whether a placeholder's name is that of a blank.
+pub(crate) fn is_blank(name: &str) -> bool {
+    Blank::named(name).is_some()
+}
+
 /// Whether an expression is one of the client's parameters.
 pub(crate) fn is_parameter(expr: &Expr) -> bool {
     matches!(expr, Expr::Placeholder(_)) && name_of(expr).is_none()

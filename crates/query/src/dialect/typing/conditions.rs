@@ -204,6 +204,9 @@ impl Typer<'_> {
     /// Whether a value equals one of some items, which all have the type `ty`.
     fn in_list(&self, value: Typed, ty: Type, items: Vec<Typed>) -> Result<Expr> {
         let call = trefoil_scalar::resolve("=", &[value.ty, ty]).map_err(into_datafusion)?;
+        if (value.ty, ty) == (Type::Int8, Type::Decimal) {
+            self.needs_exact_decimals.set(true);
+        }
         let items = items.into_iter().map(|item| Ok(self.cast(item, call.arguments[1])?.expr));
         let value = self.widened(value, ty)?;
         Ok(self.cast(value, call.arguments[0])?.expr.in_list(items.collect::<Result<_>>()?, false))
@@ -240,6 +243,7 @@ impl Typer<'_> {
                 "Use EXISTS over unnest().",
             ));
         }
+        self.collation.check(operator)?;
         let ty = call.arguments[1];
         let is_list = matches!((quantifier, operator), ("any", "=") | ("all", "<>"));
         let items = match (builtin::called(&array.expr), is_list) {
@@ -274,17 +278,16 @@ impl Typer<'_> {
         pattern: Typed,
         escape: Typed,
     ) -> Result<Expr> {
-        let (_, mut operands) = self.resolve(operator, vec![value, pattern])?;
+        let (call, mut operands) = self.resolve(operator, vec![value, pattern])?;
         let pattern = Typed::new(operands.swap_remove(1), Type::Text);
         let pattern = self.call("like_escape", vec![pattern, escape])?.expr;
-        let (is_negated, ignores_case) = (operator.starts_with('!'), operator.ends_with('*'));
-        Ok(Expr::Like(Like::new(
-            is_negated,
-            operands.swap_remove(0).into(),
-            pattern.into(),
-            None,
-            ignores_case,
-        )))
+        let value = operands.swap_remove(0);
+        // Arrow ignores case by other rules: `İ` is no `i` to it, and `µ` is a `μ`.
+        if operator.ends_with('*') {
+            return self.apply(call.function, vec![value, pattern]);
+        }
+        let is_negated = operator.starts_with('!');
+        Ok(Expr::Like(Like::new(is_negated, value.into(), pattern.into(), None, false)))
     }
 
     /// `(start, end) OVERLAPS (start, end)`, where an end may be given as a length.

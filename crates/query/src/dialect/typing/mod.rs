@@ -9,6 +9,7 @@
 
 pub(crate) mod blanks;
 mod calls;
+mod collation;
 mod conditions;
 mod labels;
 mod syntax;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result, ScalarValue};
+use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{Expr, cast, lit};
 use datafusion::sql::sqlparser::ast;
@@ -35,6 +37,7 @@ pub(crate) use type_names::short_name;
 
 use super::scalar::builtin;
 use crate::failure::into_datafusion;
+use crate::plan::parameters;
 
 /// How many nodes may be copied for one expression. `x BETWEEN a AND b` and the like use `x` twice,
 /// so nesting them doubles it each time.
@@ -98,11 +101,15 @@ pub(crate) struct Typer<'a> {
     parameters: &'a [Option<DataType>],
     /// The parameters of unknown type that have been used as a date or a timestamp, and as which first.
     used_as_times: RefCell<HashMap<String, Type>>,
+    /// The positions of those that have been used as a decimal, and whether a double would not do for them.
+    used_as_decimals: RefCell<Vec<usize>>,
+    needs_exact_decimals: Cell<bool>,
     /// Whether the query's text may have [`blanks`].
     has_blanks: bool,
     /// Who is connected, unless the plan is for every user.
     user: Option<&'a str>,
     zone: Arc<str>,
+    pub collation: collation::Collation,
     copied_nodes: Cell<usize>,
     /// Counts the calls that ordinary values can make fail, such as a division by a column.
     hazards: Cell<usize>,
@@ -120,9 +127,12 @@ impl<'a> Typer<'a> {
             functions,
             parameters,
             used_as_times: RefCell::default(),
+            used_as_decimals: RefCell::default(),
+            needs_exact_decimals: Cell::new(false),
             has_blanks,
             user,
             zone,
+            collation: Default::default(),
             copied_nodes: Cell::new(0),
             hazards: Cell::new(0),
         }
@@ -163,7 +173,23 @@ impl<'a> Typer<'a> {
             && self.value(&value.value).is_ok_and(|it| it.untyped_parameter().is_some_and(is_new))
     }
 
+    /// Other types to bind the query with, if it has a parameter that is a decimal. That is described as a
+    /// double, which is wrong where 2.5 is rounded, or a `bigint` is looked up.
+    pub fn with_exact_decimals(&self) -> Option<Vec<Option<DataType>>> {
+        let positions = self.used_as_decimals.borrow();
+        let last = *positions.iter().max().filter(|_| self.needs_exact_decimals.get())?;
+        let mut types = self.parameters.to_vec();
+        types.resize(types.len().max(last + 1), None);
+        positions.iter().for_each(|&at| types[at] = Some(self.arrow(Type::Numeric)));
+        Some(types)
+    }
+
     fn note_use(&self, value: &Typed, ty: Type) {
+        if let Expr::Placeholder(parameter @ Placeholder { field: None, .. }) = &value.expr
+            && ty == Type::Decimal
+        {
+            self.used_as_decimals.borrow_mut().extend(parameters::position(parameter));
+        }
         if let Some(name) = value.untyped_parameter()
             && matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz)
         {
@@ -309,6 +335,11 @@ impl<'a> Typer<'a> {
     }
 
     fn apply(&self, function: &Function, arguments: Vec<Expr>) -> Result<Expr> {
+        self.collation.check(function.name)?;
+        let name = function.name.trim_end_matches("_array");
+        if function.takes_decimal() && ["round", "int2", "int4", "int8"].contains(&name) {
+            self.needs_exact_decimals.set(true);
+        }
         Ok(self.installed(&builtin::name_in_plans(function))?.call(arguments))
     }
 

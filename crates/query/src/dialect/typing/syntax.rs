@@ -61,6 +61,10 @@ fn operator_name(operator: &BinaryOperator) -> String {
 impl Typer<'_> {
     /// Types an expression that has no aggregates, window functions or subqueries.
     pub fn bind(&self, syntax: &ast::Expr, names: Names) -> Result<Typed> {
+        self.collation.follow(|| self.node(syntax, names))
+    }
+
+    fn node(&self, syntax: &ast::Expr, names: Names) -> Result<Typed> {
         use ast::Expr as E;
         let bind = |syntax: &ast::Expr| self.bind(syntax, names);
         let call = |name: &str, arguments: &[Option<&ast::Expr>]| {
@@ -70,7 +74,10 @@ impl Typer<'_> {
             )
         };
         match syntax {
-            E::Identifier(name) => names(name),
+            E::Identifier(name) => {
+                self.collation.note_column();
+                names(name)
+            }
             E::Nested(inner) => bind(inner),
             E::Value(value) => self.value(&value.value),
             E::UnaryOp { op, expr } => self.unary(op, expr, names),
@@ -106,7 +113,10 @@ impl Typer<'_> {
             E::Collate { expr, collation } => {
                 let name = collation.0.last().and_then(|part| part.as_ident()).map(folded);
                 match name.as_deref() {
-                    Some("C" | "POSIX" | "default" | "ucs_basic") => bind(expr),
+                    Some("default") => bind(expr),
+                    Some("C" | "POSIX" | "ucs_basic") => {
+                        bind(expr).inspect(|_| self.collation.note_clause())
+                    }
                     _ => Err(refusal(
                         "this collation",
                         "Text compares by its bytes: leave COLLATE out.",
@@ -174,20 +184,6 @@ impl Typer<'_> {
                 "overlay",
                 &[Some(expr), Some(overlay_what), Some(overlay_from), overlay_for.as_deref()],
             ),
-            E::Trim { trim_where, trim_what, expr, trim_characters } => {
-                let name = match trim_where {
-                    Some(ast::TrimWhereField::Leading) => "ltrim",
-                    Some(ast::TrimWhereField::Trailing) => "rtrim",
-                    _ => "btrim",
-                };
-                let characters = trim_characters.iter().flatten().map(Some);
-                call(
-                    name,
-                    &Vec::from_iter(
-                        [Some(&**expr), trim_what.as_deref()].into_iter().chain(characters),
-                    ),
-                )
-            }
             E::Tuple(_) => Err(refusal("a row as a value", "Use its fields one by one.")),
             other => Ok(Typed::new(self.predicate(other, names)?, Type::Bool)),
         }

@@ -120,6 +120,7 @@ impl Typer<'_> {
             .fields
             .as_ref()
             .and_then(|(first, last)| Unit::named(first).zip(Unit::named(last)));
+        let is_decimal = value.ty.element().unwrap_or(value.ty) == Type::Decimal;
         let value = match (value.literal(), units) {
             (Some(text), Some(_)) => self.constant(
                 parse_interval(text, units).map_err(into_datafusion)?.into(),
@@ -131,9 +132,12 @@ impl Typer<'_> {
             _ => self.cast(value, target.ty)?,
         };
         let modifiers = match (target.ty, &target.modifiers[..]) {
-            // A bare literal of this kind would pass for a decimal.
-            (Type::Float8, []) if value.expr.as_literal().is_some() => {
-                return Ok(Typed::new(cast(value.expr, self.arrow(Type::Float8)), Type::Float8));
+            // It would otherwise be the same expression as a decimal, which rounds differently.
+            (ty, [])
+                if ty.element().unwrap_or(ty) == Type::Float8
+                    && (is_decimal || ty == Type::Float8 && value.expr.as_literal().is_some()) =>
+            {
+                return Ok(Typed::new(cast(value.expr, self.arrow(ty)), ty));
             }
             (_, []) if units.is_none() => return Ok(value),
             (Type::Interval, []) => vec![6],

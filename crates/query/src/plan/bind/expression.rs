@@ -169,7 +169,10 @@ impl Binder<'_> {
             return Err(foreign("ORDER BY"));
         };
         let asc = asc.unwrap_or(true);
-        Ok(bind(self, expr)?.sort(asc, nulls_first.unwrap_or(!asc)))
+        let collation = self.typer.collation.save();
+        let key = bind(self, expr)?;
+        self.typer.collation.restore(collation);
+        Ok(key.sort(asc, nulls_first.unwrap_or(!asc)))
     }
 
     /// The keys of an aggregate or a window, which cannot name the select list's columns.

@@ -320,6 +320,13 @@ impl Binder<'_> {
         let value = match kind {
             JoinType::Full => self.scalar(call("coalesce", [a, b]))?,
             JoinType::Right => right,
+            // PostgreSQL shows the side that needs no conversion, and so its spelling.
+            JoinType::Inner
+                if self.common_sql_type(&[&left])? != ty
+                    && self.common_sql_type(&[&right])? == ty =>
+            {
+                right
+            }
             _ => left,
         };
         // A decimal is held as a double too, and rounds otherwise. So it must be an expression of its own.

@@ -77,6 +77,9 @@ pub(super) fn bind(
         size: 0,
     };
     let relation = binder.outermost(query)?;
+    if let Some(parameters) = binder.typer.with_exact_decimals() {
+        return bind(planner, query, &parameters);
+    }
     let oid = |column: &Named| binder.label_of(&column.expr).map(Label::oid);
     let names = names::marked(relation.columns.iter().map(|it| (it.name.as_str(), oid(it))));
     let columns = relation.columns.iter().zip(names).map(|(it, name)| it.expr.clone().alias(name));

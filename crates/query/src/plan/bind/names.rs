@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
-use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, TrimWhereField};
+use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr};
 use trefoil_pgcatalog::TYPE_OID;
 
 use super::folded;
@@ -90,9 +90,7 @@ fn own_name(expr: &Expr, subquery: &str) -> Option<String> {
         Expr::Position { .. } => "position",
         Expr::Substring { shorthand: true, .. } => "substr",
         Expr::Substring { .. } => "substring",
-        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
-        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
-        Expr::Trim { .. } => "btrim",
+        Expr::BinaryOp { op: BinaryOperator::Overlaps, .. } => "overlaps",
         _ => return None,
     };
     Some(name.into())

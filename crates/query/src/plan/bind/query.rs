@@ -49,6 +49,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn outermost(&mut self, query: &ast::Query) -> Result<Relation> {
+        if let Some(query) = without_brackets(query) {
+            return self.outermost(&query);
+        }
         let ast::Query {
             with,
             body,
@@ -281,6 +284,7 @@ impl Binder<'_> {
         }
         let (types, labels) =
             self.common_columns(&Vec::from_iter(branches.iter().map(values_of)))?;
+        let branches = self.through_reals(branches, &types)?;
         let branches = branches.into_iter().map(|branch| self.conform(branch, &types, &labels));
         let (plans, mut columns): (Vec<_>, Vec<_>) =
             branches.map(|it| it.map(|it| (it.plan, it.columns))).collect::<Result<_>>()?;
@@ -290,6 +294,34 @@ impl Binder<'_> {
             .zip(columns.split_off(width))
             .for_each(|(key, column)| key.expr = column.expr);
         Ok(Relation { plan: union(plans)?, columns, order })
+    }
+
+    /// PostgreSQL joins two branches at a time. So an integer that meets a `real` before any double is
+    /// rounded to one on the way. No other conversion loses anything that the last would keep.
+    fn through_reals(
+        &mut self,
+        mut branches: Vec<Relation>,
+        types: &[Type],
+    ) -> Result<Vec<Relation>> {
+        for (at, ty) in types.iter().enumerate() {
+            let real = match ty {
+                Type::Float8 => Type::Float4,
+                _ if *ty == Type::Float8.array() => Type::Float4.array(),
+                _ => continue,
+            };
+            let own = |branch: &Relation| self.common_sql_type(&[&values_of(branch)[at]]);
+            let own = branches.iter().map(own).collect::<Result<Vec<_>>>()?;
+            let before = own.iter().take_while(|it| *it != ty).count();
+            if before < 2 || !own[..before].contains(&real) {
+                continue;
+            }
+            for branch in &mut branches[..before] {
+                let value =
+                    self.convert(values_of(branch).swap_remove(at), &self.typer.arrow(real))?;
+                branch.columns[at].expr = value;
+            }
+        }
+        Ok(branches)
     }
 
     /// The type and the label that rows have in common, for each of their columns.
@@ -401,6 +433,48 @@ pub(super) fn is_one_row(plan: &LogicalPlan) -> bool {
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => is_one_row(plan.inputs()[0]),
         _ => false,
     }
+}
+
+/// The one query that `(SELECT ... LIMIT 2) ORDER BY x` is to PostgreSQL, which therefore sorts first.
+/// It rejects a clause that is both inside the brackets and after them, and we take those for two queries.
+fn without_brackets(outer: &ast::Query) -> Option<ast::Query> {
+    fn either<T: Clone>(one: Option<&T>, other: Option<&T>) -> Option<Option<T>> {
+        (one.is_none() || other.is_none()).then(|| one.or(other).cloned())
+    }
+    fn limits(query: &ast::Query) -> Option<(Option<&ast::Expr>, Option<&ast::Offset>)> {
+        match &query.limit_clause {
+            None => Some((None, None)),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) => {
+                limit_by.is_empty().then_some((limit.as_ref(), offset.as_ref()))
+            }
+            Some(_) => None,
+        }
+    }
+    let ast::SetExpr::Query(inner) = &*outer.body else { return None };
+    let ast::Query {
+        locks,
+        for_clause: None,
+        settings: None,
+        format_clause: None,
+        pipe_operators,
+        ..
+    } = outer
+    else {
+        return None;
+    };
+    (!has_no_tail(outer) && locks.is_empty() && pipe_operators.is_empty()).then_some(())?;
+    let (own, inners) = (limits(outer)?, limits(inner)?);
+    let (limit, offset) = (either(own.0, inners.0)?, either(own.1, inners.1)?);
+    let fetch = either(outer.fetch.as_ref(), inner.fetch.as_ref())?;
+    (limit.is_none() || fetch.is_none()).then_some(())?;
+    Some(ast::Query {
+        with: either(outer.with.as_ref(), inner.with.as_ref())?,
+        order_by: either(outer.order_by.as_ref(), inner.order_by.as_ref())?,
+        limit_clause: (limit.is_some() || offset.is_some())
+            .then(|| ast::LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() }),
+        fetch,
+        ..(**inner).clone()
+    })
 }
 
 /// Whether a query is its body and no more.

@@ -15,6 +15,7 @@ use super::{
     Binder, Relation, columns_of, error, filter, folded, folded_parts, foreign, is_constant, names,
     project, refusal,
 };
+use crate::dialect::typing::blanks;
 use crate::plan::joins;
 use crate::plan::origin::{self, Origin};
 
@@ -142,6 +143,12 @@ impl Binder<'_> {
         let mut outputs = Vec::new();
         for item in items {
             match item {
+                ast::SelectItem::UnnamedExpr(syntax) if ends_in_unit_or_alias(syntax) => {
+                    return Err(refusal(
+                        "this word after an interval",
+                        "Put a unit within the quotes, or AS before an alias.",
+                    ));
+                }
                 ast::SelectItem::UnnamedExpr(syntax) => {
                     let expr = self.expression(syntax)?;
                     outputs.push(Named { name: names::of(syntax, &self.subquery_name), expr });
@@ -176,10 +183,14 @@ impl Binder<'_> {
 
     /// The output column that an expression means, if it is a number.
     fn by_position(&mut self, syntax: &ast::Expr) -> Result<Option<Expr>> {
-        let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) =
-            without_brackets(syntax)
-        else {
-            return Ok(None);
+        let ast::Expr::Value(literal) = without_brackets(syntax) else { return Ok(None) };
+        let number = match &literal.value {
+            ast::Value::Number(number, _) => number,
+            // The tokens after a column that is called `values` pass for those of a condition.
+            ast::Value::Placeholder(name) if blanks::is_blank(name) => {
+                return Err(refusal("a blank for a position", "Plan the query in full."));
+            }
+            _ => return Ok(None),
         };
         let output = number
             .parse::<usize>()
@@ -348,4 +359,22 @@ fn wants_latest_rows(
 
 fn is_plain(options: &ast::WildcardAdditionalOptions) -> bool {
     *options == ast::WildcardAdditionalOptions::default()
+}
+
+/// To PostgreSQL, `SELECT interval '5' minutes` is five seconds in a column that is called `minutes`.
+fn ends_in_unit_or_alias(syntax: &ast::Expr) -> bool {
+    use ast::DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+    use ast::Expr as E;
+    match syntax {
+        E::Interval(it) => {
+            !matches!(it.leading_field, None | Some(Year | Month | Day | Hour | Minute | Second))
+        }
+        E::BinaryOp { right: last, .. }
+        | E::UnaryOp { expr: last, .. }
+        | E::Between { high: last, .. }
+        | E::AtTimeZone { time_zone: last, .. }
+        | E::IsDistinctFrom(_, last)
+        | E::IsNotDistinctFrom(_, last) => ends_in_unit_or_alias(last),
+        _ => false,
+    }
 }

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::{ErrorKind, WHOLE_NUMBER};
+use trefoil_scalar::Type;
 
 use super::aggregate::{self, Bound};
 use super::expression::{Call, positional};
@@ -159,16 +160,25 @@ impl Binder<'_> {
         let call = |params| WindowFunction { fun: function.clone().into(), params };
 
         if let [value, _, default] = &mut params.args[..] {
-            let ty = self.common_type(&[value, default])?;
-            for argument in [value, default] {
+            let common = self.common_sql_type(&[value, default])?;
+            let ty = self.typer.arrow(common);
+            for argument in [&mut *value, default] {
                 *argument = self.convert(std::mem::take(argument), &ty)?;
+            }
+            // The result rounds as its first argument does, so that must tell a decimal from a double.
+            if self.is_decimal(value) != (common.element().unwrap_or(common) == Type::Decimal) {
+                *value = cast(cast(std::mem::take(value), ty.clone()), ty);
+                self.note_type(value, common);
             }
             // DataFusion takes only a constant for the default.
             if !is_constant(&params.args[2]) && params.null_treatment.is_none() {
                 let default = params.args.remove(2);
                 let value = self.window_column(call(params.clone()))?;
                 params.args[0] = lit(true);
-                return when(self.window_column(call(params))?.is_null(), default).otherwise(value);
+                let is_missing = self.window_column(call(params))?.is_null();
+                let either = when(is_missing, default).otherwise(value)?;
+                self.note_type(&either, common);
+                return Ok(either);
             }
         }
         Ok(result.into_iter().fold(self.window_column(call(params))?, cast))

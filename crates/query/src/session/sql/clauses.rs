@@ -4,6 +4,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use trefoil_model::{Error, ErrorKind};
 
@@ -27,8 +28,42 @@ const UNSUPPORTED: &[(&str, &str, &str)] = &[
     ("uescape '", "UESCAPE", "Write the escapes with a backslash."),
     ("variadic", "VARIADIC", "List the arguments."),
     ("fetch first (", "an expression in FETCH", "Use LIMIT."),
+    ("only|ties offset", "OFFSET after FETCH", "Put OFFSET first."),
+    ("escape ' concat|::", "an expression after ESCAPE", "Write the character in quotes."),
+    ("like|ilike all ( select", "LIKE ALL with a subquery", "Use ALL (ARRAY(SELECT ...))."),
     (") . *", "expanding a value with .*", "Name the columns."),
 ];
+
+/// Plain names to PostgreSQL, which the parser would take for the start of another database's clause.
+const NAMES: &[Keyword] = {
+    use Keyword::*;
+    &[
+        CLUSTER,
+        CONNECT,
+        DISTRIBUTE,
+        DIV,
+        EXCLUDE,
+        MATCH,
+        MATCH_CONDITION,
+        MATCH_RECOGNIZE,
+        MEMBER,
+        MINUS,
+        OPEN,
+        OUTPUT,
+        PIVOT,
+        PREWHERE,
+        REGEXP,
+        RLIKE,
+        SAMPLE,
+        SETTINGS,
+        SORT,
+        START,
+        TOP,
+        UNPIVOT,
+        VIEW,
+        XOR,
+    ]
+};
 
 /// A query's tokens, without white space.
 struct Words<'a> {
@@ -67,6 +102,7 @@ impl<'a> Words<'a> {
                 Token::Lt => "<",
                 Token::Gt => ">",
                 Token::DoubleColon => "::",
+                Token::StringConcat => "concat",
                 Token::SingleQuotedString(_) => "'",
                 _ => return false,
             };
@@ -80,12 +116,12 @@ impl<'a> Words<'a> {
             || self.tokens.get(at).is_none_or(|(_, token)| **token == Token::SemiColon)
     }
 
-    /// Whether the next `ON` comes before any further `JOIN`, and within the same brackets.
+    /// Whether the next `ON` or `USING` comes before any further `JOIN`, and within the same brackets.
     fn has_another_on(&self, mut at: usize) -> bool {
-        while !self.ends_clause(at) && !self.are(at, "join|on") {
+        while !self.ends_clause(at) && !self.are(at, "join|on|using") {
             at = if self.are(at, "(") { self.after_brackets[at] } else { at + 1 };
         }
-        self.are(at, "on")
+        self.are(at, "on|using")
     }
 
     /// The runs of tokens, beginning at or after a place, that the parser reads only within brackets.
@@ -146,6 +182,9 @@ impl<'a> Words<'a> {
                 (0, "interval")
             }
             () if self.are(at, "exclude no others") => (3, ""),
+            () if self.are(at, "for read only") => (3, ""),
+            () if self.are(before, "between asymmetric") => (1, ""),
+            () if self.are(before, "like|ilike some (") => (1, "any"),
             () => return None,
         })
     }
@@ -168,7 +207,16 @@ fn with_brackets(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 }
 
 /// The same query, in tokens that the parser can read.
-pub(super) fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    // Any other statement needs its keywords, to be refused as what it is.
+    let is_query = Words::of(&tokens).are(0, "select|with|values|table|(|explain");
+    for token in tokens.iter_mut().filter(|_| is_query) {
+        if let Token::Word(word) = &mut token.token
+            && NAMES.contains(&word.keyword)
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
     let tokens = with_brackets(tokens);
     let words = Words::of(&tokens);
     let (mut respelled, mut copied) = (Vec::new(), 0);
@@ -209,7 +257,9 @@ pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
         if words.are(at, "from") && words.are(at + 2, "*") && !words.are(at + 1, "(") {
             return Some(("a * after a table's name", "Leave it out: tables do not inherit."));
         }
-        if words.are(at, "on") && words.has_another_on(at + 1) {
+        let ends_join =
+            words.are(at, "on|using") || words.are(at.wrapping_sub(1), "cross|natural join");
+        if ends_join && words.has_another_on(at + 1) {
             return Some((
                 "a JOIN whose ON does not follow it at once",
                 "Put the inner join in brackets.",

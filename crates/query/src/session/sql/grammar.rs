@@ -3,7 +3,8 @@
 //! The parser reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`, `-2 ^ 2` as
 //! `-(2 ^ 2)`, and `a = b ~ c` as `(a = b) ~ c`. It also takes any expression after `interval`, and
 //! recurses there without a bound. And it parses each argument of a call twice, in case it is a name,
-//! which doubles the time for each level of nested calls.
+//! which doubles the time for each level of nested calls. It takes `NOT EXISTS (...)` for one operand,
+//! and forgets the side in `trim(leading a, b)`.
 
 use std::any::TypeId;
 
@@ -79,6 +80,9 @@ impl Dialect for Grammar {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Parsed> {
+        if is_column_with_alias(parser) {
+            return Some(parser.parse_identifier().map(Expr::Identifier));
+        }
         let (op, precedence) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, Precedence::AtTz),
             Token::Plus => (UnaryOperator::Plus, Precedence::AtTz),
@@ -86,20 +90,44 @@ impl Dialect for Grammar {
             Token::AtSign => (UnaryOperator::PGAbs, Precedence::PgOther),
             Token::PGSquareRoot => (UnaryOperator::PGSquareRoot, Precedence::PgOther),
             Token::PGCubeRoot => (UnaryOperator::PGCubeRoot, Precedence::PgOther),
+            _ if is_next(parser, 0, "not") => (UnaryOperator::Not, Precedence::UnaryNot),
             _ if is_next(parser, 0, "interval") => return Some(interval(parser)),
-            _ if is_next(parser, 0, "trim") && is_next(parser, 3, "from") => return trim(parser),
+            _ if is_next(parser, 0, "trim") => return Some(trim(parser)),
             _ => return None,
         };
         parser.advance_token();
         let operand = parser.parse_subexpr(self.prec_value(precedence));
-        Some(operand.map(|operand| Expr::UnaryOp { op, expr: operand.into() }))
+        Some(operand.map(|operand| match (op, operand) {
+            (UnaryOperator::Not, Expr::Exists { subquery, negated: false }) => {
+                Expr::Exists { subquery, negated: true }
+            }
+            (op, operand) => Expr::UnaryOp { op, expr: operand.into() },
+        }))
     }
 
     /// The parser lends the left operand, so it is copied. Only rare forms pay for that.
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Parsed> {
         use Keyword::{BETWEEN, DISTINCT, FROM, IS, NOT, SYMMETRIC};
+        let ends_in_escape = matches!(
+            left,
+            Expr::Like { escape_char: Some(_), .. }
+                | Expr::ILike { escape_char: Some(_), .. }
+                | Expr::SimilarTo { escape_char: Some(_), .. }
+        );
+        let is_negated = is_next(parser, 0, "not");
+        let is_bracket = |ahead| {
+            parser.peek_nth_token_ref(usize::from(is_negated) + ahead).token == Token::LParen
+        };
+        let lists_brackets =
+            is_next(parser, is_negated.into(), "in") && is_bracket(1) && is_bracket(2);
         let left = || Box::new(left.clone());
-        Some(if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
+        Some(if ends_in_escape && precedence > self.prec_value(Precedence::Like) {
+            // The operator would be applied to the outcome of the match, and not to the escape.
+            parser.expected("the end of ESCAPE", parser.peek_token())
+        } else if lists_brackets {
+            (0..2 + usize::from(is_negated)).for_each(|_| parser.advance_token());
+            in_list(parser, left(), is_negated)
+        } else if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
             parser.parse_subexpr(precedence).map(|right| Expr::IsDistinctFrom(left(), right.into()))
         } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
             parser
@@ -150,14 +178,54 @@ fn interval(parser: &mut Parser) -> Parsed {
     Ok(literal)
 }
 
-/// `trim(leading from x)` and the like, which name no characters.
-fn trim(parser: &mut Parser) -> Option<Parsed> {
-    let sides = [("both", "btrim"), ("leading", "ltrim"), ("trailing", "rtrim")];
-    let (_, name) = sides.into_iter().find(|(side, _)| is_next(parser, 2, side))?;
-    (parser.peek_nth_token_ref(1).token == Token::LParen).then_some(())?;
-    (0..4).for_each(|_| parser.advance_token());
-    let text = parser.parse_expr();
-    Some(text.and_then(|it| parser.expect_token(&Token::RParen).map(|_| call(name, [it.into()]))))
+/// `trim([side] [[characters] FROM] text [, characters])`, or else a column of that name.
+fn trim(parser: &mut Parser) -> Parsed {
+    let column = parser.parse_identifier()?;
+    if !parser.consume_token(&Token::LParen) {
+        return Ok(Expr::Identifier(column));
+    }
+    let name =
+        match parser.parse_one_of_keywords(&[Keyword::BOTH, Keyword::LEADING, Keyword::TRAILING]) {
+            Some(Keyword::LEADING) => "ltrim",
+            Some(Keyword::TRAILING) => "rtrim",
+            _ => "btrim",
+        };
+    let mut arguments = match is_next(parser, 0, "from") {
+        true => Vec::new(),
+        false => parser.parse_comma_separated(Parser::parse_expr)?,
+    };
+    if arguments.len() <= 1 && parser.parse_keyword(Keyword::FROM) {
+        arguments.splice(..0, parser.parse_comma_separated(Parser::parse_expr)?);
+    }
+    parser.expect_token(&Token::RParen)?;
+    Ok(call(name, arguments.into_iter().map(Box::new)))
+}
+
+/// Whether something like `time "t"` comes next, which the parser would take for a literal of that type.
+fn is_column_with_alias(parser: &mut Parser) -> bool {
+    let is_quoted =
+        matches!(&parser.peek_nth_token_ref(1).token, Token::Word(it) if it.quote_style.is_some());
+    let ty = |parser: &mut Parser| match parser.parse_data_type()? {
+        ast::DataType::Custom(..) => parser.expected("a type", parser.peek_token()),
+        _ => {
+            parser.prev_token();
+            Ok(())
+        }
+    };
+    is_quoted && matches!(parser.maybe_parse(ty), Ok(Some(())))
+}
+
+/// What follows `x IN (`. The parser would insist that `(SELECT ...)` is all of it.
+fn in_list(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Parsed {
+    let query = |parser: &mut Parser| {
+        let query = parser.parse_query()?;
+        parser.expect_token(&Token::RParen).map(|_| query)
+    };
+    if let Some(subquery) = parser.maybe_parse(query)? {
+        return Ok(Expr::InSubquery { expr, subquery, negated });
+    }
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen).map(|_| Expr::InList { expr, list, negated })
 }
 
 /// What is inside `substring(text SIMILAR pattern ESCAPE character)`.
@@ -177,8 +245,8 @@ fn symmetric(parser: &mut Parser, value: Expr, op: BinaryOperator) -> Parsed {
     Ok(Expr::BinaryOp { left: left.into(), op, right: Expr::value(right).into() })
 }
 
-fn call<const N: usize>(name: &str, arguments: [Box<Expr>; N]) -> Expr {
-    let args = arguments.map(|it| ast::FunctionArg::Unnamed((*it).into())).into();
+fn call(name: &str, arguments: impl IntoIterator<Item = Box<Expr>>) -> Expr {
+    let args = arguments.into_iter().map(|it| ast::FunctionArg::Unnamed((*it).into())).collect();
     let list = ast::FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() };
     Expr::Function(ast::Function {
         name: vec![ast::Ident::with_quote('"', name)].into(),

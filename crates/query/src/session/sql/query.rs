@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Tokenizer;
+use datafusion::sql::sqlparser::tokenizer::{self, Tokenizer};
 use trefoil_model::{ErrorKind, Result};
 use trefoil_scalar::Numeric;
 use trefoil_scalar::text::excerpt;
@@ -38,10 +38,12 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
     let sql = &*with_plain_literals(sql)?;
     let tokens = || Tokenizer::new(&Grammar, sql).tokenize_with_location();
     let parsed = tokens().map_err(ParserError::from).and_then(|tokens| {
-        Parser::new(&Grammar)
+        let mut parser = Parser::new(&Grammar)
             .with_recursion_limit(MAX_NESTING)
-            .with_tokens_with_locations(clauses::respell(tokens))
-            .parse_statements()
+            .with_tokens_with_locations(clauses::respell(tokens));
+        let statements = parser.parse_statements()?;
+        // It stops at a stray `END`, as one typed for `AND`, and would leave out all that follows.
+        parser.expect_token(&tokenizer::Token::EOF).map(|_| statements)
     });
     let statements = parsed.map_err(|error| match error {
         ParserError::RecursionLimitExceeded => too_deep(),
@@ -82,10 +84,20 @@ const NILADIC: [&str; 9] = [
 fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
     let (mut lexer, mut text, mut copied) = (Lexer::new(sql), String::new(), 0);
     loop {
+        // It would take the start of a comment for a part of the operator that this touches.
+        if lexer.rest().starts_with("/*") {
+            text += &sql[copied..sql.len() - lexer.rest().len()];
+            text += " ";
+            copied = sql.len() - lexer.rest().len();
+        }
         lexer.next_start()?;
         let start = lexer;
         let plain = match lexer.next()? {
             Token::End => break,
+            Token::Word("u" | "U") if lexer.rest().starts_with("&\"") => {
+                let error = ErrorKind::Unsupported.error("a name with U& is not supported");
+                return Err(error.with_hint("Write its characters out."));
+            }
             // After a dot these are names like any other, and the parser would take them for keywords.
             Token::Symbol(b'.')
                 if let Token::Word(word) = lexer.peek()?
@@ -142,7 +154,7 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
         text += &plain;
         copied = sql.len() - lexer.rest().len();
     }
-    Ok(if copied == 0 { sql.into() } else { (text + &sql[copied..]).into() })
+    Ok(if text.is_empty() { sql.into() } else { (text + &sql[copied..]).into() })
 }
 
 fn junk(written: &str) -> trefoil_model::Error {

@@ -1,0 +1,23 @@
+# Several forms of syntax were read otherwise than in PostgreSQL
+
+**How it showed.** These gave other rows or values, also in a `DELETE`:
+
+- `NOT EXISTS (...) IS NULL`, and `NOT EXISTS` before any other operator that binds more tightly than `NOT`;
+- `(SELECT ... LIMIT 2) ORDER BY x` and `(... LIMIT 2) OFFSET 1`, whose clauses PostgreSQL gives to the one query in the brackets;
+- `trim(LEADING a, b)`, which trimmed both ends;
+- `SELECT interval '5' minutes`, which to PostgreSQL is five seconds with an alias; `ESCAPE '#' || ''`; and `U&"n"`;
+- `SELECT 16777217 UNION ALL SELECT 1::real UNION ALL SELECT 1::float8`, where the integer becomes a `real` on its way; and a column of `USING` over an integer and a `numeric`.
+
+Others failed, mostly with `42601`: `x IN ((SELECT ...), 2)`, `SELECT time "Time"`, a comment that touches an operator, and names such as `top`, `start` and `sample`.
+
+**Cause.** The parser serves many databases. The generators of the differential test put every operand in brackets and write each clause in one way, so they met none of this.
+It was found by operators drawn without brackets, by trying each of the parser's keywords as a name, and by reading the parser.
+
+**Fix.** `grammar.rs` reads `NOT`, `trim`, `IN` and a quoted alias itself, and the other databases' keywords are made plain words. The binder merges the clauses around brackets, and follows PostgreSQL's order of conversions.
+The forms in the fourth item are refused with `0A000`.
+
+**Tests.** `tests/test_syntax.py`, whose `test_operators_without_brackets_bind_as_in_postgresql` draws such expressions.
+
+**Cost.** An interval with a unit that PostgreSQL lacks, such as `minutes`, needs an `AS` after it at the end of an item of the select list.
+
+**Still open.** Rarer forms still fail with `42601`, and not `0A000` (`test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported`). Each needs a rule of its own, since nothing else tells it from a mistake.

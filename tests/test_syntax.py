@@ -1,0 +1,244 @@
+"""Forms that the parser, or the binder, once read otherwise than PostgreSQL does."""
+
+import contextlib
+import itertools
+import struct
+from random import Random
+
+import psycopg
+import pytest
+
+from differential.verdict import DIFFERENT, EQUAL, REFUSED, Failure, judge, reply
+
+TABLE = "masts (time timestamptz, site text, n int, PRIMARY KEY (time, site))"
+ROWS = """VALUES ('2026-10-01Z', 'a', 1), ('2026-10-02Z', 'a', NULL), ('2026-10-03Z', 'İzmir', 5),
+    ('2026-10-04Z', 'µm', 3), ('2026-10-05Z', 'μm', 0), ('2026-10-06Z', 'οδός', -3)"""
+#: Cached plans and stages. A template is built by a worker the first time, and run by the node the second.
+WAYS = [("on", "off"), ("on", "off"), ("off", "on")]
+#: Letters whose capitals and small forms do not pair off, and some whose do.
+LETTERS = "iIİısSſkK\u212aσςΣµμΜßẞǆǅǄéÉ1"
+
+#: Each query ends with a semicolon, and has just one right order.
+CASES = {
+    "not binds less tightly than what follows exists": """
+        SELECT NOT EXISTS (SELECT 1) IS NULL, NOT EXISTS (SELECT 1) IN (true, false), NOT EXISTS (SELECT 1);
+        SELECT n FROM masts m WHERE NOT EXISTS (SELECT FROM masts WHERE n > m.n) < (n > 0) ORDER BY 1""",
+    "clauses after brackets belong to the query within them": """
+        (SELECT n FROM masts LIMIT 2) ORDER BY 1 DESC;
+        (SELECT n FROM masts OFFSET 1) ORDER BY 1;
+        (SELECT n FROM masts ORDER BY 1 LIMIT 2) OFFSET 1;
+        ((SELECT n FROM masts LIMIT 2)) ORDER BY time DESC;
+        (SELECT site FROM masts ORDER BY 1) FETCH FIRST ROW WITH TIES;
+        (WITH two AS (SELECT 2) SELECT n FROM masts) ORDER BY time DESC LIMIT (TABLE two);
+        SELECT sum(n) FROM ((SELECT n FROM masts LIMIT 2) ORDER BY n) x;
+        (VALUES (1), (3) UNION ALL SELECT 2 LIMIT 1) ORDER BY 1 DESC""",
+    "a position after a column with the name of a clause is one": """
+        SELECT site AS values, n FROM masts ORDER BY values, 2 DESC;
+        SELECT DISTINCT ON (x.on, 2) x.on, n FROM (SELECT n > 0 AS on, n FROM masts) x ORDER BY x.on, 2 DESC""",
+    "a cached plan meets no error that a full one avoids": """
+        SELECT count(*) FROM masts WHERE 3 <> 3 AND n IN (SELECT site::int FROM masts)""",
+    "trim keeps its side": """
+        SELECT trim(LEADING 'xax', 'x'), trim(TRAILING 'xax', 'x'), trim(BOTH 'xax', 'x'), trim('xax', 'x');
+        SELECT trim(FROM 'xax', 'x'), trim(LEADING FROM ' a '), trim(TRAILING 'x' FROM 'xax'), trim(' a ');
+        SELECT trim('a' FROM site), count(*) FROM masts GROUP BY trim('a' FROM site) ORDER BY 1""",
+    "a list may begin with a subquery": """
+        SELECT n FROM masts WHERE n IN ((SELECT max(n) FROM masts), 1) ORDER BY 1;
+        SELECT n FROM masts WHERE n NOT IN ((SELECT min(n) FROM masts) + 3, (1)) ORDER BY 1;
+        SELECT n FROM masts WHERE n IN ((SELECT n + 2 FROM masts)) AND (n, 1) IN ((3, 1), (4, 1)) ORDER BY 1""",
+    "words of other databases are names": """
+        SELECT top, div, xor, member FROM (SELECT 1 top, 2 div, 3 xor, 4 member) sample;
+        WITH start AS (SELECT 1 a) SELECT * FROM start settings, start output, start;
+        SELECT time "Time", text "Text" FROM (SELECT time, site AS text FROM masts) view ORDER BY 1;
+        SELECT trim FROM (SELECT 1 AS trim) x""",
+    "rare spellings mean the same": """
+        SELECT n</* less */1, n*/**/2, site||/**/'b' FROM masts ORDER BY time;
+        SELECT n FROM masts WHERE n BETWEEN ASYMMETRIC 1 AND 3 AND site LIKE SOME ('{a%,_m}') ORDER BY 1 FOR READ ONLY;
+        SELECT (time, time) OVERLAPS (time, interval '1 day') FROM masts;
+        SELECT interval '5' minute, interval '5' AS minutes""",
+    "ilike compares small letters": f"""
+        SELECT site FROM masts WHERE site ILIKE 'izmir' OR site ILIKE 'µ_' OR site ILIKE '%Σ' ORDER BY 1;
+        SELECT a, b, a ILIKE b, a NOT ILIKE '%' || b, a ILIKE ANY (ARRAY[b])
+          FROM string_to_table('{LETTERS}', NULL) a, string_to_table('{LETTERS}', NULL) b ORDER BY 1, 2""",
+    "a regular expression ignores case letter by letter": f"""
+        SELECT b, a, a ~* b, a ~* ('[' || b || ']'), a ~* ('[^' || b || ']'), a ~* ('[0-' || b || ']')
+          FROM string_to_table('{LETTERS}', NULL) b, string_to_table('{LETTERS}', NULL) a ORDER BY 1, 2;
+        SELECT a, a ~* '[j-t]', a ~* '[[:upper:]]', a ~* '[^[:lower:]]', a ~* '[\\u0049-]', a ~ '(?i)\\u0073'
+          FROM string_to_table('{LETTERS}', NULL) a ORDER BY 1""",
+    "a collation that only orders leaves case alone": """
+        SELECT upper(site) FROM (SELECT * FROM masts ORDER BY site COLLATE "C", time LIMIT 5) x
+          WHERE site COLLATE "C" > 'a' AND lower(site) <> '' ORDER BY lower(site) COLLATE "C", upper(site) COLLATE "C"
+        """,
+    "a decimal that is cast to a double rounds as one": """
+        SELECT a::int, b::int FROM (SELECT n * 0.5 a, (n * 0.5)::float8 b, n FROM masts) x ORDER BY n;
+        SELECT max((n * 0.5)::float8)::int, max(n * 0.5)::int FROM masts;
+        SELECT (n * 0.5)::float8, count(*) FROM masts GROUP BY n * 0.5 ORDER BY 1;
+        SELECT (lag(n, 1, 2.5) OVER w)::int, (lag(n * 0.5, 1, 2.5::float8) OVER w)::int,
+          (lead(n, 3, n * 0.5) OVER w)::int FROM masts WINDOW w AS (ORDER BY time) ORDER BY time""",
+    "types meet two at a time": """
+        SELECT 16777217 UNION ALL SELECT 1::real UNION ALL SELECT 16777217 UNION ALL SELECT 1::float8;
+        SELECT 16777217 UNION ALL SELECT 1::float8 UNION ALL SELECT 1::real;
+        SELECT * FROM (SELECT 1 a) x JOIN (SELECT 1.0::numeric a) y USING (a)""",
+}
+
+
+@pytest.fixture(scope="module")
+def connections(shared_cluster, postgres):
+    with shared_cluster.connect() as ours, postgres.connect() as theirs:
+        ours.execute(f"CREATE TABLE {TABLE} WITH (time_window = '365 days')")
+        # A read-only transaction may write to a temporary table.
+        theirs.execute(f"CREATE TABLE {TABLE}")
+        yield ours, theirs
+        theirs.execute("DROP TABLE masts")
+
+
+@pytest.fixture
+def both(connections):
+    """A connection to Trefoil and one to PostgreSQL, with the same rows in each."""
+    for connection in connections:
+        connection.execute(f"RESET ALL; TRUNCATE masts; INSERT INTO masts {ROWS}")
+    return connections
+
+
+def verdict(both, sql, parameters=None):
+    ours, theirs = (reply(connection, sql, parameters) for connection in both)
+    assert not isinstance(theirs, Failure), f"{sql}: {theirs}"
+    return judge(ours, theirs)
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.replace(" ", "_"))
+def test_as_in_postgresql(both, case):
+    for sql, way in itertools.product(CASES[case].split(";"), WAYS):
+        both[0].execute("SET trefoil.plan_cache = {}; SET trefoil.distribute = {}".format(*way))
+        found = verdict(both, sql)
+        assert found.kind == EQUAL, f"{sql}, {way}: {found.detail}"
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "site = 'a' END time < '2026-10-02'",
+        "CASE WHEN site = 'a' THEN true END END AND time < '2026-10-02'",
+        "NOT EXISTS (SELECT 1) IS NULL",
+        "site ILIKE 'μm' OR site ~* '^izmir$'",
+        "site IN ((SELECT site FROM masts LIMIT 1) ORDER BY time DESC)",
+    ],
+)
+def test_a_delete_removes_the_rows_that_postgresql_does(both, condition):
+    ours, theirs = (reply(connection, f"DELETE FROM masts WHERE {condition}") for connection in both)
+    assert type(ours) is type(theirs), (ours, theirs)
+    assert verdict(both, "SELECT * FROM masts ORDER BY time").kind == EQUAL
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT interval '5' minutes",
+        "SELECT time + interval '1' week FROM masts",
+        "SELECT 'a' LIKE 'a' ESCAPE '#' || ''",
+        'SELECT U&"n" FROM (SELECT 1 u, 3 n) x',
+        "SELECT 1 FROM masts a LEFT JOIN masts b CROSS JOIN masts c ON true",
+        "SELECT 1 FROM masts a JOIN masts b JOIN masts c USING (n) USING (n)",
+        "SELECT n FROM masts FETCH FIRST ROW ONLY OFFSET 1",
+        "SELECT 'a' LIKE ALL (SELECT site FROM masts)",
+        """SELECT upper(site COLLATE "C") FROM masts""",
+        """SELECT site ILIKE '%' COLLATE "C" FROM masts""",
+        """SELECT lower(s) FROM (SELECT site COLLATE "C" AS s FROM masts) x""",
+    ],
+)
+def test_what_would_be_misread_is_refused_as_unsupported(both, sql):
+    assert verdict(both, sql).kind == REFUSED
+
+
+def test_an_untyped_parameter_beside_a_decimal_rounds_as_a_numeric(both):
+    for sql in ["SELECT (0.5 * $1)::int", "SELECT round(x) FROM (SELECT n * 0.5 + $1 - 5 AS x FROM masts) y ORDER BY 1"]:
+        assert verdict(both, sql, ["5"]).kind == EQUAL, sql
+    assert verdict(both, "SELECT 9007199254740992 IN ($1, 1.5)", ["9007199254740993"]).kind == EQUAL
+
+
+def test_a_zone_that_is_only_an_offset_has_no_abbreviation(both):
+    for connection in both:
+        connection.execute("SET TIME ZONE 'UTC+3'")
+    found = [verdict(both, f"SELECT to_char(max(time), '{field}') FROM masts").kind for field in ("TZ", "OF TZH")]
+    assert found == [REFUSED, EQUAL]
+
+
+def test_a_cursor_is_not_read_in_another_zone(both):
+    ours = both[0]
+    ours.execute("DECLARE days CURSOR WITH HOLD FOR SELECT time::date::text FROM masts ORDER BY 1")
+    ours.execute("SET TIME ZONE 'America/New_York'")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        ours.execute("FETCH days")
+    ours.execute("RESET timezone")
+    assert reply(ours, "FETCH days").rows == [("2026-10-01",)]
+    ours.execute("CLOSE days")
+
+
+def test_a_binary_array_that_does_not_start_at_one_is_refused(both):
+    def first_item(start):
+        array = struct.pack("!9i", 1, 0, 23, 2, start, 4, 10, 4, 20)
+        result = both[0].pgconn.exec_params(b"SELECT ($1)[1]", [array], [1007], [1])
+        return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or result.get_value(0, 0)
+
+    assert [first_item(1), first_item(0)] == [b"10", b"0A000"]
+
+
+def test_a_file_whose_lines_end_in_cr_is_not_skipped_as_its_header(both):
+    with pytest.raises(psycopg.errors.BadCopyFileFormat), both[0].cursor().copy("COPY masts FROM STDIN CSV HEADER") as copy:
+        copy.write(b"time,site,n\r2026-10-07,b,1\r2026-10-08,b,2\r")
+
+
+def test_like_and_ilike_agree_with_postgresql_on_all_short_patterns(both):
+    def texts(letters, most):
+        every = ("".join(it) for size in range(most + 1) for it in itertools.product(letters, repeat=size))
+        return "unnest(ARRAY[{}])".format(", ".join(f"'{text}'" for text in every))
+
+    patterns = texts(["a", "B", "%", "_", r"\%"], 4)
+    sql = f"""SELECT p, array_agg(t ORDER BY t) FILTER (WHERE t ILIKE p), count(*) FILTER (WHERE t LIKE ANY (ARRAY[p]))
+        FROM {patterns} p, {texts("Ab%", 4)} t GROUP BY 1 ORDER BY 1"""
+    assert verdict(both, sql).kind == EQUAL
+
+
+def test_operators_without_brackets_bind_as_in_postgresql(both):
+    """The generators of `differential` put every operand in brackets."""
+    random = Random(1)
+    operands = ["n", "2", "3", "true", "false", "(n > 0)", "EXISTS (SELECT 1)", "NOT EXISTS (SELECT 1)", "(SELECT 1)", "'1'"]
+    prefixes = ["NOT ", "NOT ", "- ", "~ ", "@ "]
+    suffixes = [" IS NULL", " NOTNULL", " IS NOT FALSE", "::int", " IN (1, 2)", " NOT IN (true)", " = ANY ('{t}')"]
+    operators = ["+", "-", "*", "&", "#", "<<", "=", "<>", "<", ">=", "AND", "OR", "IS DISTINCT FROM"]
+
+    def term():
+        prefix, suffix = (random.choice(some) * (random.random() < 0.3) for some in (prefixes, suffixes))
+        return prefix + random.choice(operands) + suffix
+
+    asked = 0
+    while asked < 300:
+        rest = "".join(f" {random.choice(operators)} {term()}" for _ in range(random.choice([0, 1, 2])))
+        sql = f"SELECT {term()}{rest} AS x FROM masts ORDER BY time"
+        if not isinstance(reply(both[1], sql), Failure):
+            asked += 1
+            found = verdict(both, sql)
+            assert found.kind != DIFFERENT, f"{sql}: {found.detail}"
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        "SET LOCAL TIME ZONE 'America/New_York'; DELETE FROM masts WHERE time < '2026-10-02'",
+        "SELECT set_config('TimeZone', 'America/New_York', true); DELETE FROM masts WHERE time < '2026-10-02'",
+        "SET LOCAL TIME ZONE 'America/New_York'; COMMIT; DELETE FROM masts WHERE time < '2026-10-02'",
+        "SET TRANSACTION READ ONLY; DELETE FROM masts",
+        "SET TIME ZONE 'Asia/Tokyo'; SET LOCAL TIME ZONE 'America/New_York'",
+        "SET TIME ZONE 'Asia/Tokyo'; SELECT 1 / 0",
+        "SET TIME ZONE 'Asia/Tokyo'; COMMIT; RESET ALL; SELECT 1 / 0",
+        "SET TIME ZONE 'Asia/Tokyo'; BEGIN; ROLLBACK",
+    ],
+)
+@pytest.mark.parametrize("is_pipeline", [False, True], ids=["message", "pipeline"])
+def test_the_statements_of_one_message_share_their_settings(both, message, is_pipeline):
+    for connection in both:
+        with contextlib.suppress(psycopg.errors.DivisionByZero, psycopg.errors.ReadOnlySqlTransaction):
+            with connection.pipeline() if is_pipeline else contextlib.nullcontext():
+                for sql in message.split(";") if is_pipeline else [message]:
+                    connection.execute(sql, prepare=False)
+    assert verdict(both, "SELECT time::text, site FROM masts ORDER BY 1").kind == EQUAL
+    both[0].execute("DELETE FROM masts")
