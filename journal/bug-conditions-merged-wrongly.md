@@ -18,3 +18,5 @@ turns comparisons round, and replaces a comparison with null by null, in the fil
 
 **Review.** An independent review tried bounds on floats with NaN and -0, numerics, intervals, casts and null
 parameters, with cached plans on and off and in stages. All held.
+
+**Review.** An independent review compared 9,000 more queries with PostgreSQL, whose conditions repeated their parts within `CASE`, `IN`, `IS` and outer joins, and about 650 `DELETE`s with subqueries, `USING`, casts, nulls and infinite times in four zones. All that were answered agreed.

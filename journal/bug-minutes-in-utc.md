@@ -11,3 +11,5 @@
 **Cost.** In a named zone, a panel by `date_trunc('minute')` takes the path of hours and days. It was not timed.
 
 **Review.** An independent review grouped and filtered stored rows by seconds, minutes, hours and days in six zones, across changes of offset in 1937, 1972 and 2026, with the zone of the connection and one as an argument. All agreed with PostgreSQL.
+
+**Review.** An independent review compared 3,500 groupings by 29 kinds of key with PostgreSQL, in five zones and across the end of summer time, amid deletes, late rows and added columns. All agreed. Their times were of 2026.

@@ -75,6 +75,17 @@ Reviews of 860ddf4 listed faults that they suspected from reading, or saw once a
 | suspected | outcome |
 | --- | --- |
 
+## Queries and their shortcuts
+
+| suspected | outcome |
+| --- | --- |
+| A panic in the task that receives a stage's rows passes for their end. | It did, and was [mended](bug-panic-in-a-stage.md) with the sending side. `a_panic_where_a_stages_rows_are_received_is_an_error` shows it. |
+| Sorts and groupings fail with `53200` in little query memory, although they can spill. | Reproduced and [mended](bug-lanes-too-crowded-to-spill.md). |
+| A cached plan can fail where a full plan does not. | Reproduced and [mended](bug-cached-plan-met-a-needless-error.md). |
+| `ROLLUP ((n > 2)::int)` and `RANGE 'Infinity'::float8 PRECEDING` are syntax errors. | They were. The first is [answered](bug-valid-queries-failed.md) now, and the second gets `0A000`. A search for others like them found [many](bug-syntax-read-otherwise.md). |
+| An open cursor keeps its zone after `SET TimeZone`. | Reproduced. Such a fetch is now [refused](bug-cursor-kept-its-zone.md). |
+| A prepared statement's literals are read in the zone of each run, where PostgreSQL keeps the zone in which it was prepared. | Reproduced, and left. PostgreSQL has both answers: it reads the literals again whenever it drops the plan. The same `EXECUTE` counted 9 rows, and 21 after another connection ran `ANALYZE`, as its autovacuum may at any time. Ours is always the second. docs/statements.md says so. |
+
 ## The cluster
 
 | suspected | outcome |
