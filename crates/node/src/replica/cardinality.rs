@@ -7,6 +7,7 @@
 //! Series count only once they are applied, so the room for them is claimed until then. Or else the writes
 //! to many partitions could each take all that is left.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -29,23 +30,24 @@ const SMALL_BYTES: usize = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(20);
 
-/// The bytes of all this process's claims.
-static CLAIMED: AtomicU64 = AtomicU64::new(0);
+/// The bytes of all a node's claims.
+#[derive(Default)]
+pub(super) struct Claims(Arc<AtomicU64>);
 
 /// Room for the series of a write that this node has admitted, and not applied yet.
-pub(super) struct Claim(u64);
+pub(super) struct Claim(u64, Arc<AtomicU64>);
 
-impl Claim {
+impl Claims {
     /// The other leaders may be admitting as much for this node, so earlier claims count for each replica.
-    fn within(room: u64, bytes: u64, replicas: u64) -> Option<Self> {
+    fn within(&self, room: u64, bytes: u64, replicas: u64) -> Option<Claim> {
         let add = |all: u64| (bytes == 0 || bytes + replicas * all <= room).then_some(all + bytes);
-        CLAIMED.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Self(bytes))
+        self.0.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Claim(bytes, self.0.clone()))
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        CLAIMED.fetch_sub(self.0, Relaxed);
+        self.1.fetch_sub(self.0, Relaxed);
     }
 }
 
@@ -65,7 +67,7 @@ impl Replica {
         let room = || room().min((Budget::current().total() / BUDGET_SHARE).saturating_sub(own));
         let least_room = || self.peers_room_for_series().unwrap_or(u64::MAX).min(room());
         let replicas = self.partition.lock().replicas.len() as u64;
-        let claim = |bytes| Claim::within(least_room(), bytes, replicas);
+        let claim = |bytes| workshop.claims.within(least_room(), bytes, replicas);
         if let Some(claim) = claim(MOST_GROWTH * rows.decoded_bytes() as u64) {
             return Ok(claim);
         }

@@ -55,6 +55,7 @@ pub(crate) struct Workshop {
     pub disk: Arc<Disk>,
     pub(super) sizes: trefoil_store::Options,
     pub(super) buffers: Buffers,
+    pub(super) claims: super::cardinality::Claims,
     pub(super) eviction: Arc<Eviction>,
     applying: Crew,
     pub(super) flushes: Pool,
@@ -93,6 +94,7 @@ impl Workshop {
             disk,
             sizes: trefoil_store::Options::default(),
             buffers: Buffers::default(),
+            claims: Default::default(),
             eviction: Arc::default(),
             applying: threads.applying.clone(),
             // Writes wait for flushes, so these keep the normal priority.
