@@ -1,20 +1,22 @@
-# Large overwrites can leave followers minutes behind
+# Large overwrites left followers minutes behind
 
-This bug is still open. An independent review found it, on a very busy host.
+An independent review found it, on a very busy host.
 
-**How it shows.** One client overwrote a partition again and again, with writes of about 90 MB in memory that compress to almost nothing. A replica that was being rebuilt did not catch up within 90 s.
+**How it showed.** One client overwrote a partition again and again, with writes of about 90 MB in memory that compress to almost nothing. A replica that was being rebuilt did not catch up within 90 s.
 While the leader's own store was being repaired, a backlog grew that took three minutes to apply, and a damaged replica found no peer far enough along to copy. No answer was wrong.
 
-**The cause.** Nothing bounds what a follower has yet to apply, except the size of its log.
-A leader admits writes by their decoded size, but only against its own store (`replica/lead.rs`). Of its peers it learns whether they are past half of `--log-limit` (`replica/strain.rs`), and both that and the pace
-that it then sets count compressed bytes. A full buffer holds writers back only if every replica has one. Each replica knows how long it has been behind (`replica/arrears.rs`), but writers are not paced by that.
+**The cause.** Nothing bounded what a follower had yet to apply, except the size of its log, which counts compressed bytes. A leader admitted writes by their decoded size, but only against its own store, and not at all while that was out of service.
+And a damaged replica asked its peers for a copy that had all that was committed, at each attempt anew. Peers that were always over ten seconds behind never had that.
 
-This much was shown. With the flushes of two replicas of three hanging, and a `--log-limit` of 16 MiB, writes of random text were refused after the third. Writes of 20 MB that compress were all saved, without slowing, while those two applied none.
+**The fix.** A leader [counts](../crates/node/src/replica/backlog.rs) the decoded bytes of each part that it has committed, and each store reports its last stamp with its strain. A large write waits while two stores, or the only one in service, lack 128 MiB of
+large writes, and is refused with `53000` after 10 s. Small writes have a count of their own, up to 512 MiB, so a backfill does not stop them. A write of over 64 MiB is confirmed only once the majority is within the limit, for as long as that moves,
+so that the next batch of a long load is not refused. One store that is so far behind stops nothing, but large writes give it a second for each 40 MB, and 4 s at most.
+A damaged replica now asks for what was committed when it was condemned.
 
-The rest was only read. A leader whose store is out of service gives back every write's allowance at once (`readmit`), and a peer whose store is out of service reports no strain at all.
+**What was not done.** The age of a store's arrears would have needed no count. But it lets in any amount before it has passed its limit, and a single long write would stop the small ones behind it.
 
-**The test.** `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind` in `tests/test_known_issues_harm.py` is expected to fail. It stops two replicas in that way, so the lag does not depend on the host's speed,
-and fails once both owe ten times `--log-limit`, decoded. It does not cover a rebuild, or a leader under repair.
+**The tests.** In `tests/test_backlogs.py`: `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind`, `test_one_replica_that_is_far_behind_stops_no_large_overwrites` and
+`test_a_damaged_replica_is_repaired_from_peers_that_are_always_behind`. The count and the choice of the store that sets the pace have unit tests.
 
-**Why it is not fixed.** No fix was tried. Each peer could report the age of its arrears with its strain, and a leader could delay and then refuse writes by the majority's, as it does for merges.
-For a single replica that is being rebuilt to catch up, it would also have to count as a straggler by that age, and writes be paced by their decoded size.
+**The cost.** A bulk load goes no faster than the quicker follower, and much slower while one is far behind. A new leader begins its count at nothing, so each change of leader can add as much again to a backlog.
+A replica that is slower than that pace still falls behind, since one must not hold up the others.

@@ -15,3 +15,9 @@ moment. If the writes that were under way are larger than that, the query still 
 **Review.** An independent review tried writes of several parts on a node of 512 MiB whose flushes hung. Up to 58 MB were answered in full, and at 65 MB the query failed. So did one of a second partition that waited for its turn at large writes.
 A write is saved before its flush is known to hang, and its rows can be neither held nor written out, so only more memory or a scan of the log would answer. That is a known issue, with a test in `tests/test_known_issues_io.py`.
 The review also found that [a turn could last for good](bug-stuck-replica-keeps-its-turn.md).
+
+**The second partition** no longer waits 30 s for each that is ahead of it. A turn stands for the memory that a large write takes beyond a full buffer. So a replica that has waited a second for its flush charges that to the overdraft, if it fits,
+and gives up its turn, when a query waits for a replica that needs one. The test is `test_replicas_that_cannot_flush_give_their_turns_to_one_that_a_query_waits_for`.
+
+**Why the rest stays.** A write may take 8 GiB, and while no flush ends its rows have nowhere to go, so no limit on memory can hold them all. To refuse it in time, a leader would have to know that a flush will hang before one has begun.
+To answer from the log, a scan would need a second way to find replaced rows. Neither was built.

@@ -332,6 +332,32 @@ def test_writes_to_a_replica_that_cannot_flush_do_not_prolong_its_turn_at_large_
     assert eventually(lambda: cluster.value("SELECT count(*) FROM other")) == 6000
 
 
+def test_a_replica_that_must_copy_a_peer_gives_up_its_turn_at_large_writes(unstarted, fsyncs):
+    """A node of this size has one turn. The copy cannot be installed while the flush hangs."""
+    cluster = unstarted(buffer="16KiB", memory="1GiB", log_limit="1MiB", log_tail="1KiB").start(fsyncs.env)
+    write_stuck, write_other = one_partition(cluster, "stuck"), one_partition(cluster, "other")
+    reported = lambda table: [it for it in cluster.replicas(table) if it.node == 3 and it.applied_index]
+    on_third = lambda table: wait_until(lambda: reported(table), "the third node reports its replica")[0]
+    fill_log = lambda: cluster.sql("INSERT INTO stuck VALUES (%s, 0, %s)", [readings.START, random.randbytes(1 << 17).hex()])
+    with fsyncs.hanging(f"{cluster.folder_of(on_third('stuck'))}/*.segment") as hung:
+        write_stuck(6000)
+        wait_until(hung, "its flush hangs")
+        wait_until(lambda: fill_log() or on_third("stuck").state == "copying", "the log has left it behind")
+        before = max(it.applied_index or 0 for it in cluster.replicas("other"))
+        write_other(6000)
+        wait_until(lambda: on_third("other").applied_index > before, "the third node has applied the other table's write")
+
+
+def test_replicas_that_cannot_flush_give_their_turns_to_one_that_a_query_waits_for(unstarted, fsyncs):
+    """A node of this size has one turn. If each kept it for as long as it may, that would outlast our patience."""
+    cluster = unstarted(nodes=1, buffer="16KiB", memory="1GiB").start(fsyncs.env)
+    write_other, *write_stuck = [one_partition(cluster, f"t{number}") for number in range(6)]
+    with fsyncs.hanging("*.segment"):
+        for write in [*write_stuck, write_other]:
+            write(6000)
+        assert eventually(lambda: cluster.value("SELECT count(*) FROM t0")) == 6000
+
+
 def test_a_leader_whose_flush_hangs_holds_up_no_writes(unstarted, fsyncs):
     cluster = unstarted(buffer="256KiB").start(fsyncs.env)
     cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")

@@ -452,7 +452,12 @@ impl Replica {
 
     /// Whether flushing is so far behind that applying should wait for it.
     pub fn is_full(&self) -> bool {
-        self.buffer_bytes() / 2 >= self.options.buffer_bytes
+        self.buffer_bytes() >= self.full_bytes()
+    }
+
+    /// The size from which its buffer [is full](Self::is_full).
+    pub fn full_bytes(&self) -> usize {
+        self.options.buffer_bytes.saturating_mul(2)
     }
 
     /// Makes everything applied so far durable, and returns the position that it covers.

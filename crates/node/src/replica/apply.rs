@@ -4,8 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use tokio::time::{sleep, sleep_until, timeout_at};
 use trefoil_log::Entry;
-use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, Parts, Result, Stamp, WriteId};
+use trefoil_model::{
+    EncodedRows, Error, ErrorKind, LogIndex, LogPosition, Parts, Result, Rows, Stamp, WriteId,
+};
 use trefoil_store::Write;
 
 use super::backup::Installation;
@@ -24,6 +28,8 @@ const READ_BYTES: usize = 4 << 20;
 const APPLY_BYTES: usize = 4 << 20;
 /// A replica that cannot flush must not keep the others from their turns.
 const LONGEST_TURN: Duration = Duration::from_secs(30);
+/// After this long it gives way to queries, if the node's overdraft can take its rows.
+const SHORTEST_TURN: Duration = Duration::from_secs(1);
 /// A marked view pins files, so one that nobody comes for is let go.
 const MARKS_KEPT: usize = 16;
 const MARKS_KEPT_FOR: Duration = Duration::from_secs(60);
@@ -45,8 +51,8 @@ impl Replica {
         let mut flushes = self.flushes.subscribe();
         let mut backoff = Backoff::default();
         let mut delay = Delay::default();
-        let mut salvager = Salvager::default();
-        let (mut turn, mut turn_ends) = (None, tokio::time::Instant::now());
+        let (mut salvager, mut committed_when_condemned) = (Salvager::default(), None);
+        let (mut turn, mut idle_since) = (None, tokio::time::Instant::now());
         let (mut overdue, mut overdraft) = (self.overdue.subscribe(), workshop.buffers.overdraft());
         loop {
             let now = status.borrow_and_update().clone();
@@ -60,7 +66,9 @@ impl Replica {
             }
             let may_overdraw = overdraft.has_room(is_full.then(|| self.store.buffer_bytes()));
             let is_overdue = applied < *overdue.borrow_and_update();
-            let is_stopped = self.is_condemned() || self.store.poison().is_some();
+            let is_stopped = self.is_condemned()
+                || self.store.poison().is_some()
+                || now.needs_checkpoint.is_some();
             // Others get their turns between the parts of a write, unless its entry itself takes much memory.
             let holds_much = {
                 let mut unfinished = self.unfinished.lock();
@@ -68,14 +76,20 @@ impl Replica {
                 unfinished.as_ref().is_some_and(|entry| entry.data.len() > READ_BYTES)
             };
             turn.take_if(|_| is_stopped || !(is_full || holds_much));
-            let outcome = if self.is_condemned() {
+            let is_condemned = self.is_condemned();
+            committed_when_condemned.take_if(|_| !is_condemned);
+            let outcome = if is_condemned {
                 // What looks like damage may be a file of another version, which must be left alone.
                 let dir = self.store.dir().to_owned();
                 blocking(move || trefoil_store::check_format(&dir, usize::MAX)).await?;
                 self.save_finding().await;
                 // A member that needs a checkpoint cannot lead, and its log may be the only one with the last
                 // entries. No peer could then ever have applied those.
-                let at_least = now.needs_checkpoint.unwrap_or(now.committed);
+                // Nor could peers that are always a little behind ever reach an aim that moved with the log.
+                let aim = *committed_when_condemned.get_or_insert(now.committed);
+                let at_least = now
+                    .needs_checkpoint
+                    .unwrap_or(aim.max(LogIndex(now.first_index.0.saturating_sub(1))));
                 match self.copy_checkpoint(at_least, workshop).await {
                     Err(_) if salvager.attempt(self, workshop).await => Ok(()),
                     outcome => outcome,
@@ -101,12 +115,18 @@ impl Replica {
                 }
                 if let Ok(Some(Obstacle::LargeWrite)) = outcome {
                     drop(turn.take());
-                    turn = Some(workshop.buffers.turn().await);
+                    let is_awaited = overdue.wait_for(|&last| applied < last).map(drop);
+                    turn = Some(workshop.buffers.turn(is_awaited).await);
                     outcome = self.apply_next(last, true, waking.is_some()).await;
                 }
                 drop(waking);
+                // An error may last, and each attempt would prolong the turn.
+                if outcome.is_err() {
+                    turn = None;
+                    self.unfinished.lock().take();
+                }
                 // Not from each wake-up, since queries and new entries may never cease to come.
-                turn_ends = tokio::time::Instant::now() + LONGEST_TURN;
+                idle_since = tokio::time::Instant::now();
                 if self.store.marks_made() > marks {
                     workshop.make_room_for_marks().await;
                 }
@@ -116,11 +136,21 @@ impl Replica {
                     outcome => outcome.map(drop),
                 }
             } else {
+                let turn_ends = async {
+                    let is_awaited = async {
+                        sleep_until(idle_since + SHORTEST_TURN).await;
+                        workshop.buffers.until_a_query_awaits_a_turn().await;
+                        while !overdraft.take_over(&self.store) {
+                            sleep(SHORTEST_TURN).await;
+                        }
+                    };
+                    let _ = timeout_at(idle_since + LONGEST_TURN, is_awaited).await;
+                };
                 tokio::select! {
                     changed = status.changed() => changed.map_err(|_| why_stopped(&self.group)),
                     _ = flushes.changed() => Ok(()),
                     _ = overdue.changed() => Ok(()),
-                    () = tokio::time::sleep_until(turn_ends), if turn.is_some() => {
+                    () = turn_ends, if turn.is_some() => {
                         turn = None;
                         self.unfinished.lock().take();
                         Ok(())
@@ -221,9 +251,9 @@ impl Replica {
             if bytes > APPLY_BYTES {
                 return Ok(false);
             } else if stamp == last {
-                self.store.apply(at, Some(&Write { id, stamp, rows: part.decode()? }))?;
+                self.store.apply(at, Some(&Write { id, stamp, rows: rows_of(part)? }))?;
             } else if stamp > reached {
-                self.store.apply_part(at, &Write { id, stamp, rows: part.decode()? }, last)?;
+                self.store.apply_part(at, &Write { id, stamp, rows: rows_of(part)? }, last)?;
                 bytes += part.decoded_bytes();
             }
         }
@@ -265,10 +295,16 @@ impl Replica {
     /// Lets go of the marked views that nobody came for.
     pub(super) async fn keep_dropping_marks(&self) {
         loop {
-            tokio::time::sleep(MARKS_KEPT_FOR).await;
+            sleep(MARKS_KEPT_FOR).await;
             self.marked.lock().retain(|(_, taken)| taken.elapsed() < MARKS_KEPT_FOR);
         }
     }
+}
+
+/// Rows that have their checksum and do not decode are the same on every replica, so no repair would help.
+fn rows_of(part: &EncodedRows) -> Result<Rows> {
+    let blame = |error| part.check().err().unwrap_or(Error { kind: ErrorKind::Internal, ..error });
+    part.decode().map_err(blame)
 }
 
 /// `None` for an entry of the log's own.

@@ -204,7 +204,7 @@ pub(crate) fn serve(
     handlers.serve(&service, |it, call| it.clone().aside(it.upload(call)));
     handlers.serve(&service, |it, call| it.clone().aside(it.download(call)));
     handlers.serve(host, |host, Install { partition, content }| async move {
-        host.member_of(partition)?.append(Payload::Install(content)).await
+        host.member_of(partition)?.append(Payload::Install(content)).await.map(|(index, _)| index)
     });
     handlers.serve(host, |host, Installed { partition, index }| async move {
         host.replica(partition).await?.installed(index).await

@@ -6,10 +6,12 @@
 //!
 //! Writers are held back while all of a partition's buffers are full, but some writes are under way by then.
 //! A flush may hang, so a replica applies those too if a query waits for them, on the node's *overdraft*.
+//! And one that waits for its flush gives its turn to such a replica, if the overdraft can take its own rows.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use trefoil_resources::{Budget, Share, is_short};
 
 /// While the node is short of memory, the buffers make do with this fraction of their share.
@@ -25,18 +27,23 @@ pub(super) struct Buffers {
     in_use: AtomicUsize,
     overdrawn: AtomicUsize,
     turns: Semaphore,
+    /// The replicas that wait for a turn while a query waits for them.
+    awaited: watch::Sender<usize>,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
         let turns = (Budget::current().total() / BUDGET_FOR_A_TURN).max(1) as usize;
-        let (in_use, overdrawn) = Default::default();
-        Self { in_use, overdrawn, turns: Semaphore::new(turns) }
+        let (in_use, overdrawn, awaited) = Default::default();
+        Self { in_use, overdrawn, awaited, turns: Semaphore::new(turns) }
     }
 }
 
 /// Counts one buffer as in use, until it is dropped.
 pub(super) struct InUse<'a>(&'a Buffers);
+
+/// Counts one replica as awaited, until it is dropped.
+struct Awaited<'a>(&'a Buffers);
 
 /// What one buffer has taken since it became full.
 pub(super) struct Overdraft<'a> {
@@ -55,9 +62,25 @@ impl Overdraft<'_> {
             overdrawn.fetch_add(bytes, Ordering::Relaxed);
             overdrawn.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Ordering::Relaxed);
         }
-        (overdrawn.load(Ordering::Relaxed) as u64)
-            < LARGEST_OVERDRAFT.min(Share::Buffers.bytes() / 2)
+        overdrawn.load(Ordering::Relaxed) < overdraft_bytes()
     }
+
+    /// Counts all that a buffer has beyond being full, which its turn has covered so far. Says whether that fitted.
+    pub fn take_over(&mut self, store: &trefoil_store::Replica) -> bool {
+        let size = store.buffer_bytes();
+        let full_at = size.min(2 * self.buffers.share()).min(store.full_bytes());
+        let others = self.buffers.overdrawn.load(Ordering::Relaxed) - self.bytes;
+        let fits = others + (size - full_at) < overdraft_bytes();
+        if fits {
+            self.full_at = Some(full_at);
+            self.has_room(Some(size));
+        }
+        fits
+    }
+}
+
+fn overdraft_bytes() -> usize {
+    LARGEST_OVERDRAFT.min(Share::Buffers.bytes() / 2) as usize
 }
 
 impl Drop for Overdraft<'_> {
@@ -72,8 +95,19 @@ impl Buffers {
     }
 
     /// Leave to apply a large write. It is kept for as long as that leaves the buffer full.
-    pub async fn turn(&self) -> SemaphorePermit<'_> {
-        self.turns.acquire().await.expect("it is never closed")
+    pub async fn turn(&self, is_awaited: impl Future<Output = ()>) -> SemaphorePermit<'_> {
+        let mut turn = pin!(async { self.turns.acquire().await.expect("it is never closed") });
+        tokio::select! {
+            biased;
+            turn = &mut turn => return turn,
+            () = is_awaited => self.awaited.send_modify(|count| *count += 1),
+        }
+        let _awaited = Awaited(self);
+        turn.await
+    }
+
+    pub async fn until_a_query_awaits_a_turn(&self) {
+        let _ = self.awaited.subscribe().wait_for(|&count| count > 0).await;
     }
 
     pub fn count_one(&self) -> InUse<'_> {
@@ -92,6 +126,12 @@ impl Buffers {
 
     fn share(&self) -> usize {
         Share::Buffers.bytes() as usize / self.in_use.load(Ordering::Relaxed).max(1)
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.0.awaited.send_modify(|count| *count -= 1);
     }
 }
 

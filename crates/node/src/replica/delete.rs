@@ -64,7 +64,10 @@ pub(crate) fn serve(host: &Arc<Host>, leaders: &Arc<Leaders>, handlers: &mut Han
     handlers.serve(host, |host, LogDelete(partition, delete)| async move {
         let replica = host.member_of(partition)?;
         leading_term(&replica.group)?;
-        replica.hold_back(0, &host.workshop.peers).await.map_err(Rebuff::Refused)?;
+        replica
+            .hold_back(&Default::default(), &host.workshop.peers)
+            .await
+            .map_err(Rebuff::Refused)?;
         replica.append(Payload::Delete(delete)).await.map(drop)
     });
 }

@@ -566,6 +566,7 @@ impl Host {
             overdue: Default::default(),
             lacks_room: Default::default(),
             peer_strains: Default::default(),
+            backlogs: Default::default(),
             meter: Meter::start(Task::Sorting, 0, 0).into(),
             copy_rank: Default::default(),
             finding: Default::default(),

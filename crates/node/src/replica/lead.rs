@@ -23,7 +23,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use trefoil_catalog::{Phase, table_was_dropped, window_has_expired};
 use trefoil_log::Failure;
-use trefoil_model::{ErrorKind, Fence, LogIndex, PartitionId, Parts, Stamp, Term, WriteId};
+use trefoil_model::{
+    EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Parts, Stamp, Term, WriteId,
+};
 
 use super::cardinality::Claim;
 use super::host::{Host, Workshop};
@@ -70,7 +72,8 @@ impl Call for Save {
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
-/// Waits a while until the leader has applied all that is saved, and says whether it is still at work on that.
+/// Waits a while until the leader has applied all that is saved, and a majority is not far behind. Says whether
+/// they are still at work on that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AwaitApplying(pub PartitionId);
 
@@ -137,7 +140,7 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     handlers.serve(host, |host, save: Save| async move {
         let replica = host.member_of(save.partition)?;
         leading_term(&replica.group)?;
-        replica.hold_back(save.rows.size(), &host.workshop.peers).await.map_err(Rebuff::Refused)?;
+        replica.hold_back(&save.rows, &host.workshop.peers).await.map_err(Rebuff::Refused)?;
         let rows = match save.may_be_repeats {
             true => replica.unless_held(save.rows, &host.workshop).await,
             false => save.rows,
@@ -149,7 +152,10 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         let fence = replica.committed_fence().await?;
         let before = replica.store.view().last_write();
         let is_behind = replica.view(Some(fence), APPLYING_PATIENCE).await.is_err();
-        Ok(is_behind && replica.store.view().last_write() > before)
+        if is_behind && replica.progress.borrow().setback.is_none() {
+            return Ok(replica.store.view().last_write() > before);
+        }
+        Ok(replica.is_majority_catching_up(&host.workshop.peers).await)
     });
     handlers.serve(host, |host, Mark(partition)| async move {
         let group = &host.member_of(partition)?.group;
@@ -168,7 +174,7 @@ pub(super) enum Request {
 
 pub(super) struct PendingWrite {
     payload: Payload,
-    ticket: Ticket<LogIndex>,
+    ticket: Ticket<(LogIndex, Stamp)>,
 }
 
 /// A change to a partition's rows, which has yet to get its stamp.
@@ -272,14 +278,16 @@ impl Replica {
         // Only now, when the large writes before it have been applied.
         let claim = self.claim_room_for_series(&rows, workshop).await.map_err(Rebuff::Refused)?;
 
-        let index = self.append(Payload::Rows(id, rows)).await?;
+        let sizes = Vec::from_iter(rows.iter().map(EncodedRows::decoded_bytes));
+        let (index, stamp) = self.append(Payload::Rows(id, rows)).await?;
+        self.backlogs.lock().note(stamp, &sizes);
         self.inbox.shares.lock().push((index, share, claim));
         self.readmit();
         Ok(())
     }
 
-    /// Stamps a change and logs it. Returns its index once a majority holds it durably.
-    pub(super) async fn append(&self, payload: Payload) -> Result<LogIndex, Rebuff> {
+    /// Stamps a change and logs it. Returns its index and its last stamp once a majority holds it durably.
+    pub(super) async fn append(&self, payload: Payload) -> Result<(LogIndex, Stamp), Rebuff> {
         self.request(|ticket| Request::Write(PendingWrite { payload, ticket })).await
     }
 
@@ -360,7 +368,8 @@ impl Replica {
                 let checked = stamped.clone().and_then(|it| payload.check(catalog).map(|()| it));
                 let append = |(term, first): (Term, Stamp)| {
                     let stamp = Stamp(first.0 + taken - 1);
-                    self.group.propose(term, payload.stamped(stamp).encode())
+                    let proposal = self.group.propose(term, payload.stamped(stamp).encode());
+                    proposal.map_ok(move |index| (index, stamp)).boxed()
                 };
                 let _ = ticket.send(checked.map(append));
             }

@@ -8,7 +8,7 @@
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed, within the node's
 //!   budget for [buffers] and at its [leisure];
 //! - [eviction] does some of that sooner, when series or marks take too much memory;
-//! - [strain] holds writers back when that falls behind;
+//! - [strain] holds writers back when that falls behind, or the [backlog] of writes to apply grows;
 //! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
 //! - [damage] has that replace a store that is damaged, which [scrub] looks out for, or else
 //!   [salvage] repair it from peers that are damaged too;
@@ -23,6 +23,7 @@
 
 mod apply;
 mod arrears;
+mod backlog;
 pub(crate) mod backup;
 mod buffers;
 mod cardinality;
@@ -130,6 +131,7 @@ pub(crate) struct Replica {
     /// Whether the last flush found the disk full.
     lacks_room: AtomicBool,
     peer_strains: Mutex<strain::PeerStrains>,
+    backlogs: Mutex<strain::Backlogs>,
     /// The progress of the copy that is under way, or else of sorting the last one.
     meter: Mutex<pace::Meter>,
     /// The [rank](trefoil_catalog::Incoming::rank) with which its last copy was made.

@@ -6,6 +6,9 @@
 //!
 //! While no replica's buffer has room, a write waits. It could be saved, but no query could then be answered.
 //!
+//! It also waits while a majority has a long [backlog](super::backlog) to apply. Large writes and small ones
+//! have one each, so that a backfill does not stop the live writes beside it.
+//!
 //! A bulk load, though, can outrun the slowest of three healthy replicas until the log that it needs is
 //! dropped, and it has to copy a peer and sort everything again. So while one that answers is far
 //! behind, a partition takes rows at a rate that any healthy replica beats, and that live traffic does
@@ -18,9 +21,10 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, PartitionId, ReplicaState, Result};
+use trefoil_model::{ErrorKind, PartitionId, Parts, ReplicaState, Result, Stamp};
 
 use super::Replica;
+use super::backlog::Backlog;
 use super::host::Host;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
@@ -32,11 +36,18 @@ const LONGEST_DELAY: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// How long a write waits before it is refused: long enough for the peers to be asked again.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// The same while all buffers are full, since a large flush takes seconds.
+/// The same while all buffers are full or a majority is far behind, since a large flush takes seconds.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
 /// The rate of writes while a replica is far behind, which is about a million readings a second, and how long a burst above it may be.
 const CATCH_UP_BYTES_A_SECOND: f64 = 4e6;
 const BURST: Duration = Duration::from_millis(500);
+/// The same rate in decoded bytes, and the longest that a large write is delayed for it.
+const CATCH_UP_DECODED_BYTES_A_SECOND: f64 = 40e6;
+const LONGEST_LARGE_DELAY: Duration = Duration::from_secs(4);
+/// The decoded size from which a write is large, and how much of either kind a store may have yet to apply.
+const LARGE_FROM: usize = 4 << 20;
+const LARGE_BACKLOG: usize = 128 << 20;
+const SMALL_BACKLOG: usize = 512 << 20;
 
 /// How far behind a store is. The greater is the worse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,6 +59,33 @@ struct Strain {
     /// Its node's [room for series](super::cardinality).
     room_for_series: u64,
     awaits_flush: bool,
+    last_write: Stamp,
+}
+
+/// Of the writes that this replica has logged as a leader.
+pub(super) struct Backlogs {
+    small: Backlog,
+    large: Backlog,
+}
+
+impl Default for Backlogs {
+    fn default() -> Self {
+        Self { small: Backlog::new(SMALL_BACKLOG), large: Backlog::new(LARGE_BACKLOG) }
+    }
+}
+
+impl Backlogs {
+    /// Notes a committed write, given its last stamp and the decoded size of each part.
+    pub fn note(&mut self, last: Stamp, parts: &[usize]) {
+        let backlog = self.of(parts.iter().sum());
+        let stamps = (last.0 + 1 - parts.len() as i64..).map(Stamp);
+        stamps.zip(parts).for_each(|(stamp, &bytes)| backlog.note(stamp, bytes));
+    }
+
+    /// The one in which a write of this decoded size counts.
+    fn of(&mut self, bytes: usize) -> &mut Backlog {
+        if bytes < LARGE_FROM { &mut self.small } else { &mut self.large }
+    }
 }
 
 /// What a leader last heard from its peers.
@@ -89,27 +127,39 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
 }
 
 impl Replica {
-    /// Waits for as long as a write of so many bytes should be delayed, or says why it is refused.
+    /// Waits for as long as a write of these rows should be delayed, or says why it is refused.
     pub(super) async fn hold_back(
         self: &Arc<Self>,
-        bytes: usize,
+        rows: &Parts,
         peers: &Arc<Peers>,
     ) -> Result<()> {
         self.check_some_store_works(peers).await?;
         let (started, mut progress) = (Instant::now(), self.progress.subscribe());
+        let (bytes, decoded) = (rows.size(), rows.decoded_bytes());
+        let is_far_behind = |stamp| self.backlogs.lock().of(decoded).is_too_long_after(stamp);
         loop {
             progress.mark_unchanged();
             let (replicas, heard) =
                 (self.partition.lock().replicas.len(), self.peer_strains(peers));
+            let own = self.strain();
+            let reached = reached_by_majority(heard.iter().chain(&own), replicas);
+            let has_straggler = heard
+                .iter()
+                .chain(&own)
+                .any(|it| is_far_behind(it.last_write) && !it.is_out_of_room);
+            let gives_way = has_straggler && started.elapsed() < catch_up_delay(decoded);
             let pace =
                 |delay: Duration| delay.max(self.peer_strains.lock().pace(bytes, Instant::now()));
-            let own = self.strain();
             let are_all_full =
                 heard.iter().chain(&own).map(|it| it.awaits_flush).min() == Some(true);
             let (kind, why, patience) = match delay(own, heard, replicas) {
                 Ok(_) if are_all_full => {
                     (ErrorKind::Overloaded, "is too far behind with flushing", FLUSH_PATIENCE)
                 }
+                Ok(_) if reached.is_some_and(is_far_behind) => {
+                    (ErrorKind::Overloaded, "is too far behind with applying", FLUSH_PATIENCE)
+                }
+                Ok(_) if gives_way => (ErrorKind::Overloaded, "has a straggler", Duration::MAX),
                 Ok(delay) => match pace(delay) {
                     Duration::ZERO => return Ok(()),
                     delay => return tokio::time::sleep(delay).map(Ok).await,
@@ -123,6 +173,24 @@ impl Replica {
                 return Err(kind.error(format!("partition {} {why}", self.id)));
             }
             let _ = tokio::time::timeout(ASK_EVERY / 10, progress.changed()).await;
+        }
+    }
+
+    /// Waits a while for a majority that is far behind with large writes. Says whether it still is, and has moved.
+    pub(super) async fn is_majority_catching_up(self: &Arc<Self>, peers: &Arc<Peers>) -> bool {
+        let (started, mut first) = (Instant::now(), None);
+        loop {
+            let (replicas, heard) =
+                (self.partition.lock().replicas.len(), self.peer_strains(peers));
+            let reached = reached_by_majority(heard.iter().chain(&self.strain()), replicas);
+            let is_far_behind =
+                |&stamp: &Stamp| self.backlogs.lock().large.is_too_long_after(stamp);
+            let Some(reached) = reached.filter(is_far_behind) else { return false };
+            let has_moved = reached > *first.get_or_insert(reached);
+            if has_moved || started.elapsed() > FLUSH_PATIENCE {
+                return has_moved;
+            }
+            tokio::time::sleep(ASK_EVERY / 10).await;
         }
     }
 
@@ -153,6 +221,7 @@ impl Replica {
             is_far_behind: self.group.status().borrow().wants_release,
             room_for_series: super::cardinality::room(),
             awaits_flush: self.awaits_flush.load(Ordering::Relaxed),
+            last_write: self.store.view().last_write(),
         })
     }
 
@@ -168,9 +237,11 @@ impl Replica {
 
     /// The latest answers. Nobody waits for new ones.
     fn peer_strains(self: &Arc<Self>, peers: &Arc<Peers>) -> Vec<Strain> {
-        let mut known = self.peer_strains.lock();
-        let every =
-            if self.awaits_flush.load(Ordering::Relaxed) { ASK_EVERY / 10 } else { ASK_EVERY };
+        let (mut known, backlogs) = (self.peer_strains.lock(), self.backlogs.lock());
+        let seems_behind = |it: &Strain| backlogs.large.is_too_long_after(it.last_write);
+        let is_urgent =
+            self.awaits_flush.load(Ordering::Relaxed) || known.answers.iter().any(seems_behind);
+        let every = if is_urgent { ASK_EVERY / 10 } else { ASK_EVERY };
         if known.asked.is_none_or(|asked| asked.elapsed() > every) {
             known.asked = Some(Instant::now());
             let (replica, peers) = (self.clone(), peers.clone());
@@ -195,6 +266,22 @@ impl Replica {
             known.answers.push(strain);
         }
     }
+}
+
+/// The last write of the store that sets the pace. One that is slow never does, unless no other is in service.
+fn reached_by_majority<'a>(
+    strains: impl Iterator<Item = &'a Strain>,
+    replicas: usize,
+) -> Option<Stamp> {
+    let mut stamps = Vec::from_iter(strains.map(|it| it.last_write));
+    stamps.sort_by(|one, other| other.cmp(one));
+    stamps.get((replicas / 2).min(stamps.len().saturating_sub(2))).copied()
+}
+
+/// How long a write of this decoded size gives way to one store that has a long backlog.
+fn catch_up_delay(bytes: usize) -> Duration {
+    let delay = Duration::from_secs_f64(bytes as f64 / CATCH_UP_DECODED_BYTES_A_SECOND);
+    if bytes < LARGE_FROM { Duration::ZERO } else { delay.min(LONGEST_LARGE_DELAY) }
 }
 
 /// How long to delay a write, or how to refuse it. A store that has not answered is no help.
@@ -233,6 +320,22 @@ mod tests {
         assert_eq!(waits(true, 2_000_000, 0), [0, 0, 500, 1000, 1000]);
         assert_eq!(waits(true, 200_000, 0), [0; 5]);
         assert_eq!(waits(true, 2_000_000, 500), [0; 5]);
+    }
+
+    #[test]
+    fn one_slow_store_does_not_set_the_pace_unless_it_is_the_only_one() {
+        for (case, stamps, expected) in [
+            ("one is slow", &[1, 9, 8][..], Some(8)),
+            ("two are", &[1, 9, 2], Some(2)),
+            ("one is, and another is out of service", &[1, 9], Some(9)),
+            ("one is, and so is a newcomer", &[1, 9, 8, 0], Some(8)),
+            ("only one is in service", &[1], Some(1)),
+            ("none is", &[], None),
+        ] {
+            let strain = |&stamp: &i64| Strain { last_write: Stamp(stamp), ..Strain::default() };
+            let strains = Vec::from_iter(stamps.iter().map(strain));
+            assert_eq!(reached_by_majority(strains.iter(), 3), expected.map(Stamp), "{case}");
+        }
     }
 
     #[test]

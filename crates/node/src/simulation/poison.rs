@@ -1,12 +1,13 @@
 //! An entry that no replica can apply. No client is known to be able to log one, so it is made below SQL.
 
 use std::env;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 use trefoil_catalog::Change;
-use trefoil_model::{NodeId, PartitionId, ReplicaState, Rows};
+use trefoil_model::{NodeId, PartitionId, ReplicaState, Rows, Stamp, TagColumn};
 use trefoil_query::{Cluster, find_problems};
 
 use super::clients::{self, Clients};
@@ -21,7 +22,7 @@ const TABLE: &str = "poisoned";
 const POISONED: u32 = 0;
 const SOUND: u32 = 1;
 
-static PANICS: OnceLock<PartitionId> = OnceLock::new();
+static PANICS: Mutex<Option<PartitionId>> = Mutex::new(None);
 
 pub fn is_wanted() -> bool {
     env::var_os(WANTED).is_some()
@@ -29,7 +30,7 @@ pub fn is_wanted() -> bool {
 
 /// Stands in for a bug in applying.
 pub(crate) fn panic_if_poisoned(partition: PartitionId) {
-    if PANICS.get() == Some(&partition) {
+    if *PANICS.lock() == Some(partition) {
         // This passes by the hook that ends the run.
         std::panic::resume_unwind(Box::new("a bug"));
     }
@@ -61,6 +62,19 @@ async fn have_failed(world: &World, clients: Clients, partitions: &[PartitionId]
     (failed == partitions && told.count() == partitions.len()).then_some(())
 }
 
+/// Succeeds if all three replicas have it.
+async fn has_second_write(world: &World, clients: Clients, partition: PartitionId) -> Option<()> {
+    let mut holders = 0;
+    for machine in &world.machines {
+        let read = |node: Arc<RunningNode>| async move {
+            let view = node.cluster.view(partition, None).await.ok()?;
+            clients::scan(&view, Stamp(i64::MAX - 1))?.receipts.contains(&2).then_some(())
+        };
+        holders += clients.on(machine.id, read).await.iter().count();
+    }
+    (holders == 3).then_some(())
+}
+
 pub async fn tell(world: &'static World, clients: Clients) {
     let wanted = env::var(WANTED).expect("it is wanted");
     let write = |shard, spoil| clients.on(NodeId(1), move |node| write(node, shard, spoil));
@@ -70,8 +84,19 @@ pub async fn tell(world: &'static World, clients: Clients) {
     clients.on(NodeId(1), create).await.expect("a table can be created in fair weather");
     let partition = write(POISONED, |_| {}).await.expect("it can be written in fair weather");
     if wanted == "panic" {
-        PANICS.set(partition).expect("there is one story in a process");
+        *PANICS.lock() = Some(partition);
         write(POISONED, |_| {}).await;
+    } else if wanted == "mended" {
+        // The first write must not be the one that fails.
+        sleep(ms(1000)).await;
+        *PANICS.lock() = Some(partition);
+        let second = |rows: &mut Rows| {
+            *rows = clients::rows(&clients::table(TABLE), &[(0, POISONED)], 2).expect("they fit")
+        };
+        write(POISONED, second).await.expect("the log takes it");
+    } else if wanted == "garbled" {
+        let short_tag = |rows: &mut Rows| rows.tags.push(TagColumn::default());
+        write(POISONED, short_tag).await.expect("the log takes it");
     } else {
         let floats = |rows: &mut Rows| {
             rows.values[0] = Arc::new(Float64Array::from(vec![0.5; rows.len()])) as ArrayRef;
@@ -80,6 +105,10 @@ pub async fn tell(world: &'static World, clients: Clients) {
     }
 
     let all = [partition; 3];
+    let restart_all = || {
+        world.machines.iter().for_each(|machine| machine.crash(&world.checker));
+        world.machines.iter().for_each(|machine| machine.start(false));
+    };
     for _ in 0..2 {
         world.insist("the failure of its replicas", || have_failed(world, clients, &all)).await;
         world.insist("a write to another table", || clients.write_everywhere()).await;
@@ -88,11 +117,18 @@ pub async fn tell(world: &'static World, clients: Clients) {
         sleep(ms(3000)).await;
         let outcome = write(POISONED, |_| {}).await;
         assert_eq!(outcome, None, "a write was acknowledged that no replica would ever apply");
-        world.machines.iter().for_each(|machine| machine.crash(&world.checker));
-        world.machines.iter().for_each(|machine| machine.start(false));
+        restart_all();
     }
     world.insist("a write after a restart", || clients.write_everywhere()).await;
 
+    if wanted == "mended" {
+        *PANICS.lock() = None;
+        restart_all();
+        world.insist("a write", || async { write(POISONED, |_| {}).await.map(drop) }).await;
+        return world
+            .insist("the entry's rows", || has_second_write(world, clients, partition))
+            .await;
+    }
     if wanted == "passed" {
         let is_back = || async {
             have_failed(world, clients, &[]).await?;
@@ -115,6 +151,18 @@ fn an_entry_that_no_replica_can_apply_fails_only_its_partition() {
     let panics = endure_all(3..6, |command| _ = command.env(WANTED, "panic"));
     let failures = Vec::from_iter(misfits.into_iter().chain(panics).filter_map(Result::err));
     assert_eq!(failures, [""; 0]);
+}
+
+#[test]
+fn rows_that_do_not_decode_fail_their_partition_like_any_other_such_entry() {
+    let outcomes = endure_all(0..2, |command| _ = command.env(WANTED, "garbled"));
+    assert_eq!(Vec::from_iter(outcomes.into_iter().filter_map(Result::err)), [""; 0]);
+}
+
+#[test]
+fn a_restart_on_mended_code_applies_the_entry_that_had_failed() {
+    let outcomes = endure_all(0..2, |command| _ = command.env(WANTED, "mended"));
+    assert_eq!(Vec::from_iter(outcomes.into_iter().filter_map(Result::err)), [""; 0]);
 }
 
 #[test]

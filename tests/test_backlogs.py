@@ -1,0 +1,86 @@
+"""Writers go at the pace of a majority's stores, however well their writes compress."""
+
+import psycopg
+
+from harness import eventually, wait_until
+from harness.container import MIB
+from harness.waiting import is_passing
+from test_failing_calls import fsyncs, pytestmark
+from test_large_writes import NOTES
+
+ROWS, NOTE_BYTES = 1000, 20_000
+
+
+def one_partition(cluster):
+    cluster.sql(f"{NOTES} WITH (shards = 1)")
+    eventually(lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 1, '')"))
+    cluster.settle()
+
+
+def overwrite(node, version):
+    """It takes 20 MB in a store, and next to nothing in the log."""
+    note = f"g || repeat('{version % 10}', {NOTE_BYTES})"
+    node.sql(f"INSERT INTO t SELECT timestamptz '2026-06-01', g, {note} FROM generate_series(1, {ROWS}) g")
+
+
+def test_large_overwrites_are_held_back_while_most_replicas_are_far_behind(unstarted, fsyncs):
+    limit, saved, leaders = 16 * MIB, 0, set()
+    cluster = unstarted(log_limit=limit, buffer="16KiB").start(fsyncs.env)
+    one_partition(cluster)
+
+    def replicas():
+        found = eventually(lambda: cluster.replicas("t"))
+        leaders.update(it.node for it in found if it.leader)
+        return found
+
+    def is_held_back():
+        nonlocal saved
+        refusal = ""
+        replicas()
+        try:
+            overwrite(cluster, saved)
+            saved += 1
+        except psycopg.Error as error:
+            # A busy host may refuse a write for other reasons.
+            if not is_passing(error):
+                raise
+            refusal = str(error)
+        slow = [it for it in replicas() if it.node != 1]
+        # The log has entries of its own, too.
+        owed = min(saved, *(it.committed_index - it.applied_index if it.applied_index else 0 for it in slow))
+        # Each leader counts its own writes, and a busy host may move the lead.
+        assert owed * ROWS * NOTE_BYTES <= 10 * limit * max(len(leaders), 1)
+        return "too far behind with applying" in refusal
+
+    # These two stop applying within the first write, however fast the host is and whichever node leads.
+    with fsyncs.hanging("*/node-[23]/*.segment"):
+        wait_until(is_held_back, "a write is refused")
+        eventually(lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 0, 'a small write passes')"))
+    eventually(lambda: overwrite(cluster, 7))
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t WHERE right(note, 1) = '7'")) == ROWS
+
+
+def test_one_replica_that_is_far_behind_stops_no_large_overwrites(unstarted, fsyncs):
+    cluster = unstarted(buffer="16KiB").start(fsyncs.env)
+    one_partition(cluster)
+    with fsyncs.hanging("*/node-3/*.segment"):
+        for version in range(10):
+            eventually(lambda: overwrite(cluster, version))
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t WHERE right(note, 1) = '9'")) == ROWS
+
+
+def test_a_damaged_replica_is_repaired_from_peers_that_are_always_behind(cluster):
+    one_partition(cluster)
+    cluster.sql("CHECKPOINT")
+    [victim] = [it for it in eventually(lambda: cluster.replicas("t")) if it.node == 3]
+    # That is longer than both peers wait, one after the other, until they have what a borrower asks for.
+    for node in cluster.nodes[:2]:
+        (node.data / "apply-delay").write_text("12000")
+        wait_until(lambda: "apply-delay" in node.log(), f"{node} lags")
+    write = lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 2, '')")
+    eventually(write)
+    for segment in cluster.folder_of(victim).glob("*.segment"):
+        segment.write_bytes(bytes(segment.stat().st_size))
+    # To replace a row, it must read the old one.
+    eventually(lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 1, 'new')"))
+    wait_until(lambda: write() or "copied partition" in cluster.node(3).log(), "it has copied a peer")
