@@ -23,4 +23,7 @@ leader is at work, so that its own next query does not fail. A statement of over
 an upload of over 64 MiB is cut sooner instead. A load of over 16 MiB for several partitions is encoded twice.
 
 **Review.** An independent review found [two ways to see some of the parts](bug-part-of-a-write-was-seen.md), which are mended. It overwrote a partition in a loop, with writes of six parts, while it killed nodes, damaged their files,
-verified, took backups, and read fresh and stale snapshots. That found [an older bug in scans](bug-scan-ended-at-hidden-text.md). It read the paths of salvage, of resent writes and of the overdraft. No simulation has writes in parts.
+verified, took backups, and read fresh and stale snapshots. That found [an older bug in scans](bug-scan-ended-at-hidden-text.md). It read the paths of salvage, of resent writes and of the overdraft.
+
+A later review compared three nodes with a model, row for row, through some hundreds of writes in parts, by Flight SQL, `COPY` and `INSERT ... SELECT`, amid deletions, added columns, kills, pauses and lost files. It also read snapshots that were taken during those writes.
+It found nothing. The simulation now has [writes in parts](../crates/node/src/simulation/parts.rs) too, in its storms and its recoveries.

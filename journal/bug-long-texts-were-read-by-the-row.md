@@ -9,3 +9,6 @@
 **The test.** `test_long_texts_are_aggregated_and_filtered_within_a_nodes_memory`.
 
 **The cost.** A panel over a text value reads the edges of its window at each refresh.
+
+**Review.** An independent review held scans, filters, limits, windows, joins and aggregates of texts of up to 1.5 MB against a model, on three layouts and at old snapshots, amid overwrites, deletions, added columns, kills and repairs.
+No answer was wrong. It added the store's `long_texts_in_parts_follow_the_model_through_deletions_and_added_columns`, and read the stand-in for a lost limit or a changed order.

@@ -58,6 +58,11 @@ Reviews of 860ddf4 listed faults that they suspected from reading, or saw once a
 
 | suspected | outcome |
 | --- | --- |
+| A series file of over 4 GiB could be written and not read back. | True, and [fixed](bug-writes-larger-than-they-were-sent.md): a section may have any length (`a_section_may_be_longer_than_4_gib`). No whole file of that size was tried. A partition's series may take a third of `--memory`, so it would take a node of over 24 GiB. |
+| Salvaging could overwrite a live segment through a link that an earlier copy had left. | Reproduced and [fixed](bug-salvage-overwrites-a-live-segment.md) (`test_salvaging_spares_a_segment_that_an_earlier_copy_left_a_link_to`). |
+| A backfill of one column of 120 by Flight SQL would destroy a partition, as the `COPY` did. | [Fixed](bug-writes-larger-than-they-were-sent.md) with it, for every way in (`test_one_column_of_a_wide_table_is_filled_within_a_nodes_memory`). |
+| A replica's statistics waited for the lock of its dictionary, and so stopped the threads that answer peers while long tags were hashed. | They still take that lock. But [a tag has at most 4,096 bytes](bug-long-tags-and-names.md), and the lock is held for 1,024 rows, so the wait is for 4 MiB of text a tag where it was 8 GiB. This was only read. |
+| Under a container's limit, a small `COPY` of many series into a wide table would kill every replica's node at each start. | Summaries are [added up some at a time](bug-flushes-and-merges-outside-the-budget.md). `test_many_series_of_a_wide_table_are_summarised_within_a_nodes_memory` restarts a node that is killed at a limit. |
 
 ## Memory and limits
 

@@ -181,7 +181,8 @@ impl Clients {
             sleep(up_to(ms(any(&[0, 0, 0, 0, 1500])))).await;
             let number = checker.sent(partitions.iter().map(|&at| Cell::Partition(at)).collect());
             let rows = rows(&entry.table, &partitions, number).expect("they fit the table");
-            checker.ended(number, node.cluster.write(&snapshot, entry.id, rows.into()).await)
+            let rows = super::parts::gather(&entry.table, rows);
+            checker.ended(number, node.cluster.write(&snapshot, entry.id, rows).await)
         };
         self.on(self.0.any_machine().id, write).await
     }
@@ -235,6 +236,7 @@ impl Clients {
             scans.extend(partition.nodes().map(|node| async move {
                 let read = |replica: Arc<RunningNode>| async move {
                     let view = replica.cluster.view(id, Some(threshold)).await.ok()?;
+                    checker.count_if(view.unfinished_write().is_some(), "views within a write");
                     let content = scan(&view, stamp)?;
                     let all = || {
                         failing_calls::suspended(|| scan(&view, LAST_STAMP))
@@ -271,6 +273,10 @@ pub fn scan(view: &View, at: Stamp) -> Option<Content> {
     let morsels = match view.scan(at, &Filter::default(), &[2, 3]) {
         // Wild clocks can move the horizon by years.
         Err(error) if error.kind == ErrorKind::SnapshotTooOld => return None,
+        // A number that was never issued may lie within a write.
+        Err(error) if error.kind == ErrorKind::InvalidParameter && super::parts::are_wanted() => {
+            return None;
+        }
         Err(error) if failing_calls::explain(&error.message) => return None,
         morsels => morsels.expect("a view can be scanned"),
     };

@@ -6,7 +6,7 @@
 //! clients see. Then the faults end, and the cluster must serve again.
 //!
 //! In storms of another kind, an operator is `replacing` disks as soon as the cluster says that it is safe.
-//! In a third kind there are `failing_calls` on files too.
+//! In a third kind there are `failing_calls` on files too. In a fourth, writes come in `parts`.
 //!
 //! | replaced | by |
 //! | --- | --- |
@@ -35,6 +35,7 @@ mod laggards;
 mod machine;
 mod network;
 mod orders;
+mod parts;
 mod poison;
 mod proxies;
 mod recoveries;

@@ -38,7 +38,7 @@ use super::{alterations, endure_all, restores, seeds_to_run};
 use crate::disk::Disk;
 
 /// Set in a process whose seed is to be such a story.
-const WANTED: &str = "TREFOIL_SIMULATED_RECOVERIES";
+pub const WANTED: &str = "TREFOIL_SIMULATED_RECOVERIES";
 const SEEDS: std::ops::Range<u64> = 0..60;
 /// A few more stories are aimed at a recovery within an epoch. By chance it comes once in 30 stories or so,
 /// and any change of timing could leave the others without one.

@@ -100,6 +100,14 @@ fn formula(grouping: &mut Grouping, name: &str, column: usize) -> usize {
     grouping.formulas.len() - 1
 }
 
+/// An aggregate that reads every row of a column, of any type.
+pub fn total_of(column: usize) -> Grouping {
+    let mut grouping = Grouping::default();
+    let of = Operand::Formula(formula(&mut grouping, "total", column));
+    let function = Function::Call { needs_only_latest: false };
+    Grouping { measures: vec![Measure { function, of, only: None }], ..grouping }
+}
+
 fn numbers(table: &Table) -> Vec<usize> {
     table.values.iter().copied().filter(|&at| table.columns[at].ty.arrow().is_numeric()).collect()
 }

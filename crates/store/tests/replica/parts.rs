@@ -1,14 +1,16 @@
 //! Writes that are applied a part at a time, and that leave out columns.
 
+use std::ops::Range;
+
 use rand::prelude::*;
-use trefoil_model::{ErrorKind, Filter, Stamp};
-use trefoil_store::{Replica, Write};
+use trefoil_model::{ColumnType, Deletion, ErrorKind, Filter, Stamp};
+use trefoil_store::{Cache, Delete, Options, Replica, Write};
 
 use crate::aggregates::{aggregate, rows};
-use crate::groupings::{expected, panel};
+use crate::groupings::{expected, panel, total_of};
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, position, scan, stage};
-use crate::random::Random;
+use crate::random::{Random, every_type};
 
 /// Rows of few keys, so that parts replace one another's. Some columns are null in all of them.
 fn part(random: &mut Random, model: &Model) -> Vec<Row> {
@@ -155,6 +157,134 @@ fn no_snapshot_has_some_parts_of_a_write_even_if_the_rest_is_lost() {
             }
             apply(&replica, index, &again, stamp);
             assert_eq!(found(stamp), model.expected(model.stamp(), &all, &columns));
+        }
+    }
+}
+
+/// A log in which an entry is a deletion or a write in parts.
+struct Log {
+    model: Model,
+    /// Each entry's writes in the model.
+    entries: Vec<Range<usize>>,
+}
+
+impl Log {
+    /// Appends a write, some of whose parts have more text than a batch, a block or a plot may take.
+    fn write(&mut self, random: &mut Random) {
+        let first = self.model.log.len();
+        for _ in 0..random.rng.random_range(1..4) {
+            let mut rows = part(random, &self.model);
+            let (share, longest) =
+                *[(0.0, 1), (0.9, 200_000), (0.04, 3_000_000)].choose(&mut random.rng).unwrap();
+            for cell in rows.iter_mut().map(|row| &mut row[NOTE]) {
+                if let (Cell::Text(text), true) = (cell, random.rng.random_bool(share)) {
+                    text.push_str(&"x".repeat(random.rng.random_range(0..longest)));
+                }
+            }
+            random.sent.extend(rows.iter().step_by(10).cloned());
+            self.model.write(1, &rows);
+        }
+        self.entries.push(first..self.model.log.len());
+    }
+
+    fn delete(&mut self, random: &mut Random) {
+        let Filter { time, tags, .. } = random.filter(&self.model.table);
+        let counted_before = self.entries.last().map_or(0, Range::len);
+        self.model.delete(1, Deletion { time, tags, ..Deletion::default() }, counted_before);
+        self.entries.push(self.model.log.len() - 1..self.model.log.len());
+    }
+
+    fn apply(&self, replica: &Replica, until: Stamp) {
+        for (index, entry) in (1..).zip(&self.entries).skip(replica.applied().index.0 as usize) {
+            let parts = &self.model.log[entry.clone()];
+            match (self.model.deletions.get(&parts[0].id.sequence).cloned(), &parts[0]) {
+                (None, _) => apply(replica, index, parts, until),
+                (Some((rows, at)), &Write { id, stamp, .. }) if stamp <= until => {
+                    let counted = (at, replica.view().content_of(&rows, at, || true).unwrap());
+                    replica
+                        .apply_delete(position(index), stamp, &Delete { id, rows, counted })
+                        .unwrap();
+                }
+                _ => {}
+            }
+        }
+        replica.add_columns_of(&self.model.table);
+    }
+
+    /// Reads it as of any entry that it has finished.
+    fn check(&self, random: &mut Random, replica: &Replica, cache: &Cache) {
+        let (model, view, table) = (&self.model, replica.view(), &self.model.table);
+        let finished = &self.entries[..view.position().index.0 as usize];
+        let any = finished.choose(&mut random.rng);
+        for stamp in any.into_iter().chain(finished.last()).map(|it| model.stamp_at(it.end)) {
+            let (filter, columns) = (random.filter(table), Vec::from_iter(0..table.columns.len()));
+            let found = scan(table, &view, stamp, &filter, &columns).unwrap();
+            assert!(found == model.expected(stamp, &filter, &columns), "{stamp} {filter:?}");
+
+            let (filter, grouping, _) = panel(random, table);
+            for (filter, grouping) in [(filter, grouping), (Filter::default(), total_of(NOTE))] {
+                let totals = aggregate(&view, stamp, &filter, &grouping, Some(cache)).unwrap().0;
+                let wanted = expected(model, stamp, &filter, &grouping);
+                assert!(
+                    rows(totals, table, &grouping) == wanted,
+                    "{stamp} {filter:?} {grouping:?}"
+                );
+            }
+        }
+    }
+}
+
+/// The column of text in [`every_type`].
+const NOTE: usize = 5;
+
+#[test]
+fn long_texts_in_parts_follow_the_model_through_deletions_and_added_columns() {
+    for seed in seeds(0..4) {
+        println!("seed {seed}");
+        let (mut random, table) = (Random::new(seed), every_type());
+        let mut log = Log { model: Model::new(&table), entries: Vec::new() };
+        let homes = [(); 3].map(|()| {
+            let segment_bytes = *[2 << 20, 80 << 20].choose(&mut random.rng).unwrap();
+            (tempfile::tempdir().unwrap(), Options { segment_bytes, ..random.options() })
+        });
+        let reopen = |at: usize| open(homes[at].0.path(), &table, at, &homes[at].1).unwrap();
+        let (mut replicas, caches) =
+            ([0, 1, 2].map(reopen), [(); 3].map(|()| Cache::new(16 << 20)));
+        for _ in 0..16 {
+            match random.rng.random_range(0..10) {
+                0 => log.delete(&mut random),
+                1 => {
+                    let ty = [ColumnType::Float64, ColumnType::Text].choose(&mut random.rng);
+                    log.model.add_column(*ty.unwrap());
+                }
+                _ => log.write(&mut random),
+            }
+            for at in 0..3 {
+                log.apply(
+                    &replicas[at],
+                    Stamp(log.model.stamp().0 - random.rng.random_range(0..3)),
+                );
+                match random.rng.random_range(0..10) {
+                    0..3 => drop(replicas[at].flush().unwrap()),
+                    3 => {
+                        replicas[at].flush().unwrap();
+                        replicas[at].doze();
+                    }
+                    4 => while replicas[at].merge().unwrap() {},
+                    5 => drop(replicas[at].absorb_marks().unwrap()),
+                    6 => replicas[at] = reopen(at),
+                    7 => {
+                        let checkpoint = replicas[(at + 1) % 3].checkpoint().unwrap();
+                        replicas[at].install(stage(&checkpoint).path()).unwrap();
+                    }
+                    _ => log.check(&mut random, &replicas[at], &caches[at]),
+                }
+            }
+        }
+        for (replica, cache) in replicas.iter().zip(&caches) {
+            log.apply(replica, log.model.stamp());
+            log.check(&mut random, replica, cache);
+            assert_eq!(replica.view().audit().unwrap(), replicas[0].view().audit().unwrap());
         }
     }
 }
