@@ -77,10 +77,9 @@ def test_a_damaged_replica_is_repaired_from_peers_that_are_always_behind(cluster
     for node in cluster.nodes[:2]:
         (node.data / "apply-delay").write_text("12000")
         wait_until(lambda: "apply-delay" in node.log(), f"{node} lags")
-    write = lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 2, '')")
-    eventually(write)
     for segment in cluster.folder_of(victim).glob("*.segment"):
         segment.write_bytes(bytes(segment.stat().st_size))
     # To replace a row, it must read the old one.
     eventually(lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 1, 'new')"))
+    write = lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 2, '')")
     wait_until(lambda: write() or "copied partition" in cluster.node(3).log(), "it has copied a peer")
