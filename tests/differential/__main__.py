@@ -28,6 +28,7 @@ def main():
     parser.add_argument("--only-structures", action="store_true", help="only those beside PostgreSQL")
     parser.add_argument("--only-rules", action="store_true", help="only shapes that mislead an optimiser")
     parser.add_argument("--only-expressions", action="store_true", help="only scalar expressions")
+    parser.add_argument("--only-deletes", action="store_true", help="only DELETEs by such shapes")
     options = parser.parse_args()
 
     sizes = {
@@ -42,7 +43,9 @@ def main():
     only += [beside.StructureTrial] * options.only_structures
     only += [rules.RuleTrial] * options.only_rules
     only += [expressions.ExpressionTrial] * options.only_expressions
+    only += [rules.DeleteTrial] * options.only_deletes
     kinds = only or list(sizes)
+    sizes[rules.DeleteTrial] = rules.DeleteTrial.QUERIES
     each = sum(sizes[kind] for kind in kinds)
     seeds = range(options.seed, options.seed + math.ceil(options.queries / each))
     print(f"seeds {seeds[0]} to {seeds[-1]}; `--seed N` replays one", flush=True)

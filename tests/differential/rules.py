@@ -20,7 +20,6 @@ from .verdict import DIFFERENT, EQUAL, Failure, judge, reply
 WAYS = [("on", "auto"), ("on", "auto"), ("off", "auto"), ("off", "on")]
 #: More than two batches.
 MANY_ROWS = 17000
-SHARE_OF_DELETES = 0.1
 
 
 class RuleMaker(Maker):
@@ -148,6 +147,7 @@ class RuleMaker(Maker):
 
 class RuleTrial(StructureTrial):
     QUERIES = 200
+    SHARE_OF_DELETES = 0.1
 
     def __init__(self, urls, seed):
         super().__init__(urls, seed)
@@ -173,7 +173,7 @@ class RuleTrial(StructureTrial):
         client, zone = random.choice(self.clients), random.choice(ZONES)
         for connection in (self.oracle, client):
             connection.execute(f"SET TimeZone = '{zone}'")
-        attempt = self.delete if random.random() < SHARE_OF_DELETES else self.ask
+        attempt = self.delete if random.random() < self.SHARE_OF_DELETES else self.ask
         sql, verdicts = attempt(random, client)
         way, verdict = next((it for it in verdicts if it[1].kind == DIFFERENT), verdicts[0])
         verdict.count(self.outcome.counts, "DELETEs" if attempt == self.delete else "queries")
@@ -224,3 +224,7 @@ class RuleTrial(StructureTrial):
     @staticmethod
     def choose(client, way):
         client.execute("SET trefoil.plan_cache = {}; SET trefoil.distribute = '{}'".format(*way))
+
+
+class DeleteTrial(RuleTrial):
+    SHARE_OF_DELETES = 1
