@@ -55,6 +55,10 @@ impl Prepared {
         let signature = session.prepare(&statement, &declared).await?;
         signature.schema.as_deref().map(check_width).transpose()?;
         check_lacking_types(&statement, &given, &signature)?;
+        for ty in spelling::COMPARED_AS_TEXT.iter().filter(|&ty| given.contains(&Some(ty.clone())))
+        {
+            check_lends_no_type(session, &statement, ty, &given, &signature).await?;
+        }
         let parameter = |at: usize| match (given.get(at), signature.parameters.get(at)) {
             (Some(Some(given)), _) => given.clone(),
             (_, inferred) => inferred.map_or(Type::TEXT, types::postgres),
@@ -107,11 +111,46 @@ fn check_lacking_types(
     if (0..given.len()).all(|at| needs_cast(at).is_none()) {
         return Ok(());
     }
-    let Some(ty) = statement.parameters_not_cast_to_text()?.into_iter().find_map(needs_cast) else {
+    let uncast = statement.parameters_not_cast_to_text()?.into_iter().find_map(needs_cast);
+    uncast.map_or(Ok(()), |ty| Err(needs_a_cast(ty)))
+}
+
+/// Refuses parameters of a type that is held as text, if anything else would take that type from them.
+///
+/// PostgreSQL reads the literal in `$1 = 'A0EE...'` as a UUID too. To find such places, the statement is
+/// prepared once more with booleans for those parameters. A literal then cannot be read, and an untyped
+/// parameter or a column of the answer gets another type.
+async fn check_lends_no_type(
+    session: &Session,
+    statement: &Statement,
+    ty: &Type,
+    given: &[Option<Type>],
+    signature: &Signature,
+) -> Result<()> {
+    let is_one = |at: usize| given.get(at).and_then(Option::as_ref) == Some(ty);
+    if !statement.parameters_not_cast_to_text()?.into_iter().any(is_one) {
         return Ok(());
+    }
+    let stand_in = if ty.name().starts_with('_') { &Type::BOOL_ARRAY } else { &Type::BOOL };
+    let declare = |at| types::arrow(if is_one(at) { stand_in } else { given[at].as_ref()? });
+    let declared = Vec::from_iter((0..given.len()).map(declare));
+    let lends = match session.prepare(statement, &declared).await {
+        Ok(other) => {
+            let differs =
+                |at| !is_one(at) && other.parameters.get(at) != signature.parameters.get(at);
+            other.schema != signature.schema || (0..signature.parameters.len()).any(differs)
+        }
+        Err(error) if error.kind == ErrorKind::InvalidText => true,
+        // The parameter meets a text.
+        Err(error) if ["42", "0A"].contains(&&error.kind.sqlstate()[..2]) => false,
+        Err(error) => return Err(error),
     };
+    if lends { Err(needs_a_cast(ty)) } else { Ok(()) }
+}
+
+fn needs_a_cast(ty: &Type) -> Error {
     let error = ErrorKind::Unsupported.error(format!("the type {ty} is not supported here"));
-    Err(error.with_hint("Cast the parameter to text, as in $1::text."))
+    error.with_hint("Cast the parameter to text, as in $1::text.")
 }
 
 pub(super) struct Portal {

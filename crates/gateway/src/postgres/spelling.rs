@@ -16,6 +16,10 @@ use trefoil_scalar::Numeric;
 pub(super) const ONLY_FOR_CASTS: &[Type] =
     &[Type::JSON, Type::JSONB, Type::XML, Type::INET, Type::CIDR];
 
+/// Types that compare as their text does, but have their own way to read a literal.
+pub(super) const COMPARED_AS_TEXT: &[Type] =
+    &[Type::UUID, Type::UUID_ARRAY, Type::NAME, Type::NAME_ARRAY, Type::CHAR, Type::CHAR_ARRAY];
+
 /// A node reads a `jsonb` itself, and reads each part of it once for each level above that.
 const MAX_JSONB_BYTES: usize = 4 << 20;
 const MAX_JSONB_DEPTH: usize = 64;
