@@ -3,7 +3,8 @@
 //! Leaves deal with most failures by themselves. Two are beyond them: a replica that is lost in the
 //! middle of a long reply, and a lost stage. The whole query is then routed and run again, at the same
 //! snapshot, and leaves out the rows that have been [sent](crate::sent), so nobody can tell. One whose
-//! many lanes had too little memory each to spill is run again too, with only one.
+//! many lanes had too little memory each to spill is run again too, with only one, and so is one that ran
+//! out of memory and has a plan that [needs less](low_memory).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,7 +39,7 @@ use crate::plan::size::{self, Size};
 use crate::plan::statement::Wanted;
 use crate::plan::states::ZoneStates;
 use crate::plan::table::UserTable;
-use crate::plan::{native, subqueries, table, tag_lookup};
+use crate::plan::{low_memory, native, subqueries, table, tag_lookup};
 use crate::sent::Sent;
 use crate::stages::{self, Staging};
 use crate::{Answer, Distribute, Snapshot, bounded, memory};
@@ -63,7 +64,7 @@ pub(crate) struct Execution {
     /// Whether the store is offered the aggregates that it can work out. It may decline.
     pub native: bool,
     pub rewrites: Rewrites,
-    /// Whether its lanes have left one another too little memory to spill, so that it has only one.
+    /// Whether it has run out of memory, so that it has only one lane, and a plan for [`low_memory`].
     pub one_lane: bool,
 }
 
@@ -71,7 +72,6 @@ pub(crate) struct Execution {
 struct Attempt {
     routes: Vec<Arc<Route>>,
     class: Class,
-    size: Size,
     staging: Option<Staging>,
     plan: Arc<dyn ExecutionPlan>,
     task: Arc<TaskContext>,
@@ -298,8 +298,10 @@ impl Execution {
             ..2 => None,
             _ => Some(self.host.staging(nodes, &self.states.zone).await?),
         };
+        let frugal = self.one_lane.then(|| low_memory::state(&self.states));
         let (state, mut task) = match (&staging, size) {
             (Some(staging), _) => (&staging.state, staging.state.task_ctx()),
+            (None, _) if let Some(state) = &frugal => (state, state.task_ctx()),
             (None, Size::Narrow) => (&self.states.narrow, self.states.task.clone()),
             (None, _) => (&self.states.wide, self.states.task.clone()),
         };
@@ -315,19 +317,11 @@ impl Execution {
             |error: &DataFusionError| matches!(error.find_root(), DataFusionError::Plan(_));
         if size != Size::Narrow && physical.as_ref().is_err_and(is_rejected) {
             let state = &self.states.narrow;
-            (size, staging, task) = (Size::Narrow, None, self.states.task.clone());
+            (staging, task) = (None, self.states.task.clone());
             physical = state.query_planner().create_physical_plan(&plan, state).await;
         }
         let plan = if staging.is_some() { physical } else { physical.and_then(with_stand_ins) };
-        Ok(Attempt {
-            routes,
-            class,
-            size,
-            staging,
-            plan: plan.map_err(from_datafusion)?,
-            task,
-            key,
-        })
+        Ok(Attempt { routes, class, staging, plan: plan.map_err(from_datafusion)?, task, key })
     }
 
     fn allows_many_rows(&self, plan: &LogicalPlan) -> bool {
@@ -483,13 +477,16 @@ impl Cursor {
         let (Attempt { routes, staging, .. }, host) = (&self.attempt, &self.execution.host);
         let nodes = staging.as_ref().map(|staging| staging.nodes.clone());
         host.refresh(routes).await?;
-        let is_crowded = self.attempt.size != Size::Narrow && memory::is_for_spilling(&error);
+        let can_do_with_less = memory::is_for_spilling(&error)
+            || error.kind == ErrorKind::OutOfMemory && low_memory::helps(&self.plan);
+        let is_crowded = can_do_with_less && !self.execution.one_lane;
         let has_sent = self.sent.rows() > 0;
         let is_interrupted = routes.iter().any(|route| route.tally.get().interrupted);
         let would_differ = || self.attempt.key.is_none() && draws_lots(&self.plan);
         let curable = match nodes {
-            _ if has_sent && (error.kind != ErrorKind::Unavailable || would_differ()) => false,
+            _ if has_sent && would_differ() => false,
             _ if is_crowded => true,
+            _ if has_sent && error.kind != ErrorKind::Unavailable => false,
             // Some plans cannot be shipped, which shows as any of several errors.
             Some(_) => !matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::DivisionByZero),
             None => is_interrupted,
@@ -529,7 +526,9 @@ impl Cursor {
         tracing::info!(%error, "running a query again");
         self.execution.one_lane |= is_crowded;
         self.attempt = self.execution.attempt(&self.plan).await?;
+        // A node's own pool has other queries' memory too.
         while is_crowded
+            && host.is_worker()
             && self.attempt.task.memory_pool().reserved() > 0
             && began.elapsed() < STOPPING
         {

@@ -77,6 +77,21 @@ impl QueryMemory {
         self.loan.iter().for_each(|(_, borrowed)| *borrowed.lock() = 0);
     }
 
+    /// Grows an operator's memory. Unless it `is_spared`, one that can spill is refused early.
+    fn grant(&self, reservation: &MemoryReservation, more: usize, is_spared: bool) -> Result<()> {
+        let (operator, bytes) = (reservation.consumer(), reservation.size().saturating_add(more));
+        // An analyst's query may have hundreds of small operators, which must not crowd out panels.
+        let kept = if bulk::class() == Class::Analyst { self.capacity / 32 } else { 0 };
+        let spills = operator.can_spill() && !is_spared;
+        let ceiling = ceiling(self.capacity, bytes, spills).min(self.capacity - kept);
+        if self.take(more, ceiling) {
+            return Ok(());
+        }
+        let (name, bytes) = (operator.name(), human_readable_size(bytes));
+        let purpose = if operator.can_spill() { TO_SPILL } else { "" };
+        Err(resources_datafusion_err!("{name} cannot have {bytes}{purpose}: {self}"))
+    }
+
     /// Brings the loan to within two steps of what is used, and says whether the node agreed.
     fn adjust_loan(&self, ceiling: usize) -> bool {
         let Some((lender, borrowed)) = &self.loan else { return true };
@@ -137,19 +152,8 @@ impl MemoryPool for QueryMemory {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
-        let (operator, bytes) = (reservation.consumer(), reservation.size().saturating_add(more));
-        // An analyst's query may have hundreds of small operators, which must not crowd out panels.
-        let kept = if bulk::class() == Class::Analyst { self.capacity / 32 } else { 0 };
         // An operator that holds nothing cannot make room by spilling, and needs one batch to go on.
-        let is_first_batch = reservation.size() == 0 && bytes <= self.capacity / 8;
-        let spills = operator.can_spill() && !is_first_batch;
-        let ceiling = ceiling(self.capacity, bytes, spills).min(self.capacity - kept);
-        if self.take(more, ceiling) {
-            return Ok(());
-        }
-        let (name, bytes) = (operator.name(), human_readable_size(bytes));
-        let purpose = if operator.can_spill() { TO_SPILL } else { "" };
-        Err(resources_datafusion_err!("{name} cannot have {bytes}{purpose}: {self}"))
+        self.grant(reservation, more, reservation.size() == 0 && more <= self.capacity / 8)
     }
 
     fn reserved(&self) -> usize {
@@ -158,6 +162,48 @@ impl MemoryPool for QueryMemory {
 
     fn memory_limit(&self) -> MemoryLimit {
         MemoryLimit::Finite(self.capacity)
+    }
+}
+
+/// The pool, for a query that has run out of memory and now has one lane. Replicas' replies may fill all
+/// the part that is for spilling, so each of its few operators can have an eighth of the pool, or one batch, beyond that.
+#[derive(Debug)]
+pub(crate) struct LastResort(pub Arc<QueryMemory>);
+
+impl fmt::Display for LastResort {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl MemoryPool for LastResort {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, more: usize) {
+        self.0.grow(reservation, more);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, less: usize) {
+        self.0.shrink(reservation, less);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
+        let held = reservation.size();
+        self.0.grant(
+            reservation,
+            more,
+            held == 0 || held.saturating_add(more) <= self.0.capacity / 8,
+        )
+    }
+
+    fn reserved(&self) -> usize {
+        self.0.reserved()
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        self.0.memory_limit()
     }
 }
 

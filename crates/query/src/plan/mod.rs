@@ -22,6 +22,7 @@ mod identity;
 pub(crate) mod inputs;
 pub(crate) mod joins;
 pub(crate) mod logical;
+pub(crate) mod low_memory;
 mod monotone;
 pub(crate) mod native;
 pub(crate) mod origin;

@@ -1,4 +1,4 @@
-//! An operator that passes rows on unchanged, to make up for three failings of DataFusion's.
+//! An operator that passes rows on unchanged, to make up for four failings of DataFusion's.
 //!
 //! It drops a sort when it can prove that the rows are in order already, from what it knows of
 //! constants, equal columns and orders. Around windows, unions and joins that knowledge is wrong:
@@ -11,6 +11,8 @@
 //!
 //! And a nested loop join that runs out of memory reads its left side again, to spill it, and then
 //! loses or repeats the rows that have no match. So that side can be read only *once*.
+//!
+//! And a union reads all its branches at once. Where memory is short, they are read *in turn*.
 
 use std::fmt;
 use std::sync::Arc;
@@ -33,11 +35,11 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
-    ChildStats, ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan,
+    ChildStats, ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning,
     PlanProperties, ReplaceChildrenOptions, Statistics, StatisticsArgs,
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::leaf::LeafExec;
 
@@ -56,6 +58,8 @@ pub(crate) enum Duty {
     Reserve,
     /// Its rule runs last too.
     Once,
+    /// It has no rule of its own, and is only in plans for [little memory](super::low_memory).
+    InTurn,
 }
 
 impl PhysicalOptimizerRule for Duty {
@@ -64,6 +68,7 @@ impl PhysicalOptimizerRule for Duty {
             Self::Forget => forget(plan.transform_up(limit_before_projecting)?.data, true),
             Self::Reserve => self.below_each::<WindowAggExec>(plan),
             Self::Once => self.below_each::<NestedLoopJoinExec>(plan),
+            Self::InTurn => Ok(plan),
         }
     }
 
@@ -72,6 +77,7 @@ impl PhysicalOptimizerRule for Duty {
             Self::Forget => "forget_order",
             Self::Reserve => "reserve_for_windows",
             Self::Once => "read_once",
+            Self::InTurn => "read_in_turn",
         }
     }
 
@@ -141,10 +147,13 @@ fn is_top_k(plan: &Plan) -> bool {
 }
 
 impl Duty {
-    fn above(self, input: Plan) -> Plan {
+    pub(super) fn above(self, input: Plan) -> Plan {
         let known = PlanProperties::clone(input.properties());
         let properties = Arc::new(match self {
             Self::Forget => known.with_eq_properties(EquivalenceProperties::new(input.schema())),
+            Self::InTurn => known
+                .with_eq_properties(EquivalenceProperties::new(input.schema()))
+                .with_partitioning(Partitioning::UnknownPartitioning(1)),
             Self::Reserve | Self::Once => known,
         });
         Arc::new(RelayExec { duty: self, input, properties, was_read: AtomicBool::new(false) })
@@ -158,7 +167,7 @@ impl Duty {
         Ok(plan.transform_up(place)?.data)
     }
 
-    fn below(self, plan: Plan) -> Result<Plan> {
+    pub(super) fn below(self, plan: Plan) -> Result<Plan> {
         let input = plan.children()[0].clone();
         if input.downcast_ref::<RelayExec>().is_some_and(|relay| relay.duty == self) {
             return Ok(plan);
@@ -195,7 +204,7 @@ impl ExecutionPlan for RelayExec {
     }
 
     fn maintains_input_order(&self) -> Vec<bool> {
-        vec![self.duty != Duty::Forget]
+        vec![!matches!(self.duty, Duty::Forget | Duty::InTurn)]
     }
 
     fn benefits_from_input_partitioning(&self) -> Vec<bool> {
@@ -214,7 +223,7 @@ impl ExecutionPlan for RelayExec {
     }
 
     fn child_stats_requests(&self, lane: Option<usize>) -> Vec<ChildStats> {
-        vec![ChildStats::At(lane)]
+        vec![ChildStats::At(lane.filter(|_| self.duty != Duty::InTurn))]
     }
 
     /// Only a guess at the size, by which a join chooses the side to keep in memory.
@@ -229,6 +238,12 @@ impl ExecutionPlan for RelayExec {
     fn execute(&self, lane: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         if self.duty == Duty::Once && self.was_read.swap(true, Relaxed) {
             return resources_err!("a join without an equality needs more memory than it may have");
+        }
+        if self.duty == Duty::InTurn {
+            let (input, lanes) =
+                (self.input.clone(), self.input.properties().partitioning.partition_count());
+            let each = stream::iter(0..lanes).map(move |lane| input.execute(lane, task.clone()));
+            return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), each.try_flatten())));
         }
         let batches = self.input.execute(lane, task.clone())?;
         if self.duty != Duty::Reserve {

@@ -29,6 +29,7 @@ const MAX_ZONES: usize = 64;
 pub(crate) struct States {
     pub runtime: Arc<RuntimeEnv>,
     pub threads: usize,
+    memory: Arc<QueryMemory>,
     zones: RwLock<HashMap<String, Arc<ZoneStates>>>,
 }
 
@@ -44,6 +45,7 @@ pub(crate) struct ZoneStates {
     /// The options of `narrow`, but for a single pass of the optimiser.
     pub one_pass: Arc<ConfigOptions>,
     pub type_planner: Option<Arc<dyn TypePlanner>>,
+    pub memory: Arc<QueryMemory>,
 }
 
 impl States {
@@ -52,10 +54,10 @@ impl States {
         let runtime = RuntimeEnvBuilder::new()
             .with_disk_manager_builder(disk)
             .with_max_spill_merge_fan_in(fan_in(memory.capacity, threads))
-            .with_memory_pool(memory)
+            .with_memory_pool(memory.clone())
             .build_arc()
             .map_err(from_datafusion)?;
-        Ok(Self { runtime, threads: threads.max(1), zones: RwLock::default() })
+        Ok(Self { runtime, threads: threads.max(1), memory, zones: RwLock::default() })
     }
 
     pub fn in_zone(&self, zone: &str) -> Result<Arc<ZoneStates>> {
@@ -72,8 +74,15 @@ impl States {
         let task = narrow.task_ctx();
         let mut one_pass = narrow.config_options().clone();
         Arc::make_mut(&mut one_pass).optimizer.max_passes = 1;
-        let states =
-            Arc::new(ZoneStates { zone: zone.into(), narrow, wide, task, one_pass, type_planner });
+        let states = Arc::new(ZoneStates {
+            zone: zone.into(),
+            narrow,
+            wide,
+            task,
+            one_pass,
+            type_planner,
+            memory: self.memory.clone(),
+        });
 
         let mut zones = self.zones.write();
         if zones.len() >= MAX_ZONES {
