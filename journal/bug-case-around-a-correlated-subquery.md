@@ -14,11 +14,6 @@ only for the values of those rows, and only they have its rows counted.
 
 **Cost.** If it divides by a column, or has another call that ordinary values can make fail, it reads the outer rows twice.
 
-**Still open.** `AND` and `OR` give no guard, since most conditions would then read the outer rows twice
-(`test_any_earlier_test_protects_a_correlated_subquery`). Nor does a `CASE` for a column of a query further out, or in an
-outer join's `ON` that tests the other side. There is none if the `CASE` or the outer rows call `random()`, since those cannot be computed twice, nor
-for an error that only extreme values give, such as an overflow.
-
 **Review.** An independent review compared some fifty guarded subqueries with PostgreSQL, among outer joins, groupings, windows
 and `IN`, and ten kinds of outer rows with ties, a `LIMIT` or a sample. None was wrong: ties are broken by the data, so both
 readings agree. But a guard in the step of a recursive CTE read the last round twice, which is refused, so a query that had
@@ -26,3 +21,16 @@ worked got `0A000`. A subquery is not guarded there any more, except for countin
 (`case_does_not_make_a_recursion_read_its_last_round_twice`).
 
 **Review.** An independent review tried that change in 260 queries, with thirteen subqueries under five guards in a recursion's start, in its step and after it. None was wrong, and 70 got `0A000`. Of the 160 that it also ran on an earlier build, none is newly refused.
+
+**A second fix.** At first `AND` and `OR` gave no guard. Nor was there one for a column of a query further out, in a recursion, beside `random()`, or for an overflow.
+
+- The earlier tests of an `AND` or `OR` are now part of the guard. The plain parts of a `WHERE` are left out, since they are applied first anyway.
+- A subquery can fail if it has any call on a column.
+- A subquery that is only a join's condition has the guard put around the calls in that condition. That reads nothing twice, so it works in a recursion and over random rows.
+- A column of a query further out is made to depend on the guard.
+- A guard leaves out the tests that it cannot repeat: those with `random()`, those of an outer join's other side, and other subqueries once a chain of them has grown large. It then lets more rows through, which changes no answer.
+
+`and_and_or_protect_a_correlated_subquery` and `a_guard_holds_for_outer_queries_recursions_draws_and_overflows` in `tests/test_optimiser.py` show it. The cost, which was not measured, is that more subqueries read the outer rows twice.
+
+**Still open.** The tests that a guard leaves out protect nothing. Nor is there a guard for a subquery with an aggregate where the outer rows cannot be read twice, as in a recursion's step
+(`test_any_earlier_test_protects_a_correlated_subquery`). Both need the outer rows to be computed once and kept, which no plan does.

@@ -14,11 +14,14 @@
 
 **Review.** An independent review compared 800 uses of twelve spellings of such types with PostgreSQL. No `"char"` gave a wrong answer. A literal of over 63 bytes was not cut beside a `name` in `coalesce`, `greatest` or `CASE`,
 the operand of a `CASE` lost its label, `SELECT name 'a'` gave the column `name`, and `true::name` was `true`. The last is refused, and the others are fixed. The tests above have them. Such a literal is still not cut in the array of `ANY` or as
-the default of `lag`, nor is an untyped parameter, since the label does not reach those. `tests/test_known_issues_values.py` shows it.
+the default of `lag`, nor is an untyped parameter, since the label does not reach those.
 
 **A second review.** Another independent review tried names in groupings, joins and subqueries. The second fix had made `upper(x::name) ... GROUP BY x::name` fail with `42803`, since the key was marked twice. That is mended. A name now also keeps its type in `CASE`, `coalesce`, `nullif`, `greatest`, set operations and `VALUES`. The same test shows both.
 
-**Still open.** They become `text` in an array, since there are no arrays of names, and in a recursive CTE. `tests/test_known_issues_values.py` shows it.
-
 **Review.** An independent review tried the last fixes in 650 queries, which paired names, texts and literals in ten expressions and three set operations. A long text is still not cut as the first argument of `nullif`, or in the column of a `RIGHT JOIN ... USING`,
-and both are described as `text`. `pg_catalog.name 'a'` and `name U&'a'` get `42601`. These are in `tests/test_known_issues_values.py`, and no fix was tried for lack of time.
+and both are described as `text`. `pg_catalog.name 'a'` and `name U&'a'` get `42601`.
+
+**A third fix.** The label now reaches recursive CTEs, `nullif`, `lag`, `USING` and the array of `ANY`. An untyped parameter is a `name` if its first use is beside one, though it is still described as `text`.
+There are no arrays of names, so one is refused unless it is written out for `ANY` or is cast. So are an array of `regtype`, and a `regtype` among other values. Any type after `pg_catalog.` or in quotes can begin a literal.
+The tests are `test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type`, `test_an_untyped_parameter_is_a_name_if_it_first_meets_one` and
+`test_a_rare_form_that_postgres_takes_is_answered_or_refused_as_unsupported`.

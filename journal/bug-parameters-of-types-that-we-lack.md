@@ -15,4 +15,8 @@
 **Review.** An independent review sent some thirty declared types, and psycopg's own classes in both formats. No value was misread. But psycopg sends a UUID or an address in binary, which was still refused. `uuid`, `json`, `jsonb`, `inet` and `cidr` are now read in binary too (`test_such_a_parameter_is_read_in_binary_too`). A list of UUIDs that is inserted into a text column is refused, as any array is.
 
 **Review.** An independent review tried the binary forms afterwards, with 900 random, malformed and misused values against PostgreSQL. None was misread. But a `uuid` is compared with an untyped literal as text, so one in capitals or without hyphens is not equal to it.
-That is still open (`test_a_uuid_parameter_equals_a_literal_in_another_spelling`). No fix was tried for lack of time.
+
+**A third fix.** The planner sees such a parameter as a text, so it cannot tell what would take its type. The statement is now prepared once more with a boolean in its place. If a literal then
+cannot be read, or an untyped parameter or a column of the answer changes its type, it is refused with `0A000`. That holds for `name` and `"char"` too. A comparison with a text, which is what drivers send,
+works as before, but costs a second call of a worker at each `Parse`. `test_a_parameter_whose_text_would_not_do_is_refused` and
+`test_a_uuid_is_compared_with_text_and_with_its_like_but_lends_its_type_to_no_parameter` show it.

@@ -16,6 +16,7 @@
 
 **A second review.** Another independent review took up two differences that the differential test found later. `date_part` differed in its last digit, and not only for the epoch of an interval, but for seconds and milliseconds of any type, and for epochs over 285 years from 1970. It was rounded once, as `extract` is, where PostgreSQL adds up doubles. It now does the same (`test_date_part_has_the_last_digit_that_postgres_has`). A whole power of over 2,606 digits got `22003` although PostgreSQL can hold it, and now gets `0A000`. The review also checked that the tests' PostgreSQL takes `cbrt` from the host's C library, as we do.
 
-**Still open.** An untyped parameter within `pg_typeof` is taken for text (`tests/test_known_issues_values.py`). No fix was tried.
+**A later fix.** An untyped parameter within `pg_typeof` was taken for text, since types were read from the plan, which leaves that argument out. The type of each parameter's first use is now noted as
+the query is bound, and serves for those that the plan lacks (`test_a_parameter_within_pg_typeof_takes_its_type_from_its_use`).
 
 **Review.** An independent review tried the new rounding of `date_part` in 1,020 queries over random times, dates and intervals. The 894 that were answered had PostgreSQL's digits, and the rest got `0A000`. The build before the fix had 112 of them wrong.

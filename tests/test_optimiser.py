@@ -1,5 +1,7 @@
 """Queries that DataFusion's rules once got wrong give PostgreSQL's answers, however they are planned."""
 
+import hashlib
+
 import pytest
 
 from differential.verdict import EQUAL, Failure, judge, reply
@@ -35,6 +37,7 @@ COIN = "floor(random() * 2)"
 TWINS = "(SELECT i, i % 2 AS n, 's' || i % 2 AS site FROM many WHERE i < 200) o"
 FOUR = "generate_series(1, 4) g"
 SOME_ZEROS = "(VALUES (0), (2), (NULL), (1), (0)) v(n)"
+RATIO = f"(SELECT max(g / n) FROM {FOUR})"
 
 #: Each query ends with a semicolon, and has just one right order.
 CASES = {
@@ -259,6 +262,36 @@ CASES = {
           FROM {SOME_ZEROS} ORDER BY 1;
         SELECT count(DISTINCT CASE WHEN i % 4 <> 0 THEN (SELECT max(random() / (g + n)) FROM {FOUR}) END) > 145 FROM {TWINS};
         SELECT (SELECT count(*) FROM {FOUR} WHERE n <> 0 AND g / n > 0) FROM {SOME_ZEROS} ORDER BY 1""",
+    "and and or protect a correlated subquery": f"""
+        SELECT n = 0 OR {RATIO} > 2, n <> 0 AND {RATIO} > 2, NOT (n = 0 OR {RATIO} > 2) FROM {SOME_ZEROS} ORDER BY n;
+        SELECT n FROM {SOME_ZEROS} WHERE n = 0 OR n IS NULL OR {RATIO} BETWEEN 1 AND 2 ORDER BY 1;
+        SELECT n FROM {SOME_ZEROS} WHERE n = 0 OR EXISTS (SELECT FROM {FOUR} WHERE g = 8 / n) ORDER BY 1;
+        SELECT n = 0 OR 3 IN (SELECT g / n FROM {FOUR}), n <> 0 AND 4 / n NOT IN (SELECT g FROM {FOUR} WHERE g > n)
+          FROM {SOME_ZEROS} ORDER BY n;
+        SELECT n > 1 OR (SELECT g FROM {FOUR} WHERE g <= n) = 1 FROM {SOME_ZEROS} ORDER BY n;
+        SELECT n FROM {SOME_ZEROS} WHERE (SELECT count(*) FROM {FOUR} WHERE g <= n) > 0 AND {RATIO} > 0 ORDER BY 1;
+        SELECT n FROM {SOME_ZEROS} WHERE (SELECT count(*) FROM {FOUR} WHERE g <= n) > 0
+          AND EXISTS (SELECT FROM {FOUR} WHERE g / n > 2) ORDER BY 1;
+        SELECT NOT EXISTS (SELECT FROM {FOUR} WHERE g = n) OR {RATIO} > 2 FROM {SOME_ZEROS} ORDER BY n;
+        SELECT n FROM many GROUP BY n HAVING min(n) = 0 OR {RATIO} > 1 ORDER BY 1;
+        SELECT n = 0 OR {RATIO} > 1, count(*) FILTER (WHERE n <> 0 AND {RATIO} > 0) FROM many GROUP BY 1 ORDER BY 1;
+        SELECT n, m FROM {SOME_ZEROS} LEFT JOIN generate_series(0, 4) m ON m > n AND (n = 0 OR {RATIO} = m) ORDER BY 1, 2;
+        SELECT n, m FROM {SOME_ZEROS} LEFT JOIN generate_series(0, 4) m ON m > n AND nullif(n, 0) > 0 AND {RATIO} > 2 ORDER BY 1, 2;
+        SELECT n, m FROM generate_series(0, 4) m JOIN {SOME_ZEROS} ON m = n AND (n = 0 OR {RATIO} = m) ORDER BY 1, 2;
+        SELECT {" OR ".join(f"(SELECT max(g + n) FROM {FOUR}) = {k}" for k in range(5, 25))} FROM {SOME_ZEROS} ORDER BY n""",
+    "a guard holds for outer queries recursions draws and overflows": f"""
+        SELECT (SELECT CASE WHEN n <> 0 THEN {RATIO} ELSE 0 END), (SELECT n = 0 OR {RATIO} > 2) FROM {SOME_ZEROS} ORDER BY n;
+        SELECT (SELECT count(*) FROM generate_series(1, 2) h WHERE n <> 0 AND {RATIO} > h
+          AND EXISTS (SELECT FROM {FOUR} WHERE g / n = h)) FROM {SOME_ZEROS} ORDER BY n;
+        SELECT n, r FROM {SOME_ZEROS}, LATERAL (SELECT CASE WHEN n <> 0 THEN {RATIO} END r) x ORDER BY 1;
+        SELECT (SELECT max(CASE WHEN h <= n THEN {RATIO} END) FROM generate_series(1, 2) h) FROM {SOME_ZEROS} ORDER BY n;
+        WITH RECURSIVE r(n) AS (SELECT 0 UNION ALL
+          SELECT n + 1 FROM r WHERE n = 0 OR EXISTS (SELECT FROM {FOUR} WHERE g / n > 0)) SELECT * FROM r ORDER BY 1;
+        SELECT CASE WHEN n <> 0 AND random() < 2 THEN {RATIO} END, n = 0 OR random() > 2 OR {RATIO} > 2
+          FROM {SOME_ZEROS} ORDER BY n;
+        SELECT n = 0 OR EXISTS (SELECT FROM {FOUR} WHERE g / n > 2) FROM (SELECT n FROM {SOME_ZEROS} WHERE random() < 2) x ORDER BY n;
+        SELECT CASE WHEN total BETWEEN 0 AND 9 THEN (SELECT max(g * total) FROM {FOUR}) END FROM health ORDER BY turbine;
+        SELECT n < 1 OR (SELECT max(substr('abc', g, n - 1)) FROM {FOUR}) > 'a' FROM {SOME_ZEROS} ORDER BY n""",
     "case does not make a recursion read its last round twice": f"""
         WITH RECURSIVE r(n) AS (SELECT 0 UNION ALL
           SELECT CASE WHEN n > 0 THEN n + (SELECT max(4 / g) FROM {FOUR} WHERE g = n) ELSE 2 END FROM r WHERE n < 5)
@@ -423,6 +456,31 @@ def test_a_grouping_whose_lanes_crowd_one_another_out_spills_in_one(up):
             connection.execute(f"SET trefoil.distribute = {staged}")
             assert connection.execute(latest).fetchall() == [(1_000_000, "s99")]
             assert connection.execute("SELECT * FROM t ORDER BY note OFFSET 999999").fetchone()[2] == 40691
+
+
+def test_a_sort_with_a_large_limit_spills(up):
+    cluster = up(1, query_memory=64 * 2**20)
+    rows = "SELECT n, lpad(md5(n::text), 200) FROM generate_series(1, 500000) n"
+    last_but_one = sorted(range(1, 500001), key=lambda n: hashlib.md5(b"%d" % n).digest())[-2]
+    assert [n for n, _ in cluster.sql(f"{rows} ORDER BY 2 LIMIT 1 OFFSET 499998")] == [last_but_one]
+
+    # Replicas are sent such a sort too.
+    cluster.sql("CREATE TABLE t (time timestamptz, site text, n int, note text, PRIMARY KEY (time, site))")
+    for first in range(1, 500_000, 50_000):
+        cluster.sql(f"INSERT INTO t SELECT to_timestamp(n / 100), 's' || n % 100, * FROM ({rows}) x(n) WHERE n BETWEEN {first} AND {first + 49_999}")
+    for _ in range(2):
+        assert [n for n, _ in cluster.sql("SELECT n, note FROM t ORDER BY 2 LIMIT 1 OFFSET 499998")] == [last_but_one]
+
+
+def test_a_union_of_many_large_scans_fits_a_small_query_memory(up):
+    cluster = up(threads=4, query_memory=64 * 2**20)
+    cluster.sql("CREATE TABLE t (time timestamptz, site text, note text, PRIMARY KEY (time, site)) WITH (shards = 3)")
+    for first in range(0, 600_000, 100_000):
+        rows = f"generate_series({first}, {first + 99_999}) n"
+        cluster.sql(f"INSERT INTO t SELECT to_timestamp(n / 100), 's' || n % 100, md5(n::text) FROM {rows}")
+    # There is room for seven replies, and each scan has three.
+    union = " UNION ".join(f"SELECT note || {n} FROM t" for n in range(6))
+    assert cluster.value(f"SELECT count(*) FROM ({union}) x") == 6 * 600_000
 
 
 def test_a_stage_that_is_too_deep_to_send_runs_on_one_node(both):

@@ -240,9 +240,11 @@ def test_a_parameter_of_a_type_that_we_lack_is_not_read_as_another_value(both, o
     assert ours == "0A000" and isinstance(theirs, list)
 
 
+LONG, LONG_NAME = "x" * 64, "(SELECT repeat('x', 70)::name x) q"
 UUID, JSON, JSONB, INET, CIDR, CHAR, NAME = 2950, 114, 3802, 869, 650, 18, 19
+ID = "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"
 SPELT_ANEW = {
-    UUID: ["A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11", "{a0ee-bc999c0b4ef8bb6d6bb9bd380a11}", "a0eebc99", "a0e-ebc999c0b4ef8bb6d6bb9bd380a11"],
+    UUID: [ID, "{a0ee-bc999c0b4ef8bb6d6bb9bd380a11}", "a0eebc99", "a0e-ebc999c0b4ef8bb6d6bb9bd380a11"],
     JSONB: ['{"b":1,"aa":2, "b":[1.50,1e2,-0,1E-3,-0.0, {} ,[]]}', r' "\u00e9\ud83d\ude00\/\b\u001f\u007f\"" ', "null", "{", "01"],
     JSON: [' {"b":1,  "a":1e2} ', "{"],
     INET: ["10.0.0.1", "10.0.0.1/8", "2001:0DB8:0:0:1:0:0:1", "::ffff:1.2.3.4/100", "1:0:2:3:4:5:6:7", "::1", "::"],
@@ -284,12 +286,24 @@ def test_uuids_find_their_text_and_a_name_is_cut_for_execute(both):
     assert run(ours, f"EXECUTE cut('{'x' * 70}')") == run(theirs, f"EXECUTE cut('{'x' * 70}')")
 
 
+def test_a_uuid_is_compared_with_text_and_with_its_like_but_lends_its_type_to_no_parameter(both):
+    (ours, theirs), ids = both, [ID.encode(), ID.replace("-", "").encode()]
+    assert outcome(ours, "SELECT $1 = $2", ids, [UUID, 0]) == "0A000" and run(theirs, "SELECT $1 = $2", ids, [UUID, 0]) == [[b"t"]]
+    assert run(ours, "SELECT $1 = $2", ids, [UUID, UUID]) == [[b"t"]]
+    rows = f"SELECT count(*) FROM (VALUES ('{ID.lower()}', '{ids[1].decode()}')) v(id, hash)"
+    for condition in ("($1 IS NULL OR id = $1) AND hash = $2", f"hash IN ('{ID}', $2) AND id = coalesce($1, id)"):
+        assert run(ours, f"{rows} WHERE {condition}", ids, [UUID, 0]) == [[b"1"]]
+
+
 @pytest.mark.parametrize(
     "oid, text, use",
     [
         *((UUID, SPELT_ANEW[UUID][0], "$1"), (JSONB, "[1]", "$1 || $1"), (INET, "9.0.0.1", "$1 < '10.0.0.1'")),
         *((INET, "10/8", "$1::text"), (INET, "::1.2.3.4", "$1::text"), (CIDR, "10.0.0.0", "$1::text")),
         *((JSONB, "1e9999", "$1::text"), (JSONB, "[" * 999 + "]" * 999, "$1::text"), (CHAR, "é", "$1::text")),
+        *((UUID, ID, use) for use in (f"$1 = '{ID}'", f"'{ID}' IN ($1, $1)", f"$1 = ANY ('{{{ID}}}')", "coalesce($1, $1)")),
+        *((UUID, ID, f"x > '{ID}' FROM (SELECT coalesce($1, $1) x) q"), (2951, f"{{{ID}}}", f"'{ID}' = ANY ($1)")),
+        *((CHAR, "a", "$1 = 'abc'"), (NAME, LONG, f"$1 = '{LONG}'")),
         *((829, "08-00-2B-01-02-03", "$1::text"), (3904, "[1,2]", "$1::text")),
     ],
     ids=lambda it: str(it)[:20],
@@ -320,6 +334,18 @@ def test_a_parameter_whose_text_would_not_do_is_refused(both, oid, text, use):
         f"SELECT x = (SELECT x WHERE false UNION SELECT '{'x' * 64}') FROM (SELECT repeat('x', 70)::name x) q",
         "SELECT repeat('x', 70)::name INTERSECT SELECT repeat('x', 80)",
         "VALUES (user, 'a'::text), (repeat('x', 70), user), (NULL, NULL)",
+        "SELECT * FROM (WITH RECURSIVE r(n) AS (SELECT user UNION SELECT n FROM r) SELECT n FROM r) x",
+        "WITH RECURSIVE r(n, t) AS (SELECT user, pg_typeof(1) UNION SELECT n || repeat('x', 40), pg_typeof(n) FROM r) SELECT * FROM r ORDER BY 1",
+        f"SELECT nullif('{LONG}', 'a'::name), nullif('{LONG}', '{LONG}x'::name), nullif('{LONG}'::text, user)",
+        f"SELECT x = ANY('{{{LONG}}}'), x <> ALL('{{a,NULL,{LONG}}}'), x LIKE ANY('{{{LONG}}}') FROM {LONG_NAME}",
+        f"SELECT '{LONG}' = ANY(ARRAY[x]), x = ANY(ARRAY[user, '{LONG}']), x = ANY(ARRAY['{LONG}']), ARRAY[x, '{LONG}']::text[] FROM {LONG_NAME}",
+        f"SELECT lag(x, 1, '{LONG}') OVER (), lead('{LONG}', 0, x) OVER (), lag(x, 1, x || 'y') OVER (), lag(x::text, 1, x) OVER () FROM {LONG_NAME}",
+        *(
+            f"SELECT k FROM (SELECT '{LONG}'::{left} k) a {kind} JOIN (SELECT '{LONG}'::{right} k) b USING (k) ORDER BY 1"
+            for kind in ("LEFT", "RIGHT", "FULL")
+            for left, right in (("name", "text"), ("text", "name"))
+        ),
+        """SELECT pg_catalog.name 'a', name U&'\\0061', "name" 'a', pg_catalog . int4 '1', pg_catalog.text u&'a'""",
     ],
 )
 def test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type(both, query):
@@ -327,6 +353,26 @@ def test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type(both, qu
         ours, theirs = ([tuple(column) for column in it.execute(query, binary=binary).description] for it in both)
         assert ours == theirs
         assert run(both[0], query, binary=binary) == run(both[1], query, binary=binary)
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        *("x = $1", "$1 = x, length($1)", "x IN ($1, user)", "length($1), x = $1", "coalesce($1, x)", "nullif($1, user)"),
+        *("lag(x, 1, $1) OVER ()", "$1 UNION SELECT x FROM (SELECT user x) y ORDER BY 1", "x = ANY($1)"),
+    ],
+)
+def test_an_untyped_parameter_is_a_name_if_it_first_meets_one(both, use):
+    query = f"SELECT {use}" + f" FROM {LONG_NAME}" * ("UNION" not in use)
+    value = f"{{{LONG}}}" if "ANY" in use else LONG
+    for types in (None, [1009 if "ANY" in use else OIDS["text"]]):
+        assert run(both[0], query, [value.encode()], types) == run(both[1], query, [value.encode()], types)
+
+
+@pytest.mark.parametrize("value", ["CASE WHEN $1 THEN $2::text END", "$1 AND $2 > 1.5::real", "(SELECT $2 + 1 WHERE $1)"])
+def test_a_parameter_within_pg_typeof_takes_its_type_from_its_use(both, value):
+    ours, theirs = (run(it, f"SELECT pg_typeof({value})::text", [b"t", b"1"]) for it in both)
+    assert ours == theirs
 
 
 def test_a_name_from_a_table_has_its_type_from_a_cached_plan_too(both):
@@ -370,6 +416,9 @@ def test_cbrt_has_the_last_digit_that_postgres_has(both):
         *("SELECT date '5874897-01-01' = ANY (ARRAY[now()])", "SELECT timestamp '2020-07-01' AT TIME ZONE 'WIB'"),
         *("SELECT to_timestamp('2020 WIB', 'YYYY TZ')", "SELECT * FROM current_date"),
         *("SELECT nullif(pg_typeof(1), pg_typeof(true))", "SELECT least(pg_typeof(1), pg_typeof(user))"),
+        *(f"SELECT pg_typeof({it})::text" for it in ("ARRAY[user]", "array_agg(user)", "ARRAY(SELECT user)", "(ARRAY[user])[1]")),
+        *(f"SELECT pg_typeof({it})::text" for it in ("array_prepend(user, '{}')", "user || ARRAY['a']", "ARRAY[pg_typeof(1)]")),
+        *("SELECT pg_typeof(1) = ANY ('{23}')", "SELECT 'int4' UNION SELECT pg_typeof(1)", "SELECT coalesce('int4', pg_typeof(1))"),
         *(f"SELECT power(10::numeric, {digits}) > 0" for digits in (3000, 20000, 131071)),
     ],
 )
@@ -535,7 +584,7 @@ def test_the_answer_is_postgres_own(both, query):
     assert ours == theirs
 
 
-@pytest.mark.parametrize("value", [r"'abc' LIKE 'b\'", "'a' LIKE 'a%' ESCAPE '%'", "to_char(2147483647, '99999999V99')", "'a'::\"char\"", "true::name"])
+@pytest.mark.parametrize("value", [r"'abc' LIKE 'b\'", "'a' LIKE 'a%' ESCAPE '%'", "to_char(2147483647, '99999999V99')", "'a'::\"char\"", "true::name", "ARRAY[current_user]"])
 def test_what_postgres_answers_and_we_cannot_is_refused_as_unsupported(both, value):
     ours, theirs = (outcome(connection, f"SELECT {value}") for connection in both)
     assert ours == "0A000" and isinstance(theirs, list)

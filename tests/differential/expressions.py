@@ -191,6 +191,8 @@ class Maker:
                 return f'CAST({a[0]} AS "char")::text'
             case "as_name":
                 return f"CAST({a[0]} AS name)::text"
+            case "as_names":
+                return f"CAST({self.operand('text', 0)} AS name) = ANY ('{{a,NULL}}') OR {a[0]} IS NULL"
             case "as_regtype":
                 return f"pg_typeof({a[0]} || '')::text"
             case "as_timestamp" | "as_timestamptz":

@@ -3,7 +3,8 @@
 //! A name can only mean a table of the snapshot, a `system` table or a function that computes its
 //! rows. No file, URL or object store is known here, which is why SQL cannot reach one.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
@@ -75,6 +76,8 @@ pub(crate) struct Planner<'a> {
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
     one_pass: Cell<bool>,
+    /// The type that each untyped parameter of the last plan was first used as, by its name.
+    pub first_uses: RefCell<HashMap<String, DataType>>,
 }
 
 impl<'a> Planner<'a> {
@@ -93,6 +96,7 @@ impl<'a> Planner<'a> {
             aliases,
             needs,
             one_pass,
+            first_uses: RefCell::default(),
         }
     }
 

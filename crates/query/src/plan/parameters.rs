@@ -2,6 +2,8 @@
 //!
 //! Values are bound before the plan is optimised, so they fold and prune exactly as literals do.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, plan_err};
@@ -12,7 +14,12 @@ use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast};
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// Each parameter's type: as declared, or else as its first use suggests, or else text.
-pub(crate) fn infer(plan: &LogicalPlan, declared: &[Option<DataType>]) -> Result<Vec<DataType>> {
+/// `first_uses` has those too that the plan has no need of.
+pub(crate) fn infer(
+    plan: &LogicalPlan,
+    declared: &[Option<DataType>],
+    first_uses: &HashMap<String, DataType>,
+) -> Result<Vec<DataType>> {
     let mut types = declared.to_vec();
     let mut suggest = |expr: &Expr, ty: Option<&DataType>| {
         let Expr::Placeholder(placeholder) = expr else { return Ok(()) };
@@ -41,6 +48,9 @@ pub(crate) fn infer(plan: &LogicalPlan, declared: &[Option<DataType>]) -> Result
             })
         })
     })?;
+    for (name, ty) in first_uses {
+        suggest(&Expr::Placeholder(Placeholder::new_with_field(name.clone(), None)), Some(ty))?;
+    }
     Ok(types.into_iter().map(|ty| ty.unwrap_or(DataType::Utf8)).collect())
 }
 

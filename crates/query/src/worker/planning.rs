@@ -1,5 +1,6 @@
 //! One query in a worker: from its text to its types, or to its rows.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -61,6 +62,14 @@ pub(super) async fn answer(
     }
 }
 
+/// A query as it is written.
+struct Planned {
+    plan: LogicalPlan,
+    snapshot: Option<Snapshot>,
+    /// As in [`Planner`].
+    first_uses: HashMap<String, DataType>,
+}
+
 /// An error quotes no text that may hold a password.
 pub(super) fn parse(text: &str) -> Result<Box<ast::Statement>> {
     parse_query(text).map_err(|error| discreet(text, error))
@@ -103,9 +112,11 @@ impl Planning<'_> {
             let columns = encode_schema(&columns)?;
             return self.report(Report::Described { parameters, columns, tables: None }).await;
         }
-        let (mut plan, snapshot) = self.plan(admitted, declared, None).await?;
+        let Planned { mut plan, snapshot, first_uses } =
+            self.plan(admitted, declared, None).await?;
         let planner = self.planner(snapshot.as_ref());
-        let parameters = parameters::infer(&plan, declared).map_err(from_datafusion)?;
+        let parameters =
+            parameters::infer(&plan, declared, &first_uses).map_err(from_datafusion)?;
         let types: Vec<_> = parameters.into_iter().map(Some).collect();
         if types != declared {
             plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
@@ -152,7 +163,8 @@ impl Planning<'_> {
                 Rehearsed::Unfit => unfit_at = Some(snapshot.stamp),
             }
         }
-        let (plan, snapshot) = self.plan(admitted, &types, execution.snapshot.take()).await?;
+        let Planned { plan, snapshot, .. } =
+            self.plan(admitted, &types, execution.snapshot.take()).await?;
         let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
         // Only now is it known that this was not for want of a table, which may yet be created.
         if unfit_at.is_some() && unfit_at == snapshot.as_ref().map(|it| it.stamp) {
@@ -164,7 +176,8 @@ impl Planning<'_> {
 
     async fn plan_deletion(&self, parameters: &[ScalarValue]) -> Result<()> {
         let (tree, types) = (parse(&self.query.text)?, parameters::types_of(parameters));
-        let (plan, snapshot) = self.plan(statement::admit(&tree)?, &types, None).await?;
+        let Planned { plan, snapshot, .. } =
+            self.plan(statement::admit(&tree)?, &types, None).await?;
         let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
         let target = deletion::target(&plan)?;
         let execution = Execution {
@@ -239,10 +252,15 @@ impl Planning<'_> {
         Admitted { query, reads_table, .. }: Admitted<'_>,
         types: &[Option<DataType>],
         taken: Option<Snapshot>,
-    ) -> Result<(LogicalPlan, Option<Snapshot>)> {
+    ) -> Result<Planned> {
         let plan_at = |snapshot: Option<&Snapshot>| {
             let planner = self.planner(snapshot);
-            (planner.plan(query, types), planner.needs())
+            let planned = planner.plan(query, types).map(|plan| Planned {
+                plan,
+                snapshot: snapshot.cloned(),
+                first_uses: planner.first_uses.take(),
+            });
+            (planned, planner.needs())
         };
         let unstamped = (!reads_table).then(|| plan_at(None));
         let needs = unstamped.as_ref().map_or(Needs::Snapshot, |&(_, needs)| needs);
@@ -261,9 +279,9 @@ impl Planning<'_> {
             // An old snapshot may be older than the table.
             Err(error) if error.kind == ErrorKind::UndefinedTable && may_be_old => {
                 let fresh = self.node.snapshot(Freshness::Current).await?;
-                Ok((plan_at(Some(&fresh)).0.map_err(from_datafusion)?, Some(fresh)))
+                plan_at(Some(&fresh)).0.map_err(from_datafusion)
             }
-            plan => Ok((plan?, snapshot)),
+            planned => planned,
         }
     }
 }

@@ -20,6 +20,10 @@ pub fn cast(from: Type, to: Type) -> &'static Function {
     signatures.iter().find(|it| it.takes_decimal() == is_decimal).unwrap_or(&signatures[0])
 }
 
+fn as_name(text: &str) -> &str {
+    &text[..text.floor_char_boundary(63)]
+}
+
 pub(super) fn add_to(table: &mut Table) {
     for ty in Type::scalars().filter(|&ty| ty != Type::Decimal).map(Type::name) {
         let signatures = format!("{ty}(any) {ty}; {ty}_array(any) {ty}[]");
@@ -30,8 +34,12 @@ pub(super) fn add_to(table: &mut Table) {
         table.strict(&signatures, |a, cx| convert(&a[0], Type::Decimal, cx.result, cx.zone));
     }
 
-    table.strict("as_name(text) text", |a, _| {
-        Ok(a[0].text()[..a[0].text().floor_char_boundary(63)].into())
+    table.strict("as_name(text) text", |a, _| Ok(as_name(a[0].text()).into()));
+    table.strict("as_names(text[]) text[]", |a, _| {
+        let cut = |it: &Value| {
+            it.non_null().map_or(Value::Null, |it| Value::from(as_name(it.text())).owned())
+        };
+        Ok(Value::Array(a[0].items().iter().map(cut).collect()))
     });
     table.strict("as_regtype(text) text", |a, _| Ok(a[0].text().into()));
     table.strict("as_char(text) text", |a, _| match a[0].text().as_bytes() {

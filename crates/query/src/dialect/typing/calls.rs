@@ -18,12 +18,13 @@ use super::{Label, Names, Typed, Typer, error, folded, refusal};
 use crate::failure::into_datafusion;
 
 /// The table's functions that stand for syntax, and have no name in SQL.
-const UNNAMED: [&str; 13] = [
+const UNNAMED: [&str; 14] = [
     "all",
     "any",
     "array",
     "as_char",
     "as_name",
+    "as_names",
     "as_regtype",
     "as_timestamp",
     "as_timestamptz",
@@ -153,21 +154,24 @@ impl Typer<'_> {
                 self.call(name, arguments)
             }
             ("coalesce", 1..) => {
-                let label = Label::among(&arguments);
+                let label = self.label_among(&arguments)?;
                 self.marked(self.coalesce(arguments)?, label)
             }
             // PostgreSQL compares types by their numbers, and would give one.
             ("nullif" | "greatest" | "least", 1..)
-                if arguments[0].label == Some(Label::Regtype) =>
+                if arguments.iter().any(|it| it.label == Some(Label::Regtype)) =>
             {
                 Err(refusal(&format!("{name} of a regtype"), "Cast pg_typeof(x) to text."))
             }
             ("nullif", 2) => {
-                let label = arguments[0].label.filter(|it| *it == Label::Name);
-                self.marked(self.null_if(arguments.remove(0), arguments.remove(0))?, label)
+                arguments.iter().try_for_each(Typed::check_is_text)?;
+                let (value, other) = (arguments.remove(0), arguments.remove(0));
+                let value = self.beside(value, other.label)?;
+                let label = value.label;
+                self.marked(self.null_if(value, other)?, label)
             }
             ("greatest" | "least", 1..) => {
-                let label = Label::among(&arguments).filter(|it| *it == Label::Name);
+                let label = self.label_among(&arguments)?;
                 self.marked(self.call(name, self.unified(&name.to_uppercase(), arguments)?)?, label)
             }
             ("date_bin" | "time_bucket", 2 | 3) => self.bucket(name, arguments),

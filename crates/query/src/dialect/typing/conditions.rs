@@ -175,10 +175,20 @@ impl Typer<'_> {
     pub(super) fn in_rows(
         &self,
         mut value: Vec<Typed>,
-        rows: Vec<Vec<Typed>>,
+        mut rows: Vec<Vec<Typed>>,
         is_negated: bool,
     ) -> Result<Expr> {
         let is_constant = |row: &Vec<Typed>| row.len() == 1 && !row[0].expr.any_column_refs();
+        if value.iter().chain(rows.iter().flatten()).any(|it| it.label == Some(Label::Name)) {
+            let constants = rows.iter().filter(|row| is_constant(row)).flatten();
+            let all = Vec::from_iter(value.iter().chain(constants).cloned());
+            if value.len() == 1 && all.len() > 2 && self.label_among(&all)? == Some(Label::Name) {
+                for row in rows.iter_mut().filter(|row| is_constant(row)) {
+                    let item = self.marked(row.remove(0), Some(Label::Name))?;
+                    row.push(item);
+                }
+            }
+        }
         let types = value.iter().chain(rows.iter().filter(|row| is_constant(row)).flatten());
         let common = trefoil_scalar::common_type("IN", types.map(|it| it.ty)).ok();
         let is_list = value.len() == 1
@@ -221,6 +231,15 @@ impl Typer<'_> {
         mut array: Typed,
     ) -> Result<Expr> {
         value.check_is_text()?;
+        let is_comparison = comparison(operator).is_some();
+        let is_unread = array.ty == Type::Unknown || array.inferred_text().is_some();
+        match value.label.filter(|_| is_comparison && is_unread) {
+            Some(Label::Name) => array = self.cast_to_label(array, Label::Names)?,
+            Some(label) => return Err(label.in_an_array()),
+            None => {}
+        }
+        let of_elements = array.label.take_if(|it| *it == Label::Names).map(|_| Label::Name);
+        let value = self.beside(value, of_elements)?;
         let element = match array.ty {
             Type::Array(element) => *element,
             Type::Unknown => Type::Unknown,
@@ -365,7 +384,7 @@ impl Typer<'_> {
         let results =
             [otherwise.unwrap_or(&null)].into_iter().chain(branches.iter().map(|it| &it.result));
         let results = results.map(|it| self.bind(it, names)).collect::<Result<Vec<_>>>()?;
-        let (label, mut results) = (Label::among(&results), self.unified("CASE", results)?);
+        let (label, mut results) = (self.label_among(&results)?, self.unified("CASE", results)?);
         let Typed { expr: otherwise, ty, .. } = results.remove(0);
         // DataFusion walks a result once for its type and once more for its nulls, which would double
         // the time for each `CASE` within it. A cast tells it the type.

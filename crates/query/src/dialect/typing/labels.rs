@@ -1,10 +1,10 @@
 //! The types that PostgreSQL has for its catalog, and that are held as text here.
 //!
 //! They differ from text in how a literal is read as one: a `name` is cut to 63 bytes, a `"char"` to
-//! one, and the `regtype` `'int4'` is `integer`. A value loses its label in an array or a recursive
-//! CTE. A `"char"` is refused wherever a literal might meet it later.
+//! one, and the `regtype` `'int4'` is `integer`. A `"char"` and an array of names are refused
+//! wherever they would lose their label.
 
-use datafusion::common::Result;
+use datafusion::common::{DataFusionError, Result};
 use trefoil_scalar::Type;
 
 use super::type_names::Target;
@@ -16,26 +16,28 @@ pub(crate) enum Label {
     Name,
     Char,
     Regtype,
+    /// `name[]`.
+    Names,
 }
 
 impl Label {
     /// Those that a column of an answer can have.
     pub const SHOWN: [Self; 2] = [Self::Name, Self::Regtype];
 
-    /// The label of values that must share a type. Of `name` and `text`, the first wins.
-    pub fn among(values: &[Typed]) -> Option<Self> {
-        let mut typed = values.iter().filter(|it| !matches!(it.ty, Type::Unknown | Type::Varchar));
-        let is_regtype = |it: &Typed| it.label == Some(Self::Regtype) || it.is_null();
-        typed.next()?.label.filter(|label| *label == Self::Name || values.iter().all(is_regtype))
-    }
-
     /// The type's number in PostgreSQL.
     pub fn oid(self) -> u32 {
         match self {
             Self::Char => 18,
             Self::Name => 19,
+            Self::Names => 1003,
             Self::Regtype => 2206,
         }
+    }
+
+    /// The error for a value with this label as an element of an array.
+    pub fn in_an_array(self) -> DataFusionError {
+        let name = Typed::unknown("").labelled(self).type_name();
+        refusal(&format!("an array of the type {name} in this place"), "Cast its values to text.")
     }
 }
 
@@ -60,6 +62,7 @@ impl Typed {
                 "the type \"char\" in this place",
                 "Cast it to text, or use left(x, 1).",
             )),
+            Some(Label::Names) => Err(Label::Name.in_an_array()),
             _ => Ok(()),
         }
     }
@@ -70,12 +73,36 @@ impl Typed {
             Some(Label::Name) => "name".into(),
             Some(Label::Char) => "\"char\"".into(),
             Some(Label::Regtype) => "regtype".into(),
+            Some(Label::Names) => "name[]".into(),
             None => self.ty.to_string(),
         }
     }
 }
 
 impl Typer<'_> {
+    /// Whether a value takes its type from its place: a quoted literal, or a parameter at its first use.
+    pub(super) fn is_open(&self, value: &Typed) -> bool {
+        let is_new = |name: &String| !self.first_uses.borrow().contains_key(name);
+        value.ty == Type::Unknown || value.inferred_text().is_some_and(is_new)
+    }
+
+    /// The label of values that must share a type. Of `name` and `text`, the first wins.
+    pub fn label_among(&self, values: &[Typed]) -> Result<Option<Label>> {
+        let is_regtype = |it: &Typed| it.label == Some(Label::Regtype);
+        if values.iter().any(is_regtype) {
+            return match values.iter().all(|it| is_regtype(it) || it.is_null()) {
+                true => Ok(Some(Label::Regtype)),
+                false => Err(refusal("a regtype among other values", "Cast pg_typeof(x) to text.")),
+            };
+        }
+        let first = values.iter().find(|it| it.ty != Type::Varchar && !self.is_open(it));
+        let label = first.and_then(|it| it.label).filter(|it| *it == Label::Name);
+        if label.is_some() {
+            values.iter().for_each(|it| self.note_first_use(it, Type::Text, label));
+        }
+        Ok(label)
+    }
+
     /// A value as one of these types.
     pub(super) fn cast_to_label(&self, value: Typed, label: Label) -> Result<Typed> {
         let text = match (label, value.literal()) {
@@ -89,6 +116,9 @@ impl Typer<'_> {
             }
             (Label::Regtype, Some(name)) => {
                 self.constant(Target::named(name)?.type_name().into(), Type::Text)?
+            }
+            (Label::Names, _) => {
+                self.call("as_names", vec![self.cast(value, Type::Text.array())?])?
             }
             (Label::Regtype, None) => {
                 return Err(refusal("this cast to regtype", "Cast pg_typeof(x) to text."));
@@ -108,7 +138,8 @@ impl Typer<'_> {
     /// A value that is compared with `other`, and takes its type if it has none.
     pub(super) fn beside(&self, value: Typed, other: Option<Label>) -> Result<Typed> {
         match other {
-            Some(label) if value.ty == Type::Unknown && !value.is_null() => {
+            Some(label) if self.is_open(&value) && !value.is_null() => {
+                self.note_first_use(&value, Type::Text, other);
                 self.cast_to_label(value, label)
             }
             _ => Ok(value),

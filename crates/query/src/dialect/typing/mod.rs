@@ -80,6 +80,16 @@ impl Typed {
         (self.ty == Type::Unknown && blanks::is_parameter(&self.expr)).then_some(&placeholder.id)
     }
 
+    /// Its name, if it is a parameter that was taken for a text or an array of them. One that was declared so is held otherwise.
+    fn inferred_text(&self) -> Option<&String> {
+        let Expr::Placeholder(placeholder) = &self.expr else { return None };
+        let is_one = match self.held_as.as_ref()? {
+            DataType::List(element) => *element.data_type() == DataType::Utf8View,
+            other => *other == DataType::Utf8View,
+        };
+        (is_one && blanks::is_parameter(&self.expr)).then_some(&placeholder.id)
+    }
+
     /// A quoted literal.
     fn unknown(text: &str) -> Self {
         Self::new(lit(text), Type::Unknown)
@@ -104,6 +114,8 @@ pub(crate) struct Typer<'a> {
     /// The positions of those that have been used as a decimal, and whether a double would not do for them.
     used_as_decimals: RefCell<Vec<usize>>,
     needs_exact_decimals: Cell<bool>,
+    /// What each parameter that the client gave no type was first used as.
+    first_uses: RefCell<HashMap<String, (Type, Option<Label>)>>,
     /// Whether the query's text may have [`blanks`].
     has_blanks: bool,
     /// Who is connected, unless the plan is for every user.
@@ -113,6 +125,8 @@ pub(crate) struct Typer<'a> {
     copied_nodes: Cell<usize>,
     /// Counts the calls that ordinary values can make fail, such as a division by a column.
     hazards: Cell<usize>,
+    /// Counts all calls that depend on a row. Extreme values can make most of them fail.
+    calls: Cell<usize>,
 }
 
 impl<'a> Typer<'a> {
@@ -129,12 +143,14 @@ impl<'a> Typer<'a> {
             used_as_times: RefCell::default(),
             used_as_decimals: RefCell::default(),
             needs_exact_decimals: Cell::new(false),
+            first_uses: RefCell::default(),
             has_blanks,
             user,
             zone,
             collation: Default::default(),
             copied_nodes: Cell::new(0),
             hazards: Cell::new(0),
+            calls: Cell::new(0),
         }
     }
 
@@ -146,11 +162,6 @@ impl<'a> Typer<'a> {
     /// The values, converted to the type that they have in common. `what` names their place.
     fn unified(&self, what: &str, values: Vec<Typed>) -> Result<Vec<Typed>> {
         values.iter().try_for_each(Typed::check_is_text)?;
-        let mut labels = values.iter().filter(|it| it.ty != Type::Unknown).map(|it| it.label);
-        let label = labels.next().flatten().filter(|&it| it == Label::Name);
-        let label = label.filter(|_| labels.all(|it| it == label));
-        let values = values.into_iter().map(|value| self.beside(value, label));
-        let values = values.collect::<Result<Vec<_>>>()?;
         let ty = trefoil_scalar::common_type(what, values.iter().map(|value| value.ty));
         let ty = ty.map_err(into_datafusion)?;
         values.into_iter().map(|value| self.cast(value, ty)).collect()
@@ -184,7 +195,29 @@ impl<'a> Typer<'a> {
         Some(types)
     }
 
+    /// The type of each parameter's first use. That use may be missing from the plan, as in `pg_typeof`.
+    pub fn first_uses(&self) -> HashMap<String, DataType> {
+        let uses = self.first_uses.borrow();
+        uses.iter().map(|(name, &(ty, _))| (name.clone(), self.arrow(ty))).collect()
+    }
+
+    fn note_first_use(&self, value: &Typed, ty: Type, label: Option<Label>) {
+        if let Some(name) = value.untyped_parameter().or(value.inferred_text()) {
+            self.first_uses.borrow_mut().entry(name.clone()).or_insert((ty, label));
+        }
+    }
+
+    /// A parameter that was first used as a name stays one.
+    fn as_first_used(&self, value: Typed) -> Result<Typed> {
+        let label = value.inferred_text().and_then(|name| self.first_uses.borrow().get(name)?.1);
+        match label {
+            Some(label @ Label::Name) => self.cast_to_label(value, label),
+            _ => Ok(value),
+        }
+    }
+
     fn note_use(&self, value: &Typed, ty: Type) {
+        self.note_first_use(value, ty, None);
         if let Expr::Placeholder(parameter @ Placeholder { field: None, .. }) = &value.expr
             && ty == Type::Decimal
         {
@@ -322,6 +355,12 @@ impl<'a> Typer<'a> {
 
     /// A call of one of the table's functions or operators.
     fn call(&self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        let is_array = |it: &Typed| it.ty.element().is_some();
+        if (name.starts_with("array_") || name == "||" && arguments.iter().any(is_array))
+            && let Some(label) = arguments.iter().find_map(|it| it.label)
+        {
+            return Err(if label == Label::Names { Label::Name } else { label }.in_an_array());
+        }
         let (call, arguments) = self.resolve(name, arguments)?;
         self.note_hazard(match name {
             "/" | "%" | "mod" | "div" => {
@@ -340,6 +379,8 @@ impl<'a> Typer<'a> {
         if function.takes_decimal() && ["round", "int2", "int4", "int8"].contains(&name) {
             self.needs_exact_decimals.set(true);
         }
+        let varies = arguments.iter().any(|it| it.any_column_refs() || it.contains_outer());
+        self.calls.set(self.calls.get() + usize::from(varies));
         Ok(self.installed(&builtin::name_in_plans(function))?.call(arguments))
     }
 
@@ -348,9 +389,9 @@ impl<'a> Typer<'a> {
         self.functions.get_function_meta(name).ok_or_else(missing)
     }
 
-    /// How many calls that ordinary values can make fail have been met so far.
-    pub fn hazards(&self) -> usize {
-        self.hazards.get()
+    /// A count that rises whenever a call is met which some row's values could make fail.
+    pub fn risks(&self) -> usize {
+        self.hazards.get() + self.calls.get()
     }
 
     pub fn note_hazard(&self, is_one: bool) {

@@ -12,7 +12,7 @@ use trefoil_scalar::Type;
 use trefoil_scalar::text::excerpt;
 
 use super::type_names::Target;
-use super::{Names, Typed, Typer, error, folded, refusal};
+use super::{Label, Names, Typed, Typer, error, folded, refusal};
 use crate::session::literal;
 
 fn unsupported(syntax: &str) -> datafusion::common::DataFusionError {
@@ -304,7 +304,10 @@ impl Typer<'_> {
                 let ty = self.parameters.get(usize::from(at)).cloned().flatten();
                 let field = ty.clone().map(|ty| Arc::new(Field::new("", ty, true)));
                 let expr = Expr::Placeholder(Placeholder::new_with_field(name.clone(), field));
-                Typed::of(expr, ty.unwrap_or(arrow::datatypes::DataType::Null))?
+                self.as_first_used(Typed::of(
+                    expr,
+                    ty.unwrap_or(arrow::datatypes::DataType::Null),
+                )?)?
             }
             _ => return Err(unsupported("this kind of literal")),
         })
@@ -384,6 +387,10 @@ impl Typer<'_> {
             return Err(refusal("an array of arrays", "Join them into one with ||."));
         }
         items.iter().try_for_each(Typed::check_is_text)?;
+        let label = if element.is_none() { self.label_among(&items)? } else { None };
+        if label == Some(Label::Regtype) {
+            return Err(Label::Regtype.in_an_array());
+        }
         let items = match element {
             None if items.is_empty() => {
                 return Err(error(
@@ -397,7 +404,8 @@ impl Typer<'_> {
             }
             None => self.unified("ARRAY", items)?,
         };
-        self.call("array", items)
+        let items = items.into_iter().map(|it| self.marked(it, label)).collect::<Result<_>>()?;
+        Ok(Typed { label: label.map(|_| Label::Names), ..self.call("array", items)? })
     }
 
     fn subscript(&self, array: Typed, places: Vec<Typed>) -> Result<Typed> {

@@ -52,6 +52,7 @@ impl Target {
             }
             None => (lower.to_owned(), Vec::new()),
         };
+        let name = if name == "\"name\"" { "name".into() } else { name };
         let fields =
             name.strip_prefix("interval ").map(|it| it.split_once(" to ").unwrap_or((it, it)));
         let ty = match name.as_str() {
@@ -112,7 +113,8 @@ impl Target {
 
 impl Typer<'_> {
     /// A cast that the query writes.
-    pub(super) fn convert(&self, value: Typed, target: &Target) -> Result<Typed> {
+    pub(super) fn convert(&self, mut value: Typed, target: &Target) -> Result<Typed> {
+        value.label.take_if(|it| *it == Label::Names);
         if let Some(label) = target.label {
             return self.cast_to_label(value, label);
         }

@@ -208,6 +208,10 @@ impl Binder<'_> {
             ));
         }
 
+        if name == "array_agg" {
+            self.check_can_be_element(&arguments[0])?;
+        }
+
         let mut result = None;
         let mut convert = |this: &Self, at: usize, ty: DataType| {
             arguments[at] = this.convert(std::mem::take(&mut arguments[at]), &ty)?;

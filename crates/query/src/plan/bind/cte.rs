@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 use datafusion::sql::sqlparser::ast;
@@ -15,7 +16,7 @@ use trefoil_scalar::Type;
 
 use super::query::{has_no_tail, is_one_row, keeps_copies, values_of};
 use super::scope::{Named, Scope};
-use super::{Binder, Relation, error, folded, foreign, is_volatile, refusal};
+use super::{Binder, Label, Relation, error, folded, foreign, is_volatile, refusal};
 
 pub(super) struct Cte {
     name: String,
@@ -38,6 +39,7 @@ enum State {
     Recurring {
         table: String,
         names: Vec<(String, Type)>,
+        labels: Vec<Option<Label>>,
         schema: SchemaRef,
     },
     /// That term has named it.
@@ -90,13 +92,13 @@ impl Binder<'_> {
         };
         match cte.state.replace(State::Open) {
             State::Idle => {}
-            State::Recurring { table, names, schema } => {
+            State::Recurring { table, names, labels, schema } => {
                 if self.recursions.last() != Some(&table) {
                     let what = format!("naming \"{name}\" within another recursive CTE");
                     return Err(refusal(&what, "Write the two recursions as one."));
                 }
                 cte.state.replace(State::Recurred);
-                return self.last_round(&table, names, schema).map(Some);
+                return self.last_round(&table, names, labels, schema).map(Some);
             }
             State::Open | State::Recurred => {
                 let what = format!("this recursive reference to \"{name}\"");
@@ -145,7 +147,8 @@ impl Binder<'_> {
                 .iter()
                 .map(|it| this.common_sql_type(&[it]))
                 .collect::<Result<_>>()?;
-            let first = this.conform(first, &types, &[])?;
+            let labels = Vec::from_iter(values_of(&first).iter().map(|it| this.label_of(it)));
+            let first = this.conform(first, &types, &labels)?;
 
             let table = this.new_qualifier(&cte.name).table().to_owned();
             let names = Scope::aliased(None, first.columns.clone(), Some(&cte.alias))?.columns;
@@ -154,7 +157,9 @@ impl Binder<'_> {
             let fields =
                 fields.map(|field| Field::new(field.name(), field.data_type().clone(), true));
             let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-            cte.state.replace(State::Recurring { table: table.clone(), names, schema });
+            let state =
+                State::Recurring { table: table.clone(), names, labels: labels.clone(), schema };
+            cte.state.replace(state);
             this.recursions.push(table.clone());
             let next = this.body(right, &[])?;
             this.recursions.pop();
@@ -166,8 +171,11 @@ impl Binder<'_> {
                 let what = "an endless recursive CTE of several rows in each round";
                 return Err(refusal(what, "Count the rounds in a column, and stop at a number."));
             }
+            for (start, step) in values_of(&first).iter().zip(&values_of(&next)) {
+                this.common_label(&[start, step])?;
+            }
             let (start, step) =
-                (Arc::new(first.plan), Arc::new(this.conform(next, &types, &[])?.plan));
+                (Arc::new(first.plan), Arc::new(this.conform(next, &types, &labels)?.plan));
             let plan = LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(
                 table,
                 start,
@@ -178,18 +186,28 @@ impl Binder<'_> {
         })
     }
 
+    pub(super) fn reads_last_round(&self, plan: &LogicalPlan) -> bool {
+        let is_one = |name: &str| self.recursions.iter().any(|it| it == name);
+        let reads = |node: &LogicalPlan| {
+            Ok(matches!(node, LogicalPlan::TableScan(it) if is_one(it.table_name.table())))
+        };
+        !self.recursions.is_empty() && plan.exists(reads).unwrap_or(true)
+    }
+
     /// The rows that the last round of a recursive CTE gave.
     fn last_round(
         &mut self,
         table: &str,
         names: Vec<(String, Type)>,
+        labels: Vec<Option<Label>>,
         schema: SchemaRef,
     ) -> Result<Relation> {
         let source = self.planner.create_cte_work_table(table, schema)?;
         let table = datafusion::common::TableReference::bare(table);
         let plan = LogicalPlanBuilder::scan(table, source, None)?.build()?;
-        let columns = self.declare_all(&plan).into_iter().zip(names);
-        let columns = columns.map(|(column, (name, ty))| {
+        let columns = self.declare_all(&plan).into_iter().zip(names).zip(labels);
+        let columns = columns.map(|((column, (name, ty)), label)| {
+            self.labels.get_mut().extend(label.map(|label| (column.expr.clone(), label)));
             self.note_type(&column.expr, ty);
             Named { name, ..column }
         });

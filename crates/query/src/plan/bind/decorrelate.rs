@@ -25,12 +25,16 @@ use datafusion::logical_expr::{
     SubqueryAlias, Window, WindowFrame, binary_expr, cast, lit, when,
 };
 
+use super::guard::{behind, weakened};
 use super::query::union;
 use super::{
-    Binder, columns_of, contains, extend, filter, has_column, is_volatile, join, named, project,
-    refusal, replace,
+    Binder, columns_of, contains, extend, filter, has_column, is_volatile, join, named, nodes_in,
+    project, refusal, replace,
 };
 use crate::dialect::{BYTES, can_be_raw};
+
+/// How much larger a guard may make the plan that a domain is read from.
+const MAX_REPEATED_NODES: usize = 100;
 
 /// The columns of the queries around it that a plan uses.
 pub(super) fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
@@ -92,8 +96,18 @@ impl<'a> Domain<'a> {
     }
 
     /// The same for only the rows that meet a condition, unless they cannot be read twice.
-    fn guarded(mut self, guard: Option<Expr>) -> Result<Self> {
-        self.guard = guard.filter(|_| !self.columns.is_empty());
+    fn guarded(mut self, guard: Option<Expr>, binder: &Binder) -> Result<Self> {
+        let plain = self.source(true);
+        // A recursion's last round can be read only once.
+        self.guard =
+            guard.filter(|_| !self.columns.is_empty() && !binder.reads_last_round(self.rows));
+        // The subqueries that a guard tests are run again, so a chain of them doubles the plan with each.
+        if self.guard.is_some()
+            && nodes_in(self.source(true))? > MAX_REPEATED_NODES + nodes_in(plain)?
+        {
+            let is_usable = |test: &Expr| test.column_refs().iter().all(|it| has_column(plain, it));
+            self.guard = self.guard.and_then(|guard| weakened(guard, is_usable));
+        }
         if self.guard.is_some() && is_volatile(self.source(true))? {
             self.guard = None;
         }
@@ -262,13 +276,18 @@ impl Binder<'_> {
         mut on: Vec<Expr>,
         guard: Option<Expr>,
     ) -> Result<(LogicalPlan, LogicalPlan, Vec<Expr>)> {
-        let mut domain = Domain::of(&plan, &outer, self)?.guarded(guard)?;
-        if domain.guard.is_none()
-            && let Some((plan, conditions)) = lift_conditions(&plan, &domain)?
-        {
-            on.extend(domain.restate_all(&conditions, &domain.columns)?);
+        let domain = Domain::of(&plan, &outer, self)?;
+        if let Some((plan, conditions)) = lift_conditions(&plan, &domain)? {
+            let is_outer = |it: &Expr| it.column_refs().iter().all(|it| has_column(&outer, it));
+            for condition in domain.restate_all(&conditions, &domain.columns)? {
+                on.push(match &guard {
+                    Some(guard) => behind(guard, &condition, is_outer)?,
+                    None => condition,
+                });
+            }
             return Ok((outer, plan, on));
         }
+        let mut domain = domain.guarded(guard, self)?;
         let outer = self.outer_rows(&plan, &mut domain)?;
         let Keyed { plan, keys } = self.keyed(&plan, &domain)?;
         on.extend(domain.pair(domain.keys(), &keys));
@@ -294,7 +313,7 @@ impl Binder<'_> {
         value: Expr,
         guard: Option<Expr>,
     ) -> Result<LogicalPlan> {
-        let mut domain = Domain::of(&total, &outer, self)?.guarded(guard)?;
+        let mut domain = Domain::of(&total, &outer, self)?.guarded(guard, self)?;
         let mut columns = columns_of(&outer);
         let mut value = replace(value, |expr| match expr {
             Expr::OuterReferenceColumn(_, column) if has_column(&outer, column) => {

@@ -154,6 +154,13 @@ impl Binder<'_> {
         self.as_condition(condition)
     }
 
+    /// A condition that rows must meet. It `is_kept` if it is for [`Self::keep`], and not an outer join's.
+    pub(super) fn filter_condition(&mut self, syntax: &ast::Expr, is_kept: bool) -> Result<Expr> {
+        let syntax = self.resolved(syntax)?;
+        let condition = self.as_condition(self.scalar(syntax)?)?;
+        self.filter_with_guards(condition, is_kept)
+    }
+
     /// A sort key, whose expression `bind` binds.
     pub(super) fn sort_key(
         &mut self,

@@ -279,7 +279,7 @@ impl Binder<'_> {
         let shared: Vec<String> = match constraint {
             ast::JoinConstraint::On(condition) => {
                 let plan = self.within(scope.clone(), |this| {
-                    let condition = this.condition(condition)?;
+                    let condition = this.filter_condition(condition, kind == JoinType::Inner)?;
                     this.join_on(left, right, kind, condition)
                 })?;
                 return Ok(Source { plan, scope, order });
@@ -315,6 +315,7 @@ impl Binder<'_> {
     fn merge(&mut self, [left, right]: [Result<Expr>; 2], kind: JoinType) -> Result<(Expr, Expr)> {
         let (left, right) = (left?, right?);
         let ty = self.common_sql_type(&[&left, &right])?;
+        let label = self.common_label(&[&left, &right])?;
         let [a, b] = [&left, &right].map(|side| self.embed(side.clone()));
         let condition = self.scalar(binary(a.clone(), ast::BinaryOperator::Eq, b.clone()))?;
         let value = match kind {
@@ -335,7 +336,7 @@ impl Binder<'_> {
         let value = self.convert(value, &arrow)?;
         let value = if changes { cast(value, arrow) } else { value };
         self.note_type(&value, ty);
-        Ok((value, condition))
+        Ok((self.relabelled(value, label)?, condition))
     }
 
     /// A join whose condition may have subqueries.
@@ -363,7 +364,7 @@ impl Binder<'_> {
             let wanted = [Expr::Column(column.clone())];
             let [left, right] = &sides;
             if self.needs_columns_of(column, left) && self.needs_columns_of(column, right) {
-                self.drop_guard(column);
+                self.confine_guard(column, [left, right])?;
             }
             let Some(side) = [(0, right), (1, left)]
                 .into_iter()

@@ -80,6 +80,7 @@ pub(super) fn bind(
     if let Some(parameters) = binder.typer.with_exact_decimals() {
         return bind(planner, query, &parameters);
     }
+    planner.first_uses.replace(binder.typer.first_uses());
     let oid = |column: &Named| binder.label_of(&column.expr).map(Label::oid);
     let names = names::marked(relation.columns.iter().map(|it| (it.name.as_str(), oid(it))));
     let columns = relation.columns.iter().zip(names).map(|(it, name)| it.expr.clone().alias(name));
@@ -190,18 +191,22 @@ impl Binder<'_> {
 
     /// A plan that is to be run once more, and must then give the same rows.
     fn copy(&mut self, plan: &LogicalPlan) -> Result<LogicalPlan> {
-        let mut nodes = 0;
-        plan.apply_with_subqueries(|_| {
-            nodes += 1;
-            Ok(TreeNodeRecursion::Continue)
-        })?;
         if is_volatile(plan)? {
             let what = "a volatile function such as random() in rows that the query reads twice";
             return Err(refusal(what, "Call it in the outermost SELECT, or use TABLESAMPLE."));
         }
-        self.grow(nodes)?;
+        self.grow(nodes_in(plan)?)?;
         Ok(plan.clone())
     }
+}
+
+fn nodes_in(plan: &LogicalPlan) -> Result<usize> {
+    let mut nodes = 0;
+    plan.apply_with_subqueries(|_| {
+        nodes += 1;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(nodes)
 }
 
 /// Whether a plan or any of its subqueries calls a function such as `random()`.

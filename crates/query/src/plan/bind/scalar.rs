@@ -152,7 +152,7 @@ impl Binder<'_> {
             return Ok(None);
         }
         let values = values.iter().map(|&value| self.typed(value.clone()));
-        Ok(Label::among(&values.collect::<Result<Vec<_>>>()?))
+        self.typer.label_among(&values.collect::<Result<Vec<_>>>()?)
     }
 
     /// A text as a value for a column, which hereby gets the label, if there is one.
@@ -165,6 +165,24 @@ impl Binder<'_> {
         let Some(label) = label else { return Ok(text) };
         self.labels.borrow_mut().insert(column.clone().into(), label);
         Ok(self.typer.marked(self.typed(text)?, Some(label))?.expr)
+    }
+
+    /// A text as a value that has just this label, or none.
+    pub(super) fn relabelled(&self, text: Expr, label: Option<Label>) -> Result<Expr> {
+        match label {
+            _ if self.label_of(&text) == label => Ok(text),
+            Some(label) => {
+                let marked = self.typer.marked(self.typed(text)?, Some(label))?.expr;
+                self.labels.borrow_mut().insert(marked.clone(), label);
+                Ok(marked)
+            }
+            None => Ok(cast(text, self.typer.arrow(Type::Text))),
+        }
+    }
+
+    /// Fails unless there are arrays of an expression's type.
+    pub(super) fn check_can_be_element(&self, expr: &Expr) -> Result<()> {
+        self.label_of(expr).map_or(Ok(()), |label| Err(label.in_an_array()))
     }
 
     /// An expression as a value of another type.

@@ -95,7 +95,7 @@ impl Binder<'_> {
             this.level().order = source_order;
             this.name_windows(named_window)?;
             if let Some(condition) = selection {
-                let condition = this.condition(condition)?;
+                let condition = this.filter_condition(condition, true)?;
                 plan = this.keep(plan, condition)?;
             }
             let outputs = this.select_list(projection)?;
@@ -103,8 +103,8 @@ impl Binder<'_> {
             let sets = this.grouping_sets(group_by)?;
             let mut clauses = Clauses {
                 outputs,
-                having: having.as_ref().map(|it| this.condition(it)).transpose()?,
-                qualify: qualify.as_ref().map(|it| this.condition(it)).transpose()?,
+                having: having.as_ref().map(|it| this.filter_condition(it, true)).transpose()?,
+                qualify: qualify.as_ref().map(|it| this.filter_condition(it, true)).transpose()?,
                 distinct_on: match distinct {
                     Some(ast::Distinct::On(keys)) => {
                         keys.iter().map(|it| this.output_key(it)).collect::<Result<_>>()?

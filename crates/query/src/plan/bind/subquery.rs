@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType, Result, ScalarValue};
 use datafusion::logical_expr::{
     self, BinaryExpr, Expr, ExprSchemable, Limit, LogicalPlan, Operator, SubqueryAlias, lit, when,
@@ -18,6 +19,7 @@ use trefoil_model::ErrorKind;
 
 use super::decorrelate::{correlation, note_outer_columns, or_else, outer_columns};
 use super::expression::{binary, function_name, without_brackets};
+use super::guard::weakened;
 use super::scope::Level;
 use super::{
     Binder, Relation, columns_of, contains, error, filter, foreign, has_column, is_volatile, named,
@@ -32,7 +34,7 @@ pub(super) struct Subquery {
     column: Column,
     plan: LogicalPlan,
     question: Question,
-    /// Whether ordinary values can make its plan fail.
+    /// Whether some values can make its plan fail.
     can_fail: bool,
     /// The condition for a row to need it: see [`super::guard`].
     guard: Option<Expr>,
@@ -119,7 +121,7 @@ impl Binder<'_> {
             self.subquery_name = name;
             return Ok(Some(expr));
         }
-        let (hazards, earlier) = (self.typer.hazards(), self.level().subqueries.len());
+        let (risks, earlier) = (self.typer.risks(), self.level().subqueries.len());
         let query_of = |syntax| query_of(syntax).ok_or_else(|| foreign("subquery"));
         let (expr, is_negated) = match syntax {
             E::Subquery(query) => (self.only_value(query)?, false),
@@ -154,7 +156,7 @@ impl Binder<'_> {
             _ => return Err(foreign("subquery")),
         };
         let (expr, name) = (if is_negated { !expr } else { expr }, self.subquery_name.clone());
-        let (can_fail, level) = (self.typer.hazards() > hazards, self.level());
+        let (can_fail, level) = (self.typer.risks() > risks, self.level());
         level.subqueries[earlier..].iter_mut().for_each(|it| it.can_fail = can_fail);
         let counts_rows = level.subqueries[earlier..].iter().any(Subquery::counts_rows);
         match known {
@@ -175,9 +177,7 @@ impl Binder<'_> {
 
     /// A column that is a subquery's own for the rows that meet a guard, and anything for the others.
     pub(super) fn guarded(&mut self, column: &Column, guard: Expr) -> Result<Column> {
-        let Some(subquery) = self.pending(column).filter(|_| !guard.is_volatile()) else {
-            return Ok(column.clone());
-        };
+        let Some(subquery) = self.pending(column) else { return Ok(column.clone()) };
         let (plain, level) = (Expr::from(column.clone()), self.level());
         let is_same = |it: &&Subquery| {
             it.guard.as_ref() == Some(&guard)
@@ -194,10 +194,22 @@ impl Binder<'_> {
         Ok(column)
     }
 
-    /// Has a subquery computed for every row after all.
-    pub(super) fn drop_guard(&mut self, column: &Column) {
+    /// Leaves of a subquery's guard only what can be tested on the side of a join that the subquery uses.
+    pub(super) fn confine_guard(
+        &mut self,
+        column: &Column,
+        sides: [&LogicalPlan; 2],
+    ) -> Result<()> {
+        let Some(mut subquery) = self.pending(column) else { return Ok(()) };
+        let guard = subquery.guard.take();
+        let (outer, own) = subquery.needs()?;
+        let is_of = |side, it: &Column| has_column(side, it) || self.needs_columns_of(it, side);
+        let other = sides[usize::from(outer.iter().chain(&own).any(|it| is_of(sides[0], it)))];
+        let is_usable = |test: &Expr| !test.column_refs().iter().any(|it| is_of(other, it));
+        let guard = guard.and_then(|guard| weakened(guard, is_usable));
         let all = self.level().subqueries.iter_mut();
-        all.filter(|it| it.column == *column).for_each(|it| it.guard = None);
+        all.filter(|it| it.column == *column).for_each(|it| it.guard.clone_from(&guard));
+        Ok(())
     }
 
     fn one_column(&mut self, query: &ast::Query) -> Result<(Relation, Expr)> {
@@ -271,6 +283,7 @@ impl Binder<'_> {
 
     fn array(&mut self, query: &ast::Query) -> Result<Expr> {
         let (Relation { plan, order, .. }, value) = self.one_column(query)?;
+        self.check_can_be_element(&value)?;
         let empty =
             lit(ScalarValue::List(ScalarValue::new_list_nullable(&[], &self.type_of(&value)?)));
         let is_decimal = self.is_decimal(&value);
@@ -356,6 +369,27 @@ impl Binder<'_> {
         Ok(is_found.or(is_unknown.and(lit(ScalarValue::Boolean(None)))))
     }
 
+    pub(super) fn is_subquery(&self, column: &Column) -> bool {
+        self.levels.last().is_some_and(|it| it.subqueries.iter().any(|it| it.column == *column))
+    }
+
+    /// Whether a column is that of a subquery which can fail for the values of a query further out.
+    pub(super) fn reaches_further_out(&self, column: &Column) -> bool {
+        let outer = self.pending(column).filter(|it| it.can_fail).and_then(|it| it.needs().ok());
+        outer.is_some_and(|(outer, _)| outer.iter().any(|it| !self.is_in_scope(it)))
+    }
+
+    /// The subquery and the kind of join that filter by a condition, if it only tests for that one's rows.
+    pub(super) fn as_test(&self, condition: &Expr) -> Option<(Subquery, JoinType)> {
+        let (tested, kind) = match condition {
+            Expr::Not(inner) => (&**inner, JoinType::LeftAnti),
+            other => (other, JoinType::LeftSemi),
+        };
+        let subquery = self.pending(tested.try_as_col()?)?;
+        let is_test = matches!(subquery.question, Question::Exists(_)) && subquery.guard.is_none();
+        is_test.then_some((subquery, kind))
+    }
+
     fn pending(&self, column: &Column) -> Option<Subquery> {
         self.levels.last()?.subqueries.iter().find(|it| it.column == *column).cloned()
     }
@@ -397,15 +431,9 @@ impl Binder<'_> {
             .partition(|it| it.column_refs().iter().all(|it| has_column(&plan, it)));
         let (mut plan, mut later) = (filter(plan, plain)?, Vec::new());
         for condition in rest {
-            let (tested, kind) = match &condition {
-                Expr::Not(inner) => (&**inner, JoinType::LeftAnti),
-                other => (other, JoinType::LeftSemi),
-            };
-            match tested.try_as_col().and_then(|column| self.pending(column)) {
-                Some(subquery @ Subquery { question: Question::Exists(_), .. }) => {
-                    plan = self.attach(plan, subquery, kind)?
-                }
-                _ => later.push(condition),
+            match self.as_test(&condition) {
+                Some((subquery, kind)) => plan = self.attach(plan, subquery, kind)?,
+                None => later.push(condition),
             }
         }
         filter(self.provide(plan, &later)?, later)
@@ -458,9 +486,11 @@ impl Binder<'_> {
         if let Some(lost) = outer.iter().find(|it| self.is_in_scope(it) && !has_column(&plan, it)) {
             return Err(self.misplaced(lost));
         }
-        let Subquery { column, plan: rows, question, can_fail, guard } = subquery;
-        // That takes a second reading of the rows, and a recursion's last round can be read only once.
-        let needed_if = guard.clone().filter(|_| can_fail && self.recursions.is_empty());
+        let Subquery { column, plan: mut rows, question, can_fail, guard } = subquery;
+        let needed_if = guard.clone().filter(|_| can_fail);
+        if let Some(guard) = &needed_if {
+            rows = self.tied_to_guard(rows, &plan, guard)?;
+        }
         match question {
             Question::Value(mut value) => {
                 if let Some(guard) = guard {
@@ -487,6 +517,34 @@ impl Binder<'_> {
                 self.mark(plan, rows, conditions, &column)
             }
         }
+    }
+
+    /// A subquery is computed only for the values that it takes from the rows which meet its guard. So
+    /// those that it takes from queries further out are made to depend on the guard as well.
+    fn tied_to_guard(
+        &mut self,
+        subquery: LogicalPlan,
+        rows: &LogicalPlan,
+        guard: &Expr,
+    ) -> Result<LogicalPlan> {
+        let guard = self.as_outer(guard.clone(), |_| true)?;
+        let tie = |expr: &Expr| match expr {
+            Expr::OuterReferenceColumn(_, column) if !has_column(rows, column) => {
+                when(guard.clone(), expr.clone()).end().ok()
+            }
+            _ => None,
+        };
+        let is_tied = |column: &Column| has_column(rows, column);
+        if outer_columns(&subquery)?.iter().all(is_tied)
+            || self.reads_last_round(rows)
+            || is_volatile(rows)?
+        {
+            return Ok(subquery);
+        }
+        let tied = subquery.transform_up(|node| {
+            node.map_expressions(|expr| replace(expr, tie).map(Transformed::yes))
+        });
+        Ok(tied?.data)
     }
 
     /// Adds a column that says whether any of `rows` meets the conditions.
@@ -539,10 +597,9 @@ fn constant(plan: LogicalPlan, mut value: Expr) -> Result<Expr> {
     }))
 }
 
-/// Splits a condition into parts that must all be true. There, null is as good as false, which leaves
-/// of an `IN` only its test for a row.
-fn split(condition: Expr, parts: &mut Vec<Expr>) {
-    let outcomes = |expr: &Expr| match expr {
+/// When an `IN` or an `ANY` is true, and when it is otherwise null, if the expression is one.
+pub(super) fn outcomes_of_any(expr: &Expr) -> Option<(Expr, Expr)> {
+    match expr {
         Expr::BinaryExpr(BinaryExpr { left: found, op: Operator::Or, right }) => match &**right {
             Expr::BinaryExpr(BinaryExpr { left: unknown, op: Operator::And, right })
                 if right.as_literal() == Some(&ScalarValue::Boolean(None)) =>
@@ -552,16 +609,21 @@ fn split(condition: Expr, parts: &mut Vec<Expr>) {
             _ => None,
         },
         _ => None,
-    };
+    }
+}
+
+/// Splits a condition into parts that must all be true. There, null is as good as false, which leaves
+/// of an `IN` only its test for a row.
+pub(super) fn split(condition: Expr, parts: &mut Vec<Expr>) {
     match condition {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
             split(*left, parts);
             split(*right, parts);
         }
-        Expr::Not(inner) => match outcomes(&inner) {
+        Expr::Not(inner) => match outcomes_of_any(&inner) {
             Some((found, unknown)) => parts.extend([!found, !unknown]),
             None => parts.push(Expr::Not(inner)),
         },
-        other => parts.push(outcomes(&other).map_or(other, |(found, _)| found)),
+        other => parts.push(outcomes_of_any(&other).map_or(other, |(found, _)| found)),
     }
 }

@@ -150,7 +150,8 @@ impl Binder<'_> {
             let value = self.value_of(&number)?;
             if value.as_ref().is_some_and(ScalarValue::is_null) {
                 let ty = result.map_or_else(|| self.type_of(&params.args[0]), Ok)?;
-                return Ok(lit(ScalarValue::try_new_null(&ty)?));
+                let label = self.label_of(&params.args[0]);
+                return self.relabelled(lit(ScalarValue::try_new_null(&ty)?), label);
             }
             params.args[at] = value.map_or(number, lit);
         }
@@ -162,8 +163,9 @@ impl Binder<'_> {
         if let [value, _, default] = &mut params.args[..] {
             let common = self.common_sql_type(&[value, default])?;
             let ty = self.typer.arrow(common);
+            let label = self.common_label(&[value, default])?;
             for argument in [&mut *value, default] {
-                *argument = self.convert(std::mem::take(argument), &ty)?;
+                *argument = self.relabelled(self.convert(std::mem::take(argument), &ty)?, label)?;
             }
             // The result rounds as its first argument does, so that must tell a decimal from a double.
             if self.is_decimal(value) != (common.element().unwrap_or(common) == Type::Decimal) {
@@ -178,7 +180,7 @@ impl Binder<'_> {
                 let is_missing = self.window_column(call(params))?.is_null();
                 let either = when(is_missing, default).otherwise(value)?;
                 self.note_type(&either, common);
-                return Ok(either);
+                return self.relabelled(either, label);
             }
         }
         Ok(result.into_iter().fold(self.window_column(call(params))?, cast))

@@ -108,15 +108,9 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
                 format!(".\"{name}\"")
             }
             // It does not know these types before a literal, and would take that for a column's alias.
-            Token::Word(_) | Token::Quoted(_)
-                if let ty = lexer.since(start)
-                    && ["name", "bpchar", "\"char\""]
-                        .iter()
-                        .any(|it| ty.eq_ignore_ascii_case(it))
-                    && let Token::Text(value) = lexer.peek()? =>
-            {
-                lexer.next()?;
-                format!(" CAST('{}' AS {ty})", value.replace('\'', "''"))
+            Token::Word(_) | Token::Quoted(_) if let Some((cast, rest)) = typed_literal(start)? => {
+                lexer = rest;
+                cast
             }
             Token::Text(value) => {
                 let quoted = format!("'{}'", value.replace('\'', "''"));
@@ -155,6 +149,28 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
         copied = sql.len() - lexer.rest().len();
     }
     Ok(if text.is_empty() { sql.into() } else { (text + &sql[copied..]).into() })
+}
+
+/// A literal after a type that the parser does not know there, as a cast, and what follows it.
+fn typed_literal(mut lexer: Lexer<'_>) -> Result<Option<(String, Lexer<'_>)>> {
+    let is_qualified = lexer.keywords("pg_catalog") && lexer.symbol(b'.');
+    lexer.next_start()?;
+    let start = lexer;
+    let is_unknown = match lexer.next()? {
+        Token::Word(ty) => {
+            is_qualified || ["name", "bpchar"].iter().any(|it| ty.eq_ignore_ascii_case(it))
+        }
+        Token::Quoted(_) => true,
+        _ => false,
+    };
+    if !is_unknown {
+        return Ok(None);
+    }
+    let (ty, schema) = (lexer.since(start), if is_qualified { "pg_catalog." } else { "" });
+    let is_unicode = matches!(lexer.next_start()?.as_bytes(), [b'u' | b'U', b'&', b'\'', ..]);
+    let prefix = if is_unicode && lexer.keywords("u") && lexer.symbol(b'&') { "U&" } else { "" };
+    let Token::Text(value) = lexer.next()? else { return Ok(None) };
+    Ok(Some((format!(" CAST({prefix}'{}' AS {schema}{ty})", value.replace('\'', "''")), lexer)))
 }
 
 fn junk(written: &str) -> trefoil_model::Error {
