@@ -23,5 +23,5 @@ them, two sorts failed for this reason, one [hung](bug-spilling-lanes-hung.md), 
 
 **A third fix.** A sort with a `LIMIT` keeps that many rows, and cannot spill. Nor can the replies to a union's scans, which were all read at once. A query with either that runs out of memory is now run again too
 (`plan/low_memory.rs`). It sorts all its rows, and reads the branches in turn. That alone was not enough in 64 MiB, where the replies to one scan fill the part of the pool that is for spilling. So in that
-second run each operator may have an eighth of the pool beyond that part. Rows that were sent are left out, as after a lost node. `test_a_sort_with_a_large_limit_spills` and
+second run each operator may have an eighth of the pool beyond that part. It first waits up to 5 s for the node's pool to empty, since the node holds the first run's replies. A cached plan cannot be run so, and gives way to a full one. Rows that were sent are left out, as after a lost node. `test_a_sort_with_a_large_limit_spills` and
 `test_a_union_of_many_large_scans_fits_a_small_query_memory` show it. Queries that fit are planned as before, and one that fits neither way fails later than it did.

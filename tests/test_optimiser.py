@@ -475,12 +475,16 @@ def test_a_sort_with_a_large_limit_spills(up):
 def test_a_union_of_many_large_scans_fits_a_small_query_memory(up):
     cluster = up(threads=4, query_memory=64 * 2**20)
     cluster.sql("CREATE TABLE t (time timestamptz, site text, note text, PRIMARY KEY (time, site)) WITH (shards = 3)")
-    for first in range(0, 600_000, 100_000):
-        rows = f"generate_series({first}, {first + 99_999}) n"
-        cluster.sql(f"INSERT INTO t SELECT to_timestamp(n / 100), 's' || n % 100, md5(n::text) FROM {rows}")
+    for first in range(0, 150_000, 50_000):
+        rows = f"generate_series({first}, {first + 49_999}) n"
+        cluster.sql(f"INSERT INTO t SELECT to_timestamp(n / 100), 's' || n % 100, repeat(md5(n::text), 5) FROM {rows}")
     # There is room for seven replies, and each scan has three.
-    union = " UNION ".join(f"SELECT note || {n} FROM t" for n in range(6))
-    assert cluster.value(f"SELECT count(*) FROM ({union}) x") == 6 * 600_000
+    union = " UNION ".join(f"SELECT note || {n} FROM t" for n in range(5))
+    assert cluster.value(f"SELECT count(*) FROM ({union}) x") == 5 * 150_000
+    with cluster.connect() as connection:
+        for _ in each_way(connection):
+            sql = f"SELECT count(*), min(v) FROM ({union.replace('UNION', 'UNION ALL')}) x(v)"
+            assert connection.execute(sql).fetchone()[0] == 5 * 150_000
 
 
 def test_a_stage_that_is_too_deep_to_send_runs_on_one_node(both):

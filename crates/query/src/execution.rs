@@ -526,12 +526,9 @@ impl Cursor {
         tracing::info!(%error, "running a query again");
         self.execution.one_lane |= is_crowded;
         self.attempt = self.execution.attempt(&self.plan).await?;
-        // A node's own pool has other queries' memory too.
-        while is_crowded
-            && host.is_worker()
-            && self.attempt.task.memory_pool().reserved() > 0
-            && began.elapsed() < STOPPING
-        {
+        // The node holds the last attempt's replies, so a worker's own pool does not tell.
+        let memory = &self.execution.states.memory;
+        while is_crowded && !memory.is_nearly_empty() && began.elapsed() < STOPPING {
             tokio::time::sleep(STOPPING / 500).await;
         }
         Ok(())

@@ -72,6 +72,16 @@ impl QueryMemory {
         self.adjust_loan(usize::MAX);
     }
 
+    /// Whether the node's pool is. A worker finds out by borrowing from it.
+    pub fn is_nearly_empty(&self) -> bool {
+        let probe = 3 * (self.capacity / LOAN_STEPS).max(1);
+        let is_granted = self.take(probe, self.capacity / 16);
+        if is_granted {
+            self.give_back(probe);
+        }
+        is_granted
+    }
+
     /// Forgets a worker's loan, as its node does when a statement has ended.
     pub fn end_loan(&self) {
         self.loan.iter().for_each(|(_, borrowed)| *borrowed.lock() = 0);

@@ -27,7 +27,7 @@ use crate::plan::bind::names;
 use crate::plan::fill::Filler;
 use crate::plan::inputs::{self, Purpose};
 use crate::plan::joins::{Rewrites, Sizes};
-use crate::plan::{filter, parameters, subqueries};
+use crate::plan::{filter, low_memory, parameters, subqueries};
 use crate::{Answer, Snapshot, bounded};
 
 /// Why a template gives no answer.
@@ -45,6 +45,14 @@ pub(crate) enum Declined {
 impl From<Error> for Declined {
     fn from(error: Error) -> Self {
         if error == needs_worker() { Self::Unsuited } else { Self::Failed(error) }
+    }
+}
+
+impl Declined {
+    /// Only a full plan can be run again with less memory.
+    fn in_run_of(self, fragment: &Fragment) -> Self {
+        let is_short = matches!(&self, Self::Failed(it) if it.kind == ErrorKind::OutOfMemory);
+        if is_short && low_memory::helps(&fragment.plan) { Self::Unsuited } else { self }
     }
 }
 
@@ -167,6 +175,7 @@ impl Run<'_> {
         }
         let scans = self.scans(template, &template.query)?;
         let rows = self.rows(&template.query, scans, false).await;
+        let rows = rows.map_err(|it| it.in_run_of(&template.query));
         let batches = match rows.map_err(unless_of_values)? {
             // A worker cuts its answer as it sends it.
             Rows::Streamed(answer) if self.caches.is_none() => answer.batches,
@@ -209,10 +218,11 @@ impl Run<'_> {
         {
             return Ok(outcome);
         }
-        let rows = match self.rows(fragment, scans, true).await? {
-            Rows::Whole(rows) => Some(rows).filter(|it| it.num_rows() <= inputs::MAX_ROWS),
-            Rows::Streamed(answer) => inputs::collect(&answer.schema, answer.batches).await?,
-        };
+        let rows =
+            match self.rows(fragment, scans, true).await.map_err(|it| it.in_run_of(fragment))? {
+                Rows::Whole(rows) => Some(rows).filter(|it| it.num_rows() <= inputs::MAX_ROWS),
+                Rows::Streamed(answer) => inputs::collect(&answer.schema, answer.batches).await?,
+            };
         let rows = rows.ok_or(match purpose {
             Purpose::Value => Declined::Unsuited,
             _ => Declined::Misjudged(Rewrites::None),
