@@ -119,3 +119,21 @@ A query costs about 0.11 CPU-seconds, most of it in the nodes. The machine was s
 The last run took 700 s. Its 400,000 answers had no difference between replicas, and 95,068 of its queries had an oracle:
 53,626 DuckDB and exact arithmetic, and 41,442 DuckDB alone. Each longer run before it found rarer bugs, so a still longer
 one may find more.
+
+## Long runs beside PostgreSQL
+
+These had new seeds, on three cores of a host with a load of 90 to 240. They fall short of the 100,000 queries and 10,000 `DELETE`s on one commit that were wanted.
+
+| code | options | first seed | statements | findings |
+| --- | --- | --- | --- | --- |
+| 84baa26 | `--only-rules` | 412579520 | 18,400, about a tenth of them `DELETE`s | none |
+| a draft of the [guards for `AND` and `OR`](bug-case-around-a-correlated-subquery.md) | `--only-structures` | 56388348 | 16,000 | none |
+| the same | `--only-deletes` | 744639462 | 4,800 | none |
+| e0d93a9 with those guards, and the third fixes to [names](bug-casts-to-char-and-name.md) | `--only-deletes` | 587172468 | 8,000 | none |
+| the same | none | 950384706 | 24,368 | one, which was not silent |
+
+That one, in seed 950384709, is `(date + NULL) + interval / x` with a zero in `x`. PostgreSQL sees that the sum is null and never divides, and Trefoil fails with `22012`.
+[docs/sql.md](../docs/sql.md#one-answer) leaves that free, as an error in an operand whose value is not used.
+
+A further 2,400 queries were drawn once for the guards, with nested `AND`, `OR` and `CASE` around subqueries that divide. None was wrong. Of the last 1,235 that PostgreSQL answered, 8 failed, against 93 before.
+One of those had an `EXISTS` after another subquery's test, which is now guarded too. In the others PostgreSQL had applied a later condition, or another table's, first.
