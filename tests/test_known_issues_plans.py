@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-RATIO = "(SELECT max(4 / n) FROM generate_series(0, 4) g WHERE g = n)"
+RATIO = "(SELECT max(g / n) FROM generate_series(0, 4) g WHERE g = n)"
 UNPROTECTED = {
     "draw": f"SELECT CASE WHEN random() > 2 THEN {RATIO} END FROM (VALUES (0), (2)) v(n)",
     "other_side": f"SELECT n FROM (VALUES (0), (2)) v(n) LEFT JOIN (VALUES (0), (1)) w(m) ON CASE WHEN m > 1 THEN {RATIO} END = m",
