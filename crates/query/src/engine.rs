@@ -406,7 +406,7 @@ impl Engine {
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
         if let Some((_, pass)) = &start.statement.run
-            && let Some(price) = pass.likely_analyst()
+            && let Some(price) = pass.likely_analyst(self.workers.waiting())
         {
             drop(place);
             pass.join_analysts(price).await?;

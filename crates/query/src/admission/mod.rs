@@ -32,6 +32,8 @@ const SMALL_QUERY: Duration = Duration::from_micros(1_200);
 const DASHBOARDS_PATIENCE: Duration = Duration::from_secs(2);
 /// So many queries may hold a worker each while they wait at the analysts' gate.
 const MAX_WAITING_PLANNED: usize = 16;
+/// While so many queries wait for a worker, there may be panels among them that analysts are holding up.
+const MAX_WAITING_UNPLANNED: usize = 64;
 const FORM_BYTES: u64 = 64;
 const MAX_FORMS: u64 = 1 << 12;
 
@@ -152,9 +154,10 @@ impl Pass {
     }
 
     /// Its likely price, if it is to wait with the analysts before it takes a worker, and not after.
-    /// That is so only while their queue is long, since a query like theirs may be far cheaper.
-    pub fn likely_analyst(&self) -> Option<Duration> {
-        let is_crowded = self.admission.analysts.waiting() >= MAX_WAITING_PLANNED;
+    /// That is so only while their queue or that for workers is long, since a query like theirs may be far cheaper.
+    pub fn likely_analyst(&self, waiting_for_workers: usize) -> Option<Duration> {
+        let is_crowded = self.admission.analysts.waiting() >= MAX_WAITING_PLANNED
+            || waiting_for_workers >= MAX_WAITING_UNPLANNED;
         let is_undecided = is_crowded && self.state.lock().class == Class::Panel;
         is_undecided.then(|| self.admission.dear_forms.get(&self.form))?
     }

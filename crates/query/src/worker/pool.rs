@@ -115,6 +115,11 @@ impl Pool {
         place.ok().and_then(Result::ok).ok_or_else(|| overloaded(""))
     }
 
+    /// How many statements are waiting for a place.
+    pub fn waiting(&self) -> usize {
+        MAX_WAITING - self.waiting.available_permits()
+    }
+
     /// Has a worker carry out an order, about a statement if it may ask about one.
     pub async fn start(
         self: &Arc<Self>,
