@@ -27,4 +27,12 @@ A probe is one more packet that can be reset, so it may do a little harm there; 
 **An attempt that failed.** For the third cause, a node gave up its leads when its links to half of its peers had each worked and broken three times in 2 s. It noticed that in 0.5 to 2 s. But 9 of 48 faults on three and five nodes still
 stalled writes for over 2 s, against 7 of 47 without any fix. The handover has to cross the same links. Why the stalls outlasted it was not found, and the change was taken out.
 
+**A second attempt that failed.** A node sent none of the log's packets to a peer whose calls had worked and broken four times in 2 s, as long as all its other peers were sound. That peer then lost its leads as if it had been cut off.
+On three nodes with 10% of packets reset, 1 of 24 faults stalled writes for over 2 s, against 6 of 18. But a group may need that very peer. With 2% reset while the third node's disk was full, writes had stalled for 0.4 s at most.
+Now they stalled for 3 to 10 s, and failed. So this was taken out too. A sound form would have to be decided for each group, by members that know whether it can commit without that peer.
+
 **Still open.** `test_writes_go_round_a_leader_whose_connections_keep_being_reset` is expected to fail. It makes the third cause certain, by resetting at every large message.
+
+**Review.** An independent review reset 10% of a node's packets on three nodes, before and after the fix: 5 and 6 of 18 faults stalled writes for over 2 s, so it found neither harm nor help there. With 250 ms of delay on every link and nine
+clients, the probes added about a tenth to the packets, and no node was suspected. The repeated handshake was only read. The expected failure stalled at its first write in 32 runs of 32, half of them with four clusters on one core.
+With nodes frozen at random for up to a second, it needed a second of its eight writes in 2 runs of 18, and never a third.

@@ -30,7 +30,7 @@ The tests are `runs_that_break_off_anywhere_send_each_row_as_often_as_the_answer
 `test_a_rolling_restart_fails_no_long_answer_with_random_values`. On real processes, nodes of 512 MiB were restarted after 4.6 million of 7 million rows, and each row came once. Sixteen shapes of query with `random()`
 lost each holder in turn, in stages and without: 25 answers were whole and right, and 7 failed with `57P03`.
 
-**What is left.** An answer still fails if its rows are filtered, sorted or united after `random()` was called for them, if its snapshot has passed the horizon, or if the disk has no room for its notes. The README names a test of each.
+**What is left.** An answer still fails if anything more is done with its rows after `random()` was called for them, if its snapshot has passed the horizon, or if the disk has no room for its notes. The README names a test of each.
 These ways out were worked through, and not built:
 
 - *A seed for each statement.* Another replica draws for the rows in another order, so the same seed chooses other rows. A draw would have to be a hash of the row's primary key, which every
@@ -52,3 +52,10 @@ seems small is done where the rows are read, so the node that the test kills may
 
 **Review.** An independent review read the change to `test_a_stage_that_is_lost_in_the_middle_of_an_answer_that_cannot_be_repeated_is_unavailable`, and ran it five times. It is as strict as before. Every row has a partner, so the
 full join gives the rows that the inner one gave, and the kills and the demand for `57P03` are unchanged. It no longer happens to cover a join that runs where its rows are read.
+
+**Review.** An independent review attacked the second fix with fourteen shapes of query over 1.5 million rows. It killed each holder in turn after 50,000 rows, and again after 1.1 million, when the notes no longer fitted
+in memory. Among them were duplicate rows, rows that were random in every column, a draw in a `CASE` or a scalar subquery, `DISTINCT` and groups. No row came twice or was missing. Four failed with `57P03`, and two with a large `LIMIT`
+ran out of memory before their first row. A node that was killed under a cursor had deleted the notes once it was back. A full disk was only read.
+
+It found that the documents named too few of the queries that still fail: `unnest` does, and so does using a subquery's random value twice. A bare `LIMIT` is planned as a sort. They now say so.
+It also read the three tests whose queries were changed so that they still cannot be repeated. Their faults and assertions are unchanged, and the form that they had is now tested to succeed.
