@@ -58,7 +58,7 @@ One is a null behind a dictionary in a list whose type forbids nulls. On a real 
 The other is an index out of bounds in a malformed list, probably of a fixed size, at try 105,402. It was not reproduced on a node.
 
 The fuzzer of writes later had a whole hour without a finding: 3,640 s on 84baa26, over seeds 2000 to 2714, with 478 loads saved and 237 refused. That was before the gateway began to
-[gather Flight's messages itself](bug-idle-calls-kept-their-messages.md). Since then it has had two minutes, over seeds 3000 to 3020, and found nothing.
+[gather Flight's messages itself](bug-idle-calls-kept-their-messages.md). Since then it has had two minutes, over seeds 3000 to 3020, and found nothing. The two targets for Arrow's messages each had 3,600 s on c06cd76, with seed 31 and over 1.1 billion tries, and found nothing.
 
 ## What it does not show
 

@@ -2,6 +2,27 @@
 
 Reviews of 860ddf4 listed faults that they suspected from reading, or saw once and could not repeat. This file settles each.
 
+## What the project had admitted
+
+The documents of 860ddf4 also admitted some doubts and limits themselves. Those that the later sections do not have are here.
+
+| admitted | outcome |
+| --- | --- |
+| `current_user` names `trefoil` for everybody. | [Fixed.](bug-current-user.md) |
+| Two seeds of the differential test end in errors. | Fixed: [a column as two keys of a join](bug-valid-queries-failed.md), [a recursion's scans](bug-too-many-scans.md), and [the escape of `LIKE`](bug-small-scalar-differences.md). |
+| Small differences from PostgreSQL were "not yet mended". | [Mended or refused](bug-small-scalar-differences.md), and that list is gone. |
+| Nothing bounds new series. | [Fixed.](bug-new-series-without-a-bound.md) The README has the ways past the budget that are left. |
+| A later backup shares a damaged file. | [Fixed.](bug-damaged-backup-file-was-shared-again.md) |
+| A node that is cut off still serves users who have been dropped. | It can [change nothing](bug-replaced-password-still-worked.md) for them. It still gives them stale reads, open cursors and `system` tables, as it cannot know better, and those are promised to work without a majority. |
+| TLS handshakes have no limit on their rate. | Left, and not tried. Their number at one time [is limited](bug-silent-sockets.md), and no limit on their rate was promised. |
+| Fresh queries fail while a full follower lacks an entry and the third replica is away. | Left. No majority can then confirm that entry, and a refusal is allowed. |
+| A small upload may end unknown for 250 ms after a cut. | Gone, since an upload [always takes a fresh snapshot](bug-write-to-a-renamed-table.md). |
+| One run of 1,000 nodes refused 49 requests and never ended its next step. | Not run again: one machine cannot hold so many without starving them, which was the likely cause. It lost nothing. |
+| Stalls of 9.7 to 26 s, and writes that waited 60 s, were not traced. | Their histories were not kept, so they cannot be. [failover.md](failover.md#three-older-reports) has what is likely. Two causes of long stalls were found since: [half-dead leaders](bug-half-dead-leader.md) and [resets](bug-resets-were-waited-out.md). |
+| No test has a suspended machine. | `a_running_clock_has_a_gap_if_its_machine_was_suspended_since_it_was_set` checks the rule. No machine was really suspended. |
+| The simulations excused one run in a hundred, and let an operator force any stuck group. | The excuse is gone. The operator now helps only a group that may need one by the documented rules. |
+| `a_flood_is_refused_and_the_node_recovers_by_itself` and `hedges_that_race_their_requests_count_each_row_once` each failed once, and their output was not kept. | No cause was found. Each passed 300 runs at a load of over 100, 24 runs with twelve to a core, and 20 with random pauses of up to 4 s. A third test that failed under load [showed a bug](bug-panel-waited-behind-analysts.md). |
+
 ## Old disks and joining
 
 | suspected | outcome |
@@ -74,11 +95,6 @@ Reviews of 860ddf4 listed faults that they suspected from reading, or saw once a
 | Each connection can keep 128 MiB of statements and of portals, in no share. | True, and [mended](bug-what-connections-keep.md): `test_what_connections_keep_has_one_limit_for_the_node`. [Unread answers](bug-unread-answers-added-up.md) were in no share either. |
 | A query got `53200` once while nodes were being killed. Can a node that is over its budget refuse an ordinary query so? | Yes. With less room than half of the share `runtime`, a node refuses analysts' scans and operators with `53200`, as [the guide](../docs/memory.md#staying-within-it) says. A node that catches up reads its log back, which [could keep it there](bug-loads-in-a-row-added-up.md) and no longer does. That one case was not traced, so this is only its likely cause. |
 | The limit on replicas that `tests/test_budget.py` expects was changed from 1,146 to 1,092 to fit the program. | An independent check found both right in their time. It is 5% of 512 MiB and half of three caches, at 96 KiB each. Those caches had 32%, and have had 30% since two points went to `plans`. The guide still said 2,300 for each GiB, and now says 2,200. |
-
-## Answers
-
-| suspected | outcome |
-| --- | --- |
 
 ## Queries and their shortcuts
 
