@@ -55,7 +55,7 @@ full join gives the rows that the inner one gave, and the kills and the demand f
 
 **Review.** An independent review attacked the second fix with fourteen shapes of query over 1.5 million rows. It killed each holder in turn after 50,000 rows, and again after 1.1 million, when the notes no longer fitted
 in memory. Among them were duplicate rows, rows that were random in every column, a draw in a `CASE` or a scalar subquery, `DISTINCT` and groups. No row came twice or was missing. Four failed with `57P03`, and two with a large `LIMIT`
-ran out of memory before their first row. A node that was killed under a cursor had deleted the notes once it was back. A full disk was only read.
+ran out of memory before their first row; once such sorts could spill, those two were right as well. A node that was killed under a cursor had deleted the notes once it was back. A full disk was only read.
 
 It found that the documents named too few of the queries that still fail: `unnest` does, and so does using a subquery's random value twice. A bare `LIMIT` is planned as a sort. They now say so.
 It also read the three tests whose queries were changed so that they still cannot be repeated. Their faults and assertions are unchanged, and the form that they had is now tested to succeed.
