@@ -4,10 +4,13 @@
 
 **Cause.** Arrow and the library of regular expressions fold case as Unicode does. PostgreSQL compares small letters for `ILIKE`, and gives each letter of a regular expression its own two cases. `COLLATE "C"` was accepted and ignored.
 
-**Fix.** `ILIKE` is a function of our own, and the translation of a regular expression writes both cases out. A function that goes by case is refused with `0A000` for a text in the C collation.
+**Fix.** `ILIKE` is a function of our own, and the translation of a regular expression writes both cases out. Where a text might have the C collation, a function that goes by case or by classes of letters refuses a value beyond ASCII with `0A000`.
 
 **Tests.** `ilike_compares_small_letters`, `a_regular_expression_ignores_case_letter_by_letter` and `test_like_and_ilike_agree_with_postgresql_on_all_short_patterns` in `tests/test_syntax.py`.
 
-**Cost.** `ILIKE` over a text value works a row at a time, which is slower. That was not measured. Once a select list has given out a text with `COLLATE "C"`, any text column of the query is taken to have it.
+**Cost.** `ILIKE` over a text value works a row at a time, which is slower. That was not measured. Once anything in a query has the C collation, so might its later `UNION`s, `VALUES` and scalar subqueries, and they are checked too. So is a column that the query also selects with `COLLATE "C"`.
 
-**Still open.** A `name` is in the C collation too, and classes such as `\w` depend on it (`test_only_ascii_has_letters_in_the_c_collation`). Refusing those would refuse `lower(current_user)` and `x COLLATE "C" ~ '^a'`, which are in ordinary use. Giving the answer takes a second form of each function, which was not built.
+**Review.** An independent review tried brackets, ranges, escapes and parameters in patterns, and got PostgreSQL's answers. It found that the first fix refused `lower(x COLLATE "C")` even for ASCII, and let `upper('é'::name)` and `\w` through. So the check now looks at each value, and the collation is followed from a `name` and through columns
+(`the_c_collation_is_no_matter_for_ascii`, `the_c_collation_stays_with_its_own_column` and `test_what_would_be_misread_is_refused_as_unsupported`).
+
+**Still open.** Queries of the catalog have an evaluator of their own. It now gives PostgreSQL's answer for `lower`, `upper` and `ILIKE` of a `name`, but its types carry no collation, so the rest differs for names beyond ASCII (`test_only_ascii_has_letters_in_the_c_collation`). A refusal was not built there: one table with such a name would make a tool's listing of all tables fail.

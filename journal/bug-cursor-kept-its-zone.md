@@ -4,8 +4,11 @@
 
 **Cause.** A cursor is a running query, whose plan has the zone in it.
 
-**Fix.** A fetch in another zone is refused with `0A000`. The cursor can be read again once the zone is set back.
+**Fix.** Within its transaction, a fetch in another zone is refused with `0A000`. The cursor can be read again once the zone is set back.
 
 **Test.** `test_a_cursor_is_not_read_in_another_zone` in `tests/test_syntax.py`.
 
-**Cost.** That holds also for a cursor that has no times, and for one `WITH HOLD` that was declared under `SET LOCAL TimeZone`.
+**Cost.** That holds also for a cursor that has no times.
+
+**Review.** An independent review found that the fix refused a cursor `WITH HOLD` after `RESET ALL`, or after the end of a `SET LOCAL`. PostgreSQL has worked out such a cursor's rows when its transaction ended, and only shows them in the new zone. So do we now, if the transaction ended in the cursor's zone
+(`test_a_held_cursor_keeps_its_values_and_shows_them_in_the_zone_of_each_fetch`).

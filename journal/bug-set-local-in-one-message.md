@@ -10,3 +10,5 @@ A `SET` stayed in force when a later statement of its message failed.
 **Test.** `test_the_statements_of_one_message_share_their_settings` in `tests/test_syntax.py`.
 
 **Cost.** None.
+
+**Review.** An independent review held about 30 sequences of `SET`, `BEGIN`, errors and savepoints against PostgreSQL. The zone always agreed. `READ WRITE` does not lift a `READ ONLY`, so a write then fails with `25006`. `default_transaction_read_only` takes effect at once, and in PostgreSQL with the next transaction.

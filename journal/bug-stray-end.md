@@ -9,3 +9,5 @@
 **Test.** `test_a_delete_removes_the_rows_that_postgresql_does` in `tests/test_syntax.py`.
 
 **Cost.** `SELECT 1 end`, where PostgreSQL takes `end` for an alias, is now a syntax error. It used to lose the alias, and any `FROM` after it.
+
+**Review.** An independent review tried about 120 malformed and rare `DELETE`s beside PostgreSQL. None lost a part of its condition. But a keyword after the table passed for an alias: see `bug-keyword-taken-for-an-alias.md`.

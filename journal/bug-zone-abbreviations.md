@@ -16,3 +16,5 @@
 
 **Review.** An independent review found that `to_char(t, 'TZ')` gave `-03` in a zone that was set as `'UTC+3'`, where PostgreSQL gives `UTC`. A function knows only such a zone's offset, so `TZ` now gets `0A000` there, unless that is zero
 (`test_a_zone_that_is_only_an_offset_has_no_abbreviation` in `tests/test_syntax.py`).
+
+**Review.** A later independent review found that `TZ` was `UTC` in the zone `GMT`, which is now a named zone like any other (`gmt_is_called_so`). After `SET TIME ZONE 0` it is still `UTC` and not `+00`, since plans cannot tell that zone from UTC (`test_an_offset_of_zero_is_not_called_utc`).

@@ -49,7 +49,8 @@ CASES = {
         SELECT top, div, xor, member FROM (SELECT 1 top, 2 div, 3 xor, 4 member) sample;
         WITH start AS (SELECT 1 a) SELECT * FROM start settings, start output, start;
         SELECT time "Time", text "Text" FROM (SELECT time, site AS text FROM masts) view ORDER BY 1;
-        SELECT trim FROM (SELECT 1 AS trim) x""",
+        SELECT trim FROM (SELECT 1 AS trim) x;
+        SELECT exists, cube, rollup FROM (SELECT 1 exists, 2 cube, 3 rollup) partition GROUP BY cube, rollup, exists""",
     "rare spellings mean the same": """
         SELECT n</* less */1, n*/**/2, site||/**/'b' FROM masts ORDER BY time;
         SELECT n FROM masts WHERE n BETWEEN ASYMMETRIC 1 AND 3 AND site LIKE SOME ('{a%,_m}') ORDER BY 1 FOR READ ONLY;
@@ -68,6 +69,20 @@ CASES = {
         SELECT upper(site) FROM (SELECT * FROM masts ORDER BY site COLLATE "C", time LIMIT 5) x
           WHERE site COLLATE "C" > 'a' AND lower(site) <> '' ORDER BY lower(site) COLLATE "C", upper(site) COLLATE "C"
         """,
+    "the c collation is no matter for ascii": r"""
+        SELECT upper(site COLLATE "C"), initcap(site::name), site::name ILIKE 'A', site::name ~* ANY ('{A}'),
+          regexp_replace(site::name, '\w', 'b') FROM masts WHERE site = 'a';
+        SELECT site::name ~ '^µ.$', site COLLATE "C" SIMILAR TO '_m', site::name LIKE ANY ('{_m}'),
+          regexp_match(site::name, '[a-z]+\d?'), substring(site::name, 2) FROM masts ORDER BY time;
+        SELECT upper(site::name::text COLLATE "default") FROM masts ORDER BY site::text COLLATE "C", time""",
+    "the c collation stays with its own column": """
+        SELECT 'a'::name || '', upper(min(site)), upper(max(site)) FROM masts;
+        WITH x AS (SELECT 'a'::name AS who, site::name AS c, site || '' AS s FROM masts)
+          SELECT upper(who), lower(s), (SELECT upper(max(site)) FROM masts) FROM x ORDER BY c""",
+    "a name of the catalog has a case only in ascii": """
+        SELECT upper('éa'::name), lower('ÉA'::name), 'éa'::name ILIKE 'Éa', 'éa'::name ILIKE 'éA', upper(nspname),
+          nspname NOT ILIKE 'P%' FROM pg_namespace WHERE nspname ILIKE 'PUB_IC'""",
+    "gmt is called so": "SET TIME ZONE 'gmt'; SELECT time, to_char(time, 'TZ OF') FROM masts ORDER BY 1",
     "a decimal that is cast to a double rounds as one": """
         SELECT a::int, b::int FROM (SELECT n * 0.5 a, (n * 0.5)::float8 b, n FROM masts) x ORDER BY n;
         SELECT max((n * 0.5)::float8)::int, max(n * 0.5)::int FROM masts;
@@ -121,10 +136,18 @@ def test_as_in_postgresql(both, case):
         "NOT EXISTS (SELECT 1) IS NULL",
         "site ILIKE 'μm' OR site ~* '^izmir$'",
         "site IN ((SELECT site FROM masts LIMIT 1) ORDER BY time DESC)",
+        "site = 'a' AND 1 #--2\n 1 = 0",
     ],
 )
 def test_a_delete_removes_the_rows_that_postgresql_does(both, condition):
     ours, theirs = (reply(connection, f"DELETE FROM masts WHERE {condition}") for connection in both)
+    assert type(ours) is type(theirs), (ours, theirs)
+    assert verdict(both, "SELECT * FROM masts ORDER BY time").kind == EQUAL
+
+
+@pytest.mark.parametrize("rest", ["masts LIMIT", "masts END", "masts AND WHERE true", "masts * m", "ONLY (masts)"])
+def test_a_delete_takes_no_stray_keyword_for_an_alias(both, rest):
+    ours, theirs = (reply(connection, f"DELETE FROM {rest}") for connection in both)
     assert type(ours) is type(theirs), (ours, theirs)
     assert verdict(both, "SELECT * FROM masts ORDER BY time").kind == EQUAL
 
@@ -140,6 +163,21 @@ def test_a_delete_removes_the_rows_that_postgresql_does(both, condition):
         "SELECT 1 FROM masts a JOIN masts b JOIN masts c USING (n) USING (n)",
         "SELECT n FROM masts FETCH FIRST ROW ONLY OFFSET 1",
         "SELECT 'a' LIKE ALL (SELECT site FROM masts)",
+        "SELECT CASE WHEN true THEN 1 END end",
+        "SELECT n values, n like FROM masts format",
+        "SELECT true BETWEEN 1 > 2 AND true",
+        "SELECT * FROM CAST(1 AS int)",
+        "SELECT substring('abc' FOR 1 FROM 2)",
+        "SELECT ((SELECT n FROM masts) ORDER BY 1 LIMIT 1)",
+        "SELECT upper('é'::name)",
+        r"""SELECT 'é' COLLATE "C" ~ '\w'""",
+        "SELECT 'i'::name ILIKE 'İ'",
+        "SELECT site::name ~ ANY ('{a,[[:alpha:]]m}') FROM masts",
+        "SELECT regexp_replace(site::name, 'Σ', '', 1, 0, 'i') FROM masts",
+        "SELECT upper(min(site::name::text)) FROM masts WHERE n < 0",
+        "SELECT upper(s) FROM (SELECT 'a'::text UNION SELECT site::name FROM masts) x (s)",
+        "SELECT (SELECT upper(s)) FROM (SELECT site::name || '' AS s FROM masts GROUP BY 1) x",
+        """SELECT upper(s) FROM (SELECT 'é' COLLATE "C" AS s) x""",
         """SELECT upper(site COLLATE "C") FROM masts""",
         """SELECT site ILIKE '%' COLLATE "C" FROM masts""",
         """SELECT lower(s) FROM (SELECT site COLLATE "C" AS s FROM masts) x""",
@@ -149,9 +187,15 @@ def test_what_would_be_misread_is_refused_as_unsupported(both, sql):
     assert verdict(both, sql).kind == REFUSED
 
 
+@pytest.mark.parametrize("rest", ["n = 1 AND", "n = 1 END", "n BETWEEN 1 AND 2 OR n > > 1", "CASE WHEN true THEN true END, 1"])
+def test_a_mistake_is_still_a_syntax_error(both, rest):
+    assert reply(both[0], f"SELECT n FROM masts WHERE {rest}").sqlstate == "42601"
+
+
 def test_an_untyped_parameter_beside_a_decimal_rounds_as_a_numeric(both):
     for sql in ["SELECT (0.5 * $1)::int", "SELECT round(x) FROM (SELECT n * 0.5 + $1 - 5 AS x FROM masts) y ORDER BY 1"]:
         assert verdict(both, sql, ["5"]).kind == EQUAL, sql
+    assert verdict(both, "SELECT $1 / 2, (0.5 * $1)::int", ["5"]).kind == EQUAL
     assert verdict(both, "SELECT 9007199254740992 IN ($1, 1.5)", ["9007199254740993"]).kind == EQUAL
 
 
@@ -164,13 +208,25 @@ def test_a_zone_that_is_only_an_offset_has_no_abbreviation(both):
 
 def test_a_cursor_is_not_read_in_another_zone(both):
     ours = both[0]
-    ours.execute("DECLARE days CURSOR WITH HOLD FOR SELECT time::date::text FROM masts ORDER BY 1")
-    ours.execute("SET TIME ZONE 'America/New_York'")
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        ours.execute("FETCH days")
-    ours.execute("RESET timezone")
+    ours.execute("BEGIN; DECLARE days CURSOR WITH HOLD FOR SELECT time::date::text FROM masts ORDER BY 1")
+    ours.execute("SAVEPOINT opened; SET TIME ZONE 'America/New_York'")
+    assert reply(ours, "FETCH days").sqlstate == "0A000"
+    ours.execute("ROLLBACK TO opened")
     assert reply(ours, "FETCH days").rows == [("2026-10-01",)]
+    # PostgreSQL works out the other rows at the commit.
+    ours.execute("SET TIME ZONE 'America/New_York'; COMMIT; RESET timezone")
+    assert reply(ours, "FETCH days").sqlstate == "0A000"
     ours.execute("CLOSE days")
+
+
+@pytest.mark.parametrize("message", ["{}", "BEGIN; {}; COMMIT"])
+def test_a_held_cursor_keeps_its_values_and_shows_them_in_the_zone_of_each_fetch(both, message):
+    declare = "DECLARE held CURSOR WITH HOLD FOR SELECT time, time::text, ARRAY[time] FROM masts ORDER BY 1"
+    for connection in both:
+        connection.execute(message.format(f"SET LOCAL TIME ZONE 'America/New_York'; {declare}"))
+    for sql in ["FETCH held", "SET TIME ZONE 'Asia/Tokyo'", "FETCH 2 held", "RESET ALL", "FETCH ALL held", "CLOSE held"]:
+        found = verdict(both, sql)
+        assert found.kind == EQUAL, f"{sql}: {found.detail}"
 
 
 def test_a_binary_array_that_does_not_start_at_one_is_refused(both):

@@ -29,8 +29,8 @@ TYPES = [type for type in VALUES if type != "decimal"]
 ELEMENTS = [type for type in TYPES if type != "varchar"]
 NUMBERS = ["int2", "int4", "int8", "numeric", "float4", "float8"]
 COMPARISONS = ["=", "<>", "<", "<=", ">", ">="]
-#: This has no one answer, and has a test of its own.
-UNCOMPARED = {"random"}
+#: The first has no one answer, and the second only refuses. Each has a test of its own.
+UNCOMPARED = {"random", "ascii_only"}
 
 MODIFIED = {
     "numeric": ["numeric(5, 2)", "numeric(10)", "numeric(3, -1)", "decimal(38, 10)"],

@@ -106,6 +106,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn ready(&mut self) -> Result<()> {
+        let zone = self.session.zone();
         self.session.end_implicit(true);
         for (name, reported) in REPORTED.into_iter().zip(&mut self.reported) {
             let value = self.session.setting(name)?;
@@ -118,7 +119,7 @@ impl<'a> Connection<'a> {
             TransactionStatus::Open => response::TransactionStatus::Transaction,
             TransactionStatus::Failed => response::TransactionStatus::Error,
             TransactionStatus::Idle => {
-                self.portals.retain(|portal| portal.hold);
+                self.portals.retain(|portal| portal.outlives_transaction(zone));
                 response::TransactionStatus::Idle
             }
         }));
@@ -240,9 +241,9 @@ impl<'a> Connection<'a> {
         }
         let mut cursor =
             match (std::mem::replace(&mut portal.stage, Stage::Spent), &prepared.statement) {
-                (Stage::Reading(cursor), _) => {
+                (Stage::Reading(mut cursor), _) => {
                     self.session.check_fetch()?;
-                    cursor.check_zone(self.session.zone())?;
+                    cursor.show_in(self.session.zone())?;
                     self.save_batch().await?;
                     cursor
                 }
@@ -282,11 +283,12 @@ impl<'a> Connection<'a> {
         // Only a statement that was prepared first has a snapshot to share.
         let arrived = prepared.map_or_else(Instant::now, |_| self.inbox.last_arrival());
         let was_in_transaction = self.session.transaction_status() != TransactionStatus::Idle;
+        let zone = self.session.zone();
         let execute = self.session.execute(statement, parameters, types, arrived);
         // A client that has hung up may have sent the same write elsewhere, and corrected it since.
         let outcome = supervise(execute, self.inbox.hung_up()).await?;
         if was_in_transaction && self.session.transaction_status() == TransactionStatus::Idle {
-            self.portals.retain(|portal| portal.hold);
+            self.portals.retain(|portal| portal.outlives_transaction(zone));
         }
         match outcome {
             Outcome::Rows(answer) => return Ok(Some(answer)),

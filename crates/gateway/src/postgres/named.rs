@@ -117,8 +117,8 @@ impl Connection<'_> {
     ) -> Result<()> {
         self.session.check_fetch()?;
         let portal = self.portals.get(name)?;
-        if let Stage::Reading(cursor) = &portal.stage {
-            cursor.check_zone(self.session.zone())?;
+        if let Stage::Reading(cursor) = &mut portal.stage {
+            cursor.show_in(self.session.zone())?;
         }
         let (skipped, taken) = match (&portal.stage, direction) {
             (_, Direction::Forward(Some(0)) | Direction::Relative(0)) => {

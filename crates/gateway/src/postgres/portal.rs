@@ -170,6 +170,14 @@ pub(super) enum Stage {
 }
 
 impl Portal {
+    /// Whether it is kept when its transaction ends, which is in this zone.
+    pub fn outlives_transaction(&mut self, zone: Tz) -> bool {
+        if let Stage::Reading(cursor) = &mut self.stage {
+            cursor.hold(zone);
+        }
+        self.hold
+    }
+
     pub fn new(prepared: Arc<Prepared>, bind: Bind, zone: Tz) -> Result<Self> {
         let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
         if given != wanted {
@@ -306,7 +314,7 @@ impl<T: Kept> ByName<T> {
         self.set_bytes(self.bytes - freed);
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+    pub fn retain(&mut self, keep: impl Fn(&mut T) -> bool) {
         self.entries.retain(|_, (entry, _)| keep(entry));
         self.set_bytes(self.entries.values().map(|(_, bytes)| bytes).sum());
     }

@@ -50,6 +50,8 @@ pub(super) struct Cursor {
     batches: Fuse<BoxStream<'static, Result<RecordBatch>>>,
     types: Vec<Type>,
     zone: Tz,
+    /// Once it has outlived its transaction, whether that ended in the zone of its rows.
+    ended_in_zone: Option<bool>,
     /// The current batch, and those of its rows that have not been sent.
     batch: RecordBatch,
     rows: std::ops::Range<usize>,
@@ -76,15 +78,25 @@ impl Cursor {
             batches: crate::unsent::answer(answer).batches.fuse(),
             types,
             zone,
+            ended_in_zone: None,
             rows: 0..0,
             columns: None,
             position: 0,
         })
     }
 
-    /// PostgreSQL works out a cursor's later rows in the zone of each fetch, and ours cannot change theirs.
-    pub fn check_zone(&self, zone: Tz) -> Result<()> {
-        if zone.to_string() == self.zone.to_string() {
+    /// Notes that a transaction has ended in this zone. PostgreSQL then works out all the rows that are left.
+    pub fn hold(&mut self, zone: Tz) {
+        self.ended_in_zone.get_or_insert_with(|| zone.to_string() == self.zone.to_string());
+    }
+
+    /// Shows the next rows in this zone. Unless they are [held](Self::hold), PostgreSQL would also work them
+    /// out in it, and ours cannot change theirs.
+    pub fn show_in(&mut self, zone: Tz) -> Result<()> {
+        let is_same = zone.to_string() == self.zone.to_string();
+        if self.ended_in_zone.unwrap_or(is_same) {
+            self.columns.take_if(|_| !is_same);
+            self.zone = zone;
             return Ok(());
         }
         Err(ErrorKind::Unsupported

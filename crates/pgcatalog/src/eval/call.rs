@@ -29,6 +29,11 @@ pub(super) fn arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
     plain.collect()
 }
 
+fn in_ascii_case(text: Scalar, is_upper: bool) -> Scalar {
+    let change = if is_upper { str::to_ascii_uppercase } else { str::to_ascii_lowercase };
+    text.map(Type::Text, move |text, _| Ok(change(text.text()).into()))
+}
+
 impl Binder {
     pub(super) fn call(&mut self, call: &Function) -> Result<Scalar> {
         let name = function_name(&call.name);
@@ -87,6 +92,17 @@ impl Binder {
             }
             ("pg_typeof", [value]) => {
                 Ok(Scalar::constant(Ty::reg(Object::Type), value.ty.oid().into()))
+            }
+            // A name has the C collation, in which only ASCII letters have a case.
+            ("lower" | "upper", [text]) if text.ty.alias == Some(Alias::Name) => {
+                Ok(in_ascii_case(text.clone(), name == "upper"))
+            }
+            ("~~*" | "!~~*", [text, pattern])
+                if text.ty.alias == Some(Alias::Name) && pattern.ty.base.fits(Type::Text) =>
+            {
+                let pattern = self.cast(pattern.clone(), Type::Text)?;
+                let small = [text.clone(), pattern].map(|it| in_ascii_case(it, false));
+                self.function(name.trim_end_matches('*'), small.into())
             }
             ("json_build_object", _) if given.len().is_multiple_of(2) => self.json_object(given),
             ("array_lower" | "array_upper" | "array_position", [array, _])

@@ -17,6 +17,7 @@ pub(super) fn add_to(table: &mut Table) {
         )*};
     }
     operators!("~" "~*" "!~" "!~*" "~~" "~~*" "!~~" "!~~*");
+    table.strict("ascii_only(text, text, text) text", ascii_only);
     table.strict("like_escape(text, text) text", |a, _| {
         Ok(like_pattern(a[0].text(), a[1].text())?.into())
     });
@@ -77,6 +78,27 @@ pub(super) fn add_to(table: &mut Table) {
         let (from, which) = (start(a, 3)?, if a.len() > 4 { at_least(a, 4, 0)? } else { 1 });
         replace(a, &*cx.pattern(a[1].text(), a.get(5).map_or("", Value::text))?, from, which)
     });
+}
+
+/// A text in the C collation, unless a pattern with some flags could take it otherwise than in ours.
+fn ascii_only(a: &[Value], _: &Context) -> Result<Value<'static>> {
+    let (text, pattern) = (a[0].text(), a[1].text());
+    let escapes = |letters: &str| {
+        pattern.split('\\').skip(1).any(|rest| rest.starts_with(|it| letters.contains(it)))
+    };
+    let options = pattern.trim_start_matches("***:").strip_prefix("(?");
+    let ignores_case =
+        a[2].text().contains('i') || options.is_some_and(|it| it.starts_with(char::is_alphabetic));
+    let differs = match ignores_case {
+        true => !text.is_ascii() || !pattern.is_ascii() || escapes("uUx"),
+        false => !text.is_ascii() && (escapes("sSwWmMyY") || pattern.contains("[:")),
+    };
+    if !differs {
+        return Ok(a[0].owned());
+    }
+    Err(ErrorKind::Unsupported
+        .error("the case or class of letters beyond ASCII is not supported in the C collation")
+        .with_hint("A name has that collation too. Write x::text COLLATE \"default\"."))
 }
 
 /// The signatures of a function of a text and a pattern, and of any start of some more arguments.

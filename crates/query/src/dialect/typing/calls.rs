@@ -18,7 +18,7 @@ use super::{Label, Names, Typed, Typer, error, folded, refusal};
 use crate::failure::into_datafusion;
 
 /// The table's functions that stand for syntax, and have no name in SQL.
-const UNNAMED: [&str; 14] = [
+const UNNAMED: [&str; 15] = [
     "all",
     "any",
     "array",
@@ -28,6 +28,7 @@ const UNNAMED: [&str; 14] = [
     "as_regtype",
     "as_timestamp",
     "as_timestamptz",
+    "ascii_only",
     "compare",
     "compare_with_nulls",
     "first_present",

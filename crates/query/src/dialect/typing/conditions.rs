@@ -262,7 +262,6 @@ impl Typer<'_> {
                 "Use EXISTS over unnest().",
             ));
         }
-        self.collation.check(operator)?;
         let ty = call.arguments[1];
         let is_list = matches!((quantifier, operator), ("any", "=") | ("all", "<>"));
         let items = match (builtin::called(&array.expr), is_list) {
@@ -286,6 +285,7 @@ impl Typer<'_> {
         if !items.is_empty() {
             return Ok(value.expr.in_list(items, quantifier == "all"));
         }
+        let value = self.mind_collation_of_all(operator, value, &array)?;
         Ok(self.call(quantifier, vec![value, array, Typed::unknown(operator)])?.expr)
     }
 

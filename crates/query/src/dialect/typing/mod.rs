@@ -220,6 +220,7 @@ impl<'a> Typer<'a> {
         self.note_first_use(value, ty, None);
         if let Expr::Placeholder(parameter @ Placeholder { field: None, .. }) = &value.expr
             && ty == Type::Decimal
+            && self.first_uses.borrow().get(&parameter.id).is_none_or(|first| first.0 == ty)
         {
             self.used_as_decimals.borrow_mut().extend(parameters::position(parameter));
         }
@@ -373,8 +374,8 @@ impl<'a> Typer<'a> {
         Ok(Typed::new(self.apply(call.function, arguments)?, call.result))
     }
 
-    fn apply(&self, function: &Function, arguments: Vec<Expr>) -> Result<Expr> {
-        self.collation.check(function.name)?;
+    fn apply(&self, function: &Function, mut arguments: Vec<Expr>) -> Result<Expr> {
+        self.mind_collation(function, &mut arguments)?;
         let name = function.name.trim_end_matches("_array");
         if function.takes_decimal() && ["round", "int2", "int4", "int8"].contains(&name) {
             self.needs_exact_decimals.set(true);

@@ -75,8 +75,7 @@ impl Typer<'_> {
         };
         match syntax {
             E::Identifier(name) => {
-                self.collation.note_column();
-                names(name)
+                names(name).inspect(|it| self.collation.note(self.collation.might_be_in(&it.expr)))
             }
             E::Nested(inner) => bind(inner),
             E::Value(value) => self.value(&value.value),
@@ -113,9 +112,8 @@ impl Typer<'_> {
             E::Collate { expr, collation } => {
                 let name = collation.0.last().and_then(|part| part.as_ident()).map(folded);
                 match name.as_deref() {
-                    Some("default") => bind(expr),
-                    Some("C" | "POSIX" | "ucs_basic") => {
-                        bind(expr).inspect(|_| self.collation.note_clause())
+                    Some(name @ ("C" | "POSIX" | "default" | "ucs_basic")) => {
+                        bind(expr).inspect(|_| self.collation.note(name != "default"))
                     }
                     _ => Err(refusal(
                         "this collation",

@@ -177,6 +177,9 @@ impl Binder<'_> {
             let table = self.planner.get_table_source(reference)?;
             let scan =
                 self.scan(&alias.map_or(name.clone(), |alias| folded(&alias.name)), table)?;
+            for column in scan.plan.schema().columns() {
+                self.typer.collation.define(&column, None);
+            }
             if let LogicalPlan::TableScan(node) = &scan.plan
                 && let Some(UserTable { entry, .. }) = UserTable::of(node)
             {

@@ -156,6 +156,7 @@ impl Binder<'_> {
 
     fn declare(&mut self, column: Column, ty: DataType) -> Column {
         self.types.0.insert(column.clone(), Arc::new(Field::new(&column.name, ty, true)));
+        self.typer.collation.declare(&column);
         column
     }
 

@@ -117,6 +117,7 @@ impl Binder<'_> {
             }
             _ => ("", &[][..]),
         };
+        self.typer.collation.define(column, Some(expr));
         let picks_one = name.ends_with("_value") || matches!(name, "lag" | "lead" | "mode");
         let label = self.label_of(arguments.first().filter(|_| picks_one).unwrap_or(expr));
         self.labels.borrow_mut().extend(label.map(|label| (column.clone().into(), label)));

@@ -27,7 +27,7 @@ pub fn timestamp(text: &str, zone: Zone) -> Result<i64> {
 /// Arrow's spelling of a connection's zone: a name in any case, or a number of hours east of
 /// Greenwich. Any other offset, such as `+02:00` or `GMT+2`, counts westwards, as in POSIX.
 pub(crate) fn zone(name: &str) -> Option<String> {
-    if ["utc", "gmt", "z"].iter().any(|utc| utc.eq_ignore_ascii_case(name)) {
+    if ["utc", "z"].iter().any(|utc| utc.eq_ignore_ascii_case(name)) {
         return Some("+00:00".into());
     }
     if let Some(place) = Place::named(name) {

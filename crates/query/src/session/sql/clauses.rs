@@ -101,6 +101,7 @@ impl<'a> Words<'a> {
                 Token::Mul => "*",
                 Token::Lt => "<",
                 Token::Gt => ">",
+                Token::Eq | Token::Neq | Token::LtEq | Token::GtEq => "=",
                 Token::DoubleColon => "::",
                 Token::StringConcat => "concat",
                 Token::SingleQuotedString(_) => "'",
@@ -116,12 +117,12 @@ impl<'a> Words<'a> {
             || self.tokens.get(at).is_none_or(|(_, token)| **token == Token::SemiColon)
     }
 
-    /// Whether the next `ON` or `USING` comes before any further `JOIN`, and within the same brackets.
-    fn has_another_on(&self, mut at: usize) -> bool {
-        while !self.ends_clause(at) && !self.are(at, "join|on|using") {
+    /// The place of the next of some tokens within the same brackets, or else of the clause's end.
+    fn next_of(&self, mut at: usize, choices: &str) -> usize {
+        while !self.ends_clause(at) && !self.are(at, choices) {
             at = if self.are(at, "(") { self.after_brackets[at] } else { at + 1 };
         }
-        self.are(at, "on|using")
+        at
     }
 
     /// The runs of tokens, beginning at or after a place, that the parser reads only within brackets.
@@ -209,10 +210,17 @@ fn with_brackets(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 /// The same query, in tokens that the parser can read.
 pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     // Any other statement needs its keywords, to be refused as what it is.
-    let is_query = Words::of(&tokens).are(0, "select|with|values|table|(|explain");
-    for token in tokens.iter_mut().filter(|_| is_query) {
+    let words = Words::of(&tokens);
+    let is_query = words.are(0, "select|with|values|table|(|explain");
+    let is_name = |&at: &usize| {
+        words.are(at, "cube|rollup|exists") && !words.are(at + 1, "(")
+            || words.are(at, "partition") && !words.are(at + 1, "by|(")
+    };
+    let names: HashSet<_> =
+        (0..words.tokens.len()).filter(is_name).map(|at| words.tokens[at].0).collect();
+    for (place, token) in tokens.iter_mut().enumerate().filter(|_| is_query) {
         if let Token::Word(word) = &mut token.token
-            && NAMES.contains(&word.keyword)
+            && (NAMES.contains(&word.keyword) || names.contains(&place))
         {
             word.keyword = Keyword::NoKeyword;
         }
@@ -259,13 +267,58 @@ pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
         }
         let ends_join =
             words.are(at, "on|using") || words.are(at.wrapping_sub(1), "cross|natural join");
-        if ends_join && words.has_another_on(at + 1) {
+        if ends_join && words.are(words.next_of(at + 1, "join|on|using"), "on|using") {
             return Some((
                 "a JOIN whose ON does not follow it at once",
                 "Put the inner join in brackets.",
             ));
         }
+        if words.are(at, "between")
+            && words.are(words.next_of(at + 1, "and|between|case|<|>|="), "<|>|=")
+        {
+            return Some(("a comparison as a bound of BETWEEN", "Put it in brackets."));
+        }
+        if words.are(at, "substring (")
+            && let first = words.next_of(at + 2, "for|from")
+            && words.are(first, "for")
+            && words.are(words.next_of(first, "from"), "from")
+        {
+            return Some(("FOR before FROM in substring", "Put FROM first."));
+        }
+        if words.are(at, "( ( select") && words.are(words.after_brackets[at + 1], "order|fetch") {
+            return Some(("ORDER BY after the brackets of this subquery", "Put it within them."));
+        }
+        if words.are(at, "from|join cast (")
+            && !words.are(at.wrapping_sub(1), "distinct")
+            && !words.are(at.wrapping_sub(3), "extract|substring|trim")
+        {
+            return Some(("CAST as a table", "Write (SELECT CAST(...))."));
+        }
         UNSUPPORTED.iter().find(|(pattern, ..)| words.are(at, pattern)).map(|it| (it.1, it.2))
     })?;
     Some(ErrorKind::Unsupported.error(format!("{what} is not supported")).with_hint(instead))
+}
+
+/// The same tokens with `AS` before each keyword that may be meant as an alias, if there is any.
+pub(super) fn with_as(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
+    const OF_COLUMNS: &str = "analyze|and|between|collate|end|explain|ignore|ilike|in|is|lateral|like|\
+        operator|or|respect|similar|values";
+    let (words, mut cases, mut places) = (Words::of(tokens), 0usize, HashSet::new());
+    for at in (1..words.tokens.len()).filter(|at| !words.are(at - 1, "as|.")) {
+        if words.are(at, "case") {
+            cases += 1;
+        } else if words.are(at, "end") && cases > 0 {
+            cases -= 1;
+        } else if words.are(at, OF_COLUMNS)
+            && (words.are(at + 1, ",|from") || words.ends_clause(at + 1))
+            || words.are(at, "asof|explain|format|qualify|set") && !words.are(at + 1, "(|.")
+        {
+            places.insert(words.tokens[at].0);
+        }
+    }
+    let with_as = |(place, token): (usize, &TokenWithSpan)| {
+        let word = || TokenWithSpan::new(Token::make_keyword("as"), token.span);
+        places.contains(&place).then(word).into_iter().chain([token.clone()])
+    };
+    (!places.is_empty()).then(|| tokens.iter().enumerate().flat_map(with_as).collect())
 }

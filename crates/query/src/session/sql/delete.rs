@@ -3,7 +3,7 @@
 use trefoil_model::{ErrorKind, Result};
 
 use super::lexer::{Lexer, Token};
-use super::query::Allowance;
+use super::query::{Allowance, bare_keyword};
 use super::table_name;
 use crate::Query;
 
@@ -23,9 +23,18 @@ pub(in crate::session) struct Delete {
 /// Parses what follows `DELETE`.
 pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Delete> {
     lexer.expect_keywords("from")?;
-    lexer.keywords("only");
-    let table = table_name(lexer)?;
+    let table = target(lexer)?;
     let is_clause = |mut ahead: Lexer| ahead.any_of(&["using", "where", "returning"]).is_some();
+    // What is left of a clause, as in `DELETE FROM t LIMIT`, must not pass for an alias of all the rows.
+    if let Token::Word(word) = lexer.peek()?
+        && let word = word.to_ascii_lowercase()
+        && word != "as"
+        && !is_clause(*lexer)
+        && word.bytes().all(|byte| byte.is_ascii_lowercase())
+        && (word == "set" || trefoil_scalar::quote_name(&word) != word)
+    {
+        return Err(bare_keyword());
+    }
     let has_alias = lexer.keywords("as") || !(lexer.peek()? == Token::End || is_clause(*lexer));
     let alias = if has_alias { Some(lexer.name()?) } else { None };
     let separator = match lexer.keywords("using") {
@@ -40,12 +49,24 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Dele
 /// Parses what follows `TRUNCATE`.
 pub(super) fn truncate(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Delete> {
     lexer.keywords("table");
-    lexer.keywords("only");
-    let table = table_name(lexer)?;
+    let table = target(lexer)?;
     lexer.any_of(&["restart identity", "continue identity"]);
     lexer.any_of(&["cascade", "restrict"]);
     lexer.expect_end()?;
     Ok(Delete { is_truncate: true, ..Delete::new(table, None, "", allowance)? })
+}
+
+/// A table, with or without those that inherit from it, which are none.
+fn target(lexer: &mut Lexer) -> Result<String> {
+    let is_only = lexer.keywords("only");
+    let is_enclosed = is_only && lexer.symbol(b'(');
+    let table = table_name(lexer)?;
+    if is_enclosed {
+        lexer.expect_symbol(b')')?;
+    } else if !is_only {
+        lexer.symbol(b'*');
+    }
+    Ok(table)
 }
 
 /// Refuses what a query would take and a `DELETE` must not, such as `LIMIT`.

@@ -141,6 +141,11 @@ impl Dialect for Grammar {
             similar(parser, left(), precedence)
         } else if parser.parse_keywords(&[Keyword::AT, Keyword::LOCAL]) {
             Ok(call("timezone", [left()]))
+        } else if parser.parse_keyword(Keyword::COLLATE) {
+            // The parser knows it only after a simple operand, and so not after a cast.
+            parser
+                .parse_object_name(false)
+                .map(|collation| Expr::Collate { expr: left(), collation })
         } else if is_next(parser, 0, "isnull") {
             parser.advance_token();
             Ok(Expr::IsNull(left()))

@@ -37,18 +37,22 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
     check_length(sql.len())?;
     let sql = &*with_plain_literals(sql)?;
     let tokens = || Tokenizer::new(&Grammar, sql).tokenize_with_location();
-    let parsed = tokens().map_err(ParserError::from).and_then(|tokens| {
+    let read = |tokens| {
         let mut parser = Parser::new(&Grammar)
             .with_recursion_limit(MAX_NESTING)
             .with_tokens_with_locations(clauses::respell(tokens));
         let statements = parser.parse_statements()?;
         // It stops at a stray `END`, as one typed for `AND`, and would leave out all that follows.
         parser.expect_token(&tokenizer::Token::EOF).map(|_| statements)
-    });
+    };
+    let parsed = tokens().map_err(ParserError::from).and_then(read);
     let statements = parsed.map_err(|error| match error {
         ParserError::RecursionLimitExceeded => too_deep(),
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
-            let refusal = tokens().ok().and_then(|tokens| clauses::refusal(&tokens));
+            let refusal = tokens().ok().and_then(|tokens| {
+                clauses::refusal(&tokens)
+                    .or_else(|| read(clauses::with_as(&tokens)?).ok().map(|_| bare_keyword()))
+            });
             refusal.unwrap_or_else(|| ErrorKind::Syntax.error(format!("syntax error: {message}")))
         }
     })?;
@@ -64,6 +68,12 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
         }
         Err(_) => Err(ErrorKind::Syntax.error("syntax error: expected a query")),
     }
+}
+
+pub(super) fn bare_keyword() -> trefoil_model::Error {
+    let error =
+        ErrorKind::Unsupported.error("this keyword is not supported as an alias without AS");
+    error.with_hint("If it is meant as one, write AS before it.")
 }
 
 /// The functions that are called without brackets.
@@ -85,7 +95,7 @@ fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
     let (mut lexer, mut text, mut copied) = (Lexer::new(sql), String::new(), 0);
     loop {
         // It would take the start of a comment for a part of the operator that this touches.
-        if lexer.rest().starts_with("/*") {
+        if matches!(lexer.rest().as_bytes(), [b'/', b'*', ..] | [b'-', b'-', ..]) {
             text += &sql[copied..sql.len() - lexer.rest().len()];
             text += " ";
             copied = sql.len() - lexer.rest().len();
