@@ -20,6 +20,6 @@ The forms in the fourth item are refused with `0A000`.
 
 **Cost.** An interval with a unit that PostgreSQL lacks, such as `minutes`, needs an `AS` after it at the end of an item of the select list.
 
-**Review.** An independent review held about 200 more statements against PostgreSQL, and each of its keywords as an alias and as a name. `x::text COLLATE "C"`, an operator that touches a `--` comment, and columns called `cube` or `exists` failed with `42601`, and now work. A keyword as an alias without `AS`, a comparison as a bound of `BETWEEN`, `CAST` in `FROM` and two more forms now get `0A000`.
+**Review.** An independent review held about 200 more statements against PostgreSQL, and each of its keywords as an alias and as a name. `x::text COLLATE "C"`, an operator that touches a `--` comment, and columns called `cube` or `exists` failed with `42601`, and now work. A keyword as an alias without `AS`, a comparison as a bound of `BETWEEN`, `CAST` in `FROM` and two more forms now get `0A000`. Over 100 nested `CASE`s were a syntax error, and are now refused as too deep.
 
 **Still open.** Rarer forms still fail with another error than `0A000` (`test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported`). Each needs a rule of its own, since nothing else tells it from a mistake.

@@ -192,6 +192,11 @@ def test_a_mistake_is_still_a_syntax_error(both, rest):
     assert reply(both[0], f"SELECT n FROM masts WHERE {rest}").sqlstate == "42601"
 
 
+def test_cases_that_are_nested_too_deeply_are_no_syntax_error(both):
+    assert reply(both[0], "SELECT " + "CASE WHEN true THEN " * 101 + "1" + " END" * 101).sqlstate.startswith("54")
+    assert verdict(both, "SELECT x.case, CASE x.case WHEN 1 THEN x.case END FROM (SELECT 1 AS case) x").kind == EQUAL
+
+
 def test_an_untyped_parameter_beside_a_decimal_rounds_as_a_numeric(both):
     for sql in ["SELECT (0.5 * $1)::int", "SELECT round(x) FROM (SELECT n * 0.5 + $1 - 5 AS x FROM masts) y ORDER BY 1"]:
         assert verdict(both, sql, ["5"]).kind == EQUAL, sql

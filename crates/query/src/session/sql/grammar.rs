@@ -92,6 +92,11 @@ impl Dialect for Grammar {
             Token::PGCubeRoot => (UnaryOperator::PGCubeRoot, Precedence::PgOther),
             _ if is_next(parser, 0, "not") => (UnaryOperator::Not, Precedence::UnaryNot),
             _ if is_next(parser, 0, "interval") => return Some(interval(parser)),
+            // The parser would take it for a name after any error within it, such as nesting too deep.
+            _ if is_next(parser, 0, "case") => {
+                parser.advance_token();
+                return Some(parser.parse_case_expr());
+            }
             _ if is_next(parser, 0, "trim") => return Some(trim(parser)),
             _ => return None,
         };
