@@ -15,4 +15,8 @@ Keeping a batch in the share `messages` while it waits for `loads` would have be
 
 **The cost.** A call's window is 85 KiB on nodes of up to 2.5 GiB, 160 KiB at 8 GiB, and never much over 250 KiB by default. That limits one upload over a link of 50 ms to between 1.7 and 5 MB a second. An upload that stalls within a batch is given up after 30 s, and no longer 5.
 
-**Limits.** Besides its window, a call may hold 128 KiB of command and schema, and 64 KiB each of a message and of parameters. Only the limit on calls bounds those. The test fills the windows, and not all of these at once.
+**Limits.** Besides its window, a call may hold 16 KiB of command and schema, and 64 KiB each of a message and of parameters. Only the limit on calls bounds those. The test fills the windows, and not all of these at once.
+
+**Review.** An independent review read the meter. It ran 100 uploads on one connection and 24 on their own, and reset uploads with three codes, of which none saved a row. It then had 1,500 calls use their allowances at once.
+Statements of 120 kB, which were free, took a node of 512 MiB to 620 MiB. A command and a schema of 16 to 128 KiB now have a pool of their own, for about 150 of the longest on that node
+(`test_idle_updates_with_long_statements_have_one_limit_for_the_node`). It also found that [large updates waited for one another](bug-large-updates-waited-for-one-another.md).

@@ -16,3 +16,6 @@ Ten loads now take that node to about 430 MiB, and its peers to 340 MiB, where t
 
 **The cost.** Each read of the log from the disk starts a thread, and on a node of under 1.3 GiB such reads go one at a time. Without the allocator's delay, the loads took up to two thirds longer, on a host that was too crowded for a good measurement.
 A large load into a cluster without a majority is refused later on a small node, since its writes find that out a few at a time.
+
+**Review.** An independent review read the allocator and found it sound. Queries with limits, offsets and lengths in the billions behaved as before it. It only read the turns at the log: the thread that votes never waits for one,
+and a read goes on in place if no thread can be had. On a node of under 1.3 GiB, one read that hangs holds up the others that need the disk.

@@ -12,3 +12,5 @@ The first attempt counted only what had reached the HTTP/2 server, and missed th
 **The test.** `test_answers_that_nobody_reads_do_not_add_up`.
 
 **The cost.** A client that leaves enough answers unread can keep a node short of memory, and then others' large answers are refused until it hangs up. Before, it could end the node.
+
+**Review.** An independent review read twelve answers of 100 MB at once by Flight SQL, and six by `COPY`, from a node of 512 MiB. This limit refused none. About as many as before were refused for want of memory for queries.

@@ -43,10 +43,14 @@ def late_rows(days):
 
 def idle_cursor(cluster, day, stack, column="k"):
     """A connection whose cursor `c` has given its first row, and that row."""
-    connection = stack.enter_context(cluster.connect())
     query = f"SELECT {column} FROM t WHERE time >= '2026-06-{day:02}' AND time < '2026-06-{day + 1:02}'"
-    connection.execute(f"BEGIN; DECLARE c CURSOR FOR {query}")
-    return connection, connection.execute("FETCH 1 FROM c").fetchall()
+    # Attempts that are refused must not use up the node's connections.
+    with contextlib.ExitStack() as attempt:
+        connection = attempt.enter_context(cluster.connect())
+        connection.execute(f"BEGIN; DECLARE c CURSOR FOR {query}")
+        row = connection.execute("FETCH 1 FROM c").fetchall()
+        stack.enter_context(attempt.pop_all())
+    return connection, row
 
 
 def test_late_rows_for_many_partitions_with_many_series_stay_within_the_budget(up):

@@ -319,6 +319,35 @@ def test_calls_that_wait_with_full_windows_fit_the_smallest_node(small):
         check_peaks(small)
 
 
+def check_that_one_is_refused(calls, pool):
+    """Waits for the first reply to these unfinished calls, and ends them."""
+    replies = {pool.submit(reader.read): writer for writer, reader in calls}
+    refused = replies[next(as_completed(replies))]
+    for writer, _ in calls:
+        with contextlib.suppress(pa.ArrowException):
+            writer.done_writing()
+    wait(replies)
+    try:
+        with pytest.raises(pa.ArrowException, match="too much at once"):
+            refused.close()
+    finally:
+        for writer, _ in calls:
+            with contextlib.suppress(pa.ArrowException):
+                writer.close()
+
+
+def test_idle_updates_with_long_statements_have_one_limit_for_the_node(small):
+    """There is room for 147 of them. The 1,500 calls that there can be would take the node past its budget."""
+    node = small.node(1)
+    node.sql(TABLE)
+    handle = flight._field(1, b"INSERT INTO t VALUES (now(), 1, 1, $1)" + b" " * 120_000)
+    update = pa.flight.FlightDescriptor.for_command(flight.command("PreparedStatementUpdate", handle))
+    schema, options = pa.schema({"note": pa.string()}), pa.flight.FlightCallOptions(timeout=PATIENCE)
+    with pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}") as client, ThreadPoolExecutor(160) as pool:
+        calls = [client.do_put(update, schema, options) for _ in range(160)]
+        check_that_one_is_refused(calls, pool)
+
+
 def test_answers_that_nobody_reads_do_not_add_up(small):
     small.sql(TABLE)
     small.sql("INSERT INTO t SELECT '2026-06-01', g, 0, repeat('x', 4000) || g FROM generate_series(1, 200) g")
@@ -369,19 +398,23 @@ def test_the_dictionaries_of_unfinished_updates_have_one_limit_for_the_node(smal
         for writer, _ in calls:
             with contextlib.suppress(pa.ArrowException):
                 writer.write_batch(data)
-        replies = {pool.submit(reader.read): writer for writer, reader in calls}
-        refused = replies[next(as_completed(replies))]
-        for writer, _ in calls:
-            with contextlib.suppress(pa.ArrowException):
-                writer.done_writing()
-        wait(replies)
-        try:
-            with pytest.raises(pa.ArrowException, match="too much at once"):
-                refused.close()
-        finally:
-            for writer, _ in calls:
-                with contextlib.suppress(pa.ArrowException):
-                    writer.close()
+        check_that_one_is_refused(calls, pool)
+
+
+def test_an_update_with_large_parameters_does_not_wait_for_the_memory_of_loads(small):
+    """Other updates may hold that memory, and be waiting for that of parameters."""
+    node, rows = small.node(1), 25_000
+    node.sql(TABLE)
+    handle = flight._field(1, b"INSERT INTO t VALUES ('2026-06-01', $1, 0, $2)").decode()
+    update = pa.flight.FlightDescriptor.for_command(flight.command("PreparedStatementUpdate", handle))
+    notes = pa.table({"k": pa.array(range(rows), pa.int32()), "note": ["x" * 1000] * rows})
+    with Wire(node) as load:
+        # The node has read most of it once it is sent, so this has the overdraft of loads.
+        piece = message(b"d", (b"2026-06-02\t1\t1\t" + b"y" * 1000 + b"\n") * 50)
+        load.send(query("COPY t FROM STDIN"), *[piece] * 1000)
+        with pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}") as client, client.do_put(update, notes.schema)[0] as writer:
+            writer.write_table(notes)
+        assert node.value("SELECT count(*) FROM t") == rows
 
 
 def test_a_dropped_users_connection_is_closed(small):

@@ -93,9 +93,9 @@ def _frame(kind, flags, stream, body=b""):
 
 
 def command(name, text, field=1):
-    """One of Flight SQL's commands, with one field of text."""
+    """One of Flight SQL's commands, with one field of text or bytes."""
     kind = f"type.googleapis.com/arrow.flight.protocol.sql.Command{name}"
-    return _field(1, kind.encode()) + _field(2, _field(field, text.encode()))
+    return _field(1, kind.encode()) + _field(2, _field(field, text.encode() if isinstance(text, str) else text))
 
 
 def _command(table):

@@ -7,7 +7,7 @@ use std::time::Instant;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::session::{Outcome, Statement};
+use trefoil_query::session::{Budget, Outcome, Statement};
 use trefoil_query::{Answer, Session};
 
 use crate::postgres::{parameter, types};
@@ -88,6 +88,8 @@ pub(crate) struct Repeated<'a> {
     /// Those of the first row. Arrow's columns have one type each.
     types: Option<Vec<DataType>>,
     saved: usize,
+    /// The node's memory for loads, while its rows are counted elsewhere.
+    loads: Option<Budget>,
 }
 
 impl<'a> Repeated<'a> {
@@ -96,7 +98,24 @@ impl<'a> Repeated<'a> {
             return Err(ErrorKind::Unsupported.error("a query cannot be sent as an update"));
         }
         session.batch_inserts();
-        Ok(Self { session, statement, types: None, saved: 0 })
+        Ok(Self { session, statement, types: None, saved: 0, loads: None })
+    }
+
+    /// From now on the caller has the memory for its rows, so it neither holds nor waits for that of loads.
+    pub fn cover_rows(&mut self) {
+        self.loads.get_or_insert_with(|| self.session.draw_on(Budget::new(0)));
+    }
+
+    /// Ends that, by saving the rows. Says whether it has ended, which it has not while they are still to be
+    /// refused as a whole.
+    pub async fn uncover_rows(&mut self) -> Result<bool> {
+        if (self.saved > 0 || !self.session.has_batch())
+            && let Some(loads) = self.loads.take()
+        {
+            self.saved += self.session.save_batch().await?;
+            self.session.draw_on(loads);
+        }
+        Ok(self.loads.is_none())
     }
 
     pub async fn push(&mut self, parameters: Vec<ScalarValue>) -> Result<()> {

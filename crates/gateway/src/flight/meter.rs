@@ -8,7 +8,7 @@
 //! another could otherwise wait for a call that waits for it.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 
 use arrow_flight::FlightData;
@@ -22,14 +22,20 @@ use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::Request;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::Reservation;
+use trefoil_query::session::{Budget, Reservation};
 
 use super::status;
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, MESSAGE_STALL, message_too_large, unsent};
 
 const PREFIX_BYTES: usize = 5;
-/// A command and a schema that come to no more are not counted once they have arrived. A wide table's do not.
-const FREE_OPENING_BYTES: usize = 2 * FREE_MESSAGE_BYTES;
+/// A command and a schema that come to no more are covered by the limit on calls.
+const FREE_OPENING_BYTES: usize = 16 << 10;
+/// Up to this size, as for a wide table, they have a pool of their own, so that long uploads hold up no message.
+const USUAL_OPENING_BYTES: usize = 2 * FREE_MESSAGE_BYTES;
+
+/// That pool. Such small reservations get a quarter of it, and take about four times as much once they are parsed.
+static OPENINGS: LazyLock<Budget> =
+    LazyLock::new(|| Budget::new((trefoil_resources::Budget::current().total() / 8) as usize));
 
 /// What a call is sending. It is among the request's extensions.
 pub(super) type SharedInflow = Arc<Mutex<Inflow>>;
@@ -42,6 +48,8 @@ pub(super) struct Inflow {
     memory: Reservation,
     /// The bytes of the earlier messages that `memory` covers.
     kept: usize,
+    /// Covers them instead, if they are a usual opening.
+    opening: Reservation,
     has_schema: bool,
 }
 
@@ -57,7 +65,9 @@ pub(super) fn metered(request: Request<Body>, memory: Reservation) -> Request<Bo
     let (mut head, body) = request.into_parts();
     let chunks = axum::body::Body::new(body).into_data_stream();
     let (rest, framing, kept, has_schema) = Default::default();
-    let inflow = Arc::new(Mutex::new(Inflow { chunks, rest, framing, memory, kept, has_schema }));
+    let opening = OPENINGS.reservation();
+    let inflow = Inflow { chunks, rest, framing, memory, kept, opening, has_schema };
+    let inflow = Arc::new(Mutex::new(inflow));
     head.extensions.insert(inflow.clone());
     if head.uri.path().ends_with("/DoPut") {
         return Request::from_parts(head, Body::empty());
@@ -76,7 +86,8 @@ impl Inflow {
         if !self.has_schema {
             let message = self.next_to_keep().await?.map(flight_data).transpose()?;
             self.has_schema = message.as_ref().is_some_and(|it| !it.data_header.is_empty());
-            if self.kept <= FREE_OPENING_BYTES {
+            if self.kept <= USUAL_OPENING_BYTES {
+                self.opening.grow_to(self.kept.saturating_sub(FREE_OPENING_BYTES)).await?;
                 self.memory.release();
             }
             return Ok(message.map(Arrival::Whole));

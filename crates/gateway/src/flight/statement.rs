@@ -147,15 +147,21 @@ impl Handle {
     ) -> Result<usize> {
         let (statement, time_out) = (self.statement()?, session.time_out());
         let mut repeated = Repeated::new(session, &statement)?;
+        // It may cover the last rows, until they are saved.
+        let mut memory = INFLATED.reservation();
         let push_all = async {
             let (mut messages, mut decoder) = (pin!(messages), Decoder::default());
-            let (mut schema, mut memory) = (Arc::new(Schema::empty()), INFLATED.reservation());
+            let mut schema = Arc::new(Schema::empty());
             loop {
                 let next = unless_silent(messages.try_next());
                 let Some(arrival) = memory.unless_stalled(crate::LOAD_STALL, next).await??? else {
                     break;
                 };
                 reserve(&mut memory, decoder.bytes_with_arrival(&arrival)).await?;
+                // Other updates hold the memory of loads while they wait for this overdraft.
+                if memory.is_overdrawn() {
+                    repeated.cover_rows();
+                }
                 let Arrival::Whole(message) = arrival else { continue };
                 match decoder.decode(message)? {
                     Decoded::Schema(sent) => schema = sent,
@@ -168,7 +174,7 @@ impl Handle {
                     _ => {}
                 }
                 // Others get their turn between messages, unless dictionaries stay.
-                if decoder.bytes() <= UNRESERVED_BYTES {
+                if decoder.bytes() <= UNRESERVED_BYTES && repeated.uncover_rows().await? {
                     memory.release();
                 }
             }

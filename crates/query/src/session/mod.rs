@@ -148,6 +148,14 @@ impl Session {
         }
     }
 
+    /// Has its loads, and the batch that it has, draw on other memory. Returns what they drew on before.
+    pub fn draw_on(&mut self, loads: Budget) -> Budget {
+        if let Some(batch) = &mut self.batch {
+            batch.draw_on(&loads);
+        }
+        std::mem::replace(&mut self.loads, loads)
+    }
+
     /// Forgets the batch, whose statements the client is told have failed.
     pub fn drop_batch(&mut self) {
         self.batch = None;

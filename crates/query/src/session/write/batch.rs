@@ -11,7 +11,7 @@ use datafusion::common::ScalarValue;
 use trefoil_model::Result;
 
 use super::builder::RowsBuilder;
-use super::{Load, Tally, insert, target_columns};
+use super::{Budget, Load, Tally, insert, target_columns};
 use crate::session::sql::{Target, Values};
 use crate::{Engine, Settings};
 
@@ -44,6 +44,11 @@ impl Batch {
 
     pub fn is_empty(&self) -> bool {
         self.rows == 0
+    }
+
+    /// Gives back its memory, and reserves it from this budget when it next grows.
+    pub fn draw_on(&mut self, loads: &Budget) {
+        self.load.memory = loads.reservation();
     }
 
     /// Whether another statement may be added. One with an expression may not, since that has to

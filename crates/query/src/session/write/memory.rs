@@ -154,6 +154,11 @@ impl Reservation {
         Ok(began.elapsed() > SHORT_PAUSE)
     }
 
+    /// Whether it has the overdraft, which covers any number of bytes.
+    pub fn is_overdrawn(&self) -> bool {
+        self.bytes == usize::MAX
+    }
+
     /// Keeps what is reserved now from being given back before this is dropped too.
     pub fn pin(&self) -> Box<dyn Send + Sync> {
         Box::new(self.permits.clone())
