@@ -19,3 +19,4 @@ A large load into a cluster without a majority is refused later on a small node,
 
 **Review.** An independent review read the allocator and found it sound. Queries with limits, offsets and lengths in the billions behaved as before it. It only read the turns at the log: the thread that votes never waits for one,
 and a read goes on in place if no thread can be had. On a node of under 1.3 GiB, one read that hangs holds up the others that need the disk.
+The test's six loads peaked at 320 to 410 MiB, and at 650 to 740 MiB without the fix. Three dozen peaked at 470 MiB.

@@ -34,5 +34,5 @@ It also ran joins and unions of old partitions beside idle cursors. It only read
 - Once an idle cursor held the first share, other scans waited 2 s for *each* old partition before they borrowed from the second. They now wait once (`a_share_that_is_stuck_is_waited_for_once_and_not_for_each_partition`).
 
 **Review.** Another independent review opened six cursors, with filters on the tag, on a partition that was being written, on three nodes of 512 MiB. It read them on after new series, flushes, late rows for seven other days,
-a deletion, a new column, overwrites and `DROP TABLE`. Every count, sum and tag was right. It did not try a rebuild. It only read how to bound what cursors read ahead: the batches would have to be cut and reserved in each lane of a scan,
+a deletion, a new column, overwrites and `DROP TABLE`. Every count, sum and tag was right. It did not try a rebuild, and read why one does no harm: a dictionary only grows, a rebuilt replica has another, and a scan keeps the file of its own, whose number is never used again. It only read how to bound what cursors read ahead: the batches would have to be cut and reserved in each lane of a scan,
 since to count them at their present size would let one export fill a small node's memory for queries.
