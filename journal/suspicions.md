@@ -31,7 +31,7 @@ The documents of 860ddf4 also admitted some doubts and limits themselves. Those 
 | The limits of three voters are said to hold for every cluster. | They did not. A larger one [now notices](bug-disk-goes-back-with-its-mark.md) two old disks that share a group with nobody else. On three nodes the proofs stand. |
 | Receipts are not checked over two stops. | `of_two_stops_in_a_row_only_the_later_copy_is_trusted` does so in the log's simulation, and the rule held. The exhaustive model still goes one stop deep. |
 | No test fails if a recovery leaves a sealed partition its old fence. | `a_sealed_partition_is_fenced_at_the_first_entry_of_the_new_epoch` does. It checks the plan, and not a query's answer. |
-| The nodes' simulation excuses the death of a node whose disk it has put back. | An independent review found it right, but too narrow. It excuses one death of that node, and only for having gone back in time, which is how an old disk is meant to end. In one of 60 new seeds the old disk was given away by its leader's heartbeat instead, for lacking an entry that it had acknowledged, and the storm failed. That proof now counts too. It probably came first because the acknowledgement arrived after the next process had been heard from, which was not traced. It then empties the disk, so the setting aside of its files is left to `tests/test_old_disks.py`. The excuse does not lapse if the disk is never found out; the log's own simulation is what checks that no sound disk is accused. |
+| The nodes' simulation excuses the death of a node whose disk it has put back. | An independent review found it right. It excuses one death of that node, and only for having gone back in time, which is how an old disk is meant to end. In one of 60 new seeds the old disk was given away by its leader's heartbeat instead, for lacking an entry that it had acknowledged, and the storm failed. That was [a bug](bug-late-acknowledgement-of-an-old-disk.md), which is fixed, so the excuse is as narrow as before. The simulation then empties the disk, so the setting aside of its files is left to `tests/test_old_disks.py`. The excuse does not lapse if the disk is never found out; the log's own simulation is what checks that no sound disk is accused. |
 | The check of old snapshots in the simulation of recoveries was changed without a review. | An independent review read the change. It only made the check stricter: any failure used to pass, and now only `72000` does, on every node. It cannot pass because the stamp has yet to be issued, which is another error. It asks once, soon after the recovery, so slow clocks are left to `tests/test_recovery_losses.py`. |
 
 ## Errors of the disk, backups and access

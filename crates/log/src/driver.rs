@@ -362,7 +362,12 @@ impl Driver {
         }
         self.stop_calling(packet.from);
         self.context.detector.note_packet(raft_id(packet.from));
+        // A packet of an earlier run may arrive late, and the disk have lost the batch that it speaks of.
+        let is_witnessed = self.context.lineage.remembers(packet.from, packet.marks.sender);
         for (group, message) in packet.messages {
+            if message.is_a_promise() && !is_witnessed {
+                continue;
+            }
             if let Message::Note(Note::Receipt(message)) = message {
                 let is_stopping = self.context.health.is_abdicating;
                 self.with_receipts(|receipts| receipts.receive(packet.from, message, is_stopping));

@@ -9,7 +9,7 @@
 //! An old disk goes on counting, and would soon pass for a new one. So each process draws a number for
 //! its *run*, and a disk remembers where its earlier runs ended. A peer moves on to another run only once
 //! that has checked what the peer remembers, so neither an old disk nor a copy that was started elsewhere
-//! can wipe out the evidence.
+//! can wipe out the evidence. A vote or an acknowledgement of any other run is ignored, since its mark is not kept.
 //!
 //! A run in [doubt](crate::doubt) can earn its vote from a leader and a follower that it never talks to. So the entry
 //! that vouches for it carries its mark, and whoever stores that entry remembers the mark too. Every majority
@@ -112,6 +112,11 @@ impl Lineage {
 
     pub fn heard_from(&self, peer: MemberId) -> RunMark {
         self.heard.get(&peer).map(|heard| heard.directly).unwrap_or_default()
+    }
+
+    /// Whether `peer` would be given away if its disk did not reach `mark`, by what is known of that very run.
+    pub fn remembers(&self, peer: MemberId, mark: RunMark) -> bool {
+        self.heard_from(peer).covers(mark)
     }
 
     pub fn note_vouched(&mut self, peer: MemberId, mark: RunMark) {

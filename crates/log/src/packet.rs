@@ -97,6 +97,13 @@ impl Message {
         }
     }
 
+    /// Whether it is a vote or an acknowledgement, which hold only for as long as the sender's disk does.
+    pub fn is_a_promise(&self) -> bool {
+        use MessageType::{MsgAppendResponse, MsgRequestVoteResponse};
+        let Self::Raft(message) = self else { return false };
+        matches!(message.msg_type, MsgAppendResponse | MsgRequestVoteResponse) && !message.reject
+    }
+
     /// The bytes of the entries that it carries.
     pub fn payload(&self) -> usize {
         match self {

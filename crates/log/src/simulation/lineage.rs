@@ -1,5 +1,6 @@
 //! Old disks that only [what peers remember](crate::lineage) gives away.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -91,6 +92,41 @@ fn a_disk_that_goes_back_with_its_mark_waits_for_the_slow_word_of_the_only_peer_
         world.resume(0);
         world.expect_retirement(0);
     });
+}
+
+/// The leader has moved on to the next run by then, which the late packet's mark is no part of.
+#[test]
+fn an_acknowledgement_that_arrives_after_its_disk_has_gone_back_commits_nothing() {
+    let has_happened = AtomicBool::new(false);
+    tell(|world| {
+        let leader = world.leader(THREE).unwrap();
+        let [forgetful, ignorant] = [1, 2].map(|step| (leader + step) % 3);
+        world.cut(leader, ignorant, FOR_EVER);
+        world.nodes[forgetful].back_up();
+        let former_run = world.nodes[forgetful].disk.lineage.last.run;
+        world.delay_to = [ms(150); NODES];
+        world.delay_to[forgetful] = Duration::ZERO;
+        world.run_for(ms(40)).unwrap();
+        world.resume(forgetful);
+        (world.delay_to, world.black_hole) = (Default::default(), Some(leader));
+        world.run_for(ms(100)).unwrap();
+        let (reply, mut heard) = oneshot::channel();
+        world.input(leader, Input::HeardFrom(member(forgetful), reply));
+        if heard.try_recv().unwrap().unwrap().run == former_run {
+            return;
+        }
+        has_happened.store(true, Relaxed);
+
+        let before = world.status(leader, THREE).unwrap().committed.0;
+        let is_held_by_one = |world: &World| {
+            let last = |node: usize| world.nodes[node].disk.group(THREE).map_or(0, |it| it.last);
+            let committed = world.status(leader, THREE).unwrap().committed.0;
+            let is_in_place = world.nodes[forgetful].me == member(forgetful);
+            is_in_place && committed > before.max(last(forgetful)).max(last(ignorant))
+        };
+        assert!(!world.run_until(ms(200), is_held_by_one).unwrap(), "{}", world.statuses());
+    });
+    assert!(has_happened.into_inner());
 }
 
 #[test]

@@ -171,9 +171,7 @@ impl Machine {
                     Err(error) => error,
                 };
                 let was_put_back = std::mem::take(&mut self.condition.lock().may_be_written_off);
-                // By what peers remember of the disk, or by what a leader knows that it had acknowledged.
-                let proofs = ["the disk has gone back in time", "the disk has lost writes"];
-                let is_found_out = proofs.iter().any(|proof| error.message.contains(proof))
+                let is_found_out = error.message.contains("has gone back in time")
                     && std::mem::take(&mut self.condition.lock().has_gone_back);
                 if is_found_out || was_put_back && error.message.contains("written this disk off") {
                     world().checker.count_if(is_found_out, "old disks found out");
