@@ -72,5 +72,33 @@ pub(crate) async fn listen(
 /// Whether no client has tried to change the cluster, and no other node has joined it.
 fn is_untouched(catalog: &Catalog) -> bool {
     let is_a_change = |kind: EventKind| kind != EventKind::Node && !kind.is_refusal();
-    catalog.nodes.len() == 1 && !catalog.audit.events().any(|event| is_a_change(event.kind))
+    // The audit log keeps only its newest events, and every new address of the node is one.
+    let is_empty = catalog.tables.is_empty() && catalog.users.iter().count() <= 1;
+    is_empty
+        && catalog.nodes.len() == 1
+        && !catalog.audit.events().any(|event| is_a_change(event.kind))
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_catalog::{Addresses, Applicant, Change};
+    use trefoil_model::{Column, ColumnType, Stamp, Table, TableDefinition};
+
+    use super::*;
+
+    #[test]
+    fn a_cluster_with_a_table_is_not_empty_although_its_audit_log_no_longer_tells_of_it() {
+        let (mut catalog, addresses) = (Catalog::default(), Addresses::default());
+        let founder = Applicant { node: None, disk: 1, addresses, zone: None, expected_nodes: 1 };
+        catalog.apply(Stamp(1), &Change::Join(founder)).unwrap();
+        assert!(is_untouched(&catalog));
+
+        let columns = vec![Column { name: "time".into(), ty: ColumnType::Timestamp }];
+        let (name, primary_key) = ("t".into(), vec!["time".into()]);
+        let table =
+            Table::new(TableDefinition { name, columns, primary_key, ..Default::default() });
+        let change = Change::CreateTable { table: table.unwrap().into(), request: 0 };
+        catalog.apply(Stamp(2), &change).unwrap();
+        assert!(!is_untouched(&catalog));
+    }
 }
