@@ -56,3 +56,6 @@ It also ran the outage of over five minutes, after which a snapshot of 640 rows 
 
 After the change of halves, the random kills, pauses and power cuts were run again, and seven nodes were killed, stopped and rebooted at random under load. No pin changed or was refused, and no disk was accused. After three outages in a row, on one node and on four,
 earlier pins, stale reads, `INSERT ... SELECT`, deletions and backups all worked.
+
+**Review.** A further independent review pinned fresh and stale snapshots on three, four and seven nodes, through elections, power cuts, and outages that seemed to last ten minutes, so that queries changed halves. It read 900 of them afterwards, and none was refused or had changed.
+It read the stamps of proxies and of new epochs. It added `test_a_snapshot_keeps_its_answer_or_is_refused_when_only_a_partition_loses_a_write_unnoticed`, which is expected to fail, and found that [a late acknowledgement](bug-late-acknowledgement-of-an-old-disk.md) got past the marks.

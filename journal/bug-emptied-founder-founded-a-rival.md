@@ -33,3 +33,8 @@ other cluster. Now it asks only for the place that it was called by, at its own 
 `test_a_new_cluster_stays_when_its_caller_has_only_missed_that_its_peer_has_moved` shows both. It costs the new cluster one restart.
 
 The same review read the argument about the first start, and found no hole. Only a flag, or a file on other storage, could tell the two starts apart.
+
+**Review.** An independent review let an emptied founder found a rival, and it rejoined by itself, also with a new zone. One that advertised `localhost` for `127.0.0.1` was turned down, kept its empty cluster and named the other in `status`.
+That is still open, since its cluster cannot tell it from a stranger while it applies with its port closed. `test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_name_for_its_address` is expected to fail.
+The review also read that the audit log keeps only its newest events, so that many thousands of new addresses would push out every statement, and a cluster with rows would count as empty. Tables and users now count again too
+(`a_cluster_with_a_table_is_not_empty_although_its_audit_log_no_longer_tells_of_it`).

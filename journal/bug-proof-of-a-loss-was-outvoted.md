@@ -47,3 +47,6 @@ a handover and a clean stop left writes of unknown outcome, and a slow leader to
 
 **Review.** A second independent review brought back a node whose replicas had been moved in its absence, by repair, by a drain, and by a drain after a forced recovery. The others had made a checkpoint and restarted meanwhile.
 Each time the node deleted its replicas, and nothing was reported as lost or forked. A replaced holder of lost writes also kept its replica when the catalog had forked too. The review only read the comparison of terms.
+
+**Review.** A further independent review tried to make the checksums show a fork where there is none. On three, four and seven nodes with a log of 1 KiB it made 157 random kills, reboots, pauses, power cuts, drains and replacements of disks under load.
+It also ran 2,000 new seeds of each of the log's storms, and 3,000 more after [its own fix](bug-late-acknowledgement-of-an-old-disk.md). No group forked, and no sound disk was given up. It only read the paths of writes in parts and of forced recoveries.

@@ -10,8 +10,10 @@ import pytest
 
 from harness import eventually, readings, wait_until
 from harness.readings import grid
+from harness.relays import Relays
 from test_old_disks import (
     back_up,
+    grow_from_one_node,
     lose_a_write_unnoticed,
     lose_one_and_reboot_the_rest,
     reboot,
@@ -95,6 +97,42 @@ def test_a_snapshot_from_the_first_moments_of_a_forgotten_time_keeps_its_answer_
         cluster.close()
 
 
+@known_issue("the catalog has forgotten nothing, and nobody who is up has heard of the lost write")
+def test_a_snapshot_keeps_its_answer_or_is_refused_when_only_a_partition_loses_a_write_unnoticed(unstarted):
+    cluster = unstarted(nodes=4)
+    with Relays(cluster) as relays:
+        arguments = {node: process.args[2:] for node, process in zip(cluster.nodes, cluster.processes)}
+        without_vote = lambda: cluster.sql("SELECT node FROM system.nodes WHERE NOT catalog_voter")
+        [[number]] = wait_until(lambda: len(found := without_vote()) == 1 and found, "three vote")
+        forgetful, tables = cluster.node(number), (f"t{count}" for count in itertools.count())
+
+        def make_a_table():
+            cluster.sql(readings.create(table := next(tables), shards=1))
+            eventually(lambda: readings.copy(cluster, grid(5), table))
+            holders = {cluster.node(it.node) for it in cluster.replicas(table)}
+            return forgetful in holders and (table, holders)
+
+        table, holders = wait_until(make_a_table, "a partition is on the node that has no vote")
+        cluster.settle()
+        (holder, ignorant), [outsider] = holders - {forgetful}, set(cluster.nodes) - holders
+        ignorant.kill()
+        relays.delays[forgetful.number, outsider.number] = 3600
+        restore = back_up(forgetful, with_mark=True)
+        eventually(lambda: readings.copy(holder, grid(range(5, 10)), table))
+        pin = str(eventually(lambda: holder.value("SELECT trefoil_snapshot()")))
+        assert eventually(lambda: readings.read(holder, table, snapshot=pin)) == sorted(grid(10))
+
+        cluster.kill([forgetful, holder])
+        relays.delays.clear()
+        restore()
+        for node in (forgetful, ignorant):
+            node.start(*arguments[node])
+        with suppress(psycopg.errors.SnapshotTooOld):
+            found = eventually(lambda: readings.read(ignorant, table, snapshot=pin))
+            if found != sorted(grid(10)):
+                raise StillBroken(f"{len(found)} of the snapshot's {len(grid(10))} rows")
+
+
 @known_issue("nothing is left that tells this start from a first one")
 def test_a_founder_without_a_join_list_that_loses_its_list_of_peers_too_founds_no_rival(up):
     cluster = up(nodes=1)
@@ -108,6 +146,22 @@ def test_a_founder_without_a_join_list_that_loses_its_list_of_peers_too_founds_n
     decided = lambda: re.search("founding a new|waiting for a cluster", founder.log()[earlier:])
     if wait_until(decided, "it has decided")[0] == "founding a new":
         raise StillBroken("it founded a rival")
+
+
+@known_issue("its cluster compares addresses as text, and takes it for a stranger at an address that was given up")
+def test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_name_for_its_address(up):
+    cluster, _ = grow_from_one_node(up)
+    founder, *others = cluster.nodes
+    founder.kill()
+    with others[0].paused(), others[1].paused():
+        shutil.rmtree(founder.data)
+        (founder.dir / "peers").unlink()
+        founder.forget_mark()
+        founder.start("--config", founder.dir / "config.toml", "--advertise", "localhost")
+        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
+    decided = lambda: re.search("keeps its own cluster|joined as node 1", founder.log())
+    if wait_until(decided, "it has been answered")[0] == "keeps its own cluster":
+        raise StillBroken("it stays apart until an operator comes")
 
 
 @known_issue("each survivor could be an old disk, and only the lost node could say that it is not")
