@@ -16,6 +16,7 @@ from harness.readings import LAYOUTS, grid
 from harness.waiting import PATIENCE
 from test_failing_calls import CHURNING, filled, forget_panics, fsyncs, pytestmark, revive, rows_served
 from test_recovery import recover
+from test_upgrades import NEXT_RELEASE
 
 
 def incarnation(cluster, number):
@@ -131,6 +132,24 @@ def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unsta
     wait_until(lambda: incarnation(cluster, 3) == 1, "it has a new name")
     for layout in LAYOUTS:
         assert eventually(lambda: readings.read(cluster, layout=layout)) == rows
+
+
+@pytest.mark.parametrize("file, fault", [("format", "unreadable"), ("format", "damaged"), ("apart", "damaged")])
+def test_a_bad_file_that_few_disks_have_costs_one_rebuild(unstarted, fsyncs, file, fault):
+    cluster = unstarted().start(env := fsyncs.env | NEXT_RELEASE)
+    rows, node = filled(cluster), cluster.node(3)
+    wait_until((node.data / "format").exists, "it has prepared for the next format")
+    node.kill()
+    if fault == "damaged":
+        (node.data / file).write_bytes(bytes(20))
+    with fsyncs.failing(node.data / file, "read") if fault == "unreadable" else contextlib.nullcontext():
+        with contextlib.suppress(AssertionError):
+            node.start(env=env)
+        wait_until(lambda: starts(node) == 2 or not node.is_running(), "it serves again, or has ended")
+        assert node.is_running()
+        assert eventually(lambda: readings.read(node)) == rows
+    wait_until(lambda: incarnation(cluster, 3) == 1, "it has one new name")
+    wait_until((node.data / "format").exists, "the old release is kept from its disk again")
 
 
 def test_a_node_that_can_read_none_of_its_files_is_rebuilt_without_an_operator(unstarted, fsyncs):

@@ -13,6 +13,7 @@ import ssl
 import struct
 import sys
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -443,6 +444,33 @@ def test_a_page_without_tls_cannot_post_to_a_node_that_has_it(shared_secure_clus
     post("https")
     with pytest.raises(Refused, match="other web sites"):
         post("http")
+
+
+@pytest.mark.parametrize("forgery", ["mark", "link"])
+def test_a_node_believes_no_mark_that_another_account_may_have_put_in_place(up, tmp_path, forgery):
+    """Only root could make a file of another account's. One that any account may write to is no better."""
+    node, marks, victim = up(1).node(1), tmp_path / "marks", tmp_path / "victim"
+    marks.mkdir()
+    marks.chmod(0o1777)
+    node.sql(f"{TABLE.format('t')}; INSERT INTO t VALUES (now(), 'a', 1)")
+    node.kill()
+    node.start(env=(env := {"TREFOIL_MARK_DIR": marks}))
+    eventually(lambda: node.sql("SELECT * FROM t"))
+    node.kill()
+    [mark] = marks.glob("trefoil-*-*")
+    ahead = mark.read_bytes()[:8] + struct.pack("<Q", 1 << 40)
+    mark.unlink()
+    victim.write_text("a file that only the node may write to")
+    if forgery == "link":
+        mark.symlink_to(victim)
+    else:
+        mark.write_bytes(ahead + struct.pack("<I", zlib.crc32(ahead)))
+        mark.chmod(0o666)
+    node.start(env=env)
+    is_retired = (node.data / "retired").exists
+    wait_until(lambda: is_retired() or node.log().count("serving clients") == 3, "it has judged its disk")
+    assert not is_retired() and victim.read_bytes() == b"a file that only the node may write to"
+    assert eventually(lambda: node.value("SELECT count(*) FROM t")) == 1
 
 
 def test_other_local_accounts_cannot_read_a_data_folder(shared_cluster):

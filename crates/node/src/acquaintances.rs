@@ -18,6 +18,7 @@ use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use crate::catalog::copy::CatalogCopy;
 use crate::join::Identity;
 use crate::net::lane::ClusterId;
+use crate::public_folder::{check_is_own, claim};
 use crate::threads::blocking;
 
 /// More than the catalog has voters. Any one of them is enough to prevent a rival.
@@ -35,7 +36,7 @@ pub(crate) struct Acquaintances {
 impl Acquaintances {
     /// A file that is there and cannot be read still says that there was a cluster, so that is an error.
     pub fn load(file: &Path) -> Result<Option<Self>> {
-        let text = match fs::read_to_string(file) {
+        let text = match check_is_own(file).and_then(|()| fs::read_to_string(file)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             outcome => outcome.map_err(|error| Error::from(error).context(file.display()))?,
         };
@@ -78,7 +79,7 @@ impl Acquaintances {
     fn save(&self, file: &Path) -> io::Result<()> {
         // Nodes that share a configuration share the file.
         let draft = file.with_added_extension(std::process::id().to_string());
-        let mut out = File::create(&draft)?;
+        let mut out = claim(&draft).and_then(|()| File::create(&draft))?;
         let (epoch, version) = self.as_of;
         writeln!(out, "{:032x} {epoch} {version}", self.cluster.0)?;
         self.addresses.iter().try_for_each(|address| writeln!(out, "{address}"))?;
@@ -132,6 +133,22 @@ mod tests {
         known.save(&file).unwrap();
         assert_eq!(Acquaintances::load(&file), Ok(Some(known)));
         fs::write(&file, "").unwrap();
+        assert!(Acquaintances::load(&file).is_err());
+    }
+
+    #[test]
+    fn another_account_can_neither_forge_a_list_nor_have_one_written_through_a_link() {
+        use std::os::unix::fs::{PermissionsExt, symlink};
+        let dir = tempfile::tempdir().unwrap();
+        fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o1777)).unwrap();
+        let (file, victim) = (dir.path().join("peers"), dir.path().join("victim"));
+        fs::write(&victim, "kept").unwrap();
+        symlink(&victim, file.with_added_extension(std::process::id().to_string())).unwrap();
+        let known = Acquaintances { cluster: ClusterId(7), as_of: (1, 9), addresses: Vec::new() };
+        known.save(&file).unwrap();
+        assert_eq!(fs::read_to_string(&victim).unwrap(), "kept");
+        assert_eq!(Acquaintances::load(&file), Ok(Some(known)));
+        fs::set_permissions(&file, fs::Permissions::from_mode(0o666)).unwrap();
         assert!(Acquaintances::load(&file).is_err());
     }
 }

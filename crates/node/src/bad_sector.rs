@@ -37,8 +37,9 @@ const PROBLEM: &str = "unreadable_log";
 const PATIENCE: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-/// What a node cannot start without, besides its log, and need not read to start afresh.
-const SMALL_FILES: [&str; 5] = ["identity", "catalog", HOSTED, "voter", "disk"];
+/// What a node cannot start without, besides its log. Starting afresh replaces each.
+const SMALL_FILES: [&str; 8] =
+    ["identity", "catalog", HOSTED, "voter", "disk", "format", "apart", "retired"];
 
 /// Asks any node whether its cluster can do without a disk that is in an epoch. An error says why not.
 #[derive(Serialize, Deserialize)]

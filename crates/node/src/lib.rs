@@ -27,6 +27,7 @@ mod fence;
 mod former;
 mod join;
 mod net;
+mod public_folder;
 mod queries;
 mod recovery;
 mod reinstate;
@@ -184,8 +185,12 @@ async fn assemble(
     cores: usize,
     vitals: &Vitals,
 ) -> Result<(Arc<Engine>, Arc<Log>, Arc<Door>)> {
-    upgrade::recall(&disk)?;
+    let recalled = upgrade::recall(&disk);
     let renewal = renew::renew_if_retired(&config, &disk).await?;
+    // That file may be why the disk was retired, and a new member has prepared for nothing.
+    if renewal != Renewal::Done {
+        recalled?;
+    }
     // A disk that already has an id may be known to the cluster, however little else is on it.
     let new_disk = renewal == Renewal::Done || (!join::has_disk_id(&disk)? && !disk.has_log()?);
     let applicant = join::applicant(&config, join::disk_id(&disk)?);

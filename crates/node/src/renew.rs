@@ -10,10 +10,10 @@
 //! node never founds a cluster: if all nodes go back in time together, they all wait for an operator.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -27,13 +27,15 @@ use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, exists};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
-use crate::{Config, former, join, recovery};
+use crate::{Config, former, join, public_folder, recovery};
 
 const FILE: &str = "retired";
 const DISOWN_EVERY: Duration = Duration::from_millis(500);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 const MOST_PEERS: usize = 16;
 const STATE: [&str; 7] = ["identity", "disk", "catalog", HOSTED, "voter", "log", "replicas"];
+/// What the next incarnation takes over, unless it cannot be read.
+const INHERITED: [&str; 2] = ["format", "apart"];
 
 #[derive(Serialize, Deserialize)]
 struct Retirement {
@@ -165,7 +167,8 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<Ren
     let former = disk.root().join(format!("{}{next_disk_id:032x}", former::PREFIX));
     // Every step can be repeated, as it is after a crash, or once a full disk has room.
     fs::create_dir_all(&former)?;
-    for name in STATE.into_iter().chain(recovery::FILES) {
+    let unreadable = INHERITED.into_iter().filter(|name| disk.load::<()>(name).is_err());
+    for name in STATE.into_iter().chain(recovery::FILES).chain(unreadable) {
         // After a crash in here, what is in place may be the new incarnation's, and still unused.
         if exists(&disk.root().join(name))? && !exists(&former.join(name))? {
             fs::rename(disk.root().join(name), former.join(name))?;
@@ -252,15 +255,30 @@ pub(crate) async fn keep_revoking_receipts(copy: Arc<CatalogCopy>, log: Arc<Log>
 pub(crate) fn mark(config: &Config, disk: &Disk, disk_id: u128) -> Result<Option<PathBuf>> {
     let Some((dir, prefix)) = marks(config)? else { return Ok(None) };
     let mark = dir.join(format!("{prefix}{disk_id:032x}"));
+    match public_folder::claim(&mark) {
+        Err(error) if is_taken(&mark, &error) => {
+            let mark = mark.display();
+            tracing::warn!("{mark} may be another account's, so this start counts as a reboot");
+            return Ok(None);
+        }
+        outcome => outcome.map_err(|error| Error::from(error).context(mark.display()))?,
+    }
     // An operator has said that the disk is old, so its mark has nothing to tell.
-    if recovery::is_restored(disk)? && exists(&mark)? {
-        fs::remove_file(&mark)?;
+    if recovery::is_restored(disk)? {
+        fs::write(&mark, [])?;
     }
     let mut earlier = entries_named(&dir, &prefix);
-    earlier.retain(|other| *other != mark);
+    earlier.retain(|other| *other != mark && public_folder::check_is_own(other).is_ok());
     earlier.sort_by_cached_key(|other| fs::metadata(other).and_then(|it| it.modified()).ok());
     earlier.iter().rev().skip(FORMER_DISKS).try_for_each(fs::remove_file)?;
     Ok(Some(mark))
+}
+
+/// Whether a claim has failed for another account's file, and not for a folder that is closed to this one.
+fn is_taken(mark: &Path, error: &io::Error) -> bool {
+    use io::ErrorKind::{AlreadyExists, PermissionDenied};
+    error.kind() == AlreadyExists
+        || public_folder::check_is_own(mark).is_err_and(|it| it.kind() == PermissionDenied)
 }
 
 /// A file of this data directory's, in the place that its mark is kept in, if there is one.

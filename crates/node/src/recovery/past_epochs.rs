@@ -11,12 +11,13 @@ use std::path::{Path, PathBuf};
 use trefoil_catalog::Epoch;
 
 use crate::net::lane::ClusterId;
+use crate::public_folder::{check_is_own, claim};
 
 /// Adds the present `epoch` beside each of these lists, and returns all remainders, the latest last.
 pub(crate) fn note(peers_files: &[PathBuf], cluster: ClusterId, epoch: &Epoch) -> Vec<i64> {
     let note_in = |list: &PathBuf| {
         let file = list.with_added_extension("epochs");
-        let text = fs::read_to_string(&file).unwrap_or_default();
+        let text = check_is_own(&file).and_then(|()| fs::read_to_string(&file)).unwrap_or_default();
         let prefix = format!("{:032x} ", cluster.0);
         let own = text.lines().filter_map(|line| line.strip_prefix(&prefix)?.parse().ok());
         let (mut remainders, now) = (Vec::from_iter(own), epoch.read_stamps().remainder);
@@ -32,7 +33,8 @@ pub(crate) fn note(peers_files: &[PathBuf], cluster: ClusterId, epoch: &Epoch) -
 }
 
 fn append(file: &Path, line: &str) -> io::Result<()> {
-    let mut out = File::options().create(true).append(true).open(file)?;
+    claim(file)?;
+    let mut out = File::options().append(true).open(file)?;
     out.write_all(line.as_bytes())?;
     out.sync_all()?;
     File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()
