@@ -22,3 +22,6 @@ or a string that has such a word, the string that the word is compared with, and
 The strings of a `WHERE` clause cannot reach the answer, and say which rows were read or deleted, so they are hidden only by a sign in the same condition. That shows more of a `DELETE` than before. A user gains nothing by the rest, since
 parameters are not listed either. `test_a_query_that_builds_a_statement_is_listed_without_its_secret` and the test after it show the first half, and `a_sign_hides_the_strings_of_no_other_condition` the second.
 A secret that is written as a number, or in a query with no sign at all, cannot be told from any other value. The whole text of a query of over 4 KiB is now searched once for a sign.
+
+**Review.** Another independent review tried dollar quotes, escapes, continued strings, `FILTER`, `WINDOW`, `VALUES`, and deletions with the word in a comment or an alias. Those held. A password is still listed if the query
+also has it in a `WHERE` condition without the word, as the documents say, or if the word is itself built from pieces beyond what is kept of a long query. No rule about text can find every such piece.

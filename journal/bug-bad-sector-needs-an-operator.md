@@ -26,3 +26,6 @@ never applies to the cluster, so it displaces nobody: the node waits, and goes o
 It found that [nodes of an earlier epoch could vouch](bug-old-epoch-vouches-for-a-disk.md) for a disk. It also mended a bad sector in `identity` alone: the node now asks by the id in `disk`.
 
 **Review.** Another independent review tried a bad sector in `identity` on two nodes of three at once, for 30 s. Neither gave up its disk, and all rows were served once the error had passed.
+
+**Review.** A third independent review failed every read of all three nodes at once, of two nodes of five, and of each of three in turn. Only the first of the last three gave up its disk, and all rows were served afterwards.
+It read what a stale list of peers or a reused address could do: a wrong yes costs a rebuild, and the old files are kept. It found that [two rarer files](bug-damaged-file-outlives-its-disk.md) still ended each start.

@@ -12,3 +12,5 @@ given a folder with other things in it also emptied `scratch` at once, and delet
 **The tests.** `test_a_node_deletes_none_of_the_folders_that_its_data_directory_held_before_it`, `only_a_jobs_holds_lapse_and_nothing_else_in_their_folder` and `a_new_node_does_not_empty_a_scratch_folder_that_was_there_before_it`.
 
 **The cost.** None. Once a node has the directory, `scratch`, `log` and `replicas` are its own, whatever is put in them.
+
+**Review.** A further independent review started a node after three power cuts, and on a folder that had been emptied of all but its own `scratch`. None was refused.

@@ -11,3 +11,6 @@ A replica says so itself if it needs a checkpoint, or has stopped applying for w
 **The tests.** `test_a_replica_whose_log_has_had_no_room_is_not_ready_until_it_can_answer` and `test_one_full_follower_holds_nobody_up_and_catches_up_later`.
 
 **The cost.** None. A node's own metrics still have only its own view, and any report can be out of date by the time that it is read.
+
+**Review.** An independent review paused a follower whose log had no room, while the others wrote. It copied a peer, was called `ready`, and answered with all rows. That is right, but the test of a full log had not allowed for it,
+and failed once in five runs. It now accepts a replica that has every row.

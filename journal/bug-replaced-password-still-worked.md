@@ -43,3 +43,5 @@ other they changed it. Waiting for every node before a new password counts would
   suspended (`test_a_replaced_password_recovers_no_survivors_of_which_one_knows_the_new_one`).
 - A node that was up, and is no voter of the catalog, had the new password only in memory when `ALTER USER` returned. After a crash of all, it took the old one. A new password of `trefoil` now waits until each node that answers has saved it,
   for the 2 s after which a node counts as away (`test_a_new_password_of_the_first_user_waits_until_every_running_node_has_saved_it`). A voter has the change in its log, and refused the old password in that case already.
+
+**Review.** Another independent review read the refusal of `RECOVER` and the wait for a new password to be saved, and ran their tests five times. It found nothing, and ordinary changes of tables did not wait.

@@ -294,7 +294,9 @@ def test_a_replica_whose_log_has_had_no_room_is_not_ready_until_it_can_answer(un
     with fsyncs.failing(f"{full.data}/log/*.raftlog", "write", errno.ENOSPC):
         for second in range(1, 100):
             eventually(lambda: readings.copy(cluster, grid(range(second, second + 1))))
-        wait_until(lambda: reported().state == "catching_up", "it is not called ready")
+        # It needs no log to copy a peer, and may have done so after the last write.
+        is_truthful = lambda it: it.state == "catching_up" or it.rows == len(list(grid(100)))
+        wait_until(lambda: is_truthful(reported()), "it is not called ready while it lacks rows")
     wait_until(lambda: reported().state == "ready", "it is ready")
     assert eventually(lambda: readings.read(cluster, layout=reported().layout)) == sorted(grid(100))
 

@@ -4,11 +4,14 @@ Until there are two releases, the next one is this program with a format that di
 
 import shutil
 import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
 from harness import Load, readings, trefoil, wait_until
+from harness.fsync import Fsyncs
 from test_repair import assert_sound
 
 NEXT_RELEASE = {"TREFOIL_REHEARSE_NEXT_RELEASE": "true"}
@@ -83,4 +86,14 @@ def test_a_rolling_upgrade_can_be_undone_until_it_is_finished(cluster):
 
 def test_a_new_cluster_has_its_own_releases_format(unstarted):
     cluster = unstarted(nodes=3).start(env=NEXT_RELEASE)
+    wait_until(lambda: cluster.value("SELECT min(format) FROM system.nodes") == NEXT_FORMAT, "all write it")
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD")
+def test_a_new_cluster_has_that_format_although_nodes_join_while_its_founder_prepares(unstarted, tmp_path):
+    fsyncs, cluster = Fsyncs(tmp_path), unstarted(nodes=3)
+    with ThreadPoolExecutor() as pool, fsyncs.hanging(cluster.node(1).data / "format.new"):
+        started = pool.submit(cluster.start, fsyncs.env | NEXT_RELEASE)
+        wait_until(lambda: all("joined as" in node.log() for node in cluster.nodes[1:]), "the others have joined")
+    started.result()
     wait_until(lambda: cluster.value("SELECT min(format) FROM system.nodes") == NEXT_FORMAT, "all write it")

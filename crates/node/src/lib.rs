@@ -275,7 +275,7 @@ async fn assemble(
 
     if known.is_none() {
         catalog.announce(&applicant).await;
-        if is_founding && let Err(error) = upgrade::finish(&catalog, &leaders).await {
+        if is_founding && let Err(error) = upgrade::finish_as_founder(&catalog, &leaders).await {
             tracing::warn!("the new cluster has the previous release's format: {error}");
         }
     }

@@ -14,11 +14,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 use trefoil_catalog::{Catalog, Change};
 use trefoil_model::{Error, ErrorKind, NodeId, Result, format};
 
@@ -29,6 +31,9 @@ use crate::net::leaders::Leaders;
 use crate::threads::blocking;
 
 const FILE: &str = "format";
+/// A node of the old release may have joined, and will never be ready.
+const FOUNDERS_PATIENCE: Duration = Duration::from_secs(10);
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// The version that this node has prepared for, or zero.
 static PREPARED: AtomicU8 = AtomicU8::new(0);
@@ -135,6 +140,17 @@ pub(crate) async fn finish(client: &CatalogClient, leaders: &Leaders) -> Result<
         .await?;
     client.spread().await;
     Ok(())
+}
+
+/// The same for a new cluster, whose other nodes are joining just then, and cannot yet be asked.
+pub(crate) async fn finish_as_founder(client: &CatalogClient, leaders: &Leaders) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        match finish(client, leaders).await {
+            Err(_) if began.elapsed() < FOUNDERS_PATIENCE => sleep(TRY_AGAIN_AFTER).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 pub(crate) fn not_ready(node: NodeId, why: &str) -> Error {
