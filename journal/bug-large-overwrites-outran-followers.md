@@ -9,8 +9,8 @@ While the leader's own store was being repaired, a backlog grew that took three 
 And a damaged replica asked its peers for a copy that had all that was committed, at each attempt anew. Peers that were always over ten seconds behind never had that.
 
 **The fix.** A leader [counts](../crates/node/src/replica/backlog.rs) the decoded bytes of each part that it has committed, and each store reports its last stamp with its strain. A large write waits while two stores, or the only one in service, lack 128 MiB of
-large writes, and is refused with `53000` after 10 s. Small writes have a count of their own, up to 512 MiB, so a backfill does not stop them. A write of over 64 MiB is confirmed only once the majority is within the limit, for as long as that moves,
-so that the next batch of a long load is not refused. One store that is so far behind stops nothing, but large writes give it a second for each 40 MB, and 4 s at most.
+large writes, and is refused with `53000` if they apply nothing for 10 s. Small writes have a count of their own, up to 512 MiB, so a backfill does not stop them. A write of over 64 MiB is confirmed only once the majority is within the limit, for as long as that moves,
+so that the next batch of a long load is not refused. One store that is so far behind stops nothing, but large writes give it a second for each 40 MB, and 1 s at most, while it moves.
 A damaged replica now asks for what was committed when it was condemned.
 
 **What was not done.** The age of a store's arrears would have needed no count. But it lets in any amount before it has passed its limit, and a single long write would stop the small ones behind it.
@@ -18,5 +18,5 @@ A damaged replica now asks for what was committed when it was condemned.
 **The tests.** In `tests/test_backlogs.py`: `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind`, `test_one_replica_that_is_far_behind_stops_no_large_overwrites` and
 `test_a_damaged_replica_is_repaired_from_peers_that_are_always_behind`. The count and the choice of the store that sets the pace have unit tests.
 
-**The cost.** A bulk load goes no faster than the quicker follower, and much slower while one is far behind. A new leader begins its count at nothing, so each change of leader can add as much again to a backlog.
+**The cost.** A bulk load goes no faster than the quicker follower, and slower while one is catching up. A new leader begins its count at nothing, so each change of leader can add as much again to a backlog.
 A replica that is slower than that pace still falls behind, since one must not hold up the others.

@@ -1,9 +1,13 @@
 """Writers go at the pace of a majority's stores, however well their writes compress."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 
 from harness import eventually, wait_until
 from harness.container import MIB
+from harness.fsync import FOR_EVER
 from harness.waiting import is_passing
 from test_failing_calls import fsyncs, pytestmark
 from test_large_writes import NOTES
@@ -17,10 +21,10 @@ def one_partition(cluster):
     cluster.settle()
 
 
-def overwrite(node, version):
-    """It takes 20 MB in a store, and next to nothing in the log."""
+def overwrite(node, version, rows=ROWS):
+    """A thousand rows take 20 MB in a store, and next to nothing in the log."""
     note = f"g || repeat('{version % 10}', {NOTE_BYTES})"
-    node.sql(f"INSERT INTO t SELECT timestamptz '2026-06-01', g, {note} FROM generate_series(1, {ROWS}) g")
+    node.sql(f"INSERT INTO t SELECT timestamptz '2026-06-01', g, {note} FROM generate_series(1, {rows}) g")
 
 
 def test_large_overwrites_are_held_back_while_most_replicas_are_far_behind(unstarted, fsyncs):
@@ -58,6 +62,31 @@ def test_large_overwrites_are_held_back_while_most_replicas_are_far_behind(unsta
         eventually(lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 0, 'a small write passes')"))
     eventually(lambda: overwrite(cluster, 7))
     assert eventually(lambda: cluster.value("SELECT count(*) FROM t WHERE right(note, 1) = '7'")) == ROWS
+
+
+def test_a_large_write_waits_for_slow_followers_for_as_long_as_they_move(unstarted, fsyncs):
+    cluster = unstarted(buffer="16KiB").start(fsyncs.env)
+    one_partition(cluster)
+    leader = wait_until(lambda: [it.node for it in cluster.replicas("t") if it.leader], "it has a leader")[0]
+
+    def write(version):
+        try:
+            overwrite(cluster, version, 3 * ROWS)
+        except psycopg.Error as error:
+            # A busy host may refuse a write for other reasons.
+            assert is_passing(error) and "applying" not in str(error)
+
+    def write_behind_a_crowd():
+        list(pool.map(write, range(8)))
+        write(8)
+
+    with ThreadPoolExecutor(9) as pool:
+        writing = pool.submit(write_behind_a_crowd)
+        # Each new rule lets go the flushes that the last one held. The backlog outlasts what one call may wait.
+        for step in range(20):
+            with fsyncs.hanging(f"*/node-[!{leader}]/*.segment", times=FOR_EVER - step):
+                time.sleep(1)
+        writing.result()
 
 
 def test_one_replica_that_is_far_behind_stops_no_large_overwrites(unstarted, fsyncs):

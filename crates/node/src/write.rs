@@ -24,6 +24,7 @@ use crate::net::leaders::{Electorate, Leaders, Unconfirmed, log_is_overloaded};
 use crate::replica::delete::LogDelete;
 use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Save};
 use crate::replica::repeats::may_be_repeats;
+use crate::replica::strain::stores_are_catching_up;
 use crate::threads::blocking;
 
 const WRITES_AT_ONCE: usize = 256;
@@ -157,11 +158,15 @@ impl Writer {
     }
 
     /// The writes of one large statement can fill a small node's log for a moment, and must not refuse one another.
+    /// Nor is a write refused for a backlog that is getting shorter.
     async fn send(&self, electorate: &Electorate, save: &Save) -> Result<(), Unconfirmed> {
         let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
         loop {
             let Err(failure) = self.leaders.ask(electorate, save).await else { return Ok(()) };
             maybe_done |= failure.maybe_done;
+            if failure.error == stores_are_catching_up() {
+                continue;
+            }
             if failure.error != log_is_overloaded()
                 || save.rows.size() < LARGE_WRITE
                 || began.elapsed() > OVERLOAD_PATIENCE

@@ -47,7 +47,7 @@ mod salvage;
 pub(crate) mod scrub;
 pub(crate) mod seal;
 mod status;
-mod strain;
+pub(crate) mod strain;
 mod threshold;
 mod transfer;
 mod unsynced;

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, PartitionId, Parts, ReplicaState, Result, Stamp};
+use trefoil_model::{Error, ErrorKind, PartitionId, Parts, ReplicaState, Result, Stamp};
 
 use super::Replica;
 use super::backlog::Backlog;
@@ -41,9 +41,10 @@ const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
 /// The rate of writes while a replica is far behind, which is about a million readings a second, and how long a burst above it may be.
 const CATCH_UP_BYTES_A_SECOND: f64 = 4e6;
 const BURST: Duration = Duration::from_millis(500);
-/// The same rate in decoded bytes, and the longest that a large write is delayed for it.
+/// The same rate in decoded bytes.
 const CATCH_UP_DECODED_BYTES_A_SECOND: f64 = 40e6;
-const LONGEST_LARGE_DELAY: Duration = Duration::from_secs(4);
+/// A store that applies nothing for so long would not catch up if writers gave way to it.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// The decoded size from which a write is large, and how much of either kind a store may have yet to apply.
 const LARGE_FROM: usize = 4 << 20;
 const LARGE_BACKLOG: usize = 128 << 20;
@@ -97,9 +98,17 @@ pub(super) struct PeerStrains {
     has_straggler: bool,
     /// When the writes that have been admitted since then will have had their time.
     paid_until: Option<Instant>,
+    /// The last write of the slowest store that has room, and when that was first seen.
+    slowest: Option<(Stamp, Instant)>,
 }
 
 impl PeerStrains {
+    /// Notes the last write of the slowest store, and says whether that has changed of late.
+    fn is_slowest_moving(&mut self, last_write: Stamp, now: Instant) -> bool {
+        self.slowest.take_if(|it| it.0 != last_write);
+        now - self.slowest.get_or_insert((last_write, now)).1 < STUCK_AFTER
+    }
+
     /// How long a write of so many bytes must wait for a straggler.
     fn pace(&mut self, bytes: usize, now: Instant) -> Duration {
         if !self.has_straggler {
@@ -122,6 +131,12 @@ impl Call for AskStrain {
     const TIMEOUT: Duration = ASK_EVERY;
 }
 
+/// The refusal of a write that has waited as long as one call may, for stores that are still at work. Its writer
+/// sends it again.
+pub(crate) fn stores_are_catching_up() -> Error {
+    ErrorKind::Overloaded.error("most replicas of the partition are still applying earlier writes")
+}
+
 pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     handlers.serve(host, |host, AskStrain(id)| async move { host.member_of(id).ok()?.strain() });
 }
@@ -137,19 +152,24 @@ impl Replica {
         let (started, mut progress) = (Instant::now(), self.progress.subscribe());
         let (bytes, decoded) = (rows.size(), rows.decoded_bytes());
         let is_far_behind = |stamp| self.backlogs.lock().of(decoded).is_too_long_after(stamp);
+        let mut least_reached = None;
         loop {
             progress.mark_unchanged();
             let (replicas, heard) =
                 (self.partition.lock().replicas.len(), self.peer_strains(peers));
             let own = self.strain();
             let reached = reached_by_majority(heard.iter().chain(&own), replicas);
-            let has_straggler = heard
-                .iter()
-                .chain(&own)
-                .any(|it| is_far_behind(it.last_write) && !it.is_out_of_room);
+            least_reached = least_reached.into_iter().chain(reached).min();
+            let with_room = heard.iter().chain(&own).filter(|it| !it.is_out_of_room);
+            let has_straggler = with_room.map(|it| it.last_write).min().is_some_and(|slowest| {
+                let is_moving = self.peer_strains.lock().is_slowest_moving(slowest, Instant::now());
+                is_moving && is_far_behind(slowest)
+            });
             let gives_way = has_straggler && started.elapsed() < catch_up_delay(decoded);
-            let pace =
-                |delay: Duration| delay.max(self.peer_strains.lock().pace(bytes, Instant::now()));
+            let pace = |delay: Duration| {
+                let for_straggler = self.peer_strains.lock().pace(bytes, Instant::now());
+                delay.max(for_straggler.min(LONGEST_DELAY.saturating_sub(started.elapsed())))
+            };
             let are_all_full =
                 heard.iter().chain(&own).map(|it| it.awaits_flush).min() == Some(true);
             let (kind, why, patience) = match delay(own, heard, replicas) {
@@ -170,6 +190,10 @@ impl Replica {
                 Err(kind) => (kind, "is too far behind with merging", PATIENCE),
             };
             if started.elapsed() > patience {
+                let is_catching_up = reached.is_some_and(is_far_behind) && reached > least_reached;
+                if kind == ErrorKind::Overloaded && is_catching_up {
+                    return Err(stores_are_catching_up());
+                }
                 return Err(kind.error(format!("partition {} {why}", self.id)));
             }
             let _ = tokio::time::timeout(ASK_EVERY / 10, progress.changed()).await;
@@ -281,7 +305,7 @@ fn reached_by_majority<'a>(
 /// How long a write of this decoded size gives way to one store that has a long backlog.
 fn catch_up_delay(bytes: usize) -> Duration {
     let delay = Duration::from_secs_f64(bytes as f64 / CATCH_UP_DECODED_BYTES_A_SECOND);
-    if bytes < LARGE_FROM { Duration::ZERO } else { delay.min(LONGEST_LARGE_DELAY) }
+    if bytes < LARGE_FROM { Duration::ZERO } else { delay.min(LONGEST_DELAY) }
 }
 
 /// How long to delay a write, or how to refuse it. A store that has not answered is no help.
@@ -320,6 +344,16 @@ mod tests {
         assert_eq!(waits(true, 2_000_000, 0), [0, 0, 500, 1000, 1000]);
         assert_eq!(waits(true, 200_000, 0), [0; 5]);
         assert_eq!(waits(true, 2_000_000, 500), [0; 5]);
+    }
+
+    #[test]
+    fn a_write_gives_a_straggler_a_second_at_most_and_one_that_is_stuck_nothing() {
+        assert_eq!(catch_up_delay(8 << 30), Duration::from_secs(1));
+        let (mut known, start) = (PeerStrains::default(), Instant::now());
+        let is_moving = [(1, 0), (1, 2), (1, 4), (1, 60), (2, 61)].map(|(stamp, seconds)| {
+            known.is_slowest_moving(Stamp(stamp), start + Duration::from_secs(seconds))
+        });
+        assert_eq!(is_moving, [true, true, false, false, true]);
     }
 
     #[test]
