@@ -16,3 +16,5 @@ It needs an operator's command that is itself replicated, which was not built. T
 **Review.** An independent review tried a restart on mended code, which applies the entry on all three replicas and takes writes again (`a_restart_on_mended_code_applies_the_entry_that_had_failed`).
 It also tried rows that have their checksum and do not decode. Those counted as damage, so the replicas tried repairs for ever and never said `failed`, which is what makes a leader refuse writes. They now fail like the others
 (`rows_that_do_not_decode_fail_their_partition_like_any_other_such_entry`). Rows with a wrong checksum still count as damage, since a peer may have them whole.
+
+A later review read that change. Decoding depends on nothing but bytes that have passed their checksum, so neither damage nor an error that passes can be taken for it.

@@ -20,3 +20,7 @@ A damaged replica now asks for what was committed when it was condemned.
 
 **The cost.** A bulk load goes no faster than the quicker follower, and slower while one is catching up. A new leader begins its count at nothing, so each change of leader can add as much again to a backlog.
 A replica that is slower than that pace still falls behind, since one must not hold up the others.
+
+**Review.** An independent review ran the same loads before and after the fix, with a follower frozen, full, rebuilt or unable to flush, through a rolling restart, and with the leader killed under a backlog.
+It found that [sound loads were refused or slowed](bug-pacing-refused-and-slowed-sound-loads.md), and [an older bug](bug-leader-without-a-turn-refused-loads.md). No row was lost, there or in a run of random writes and faults against a model.
+It only read the repair: a copy from before the last commit lacks nothing for good, since it must reach the start of the log, which is then applied on top.

@@ -379,6 +379,20 @@ def test_replicas_that_cannot_flush_give_their_turns_to_one_that_a_query_waits_f
         assert eventually(lambda: cluster.value("SELECT count(*) FROM t0")) == 6000
 
 
+def test_a_leader_that_waits_for_the_turn_of_a_stuck_replica_holds_up_no_writes(unstarted, fsyncs):
+    """A node of this size has one turn. Those that are ahead in the queue keep it for longer than our patience."""
+    cluster = unstarted(buffer="16KiB", memory="1GiB").start(fsyncs.env)
+    write_other, *write_stuck = [one_partition(cluster, f"t{number}") for number in range(6)]
+    leader = wait_until(lambda: [it.node for it in cluster.replicas("t0") if it.leader], "it has a leader")[0]
+    with fsyncs.hanging(f"{cluster.node(leader).data}/*.segment"):
+        for write in write_stuck:
+            write(6000)
+        # A leader admits one of these beyond what it has applied.
+        for _ in range(3):
+            write_other(30_000)
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t0")) == 30_000
+
+
 def test_a_leader_whose_flush_hangs_holds_up_no_writes(unstarted, fsyncs):
     cluster = unstarted(buffer="256KiB").start(fsyncs.env)
     cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (shards = 1)")

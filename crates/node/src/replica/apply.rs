@@ -116,7 +116,7 @@ impl Replica {
                 if let Ok(Some(Obstacle::LargeWrite)) = outcome {
                     drop(turn.take());
                     let is_awaited = overdue.wait_for(|&last| applied < last).map(drop);
-                    turn = Some(workshop.buffers.turn(is_awaited).await);
+                    turn = Some(self.await_turn(is_awaited, workshop).await);
                     outcome = self.apply_next(last, true, waking.is_some()).await;
                 }
                 drop(waking);

@@ -10,6 +10,7 @@
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use trefoil_resources::{Budget, Share, is_short};
@@ -29,13 +30,15 @@ pub(super) struct Buffers {
     turns: Semaphore,
     /// The replicas that wait for a turn while a query waits for them.
     awaited: watch::Sender<usize>,
+    /// Changes whenever a turn is given.
+    given: watch::Sender<()>,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
         let turns = (Budget::current().total() / BUDGET_FOR_A_TURN).max(1) as usize;
-        let (in_use, overdrawn, awaited) = Default::default();
-        Self { in_use, overdrawn, awaited, turns: Semaphore::new(turns) }
+        let (in_use, overdrawn, awaited, given) = Default::default();
+        Self { in_use, overdrawn, awaited, given, turns: Semaphore::new(turns) }
     }
 }
 
@@ -96,7 +99,11 @@ impl Buffers {
 
     /// Leave to apply a large write. It is kept for as long as that leaves the buffer full.
     pub async fn turn(&self, is_awaited: impl Future<Output = ()>) -> SemaphorePermit<'_> {
-        let mut turn = pin!(async { self.turns.acquire().await.expect("it is never closed") });
+        let mut turn = pin!(async {
+            let turn = self.turns.acquire().await.expect("it is never closed");
+            self.given.send_replace(());
+            turn
+        });
         tokio::select! {
             biased;
             turn = &mut turn => return turn,
@@ -104,6 +111,11 @@ impl Buffers {
         }
         let _awaited = Awaited(self);
         turn.await
+    }
+
+    pub async fn until_no_turn_is_given_for(&self, time: Duration) {
+        let mut given = self.given.subscribe();
+        while tokio::time::timeout(time, given.changed()).await.is_ok() {}
     }
 
     pub async fn until_a_query_awaits_a_turn(&self) {

@@ -20,7 +20,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
 use trefoil_catalog::{Phase, table_was_dropped, window_has_expired};
 use trefoil_log::Failure;
 use trefoil_model::{
@@ -224,6 +224,8 @@ pub(super) struct Inbox {
     /// What each committed write took of those and of the room for series, until it is applied.
     shares: Mutex<Vec<(LogIndex, OwnedSemaphorePermit, Claim)>>,
     is_stuck: AtomicBool,
+    /// Whether it waits for a turn that a stuck replica of its node has, while a peer goes on.
+    lacks_turn: AtomicBool,
     last_activity: Mutex<Instant>,
 }
 
@@ -233,13 +235,14 @@ impl Inbox {
         let unapplied_bytes = Semaphore::new(UNAPPLIED_BYTES).into();
         let unapplied_large_bytes = Semaphore::new(UNAPPLIED_LARGE_BYTES).into();
         let (shares, last_activity) = (Mutex::default(), Instant::now().into());
-        let is_stuck = AtomicBool::new(false);
+        let (is_stuck, lacks_turn) = Default::default();
         let inbox = Self {
             requests,
             unapplied_bytes,
             unapplied_large_bytes,
             shares,
             is_stuck,
+            lacks_turn,
             last_activity,
         };
         (inbox, waiting)
@@ -293,10 +296,39 @@ impl Replica {
 
     /// Gives back the shares of the writes that have been applied, or all if the store has stopped.
     fn readmit(&self) {
-        let is_left_behind = self.inbox.is_stuck.load(Relaxed) && self.has_peer_with_room();
+        let is_left_behind = self.inbox.lacks_turn.load(Relaxed)
+            || (self.inbox.is_stuck.load(Relaxed) && self.has_peer_with_room());
         let (mut shares, now) = (self.inbox.shares.lock(), self.progress.borrow());
         let has_stopped = is_left_behind || now.setback.is_some();
         shares.retain(|&(index, ..)| !has_stopped && now.applied.index < index);
+    }
+
+    /// Waits for its turn at large writes. That may take as long as another replica's flush hangs, and meanwhile
+    /// its own buffer is not full, so nothing else would keep it from holding up its peers.
+    pub(super) async fn await_turn<'a>(
+        &self,
+        is_awaited: impl Future<Output = ()>,
+        workshop: &'a Workshop,
+    ) -> SemaphorePermit<'a> {
+        let readmitting = async {
+            workshop.buffers.until_no_turn_is_given_for(STUCK_AFTER).await;
+            loop {
+                let is_leading = leading_term(&self.group).is_ok();
+                if is_leading {
+                    self.ask_peers(&workshop.peers).await;
+                }
+                self.inbox.lacks_turn.store(is_leading && self.has_peer_ahead(), Relaxed);
+                self.readmit();
+                tokio::time::sleep(STUCK_AFTER / 5).await;
+            }
+        };
+        let turn = tokio::select! {
+            biased;
+            turn = workshop.buffers.turn(is_awaited) => turn,
+            never = readmitting => never,
+        };
+        self.inbox.lacks_turn.store(false, Relaxed);
+        turn
     }
 
     pub(super) async fn keep_readmitting(&self) {

@@ -254,6 +254,12 @@ impl Replica {
         self.peer_strains.lock().answers.iter().any(|it| !it.awaits_flush)
     }
 
+    /// Whether one that had room had also applied more than this replica has.
+    pub(super) fn has_peer_ahead(&self) -> bool {
+        let own = self.store.view().last_write();
+        self.peer_strains.lock().answers.iter().any(|it| !it.awaits_flush && it.last_write > own)
+    }
+
     /// The least room for series that a peer last had.
     pub(super) fn peers_room_for_series(&self) -> Option<u64> {
         self.peer_strains.lock().answers.iter().map(|it| it.room_for_series).min()
