@@ -27,3 +27,9 @@ recovery on this side. An operator who rehearses can say so beforehand, with `--
 **Tests.** `tests/test_rehearsals.py`, and `a_node_neither_gives_way_nor_serves_where_a_restore_may_be_real_or_a_rehearsal`. `test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone` now gives the flag.
 
 **Cost.** A rehearsal without the flag, at the address of a member, makes a cluster wait that has no majority at the time. Old machines that reach no restored node, or only one on a removed machine, still cannot know.
+
+**Review.** An independent review tried undeclared rehearsals and ordinary restores on real processes. It found that nodes [waited too often, and in one case not at all](bug-nodes-waited-for-an-operator-without-need.md), and that
+[an emptied node joined a rehearsal](bug-emptied-node-joined-a-rehearsal.md). It read how disputes are passed on, and what a sole voter does, and found nothing wrong.
+
+**Still open.** The wait at a member's address stays, even once the copies are silent. Were silence to end it, old machines would serve their old rows whenever a restored cluster was stopped for a while.
+That cost, a rehearsal at most voters' addresses, and old machines that cannot know have expected failures in `tests/test_known_issues_recovery.py`.

@@ -14,7 +14,9 @@ are not both left. Otherwise it is refused, and names two nodes of which one mus
 
 **Cost.** A survivor of the same side that is too far behind to prove it must be named too. Where the recovery needs a new epoch, the refusal comes once the nodes are suspended, and they stay so until the command is given again.
 
-**Not covered.** Only logs are compared. From reading, a node that has no vote, and whose copy of a forked catalog followed the side that is given up, could still supply the latest catalog. Name it too. This was not tried.
+**Review.** An independent review tried a fork of the catalog on four nodes. The node that has no vote had followed the side that was given up, and the recovery went on with it, since only logs were compared, although
+its copy of the catalog was the latest. Now, once a voter has heard of a fork, the recovery is refused while any node has a catalog that is ahead of the remaining voters', or differs at the same version. That node must be named too, and its disk is kept.
+The test is `test_a_recovery_does_not_take_a_forked_catalog_from_a_node_that_followed_the_side_that_is_given_up`.
 
 **A replica that had been replaced.** A node keeps such a replica if its successors lack writes that it has, and `status` names it. A later recovery took it for one that was merely far behind, and deleted it. A former
 replica on a disk that was not restored is now set aside, unless the chosen log shows that it has all of it. `test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_writes` shows it. So a node that was away

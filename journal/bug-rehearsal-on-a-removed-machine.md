@@ -26,7 +26,7 @@ The cost was that original disks which were started after a real restore on othe
 **A node that the rehearsal names as lost.** Such a node retired its disk if it started without its majority. It now gives way by itself only to copies that have the addresses of most of the catalog's voters,
 and so run in the cluster's place, or that only its `join` list leads to. Otherwise it [waits for an operator](bug-lost-machines-took-a-recovery-for-a-rehearsal.md#a-restore-in-which-every-disk-is-a-copy), and it never gives
 way to copies that were trusted with `--rehearsal`. The test is `test_a_rehearsal_at_a_members_address_leaves_alone_a_stopped_node_that_it_names_as_lost`. The cost is that after a real restore of
-fewer than most voters, a lost node that returns must be emptied by hand. The catalog now keeps the address of each removed node, which replaces the signs above.
+fewer than most voters, whose `join` lists name only one another, a lost node that returns must be emptied by hand. The catalog now keeps the address of each removed node, which replaces the signs above.
 
 **Review.** An independent review tried a real recovery with a copy on a spare machine, after which the old machines came back. They [stayed apart](bug-lost-machines-took-a-recovery-for-a-rehearsal.md), which is now mended
 for a recovery that has any disk which was not restored.

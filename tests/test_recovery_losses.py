@@ -13,6 +13,7 @@ import pytest
 
 from harness import eventually, faketime, readings, trefoil, wait_until
 from harness.command import spawn
+from test_old_disks import back_up as take_snapshot
 from test_old_disks import lose_a_write_unnoticed
 from test_recovery import (
     assert_everywhere,
@@ -683,6 +684,40 @@ def test_a_recovery_does_not_choose_between_two_sides_of_a_fork_that_are_both_le
     ignorant.kill()
     recover(holder, forgetful, ignorant)
     assert eventually(lambda: readings.read(holder)) == sorted(readings.grid(10))
+
+
+def test_a_recovery_does_not_take_a_forked_catalog_from_a_node_that_followed_the_side_that_is_given_up(up):
+    cluster = up(nodes=4)
+    until_whole(cluster)
+    forgetful, holder, ignorant, follower = voters_first(cluster)
+    create = lambda node, name: eventually(
+        lambda: node.sql(f"CREATE TABLE IF NOT EXISTS {name} (time timestamptz, PRIMARY KEY (time))")
+    )
+    create(holder, "common")
+    for node in cluster.nodes:
+        wait_until(lambda: b"common" in (node.data / "catalog").read_bytes(), f"{node} has saved the first table")
+    cluster.kill([ignorant, follower])
+    go_back = take_snapshot(forgetful, with_mark=True)
+    for name in ("kept", "kept_too", "kept_last"):
+        create(holder, name)
+    eventually(lambda: holder.sql("CHECKPOINT"))
+    wait_until(lambda: b"kept_last" in (holder.data / "catalog").read_bytes(), "the holder has saved its tables")
+    cluster.kill([forgetful, holder])
+    go_back()
+    for node in (forgetful, ignorant, follower):
+        node.start()
+    for number in range(10):
+        create(follower, f"given_up_{number}")
+    wait_until(lambda: b"given_up_9" in (follower.data / "catalog").read_bytes(), "it has saved the other side's")
+    holder.start()
+    wait_until(lambda: "the group has forked" in holder.log(), "the holder has heard of the fork")
+
+    cluster.kill([forgetful, ignorant])
+    refusal = recover(holder, forgetful, ignorant, check=False)
+    assert "may be on different sides" in refusal.stderr, refusal.stdout
+    follower.kill()
+    recover(holder, forgetful, ignorant, follower)
+    assert eventually(lambda: holder.value("SELECT count(*) FROM kept")) == 0
 
 
 def test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_writes(up):

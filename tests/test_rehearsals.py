@@ -1,12 +1,14 @@
 """Copies that run at a cluster's addresses may be a rehearsal or a restore. Its nodes never guess which."""
 
 import re
+import shutil
+import signal
 
 import pytest
 
-from harness import eventually, readings, wait_until
+from harness import eventually, readings, trefoil, wait_until
 from harness.command import spawn
-from test_recovery import assert_everywhere, assert_refused, day, recover, start_with_rows, until_whole, write
+from test_recovery import assert_everywhere, assert_refused, day, recover, restore, start_with_rows, until_whole, write
 from test_recovery_losses import problems, start_copy, stop_and_copy, until_listening
 
 WAITS = "waiting for an operator"
@@ -110,3 +112,112 @@ def test_a_declared_rehearsal_in_a_members_place_does_not_join_the_running_clust
     recover(copy, *live)
     assert eventually(lambda: readings.read(copy)) == sorted(rows)
     assert eventually(lambda: readings.read(live[0])) == sorted(rows + later)
+
+
+def test_lost_machines_that_return_after_a_restore_of_one_node_in_its_place_start_afresh(up):
+    cluster, rows = start_with_rows(up, 3)
+    until_whole(cluster)
+    stop_and_copy(cluster, cluster.nodes)
+    *lost, restored = cluster.nodes
+    restore(restored)
+    restored.start()
+    until_listening(restored)
+    recover(restored, *lost)
+    rows += write(restored, day(1))
+
+    for node in lost:
+        start_until_it_has_met_a_copy(cluster, node)
+        wait_until(lambda: "without this disk" in node.log(), f"{node} has given way")
+    assert_everywhere(cluster, rows)
+
+
+def rehearse_alone(unstarted, original, copied, machine, *flags):
+    """Recovers the copy of one node without all the others, at the address of a `machine`."""
+    [copy] = unstarted(1).nodes
+    copy.port, copy.peer_port = machine.port, machine.peer_port
+    start_copy(copy, copied.dir / "copy", [], *flags)
+    until_listening(copy)
+    recover(copy, *(node for node in original.nodes if node.number != copied.number))
+    return copy
+
+
+def until_saved(nodes):
+    """Waits until these nodes' disks have every change to the catalog so far."""
+    eventually(lambda: nodes[0].sql("CREATE TABLE IF NOT EXISTS afterwards (time timestamptz, PRIMARY KEY (time))"))
+    for node in nodes:
+        wait_until(lambda: b"afterwards" in (node.data / "catalog").read_bytes(), f"{node} has saved its catalog")
+
+
+def start_with_first_node_removed(up):
+    """Returns the cluster, whose join lists still begin with that node, and its rows. Each node has a copy."""
+    cluster, rows = start_with_rows(up, 4)
+    until_whole(cluster)
+    stop_and_copy(cluster, cluster.nodes)
+    for node in cluster.nodes:
+        node.start()
+    until_whole(cluster)
+    away, *live = cluster.nodes
+    trefoil("drain", away.number, "--url", live[0].url)
+    away.kill(signal.SIGTERM)
+    trefoil("remove", away.number, "--url", live[0].url)
+    until_saved(live)
+    return cluster, rows
+
+
+@pytest.mark.parametrize("end", ["every voter is up", "the copy has gone"])
+def test_an_undeclared_rehearsal_of_a_removed_node_on_its_machine_needs_no_operator(up, unstarted, end):
+    original, rows = start_with_first_node_removed(up)
+    away, first, second, third = original.nodes
+    original.kill([first, second, third], signal.SIGTERM)
+    copy = rehearse_alone(unstarted, original, away, away)
+
+    assert start_until_it_has_met_a_copy(original, first) != "without this disk"
+    if end == "the copy has gone":
+        copy.kill()
+    else:
+        third.start()
+    second.start()
+    for node in (first, second):
+        assert eventually(lambda: readings.read(node)) == sorted(rows)
+
+
+def test_an_undeclared_rehearsal_where_a_member_used_to_be_leaves_a_stopped_cluster_alone(up, unstarted):
+    original, rows = start_with_rows(up, 3)
+    until_whole(original)
+    moved, second, third = original.nodes
+    stop_and_copy(original, [moved])
+    [elsewhere] = unstarted(1).nodes
+    arguments = ("--config", moved.dir / "config.toml", "--base-port", elsewhere.port)
+    moved.start(*arguments)
+    eventually(lambda: elsewhere.value("SELECT trefoil_snapshot()"))
+    for node in (second, third):
+        has_it = lambda: f":{elsewhere.peer_port}".encode() in (node.data / "catalog").read_bytes()
+        wait_until(has_it, f"{node} has saved the new address")
+    original.kill(original.nodes, signal.SIGTERM)
+    rehearse_alone(unstarted, original, moved, moved)
+
+    assert start_until_it_has_met_a_copy(original, second) == WAITS
+    third.start()
+    moved.start(*arguments)
+    for node in (second, third):
+        assert eventually(lambda: readings.read(node)) == sorted(rows)
+
+
+@pytest.mark.parametrize("flags", [[], ["--rehearsal"]])
+def test_an_emptied_node_does_not_join_a_rehearsal_that_is_first_on_its_list(up, unstarted, flags):
+    original, rows = start_with_first_node_removed(up)
+    away, *others, emptied = original.nodes
+    rows += write(emptied, day(1))
+    rehearse_alone(unstarted, original, others[0], away, *flags)
+
+    original.kill([emptied, *others] if flags else [emptied], signal.SIGTERM)
+    shutil.rmtree(emptied.data)
+    earlier = len(emptied.log())
+    original.processes.append(spawn("node", "--config", emptied.dir / "config.toml", output=emptied.dir / "log"))
+    if flags:
+        # Only the flag tells it that the silent seeds may be its cluster.
+        has_asked = lambda: re.search("to admit this node|joined as node", emptied.log()[earlier:])
+        assert wait_until(has_asked, "it has asked the copy")[0] == "to admit this node"
+        for node in others:
+            node.start()
+    assert eventually(lambda: readings.read(emptied)) == sorted(rows)

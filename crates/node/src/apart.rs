@@ -5,7 +5,8 @@
 //! those would end a sound cluster, and serving beside a real restore would answer with old rows. Where the
 //! evidence fits both, the epoch is *disputed*: the node keeps its disk and serves nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::ToSocketAddrs;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,15 +42,52 @@ impl Record {
     }
 }
 
-/// Asks whether any of these members is part of the answerer's cluster, at another address than this. Such
-/// a disk has not missed the recovery: a copy of it took part.
+/// Asks a restored node how it stands to these members, which are running at these addresses.
 #[derive(Serialize, Deserialize)]
-struct HasCopies(Vec<(MemberId, String)>);
+struct Question(Vec<(MemberId, String)>);
 
-impl Call for HasCopies {
-    type Reply = bool;
-    const NAME: &'static str = "has-copies";
+#[derive(Serialize, Deserialize)]
+struct Testimony {
+    /// Whether one of them is part of its cluster, at another address. Such a disk has not missed the
+    /// recovery: a copy of it took part.
+    has_copies: bool,
+    /// Its join list.
+    seeds: Vec<String>,
+    /// Those of its cluster's nodes.
+    addresses: Vec<String>,
+}
+
+impl Call for Question {
+    type Reply = Testimony;
+    const NAME: &'static str = "question-restored-node";
     const TIMEOUT: Duration = Duration::from_secs(2);
+}
+
+impl Testimony {
+    /// Whether its join list leads out of its own cluster, to one of these addresses. That of a rehearsal does not.
+    fn invites(&self, addresses: &[String]) -> bool {
+        let (own, others) = (with_aliases(&self.addresses), with_aliases(addresses));
+        let mut seeds = self.seeds.iter().map(|seed| with_aliases(std::slice::from_ref(seed)));
+        seeds.any(|names| names.is_disjoint(&own) && !names.is_disjoint(&others))
+    }
+}
+
+/// Asks a node for its epoch, unless it is waiting for a recovery.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WhichEpoch;
+
+impl Call for WhichEpoch {
+    type Reply = Option<Epoch>;
+    const NAME: &'static str = "which-epoch";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+}
+
+/// Whether a node with an empty disk must keep out of an `epoch`, given those of `all` its seeds. Its list may
+/// lead both to copies and to the cluster that they came from, which may be down.
+pub(crate) fn may_be_copies(epoch: &Epoch, all: &[Option<Epoch>], is_any_silent: bool) -> bool {
+    let is_original = |it: &Epoch| epoch.follows(it) && epoch.basis_after(it) != Basis::Originals;
+    let is_declared = epoch.basis_after(&Epoch::default()) == Basis::Rehearsal;
+    all.iter().flatten().any(is_original) || (is_declared && is_any_silent)
 }
 
 /// What an address at which a later epoch answers is to this node's cluster.
@@ -58,8 +96,10 @@ enum Place {
     Member,
     /// That of a node which has been removed or written off, so that its machine was free.
     GivenUp,
-    /// Only a list of this node's leads there.
+    /// Only the join list leads there, beside members. It may be where one of them used to be.
     Listed,
+    /// Only the join list leads there, and to no member. So it was written for another cluster than this side.
+    Chosen,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,10 +110,14 @@ struct Evidence {
     /// Whether this side has a majority, and has been serving.
     is_serving: bool,
     place: Place,
-    /// Whether copies of this side's running nodes took part, elsewhere.
+    /// Whether copies of this side's running nodes took part, elsewhere. That is assumed if it does not answer.
     has_copies: bool,
     /// Whether it answers at the addresses of most voters, so that it runs in the cluster's place.
     has_taken_over: bool,
+    /// Whether its join list names nodes of this side, so that it expects them to join it.
+    invites: bool,
+    /// Whether all this side's voters are running.
+    is_whole: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -86,14 +130,39 @@ enum Verdict {
 }
 
 impl Evidence {
+    /// Adds what the two sides' join lists say. It may have to look up names.
+    fn with_lists(
+        mut self,
+        testimony: Option<Testimony>,
+        seeds: &[String],
+        mut members: Vec<String>,
+        own_address: &str,
+    ) -> Self {
+        if let Some(testimony) = testimony {
+            (self.has_copies, self.invites) = (testimony.has_copies, testimony.invites(&members));
+        }
+        members.retain(|it| it != own_address);
+        if self.place == Place::Listed && with_aliases(seeds).is_disjoint(&with_aliases(&members)) {
+            self.place = Place::Chosen;
+        }
+        self
+    }
+
     fn verdict(self) -> Verdict {
         match (self.basis, self.place, self.has_copies) {
             _ if self.is_serving || self.is_usurper => Verdict::Refuse,
             (Basis::Rehearsal, ..) => Verdict::Refuse,
             (Basis::Originals, ..) => Verdict::GiveWay,
-            (Basis::Copies, Place::GivenUp, true) => Verdict::Overlook,
-            (Basis::Copies, Place::Listed, false) => Verdict::GiveWay,
             (Basis::Copies, _, false) if self.has_taken_over => Verdict::GiveWay,
+            (Basis::Copies, Place::Chosen, false) => Verdict::GiveWay,
+            (Basis::Copies, Place::Member | Place::Listed, false) if self.invites => {
+                Verdict::GiveWay
+            }
+            (Basis::Copies, Place::GivenUp, true) => Verdict::Overlook,
+            (Basis::Copies, Place::GivenUp, _) if self.is_whole => Verdict::Overlook,
+            (Basis::Copies, Place::Listed, _) if self.is_whole && !self.invites => {
+                Verdict::Overlook
+            }
             (Basis::Copies, ..) => Verdict::Dispute,
         }
     }
@@ -112,16 +181,20 @@ pub(crate) struct Apart {
 
 impl Apart {
     pub fn serve(
-        client: Arc<CatalogClient>,
+        (client, seeds): (Arc<CatalogClient>, Vec<String>),
         (disk, notices): (Arc<Disk>, Arc<Notices>),
         handlers: &mut Handlers,
     ) -> Result<Self> {
-        handlers.serve(&client, |client, HasCopies(members)| async move {
-            let catalog = client.copy.get();
-            members.iter().any(|(member, address)| {
+        handlers.serve(&Arc::new((client.clone(), seeds)), |it, Question(members)| async move {
+            let (catalog, seeds) = (it.0.copy.get(), it.1.clone());
+            let has_copies = members.iter().any(|(member, address)| {
                 let entry = catalog.nodes.get(&member.node).filter(|it| it.member == *member);
                 entry.is_some_and(|it| it.disk != 0 && it.addresses.peer != *address)
-            })
+            });
+            Testimony { has_copies, seeds, addresses: addresses_of_members(&catalog) }
+        });
+        handlers.serve(&client, |client, WhichEpoch| async move {
+            (!client.is_suspended()).then(|| client.copy.get().epoch.clone())
         });
         let own = client.copy.get().epoch.clone();
         let saved = disk.load::<Record>(FILE)?.filter(|it| it.own == own);
@@ -218,16 +291,18 @@ impl Apart {
         let addresses = voters.iter().chain(record.disputed.keys()).cloned();
         let mut answers: BTreeMap<_, _> = discovery.ask(addresses).collect().await;
         let me = discovery.introduction();
+        let own_address = me.address.clone();
         answers.insert(me.address.clone(), Introduction { disputed: Vec::new(), ..me });
 
         let is_ours = |it: &&Introduction| it.epoch == *own && !it.is_suspended;
         let side = Vec::from_iter(answers.values().filter(is_ours));
         let is_most = |count: usize| count > catalog.voters.len() / 2;
         let voting = catalog.voters.iter().filter(|&&it| side.iter().any(|node| node.member == it));
-        let is_serving = is_most(voting.count()) && side.iter().any(|it| it.has_served);
+        let voting = voting.count();
+        let is_serving = is_most(voting) && side.iter().any(|it| it.has_served);
         let later = |address: &String| answers.get(address).filter(|it| it.epoch.follows(own));
         let has_taken_over = is_most(voters.iter().filter_map(later).count());
-        let running = HasCopies(side.iter().map(|it| (it.member, it.address.clone())).collect());
+        let running = Question(side.iter().map(|it| (it.member, it.address.clone())).collect());
 
         for (address, epoch) in std::mem::take(&mut record.disputed) {
             let answer = answers.get(&address);
@@ -236,27 +311,35 @@ impl Apart {
             let names = [Some(&address), answer.map(|it| &it.address)];
             let place = place_of(catalog, &Vec::from_iter(names.into_iter().flatten()))
                 .or(is_listed.then_some(Place::Listed));
-            // Silence settles nothing, since a restored node may only be restarting. But a member that is back
+            // Silence settles little, since a restored node may only be restarting. But a member that is back
             // in its place does, and so does an operator who has taken the address off the list.
             let Some(place) = place.filter(|_| answer.filter(is_ours).is_none()) else { continue };
-            let has_copies = match later(&address) {
-                Some(_) => peers.call_at(&address, &running).await.ok(),
-                None => None,
-            };
-            let evidence = Evidence {
+            let mut evidence = Evidence {
                 basis: epoch.basis_after(own),
                 is_usurper: epoch.rests_on_replaced_password(catalog),
                 is_serving,
                 place,
-                has_copies: has_copies.unwrap_or(true),
+                has_copies: true,
                 has_taken_over,
+                invites: false,
+                is_whole: voting == catalog.voters.len(),
             };
+            if matches!(evidence.verdict(), Verdict::Overlook | Verdict::Dispute) {
+                let testimony = match later(&address) {
+                    None => None,
+                    Some(_) => peers.call_at(&address, &running).await.ok(),
+                };
+                let (seeds, mut members) = (discovery.seeds(), addresses_of_members(catalog));
+                let (seeds, me) = (Vec::from_iter(seeds), own_address.clone());
+                members.extend(side.iter().map(|it| it.address.clone()));
+                evidence =
+                    blocking(move || evidence.with_lists(testimony, &seeds, members, &me)).await;
+            }
             match evidence.verdict() {
                 Verdict::GiveWay => return Err(superseded_by(&epoch)),
                 Verdict::Refuse if !record.refuses(&epoch) => record.refused.push(epoch),
-                Verdict::Refuse => {}
-                Verdict::Overlook if is_new || has_copies.is_some() => {}
-                Verdict::Overlook | Verdict::Dispute => _ = record.disputed.insert(address, epoch),
+                Verdict::Refuse | Verdict::Overlook => {}
+                Verdict::Dispute => _ = record.disputed.insert(address, epoch),
             }
         }
         let heard =
@@ -302,6 +385,16 @@ impl Apart {
     }
 }
 
+fn addresses_of_members(catalog: &Catalog) -> Vec<String> {
+    catalog.nodes.values().filter(|it| it.disk != 0).map(|it| it.addresses.peer.clone()).collect()
+}
+
+/// These addresses, and all that their names stand for.
+fn with_aliases(addresses: &[String]) -> BTreeSet<String> {
+    let resolved = addresses.iter().flat_map(|it| it.to_socket_addrs().into_iter().flatten());
+    resolved.map(|it| it.to_string()).chain(addresses.iter().cloned()).collect()
+}
+
 /// What the catalog knows of a node that has these addresses.
 fn place_of(catalog: &Catalog, names: &[&String]) -> Option<Place> {
     let mut entries = catalog.nodes.values().filter(|it| names.contains(&&it.addresses.peer));
@@ -330,19 +423,35 @@ mod tests {
     #[test]
     fn a_node_neither_gives_way_nor_serves_where_a_restore_may_be_real_or_a_rehearsal() {
         use {Basis::*, Place::*, Verdict::*};
-        for (basis, place, has_copies, has_taken_over, expected) in [
-            (Originals, Member, true, false, GiveWay),
-            (Rehearsal, Member, false, true, Refuse),
-            (Copies, Member, false, true, GiveWay),
-            (Copies, Listed, false, false, GiveWay),
-            (Copies, Member, false, false, Dispute),
-            (Copies, Member, true, true, Dispute),
-            (Copies, Listed, true, false, Dispute),
-            (Copies, GivenUp, false, false, Dispute),
-            (Copies, GivenUp, true, false, Overlook),
+        for (basis, place, signs, expected) in [
+            (Originals, Member, "copies", GiveWay),
+            (Rehearsal, Member, "taken over, invites", Refuse),
+            (Copies, Member, "taken over", GiveWay),
+            (Copies, Member, "invites", GiveWay),
+            (Copies, Member, "", Dispute),
+            (Copies, Member, "copies, taken over, invites", Dispute),
+            (Copies, Member, "copies, whole", Dispute),
+            (Copies, Chosen, "", GiveWay),
+            (Copies, Chosen, "copies, whole", Dispute),
+            (Copies, Listed, "invites", GiveWay),
+            (Copies, Listed, "", Dispute),
+            (Copies, Listed, "copies", Dispute),
+            (Copies, Listed, "copies, invites, whole", Dispute),
+            (Copies, Listed, "whole", Overlook),
+            (Copies, GivenUp, "invites", Dispute),
+            (Copies, GivenUp, "copies", Overlook),
+            (Copies, GivenUp, "whole", Overlook),
         ] {
-            let (is_serving, is_usurper) = (false, false);
-            let it = Evidence { basis, is_usurper, is_serving, place, has_copies, has_taken_over };
+            let it = Evidence {
+                basis,
+                is_usurper: false,
+                is_serving: false,
+                place,
+                has_copies: signs.contains("copies"),
+                has_taken_over: signs.contains("taken over"),
+                invites: signs.contains("invites"),
+                is_whole: signs.contains("whole"),
+            };
             assert_eq!(it.verdict(), expected, "{it:?}");
             assert_eq!(Evidence { is_serving: true, ..it }.verdict(), Refuse);
             assert_eq!(Evidence { is_usurper: true, ..it }.verdict(), Refuse);

@@ -16,10 +16,11 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_auth::Tls;
-use trefoil_catalog::{Applicant, Catalog, REPLICAS};
+use trefoil_catalog::{Applicant, Catalog, Epoch, REPLICAS};
 use trefoil_model::{ErrorKind, MemberId, NodeId, Result};
 
 use crate::acquaintances::Acquaintances;
+use crate::apart::{WhichEpoch, may_be_copies};
 use crate::catalog::client::{Join, Past};
 use crate::catalog::copy;
 use crate::disk::Disk;
@@ -210,8 +211,15 @@ pub(crate) async fn find_cluster(
             };
             obstacles.push(obstacle);
         }
-        for (seed, answer) in others {
+        let epochs = join_all(others.iter().map(|answer| epoch_of(answer, tls))).await;
+        let is_any_silent = others.iter().any(|(_, answer)| answer.is_err());
+        let is_barred = |epoch: &Epoch| may_be_copies(epoch, &epochs, is_any_silent);
+        for ((seed, answer), epoch) in others.into_iter().zip(&epochs) {
             let outcome = match answer.map(|answer| answer.cluster) {
+                Ok(Some(_)) if epoch.as_ref().is_some_and(is_barred) => Err(ErrorKind::Unavailable
+                    .error(
+                        "it was restored from copies, and other seeds are not part of that cluster",
+                    )),
                 Ok(Some(cluster)) => apply(&seed, cluster, (applicant, past), tls).await,
                 Ok(None) => Err(ErrorKind::Unavailable.error("it has no cluster yet")),
                 Err(error) => Err(ErrorKind::Unavailable.error(error.to_string())),
@@ -244,6 +252,10 @@ pub(crate) async fn which_cluster(
     let answer: Affiliation = tokio::time::timeout(ASK_TIMEOUT, ask).await??;
     let cluster = answer.cluster.filter(|&cluster| only.is_none_or(|only| only == cluster));
     Ok(Affiliation { cluster, ..answer })
+}
+
+async fn epoch_of((seed, answer): &Answer, tls: Option<&Arc<Tls>>) -> Option<Epoch> {
+    call_seed(seed, answer.as_ref().ok()?.cluster?, tls, &WhichEpoch).await.ok()?
 }
 
 async fn apply(

@@ -314,7 +314,11 @@ async fn take_part(
     let catalog =
         CatalogClient::start(copy.clone(), leaders.clone(), refusal, group, &mut handlers, vitals);
     let notices = Arc::<Notices>::default();
-    let apart = Apart::serve(catalog.clone(), (disk.clone(), notices.clone()), &mut handlers)?;
+    let apart = Apart::serve(
+        (catalog.clone(), config.join.clone()),
+        (disk.clone(), notices.clone()),
+        &mut handlers,
+    )?;
     let stance = (apart, suspension.is_some_and(recovery::Suspension::is_rehearsal));
     let discovery = Discovery::serve(
         config,

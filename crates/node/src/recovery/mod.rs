@@ -261,12 +261,6 @@ impl Recovery {
         }))
     }
 
-    /// Whether the node has met a restore that it cannot tell from a rehearsal.
-    #[cfg(all(test, target_os = "linux"))]
-    pub fn is_disputed(&self) -> bool {
-        !self.parts.discovery.apart.disputed().is_empty()
-    }
-
     /// `trefoil recover --lost`. Returns what it did, in words.
     pub async fn without(
         self: &Arc<Self>,

@@ -77,8 +77,7 @@ impl Plan {
         }
         let mut catalog = Catalog::clone(latest_catalog(all));
         let of_epoch = all.iter().filter(|it| it.catalog.epoch == catalog.epoch);
-        let logs = Vec::from_iter(of_epoch.map(|it| (it.member.node, &it.catalog_log)));
-        sides::check_one_is_left(PartitionId::CATALOG, &logs)?;
+        sides::check_one_catalog_is_left(&Vec::from_iter(of_epoch))?;
         // The end of a restore may be among the changes that were lost, so its replicas are kept.
         let known = BTreeSet::from_iter(catalog.partitions().map(|it| it.id));
         catalog.abandon_restores();

@@ -1,14 +1,14 @@
 //! A group that has forked has saved writes on both sides, and only an operator may choose between them.
 
 use trefoil_log::{FORCED_TERMS, Outline};
-use trefoil_model::{ErrorKind, NodeId, PartitionId, Result};
+use trefoil_model::{Error, ErrorKind, LogIndex, NodeId, PartitionId, Result, Term};
+
+use super::survey::Holdings;
 
 /// Fails if a group has forked, unless the most advanced of these `logs` is known to have all that the others have
 /// committed. A fork from before the group was last forced has been settled.
 pub(super) fn check_one_is_left(group: PartitionId, logs: &[(NodeId, &Outline)]) -> Result<()> {
-    let end = |log: &Outline| (log.last().term, log.last().index);
     let Some(&(best, longest)) = logs.iter().max_by_key(|(_, log)| end(log)) else { return Ok(()) };
-    let forcings = |log: &Outline| log.term.0 / FORCED_TERMS;
     let current = || logs.iter().filter(|(_, log)| forcings(log) >= forcings(longest));
     let forks = Vec::from_iter(current().filter_map(|(_, log)| log.fork));
     // Within one term, their positions do not show that they differ.
@@ -16,20 +16,53 @@ pub(super) fn check_one_is_left(group: PartitionId, logs: &[(NodeId, &Outline)])
     let both = forks.iter().copied().find(|sides| sides.iter().all(is_left));
     let unproven =
         current().find(|(_, log)| !forks.is_empty() && !log.is_known_to_be_within(longest));
-    let Some(mut nodes) = both.or(unproven.map(|&(node, _)| [node, best])) else { return Ok(()) };
+    both.or(unproven.map(|&(node, _)| [node, best])).map_or(Ok(()), |it| Err(refusal(group, it)))
+}
+
+/// The same for the catalog, among `all` the disks of one epoch. A node that does not vote has no log of it, and
+/// its copy may have followed either side.
+pub(super) fn check_one_catalog_is_left(all: &[&Holdings]) -> Result<()> {
+    let logs = Vec::from_iter(all.iter().map(|it| (it.member.node, &it.catalog_log)));
+    check_one_is_left(PartitionId::CATALOG, &logs)?;
+    let Some(best) = all.iter().max_by_key(|it| end(&it.catalog_log)) else { return Ok(()) };
+    let is_current = |log: &Outline| forcings(log) >= forcings(&best.catalog_log);
+    if !logs.iter().any(|(_, log)| log.fork.is_some() && is_current(log)) {
+        return Ok(());
+    }
+    let head = best.tentative.as_ref().unwrap_or(&best.catalog);
+    let differs = |Holdings { catalog, .. }: &Holdings| {
+        catalog.version > head.version
+            || catalog.changed > head.changed
+            || (catalog.version == head.version && catalog.changed != head.changed)
+    };
+    match all.iter().find(|it| differs(it)) {
+        Some(other) => Err(refusal(PartitionId::CATALOG, [best.member.node, other.member.node])),
+        None => Ok(()),
+    }
+}
+
+fn end(log: &Outline) -> (Term, LogIndex) {
+    (log.last().term, log.last().index)
+}
+
+fn forcings(log: &Outline) -> u64 {
+    log.term.0 / FORCED_TERMS
+}
+
+fn refusal(group: PartitionId, mut nodes: [NodeId; 2]) -> Error {
     nodes.sort();
     let ([one, other], group) = (nodes, group.describe());
-    Err(ErrorKind::Unavailable
+    ErrorKind::Unavailable
         .error(format!("{group} has forked, and nodes {one} and {other} may be on different sides"))
         .with_hint(
             "Stop the one whose writes are to be given up, and name it too in `trefoil recover --lost`. \
              Its disk is kept.",
-        ))
+        )
 }
 
 #[cfg(test)]
 mod tests {
-    use trefoil_model::{LogIndex, LogPosition, Term};
+    use trefoil_model::LogPosition;
 
     use super::*;
 

@@ -523,27 +523,13 @@ impl Story {
         for machine in &self.world.machines {
             self.until("the end of a drain", || self.drain(machine.id, false)).await;
         }
-        let is_whole = async || {
-            absent.iter().for_each(|&node| self.settle_dispute(self.world.machine(node)));
-            self.is_whole().await
-        };
-        self.until("a whole cluster", is_whole).await;
+        self.until("a whole cluster", || self.is_whole()).await;
         EXPENDABLE.lock().clear();
         self.until("a write to every partition", || self.clients.write_everywhere()).await;
         self.until("every earlier snapshot", || self.clients.read_all_again()).await;
         self.until("the altered table", || alterations::check(self.clients)).await;
         self.until("the restored tables", || restores::check(self.clients)).await;
         self.until("equal digests", || self.world.digests_agree()).await;
-    }
-
-    /// Empties the disk of a node that cannot tell the recovery from a rehearsal, as its refusal asks.
-    fn settle_dispute(&self, machine: &'static Machine) {
-        if machine.node().is_some_and(|node| node.cluster.recovery.is_disputed()) {
-            self.world.checker.count("disputed recoveries", 1);
-            machine.crash(&self.world.checker);
-            machine.wipe();
-            machine.start(false);
-        }
     }
 
     async fn is_whole(&self) -> Option<()> {
