@@ -12,3 +12,6 @@ could save a write whose client was still connected. That cause is reasoned: the
 **Review.** An independent review read the change and every use of `add_node()`, and ran the test of the frozen node. No assertion or limit is eased. A node that is still running is not the frozen one that the tests mean, and the thaw is sent even if the wait fails.
 Tests that add two nodes now always have them join in turn. The harness already started them in turn, and none of those tests is about a race between joins.
 But the test of the frozen node still failed in 3 runs of 45, and that was [a bug of the node](bug-http-write-outran-its-hang-up.md).
+
+**Later.** A hostile test once failed with `ProcessLookupError`: the harness listed `/proc` by a glob, which fails if any process of the host ends at the wrong moment.
+It now reads each `stat` by itself and passes over those that are gone, for threads too. No assertion has changed.

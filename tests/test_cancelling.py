@@ -1,12 +1,12 @@
 """A query that is cancelled, times out or loses its client stops using every node's processors."""
 
 import time
-from pathlib import Path
 
 import psycopg
 import pytest
 
 from harness import readings, wait_until
+from harness.cluster import stats_in
 
 # About as much as replicas will do for a row, and a minute of their processors in all.
 SLOW = ", ".join(f"max({'sin(' * 12}value + {n}{')' * 12})" for n in range(60))
@@ -20,8 +20,7 @@ def is_scanning(node):
     """Whether one of its threads for large work wants a processor, now and a moment later."""
 
     def running():
-        stats = (task.read_text() for task in Path(f"/proc/{node.pid}/task").glob("*/stat"))
-        return any("(analyst) R" in stat or "(bulk) R" in stat for stat in stats)
+        return any("(analyst) R" in stat or "(bulk) R" in stat for stat in stats_in(f"/proc/{node.pid}/task"))
 
     return running() and not time.sleep(0.1) and running()
 

@@ -279,21 +279,27 @@ class Cluster:
         return json.loads(done.stdout)
 
 
+def stats_in(folder):
+    """The `stat` of each process or thread in a folder of /proc. Any may end meanwhile, which a glob would not survive."""
+    for name in filter(str.isdigit, os.listdir(folder)):
+        with contextlib.suppress(OSError):
+            if stat := Path(folder, name, "stat").read_text(errors="replace"):
+                yield stat
+
+
 def processes():
     """The id of each living process on the host, with that of its parent."""
-    for file in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError, IndexError):
-            state, parent = file.read_text().rpartition(") ")[2].split()[:2]
-            if state != "Z":
-                yield int(file.parent.name), int(parent)
+    for stat in stats_in("/proc"):
+        state, parent = stat.rpartition(") ")[2].split()[:2]
+        if state != "Z":
+            yield int(stat.split()[0]), int(parent)
 
 
 def _states_of_threads(pid):
-    states = set()
-    for file in Path(f"/proc/{pid}/task").glob("*/stat"):
-        with contextlib.suppress(OSError, IndexError):
-            states.add(file.read_text().rpartition(") ")[2][0])
-    return states
+    try:
+        return {stat.rpartition(") ")[2][0] for stat in stats_in(f"/proc/{pid}/task")}
+    except OSError:
+        return set()
 
 
 def text_of(file):
