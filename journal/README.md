@@ -66,6 +66,7 @@ Why things are as they are, with what was tried and what failed.
 - [Snapshots](snapshots.md)
 - [Stalls after losing a leader](stalls.md)
 - [Taking the catalog's leader off the path of each request](stamp-proxies.md)
+- [Suspicions, and what came of them](suspicions.md)
 - [The tail on small machines](tails.md)
 - [Ties](ties.md)
 - [Rolling upgrades](upgrades.md)
@@ -84,17 +85,23 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A backup's files had their names before they were durable](bug-backup-files-were-named-before-they-were-durable.md)
 - [Backups and restores took away the way back from an upgrade](bug-backups-took-away-the-way-back-from-an-upgrade.md)
 - [A log with a bad sector needed an operator](bug-bad-sector-needs-an-operator.md)
+- [A binary array parameter lost its lower bound](bug-binary-array-lost-its-bounds.md)
 - [date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
+- [A cached plan took the position in an ORDER BY for a constant](bug-cached-plan-lost-a-position.md)
+- [A cached plan failed where a full plan did not](bug-cached-plan-met-a-needless-error.md)
 - [Queries from cached plans escaped the limits that workers keep](bug-cached-plans-escaped-the-limits.md)
 - [A cancelled `DELETE` went on and deleted](bug-cancelled-delete.md)
 - [CASE did not protect a correlated subquery](bug-case-around-a-correlated-subquery.md)
+- [ILIKE and regular expressions ignored case by other rules](bug-case-of-letters.md)
 - [Casts to `"char"` and `name` kept the whole text](bug-casts-to-char-and-name.md)
 - [A column named `user` could not follow its table's name](bug-column-named-user.md)
 - [Conditions on one column were merged wrongly](bug-conditions-merged-wrongly.md)
 - [`current_user` was `trefoil` for everyone](bug-current-user.md)
+- [A cursor kept its zone after SET TimeZone](bug-cursor-kept-its-zone.md)
 - [A failed answer passed for a whole one in HTTP/1.0](bug-cut-answer-in-http-1-0.md)
 - [A recovery on a node that was only cut off took over the cluster](bug-cut-off-node-takes-the-cluster.md)
 - [A damaged file was shared again](bug-damaged-backup-file-was-shared-again.md)
+- [A bad `format` or `apart` file kept a node from ever starting](bug-damaged-file-outlives-its-disk.md)
 - [Any local account could read a node's data folder](bug-data-folder-open-to-all.md)
 - [Decimals stopped rounding as a `numeric`](bug-decimals-lose-their-rounding.md)
 - [A DELETE that spanned a recovery ruined its partition](bug-delete-spans-a-recovery.md)
@@ -102,6 +109,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [DISTINCT was dropped above a grouped join](bug-distinct-dropped.md)
 - [After a recovery on a drained node, no new window could be opened](bug-drained-survivor-opens-no-window.md)
 - [An emptied founder founded a rival after a reboot](bug-emptied-founder-founded-a-rival.md)
+- [An emptied node joined a rehearsal](bug-emptied-node-joined-a-rehearsal.md)
 - [A partition cannot be taken past an entry that no replica can apply](bug-entry-that-cannot-be-applied.md)
 - [Eviction deadlocked with a large write](bug-eviction-deadlocked-with-a-large-write.md)
 - [Failed fsyncs at a start aborted the process](bug-failed-fsync-aborts-a-start.md)
@@ -120,21 +128,29 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Noting the rows that were sent took gigabytes](bug-hashing-copied-shared-texts.md)
 - [The task that hosts replicas gave up after one error, and waited for one replica](bug-hosting-gives-up-or-waits.md)
 - [A write by HTTP could be saved although its client had hung up](bug-http-write-outran-its-hang-up.md)
+- [Loads kept long messages that were no longer counted](bug-idle-calls-kept-their-messages.md)
 - [Idle cursors counted as load, and shut out analysts](bug-idle-cursors-counted-as-load.md)
 - [A batch that an import gave up on could replace a later one](bug-import-batch-lands-after-a-later-one.md)
 - [An import changed values, or skipped a file](bug-import-changed-or-skipped-values.md)
 - [A join of two sorted subqueries was taken for sorted](bug-join-taken-for-sorted.md)
 - [Numbers in JSON were saved as other numbers](bug-json-numbers.md)
 - [`backup --keep` deleted other people's files](bug-keep-deleted-other-peoples-files.md)
+- [A DELETE took a stray keyword for an alias](bug-keyword-taken-for-an-alias.md)
 - [Sorts and groupings failed for memory, although they can spill](bug-lanes-too-crowded-to-spill.md)
 - [One large load could overload a small node's log](bug-large-load-overloaded-the-log.md)
-- [Large overwrites can leave followers minutes behind](bug-large-overwrites-outran-followers.md)
+- [Large overwrites left followers minutes behind](bug-large-overwrites-outran-followers.md)
 - [A large statement was not all or nothing](bug-large-statement-was-torn.md)
+- [Flight SQL's large updates waited for one another](bug-large-updates-waited-for-one-another.md)
+- [A leader counted an acknowledgement from a disk that had gone back in time since](bug-late-acknowledgement-of-an-old-disk.md)
 - [A late copy of a change to the catalog undid a later one](bug-late-copies-of-changes.md)
 - [A late request to join cost a running node its disk](bug-late-request-to-join.md)
+- [A leader on a link that is just too quick to have it replaced stalls writes for over 2 s](bug-leader-just-too-near-to-replace.md)
 - [A leader whose flush hung stopped its partition's writes](bug-leader-that-cannot-flush-stops-writes.md)
+- [A leader that waited for its turn refused a load](bug-leader-without-a-turn-refused-loads.md)
 - [Limits in stages were cut to 32 bits](bug-limits-cut-to-32-bits.md)
 - [Two IN lists were joined as if their operand could not be null](bug-lists-joined-without-nulls.md)
+- [Large loads in a row added up in a node's memory](bug-loads-in-a-row-added-up.md)
+- [Another local account could forge a node's mark](bug-local-accounts-could-forge-marks.md)
 - [A node on an old disk could exit, where it should start afresh](bug-log-failed-without-its-cause.md)
 - [A lone node gave its disk up for a rehearsal, at its next start](bug-lone-node-gave-way-to-a-rehearsal.md)
 - [Tags and names had no greatest length](bug-long-tags-and-names.md)
@@ -145,9 +161,12 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Some literals were misread](bug-misread-literals.md)
 - [A rebuild was sent to a full disk, and waited there](bug-move-to-a-node-that-gets-nowhere.md)
 - [A join without an equality lost rows when memory was short](bug-nested-loop-join-loses-rows.md)
+- [A new cluster could keep the previous release's format](bug-new-cluster-kept-the-previous-format.md)
 - [New series took any amount of memory](bug-new-series-without-a-bound.md)
 - [A newcomer was promoted before it could vote, and its group then waited for ever](bug-newcomer-promoted-too-soon.md)
+- [A node deleted backups and other folders that it found in its data directory](bug-node-deleted-folders-that-it-found.md)
 - [A node that was away while every voter was replaced never served again](bug-node-missed-all-new-voters.md)
+- [Nodes waited for an operator without need](bug-nodes-waited-for-an-operator-without-need.md)
 - [The note that a replica was outvoted could be lost, or invented](bug-note-of-damage-lost-or-invented.md)
 - [An OFFSET in a subquery skipped rows in no order](bug-offset-loses-its-sort.md)
 - [An old `catalog` file deleted current replicas, and their votes](bug-old-catalog-file-deletes-replicas.md)
@@ -156,6 +175,8 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [One failed call of the log ended a node](bug-one-failed-call-ends-a-node.md)
 - [A node deleted what may have been the only copy](bug-only-copy-deleted.md)
 - [A page without TLS could post to a node that has it](bug-origin-without-its-scheme.md)
+- [Pacing refused loads on slow followers, and slowed them for a stuck one](bug-pacing-refused-and-slowed-sound-loads.md)
+- [A new panel waited for a worker behind a crowd of analysts](bug-panel-waited-behind-analysts.md)
 - [A panic in a stage passed for the end of its rows](bug-panic-in-a-stage.md)
 - [A `timestamptz` parameter was cast in UTC](bug-parameter-cast-in-utc.md)
 - [A range of one parameter and an interval was refused](bug-parameter-in-a-sum-of-times.md)
@@ -174,9 +195,11 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [One call of random() was drawn several times](bug-random-drawn-twice.md)
 - [Draws of random() that should be apart were one](bug-random-draws-were-shared.md)
 - [A RANGE frame whose end overflowed took in the nulls](bug-range-frame-overflows.md)
+- [A replica that could not answer was listed as `ready`](bug-ready-replica-could-not-answer.md)
 - [A receipt was honoured after an earlier copy of the disk had run](bug-receipt-honoured-after-an-earlier-copy.md)
 - [A node whose receipt was held by removed nodes stayed mute](bug-receipt-with-removed-holders.md)
 - [A recovery carried on from a replica that had no rows](bug-recovery-carries-on-from-a-hollow-replica.md)
+- [A recovery chose a side of a fork that nobody had given up](bug-recovery-chose-a-side-of-a-fork.md)
 - [A recovery emptied the trash](bug-recovery-empties-the-trash.md)
 - [A recovery forced a group that had a leader](bug-recovery-forces-a-working-group.md)
 - [A recovery forgot a column that replicas had](bug-recovery-forgets-a-column.md)
@@ -189,6 +212,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Sort keys that became equal gave a wrong first_value, or a panic](bug-repeated-sort-keys.md)
 - [A password that had been replaced could take its account back](bug-replaced-password-still-worked.md)
 - [Overwriting a wide table takes a node past its budget](bug-replaced-rows-of-wide-tables.md)
+- [A node whose connections were reset stalled the others](bug-resets-were-waited-out.md)
 - [A restarted replica forgot that it had the last write](bug-restarted-replica-forgot-its-last-write.md)
 - [A restore brought users back without a word](bug-restore-brought-users-back-unannounced.md)
 - [A restore that may have finished could end as refused](bug-restore-ended-as-refused.md)
@@ -198,10 +222,12 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Restored nodes took themselves for spare during a move](bug-restored-node-thinks-it-can-be-spared.md)
 - [A restored table could not be queried after a `DELETE`](bug-restored-table-panicked-after-a-delete.md)
 - [A rolling restart failed long answers on the other nodes](bug-rolling-restart-failed-long-answers.md)
+- [A file whose lines end in CR was skipped as its own header](bug-rows-skipped-as-a-header.md)
 - [Salvaging overwrote the last good copy of some rows](bug-salvage-overwrites-a-live-segment.md)
 - [A scan left out rows after it had passed 4 MiB of replaced or deleted text](bug-scan-ended-at-hidden-text.md)
 - [A second recovery overtook the first on one node](bug-second-recovery-overtook-the-first.md)
 - [The series of old partitions added up, by late rows and by scans](bug-series-of-old-partitions-added-up.md)
+- [SET LOCAL did nothing for the rest of its message](bug-set-local-in-one-message.md)
 - [EXCEPT and INTERSECT changed intervals and numerics, and a recursive UNION kept equal ones](bug-set-operations-respell-values.md)
 - [The shell changed a script, or skipped the rest of it](bug-shell-changed-or-skipped-statements.md)
 - [One address with thousands of silent sockets kept nodes and clients out](bug-silent-sockets.md)
@@ -216,15 +242,18 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A query that found no descriptors for its stages failed as if a disk had](bug-stages-without-descriptors.md)
 - [A store's keys reached the log, the disk and the shell's history](bug-stores-keys-reached-logs-and-history.md)
 - [Connections took a node's descriptors, and strangers its memory](bug-strangers-took-memory-and-descriptors.md)
+- [A stray END cut a query or a DELETE short](bug-stray-end.md)
 - [A replica that could not flush kept its turn at large writes for good](bug-stuck-replica-keeps-its-turn.md)
 - [A correlated subquery was run for another form of its outer value](bug-subquery-sees-another-spelling.md)
 - [A successor that died before it had a vote left its group short for ever](bug-successor-lost-before-its-vote.md)
 - [Rebooted survivors waited for a lost node, even after its replacement had come](bug-survivors-wait-for-a-lost-node.md)
 - [A folder with another partition's files was served](bug-swapped-folder-was-served.md)
+- [Several forms of syntax were read otherwise than in PostgreSQL](bug-syntax-read-otherwise.md)
 - [A join over many different tags was refused memory that it did not need](bug-tags-counted-many-times-over.md)
 - [Two more tests failed by chance](bug-tests-met-by-chance.md)
 - [The rules of time zones were out of date](bug-time-zone-rules.md)
 - [A short query that expanded to over 1,000 scans got 54000](bug-too-many-scans.md)
+- [Answers that nobody read added up](bug-unread-answers-added-up.md)
 - [An earlier disk was deleted because it could not be read](bug-unread-disk-was-deleted.md)
 - [Five forms of valid query failed with an error other than 0A000](bug-valid-queries-failed.md)
 - [After a rolling drain, a restart of all nodes killed the catalog](bug-voter-took-memory-for-disk.md)
