@@ -78,7 +78,7 @@ although a node that has yet to be admitted is documented not to serve HTTP. The
 
 ## What was not checked
 
-- Any commit after bb10f10. Checks of e6783ca and 18fcd35 follow below.
+- Any commit after bb10f10. Checks of e6783ca, 18fcd35 and 53d1606 follow below.
 - Many faults. There were about 190 in all, where the check of 860ddf4 had 367.
 - Backups, upgrades, TLS, zones, and the limits on memory and access, under faults. Most of their promises were checked only by the cases of their former bugs.
 - Real power cuts and separate machines. In the record `kill -9` leaves the page cache, so it tests no fsync.
@@ -106,7 +106,7 @@ P46 was broken by [a new finding](bug-log-failed-without-its-cause.md), which wa
 ## A third check, of 18fcd35
 
 Someone else again checked in the same way, with new seeds. The machine's load was between 55 and 277, except in the last run of the record.
-Reviews found and fixed more bugs meanwhile, among them a wrong answer, which this check did not meet. **No commit after 18fcd35 was checked.**
+Reviews found and fixed more bugs meanwhile, among them a wrong answer, which this check did not meet.
 
 ### The record
 
@@ -169,3 +169,70 @@ The record's writes and answers are small, so these were added. All had three no
 - The direct tests of the first check were not repeated.
 - Snapshots from a time that the disks have forgotten, restores with slow clocks, and a founder that founds a rival, beyond the cases of their former bugs and the faults above.
 - All that the first check left out.
+
+## A fourth check, of 53d1606
+
+Someone else again, who wrote none of the code, checked in the same way, with new seeds. The machine's load was between 72 and 254.
+Reviews found and fixed more bugs meanwhile. **No commit after 53d1606 was checked.**
+
+### The record
+
+| nodes | seeds | faults | number | writes saved | answers checked | promises broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 820 | none | 0 | 738 | 1,719 | |
+| 3, 5, 7 | 823, 825, 827 | the mix, with 28 of its 29 kinds | 61 | 15,317 | 30,594 | P54, once |
+| 5, 3 | 826, 837 | restores, forced recoveries, damage, a wrong clock, several faults at once | 14 | 6,964 | 14,607 | |
+| 5 | 835, 836 | cuts, one way or both, to chase finding 3 | 40 | 4,055 | 8,605 | |
+| 3 | 821, 822, 824 | a machine resumed with its mark; two bad disks in one power cut; the founder's early disk | 3 | 2,239 | 4,801 | |
+| 3 | 830, 831 | a folder with another partition's files; no file descriptors | 2 | 1,968 | 4,865 | |
+| 4, 4, 5 | 828, 829, 832 | a disk from before it joined; a rolling drain; a disk emptied after a drain | 3 | 6,321 | 13,499 | |
+| 3 | 833 | one node lost, and the others rebooted | 1 | 329 | 929 | P47, a known issue |
+
+**In these 17 runs, with 124 faults, 37,931 saved writes and 79,619 checked answers, no saved write was lost, no answer was wrong, and no node died.**
+The checker caught all 30 lies that were planted in the record of seed 821. In that of seed 820 it caught 29, and had no place for the other.
+
+Each of the 172 cases of former bugs was run once, and 171 hold. The other is the power cut long after a node was lost, a known issue.
+
+### The project's own tests under faults
+
+| test | seed | faults | writes saved | answers | outcome |
+| --- | --- | --- | --- | --- | --- |
+| the fault test, `--all-faults --changes` | 840 | 46 | 74,270 | 53,203 | Passed. |
+| the fault test, `--all-faults` | 841 | 44 | 91,257 | 64,113 | **Failed**, by finding 1 alone. |
+| `protocols_under_faults.py`, for 120 s | 844 | 15 | 3,631 | 2,658 | Passed. |
+| `shortcuts_under_faults.py`, for 120 s | 845 | 6 | 1,821 | 4,272 | Passed. |
+
+With seed 840, a one-way cut stalled the other nodes for 6.4 s while an emptied node had yet to be admitted, so that two of three were away.
+A stop stalled them for 3.0 s, just over a second after a forced recovery that had emptied a disk. Neither is counted under P54.
+
+### Direct tests
+
+Each of the 26 promises that the third check had left out, or had checked only by the cases of their former bugs, got a short test on real processes.
+All held but P83, and [the list](../docs/promises.md) says what each covered. These were added for what had changed lately, and held:
+
+- **Forks.** A machine was resumed so that 30 saved rows were lost, as in the known issue. Their holder then returned: at once, after six restarts of the others, or without its mark.
+  Each time the fork was reported, and the holder had all the rows after `recover --lost`.
+- **Rehearsals.** Copies that were made one by one under load ran at other addresses, with and without `--rehearsal`, while the real cluster lost a node and then its power.
+  Neither side took anything from the other, and the copies refused the real cluster's snapshot.
+- **Bulk writers.** One client overwrote 40 MB back to back, at least 38 times, while a node was killed and two were emptied. Every answer was whole, and each rebuild took under 15 s.
+- **Stamps within a write.** Of the 80 stamps around a write in parts, three were refused, and the others had all of it or none.
+- **Answers that lose a node.** Cursors of twelve shapes, with and without stages, lost each of their three replicas in turn. All 24 had the rows of their snapshot.
+- **Flight SQL.** Forty uploads at once to a node of 512 MiB were all saved whole, and a long answer was whole although another node was killed.
+
+Most were first tried on an earlier program, where some mistakes in the tests were mended. Two more showed on 53d1606, and those tests were mended and run again. One expected `FINISH UPGRADE` to be
+refused when there was nothing to finish, and one took the refusal of a stamp within a write for a failure. The test of P67 met all its assertions, but the harness marked it as failed,
+since the log's library panics at a failed fsync. The node then stops, as documented.
+
+### What it found
+
+1. **A current row was refused as older than the retention** (P43), with `22008`. All nodes had been restarted with two clocks 1,000 days ahead, and the write came in the very moment at which the cluster's time moved back.
+   From reading, `for_retention` takes the offset as of the snapshot's stamp, but the unconfirmed outage from the latest catalog, which no longer has one. Nothing was lost.
+2. **Over 100 nested `CASE`s failed with `42601`** (P83), as a syntax error, and not with `54000`. That has been fixed since.
+3. **One query stalled for 2.95 s during a one-way cut of another node** (P54), at a load of 175. It had begun just before its own node was cut off for 3.3 s, and ended 3.5 s after that cut did.
+   It waited 6.3 s for one replica, which fits TCP's backoff. Eight more cuts of a node and 32 more one-way cuts did not show it again.
+
+### What was not checked
+
+- The faults of the known issues that lose rows, beyond the record's forms of them and the forks above. Their own tests show them.
+- Reads of the log that fail, and a node's memory, beyond the cases of their former bugs. SQL's grammar only in its limits and in literals.
+- Stalls on a quiet machine, real power cuts, separate machines, zones and large tables.
