@@ -14,3 +14,5 @@
 (`the_c_collation_is_no_matter_for_ascii`, `the_c_collation_stays_with_its_own_column` and `test_what_would_be_misread_is_refused_as_unsupported`).
 
 **Still open.** Queries of the catalog have an evaluator of their own. It now gives PostgreSQL's answer for `lower`, `upper` and `ILIKE` of a `name`, but its types carry no collation, so the rest differs for names beyond ASCII (`test_only_ascii_has_letters_in_the_c_collation`). A refusal was not built there: one table with such a name would make a tool's listing of all tables fail.
+
+**Review.** A later independent review passed the C collation through about 40 kinds of expression and subquery. It was lost in `LATERAL (SELECT site COLLATE "C")`, since a column of the outer row was looked up only in its plain form. That is now refused like the rest. `1::text COLLATE "C"` was called `?column?`, and is now called `text`.

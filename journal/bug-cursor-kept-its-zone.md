@@ -12,3 +12,5 @@
 
 **Review.** An independent review found that the fix refused a cursor `WITH HOLD` after `RESET ALL`, or after the end of a `SET LOCAL`. PostgreSQL has worked out such a cursor's rows when its transaction ended, and only shows them in the new zone. So do we now, if the transaction ended in the cursor's zone
 (`test_a_held_cursor_keeps_its_values_and_shows_them_in_the_zone_of_each_fetch`).
+
+**Review.** A later independent review held six more sequences of cursors, zones and transactions against PostgreSQL. Each fetch was right or refused, but a held cursor outlives a `ROLLBACK`, which is open (`test_a_rollback_closes_the_held_cursors_of_its_transaction`).

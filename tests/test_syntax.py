@@ -82,6 +82,9 @@ CASES = {
     "a name of the catalog has a case only in ascii": """
         SELECT upper('éa'::name), lower('ÉA'::name), 'éa'::name ILIKE 'Éa', 'éa'::name ILIKE 'éA', upper(nspname),
           nspname NOT ILIKE 'P%' FROM pg_namespace WHERE nspname ILIKE 'PUB_IC'""",
+    "a collation or a subscript keeps the name of a column": """
+        SELECT 1::text COLLATE "C", (CASE WHEN true THEN ARRAY[1] END)[1], ('{1}'::int[])[1]""",
+    "a reserved word is an alias in quotes": 'SELECT "and".n FROM masts "and", (SELECT 1) AS "where" ORDER BY 1',
     "gmt is called so": "SET TIME ZONE 'gmt'; SELECT time, to_char(time, 'TZ OF') FROM masts ORDER BY 1",
     "a decimal that is cast to a double rounds as one": """
         SELECT a::int, b::int FROM (SELECT n * 0.5 a, (n * 0.5)::float8 b, n FROM masts) x ORDER BY n;
@@ -145,7 +148,11 @@ def test_a_delete_removes_the_rows_that_postgresql_does(both, condition):
     assert verdict(both, "SELECT * FROM masts ORDER BY time").kind == EQUAL
 
 
-@pytest.mark.parametrize("rest", ["masts LIMIT", "masts END", "masts AND WHERE true", "masts * m", "ONLY (masts)"])
+@pytest.mark.parametrize(
+    "rest",
+    ["masts LIMIT", "masts END", "masts AND WHERE true", "masts * m", "ONLY (masts)", "masts current_date", "masts AS WHERE"]
+    + [f"masts USING (SELECT 1) {alias}" for alias in ["AND", "NOT", "AS WHERE", "'a'"]],
+)
 def test_a_delete_takes_no_stray_keyword_for_an_alias(both, rest):
     ours, theirs = (reply(connection, f"DELETE FROM {rest}") for connection in both)
     assert type(ours) is type(theirs), (ours, theirs)
@@ -170,6 +177,9 @@ def test_a_delete_takes_no_stray_keyword_for_an_alias(both, rest):
         "SELECT substring('abc' FOR 1 FROM 2)",
         "SELECT ((SELECT n FROM masts) ORDER BY 1 LIMIT 1)",
         "SELECT upper('é'::name)",
+        """SELECT upper(s) FROM masts, LATERAL (SELECT site COLLATE "C" AS s) x""",
+        "SHOW transaction_read_only",
+        "SET transaction_read_only = off",
         r"""SELECT 'é' COLLATE "C" ~ '\w'""",
         "SELECT 'i'::name ILIKE 'İ'",
         "SELECT site::name ~ ANY ('{a,[[:alpha:]]m}') FROM masts",
@@ -204,11 +214,35 @@ def test_an_untyped_parameter_beside_a_decimal_rounds_as_a_numeric(both):
     assert verdict(both, "SELECT 9007199254740992 IN ($1, 1.5)", ["9007199254740993"]).kind == EQUAL
 
 
-def test_a_zone_that_is_only_an_offset_has_no_abbreviation(both):
+@pytest.mark.parametrize("zone", ["'UTC+3'", "0", "'+00:00'"])
+def test_a_zone_that_is_only_an_offset_has_no_abbreviation(both, zone):
     for connection in both:
-        connection.execute("SET TIME ZONE 'UTC+3'")
+        connection.execute(f"SET TIME ZONE {zone}")
     found = [verdict(both, f"SELECT to_char(max(time), '{field}') FROM masts").kind for field in ("TZ", "OF TZH")]
     assert found == [REFUSED, EQUAL]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "BEGIN READ WRITE",
+        "BEGIN READ ONLY, READ WRITE",
+        "BEGIN; BEGIN READ ONLY",
+        "BEGIN READ WRITE; COMMIT; BEGIN",
+        "BEGIN READ WRITE; SET TRANSACTION READ ONLY",
+        "BEGIN READ WRITE; SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN",
+    ],
+)
+def test_a_connection_that_is_read_only_writes_only_when_told_that_it_may(both, steps):
+    outcomes = []
+    for connection in both:
+        for sql in ["SET default_transaction_read_only = on", *steps.split(";")]:
+            connection.execute(sql)
+        outcomes.append(getattr(reply(connection, "DELETE FROM masts"), "sqlstate", None))
+        connection.execute("COMMIT")
+        connection.execute("RESET ALL")
+    assert outcomes[0] == outcomes[1]
 
 
 def test_a_cursor_is_not_read_in_another_zone(both):

@@ -504,11 +504,15 @@ impl Session {
             }
             Command::Show(name) => Outcome::Rows(self.show(name.as_deref())?),
             Command::Begin { read_only } => {
-                self.begin().read_only |= read_only;
+                // PostgreSQL takes `READ WRITE` only before a transaction's first query.
+                let is_new = self.transaction.is_none();
+                let mode = &mut self.begin().read_only;
+                *mode = read_only.filter(|&it| it || is_new && mode.is_none()).or(*mode);
                 Outcome::Done("BEGIN")
             }
             Command::SetTransaction { read_only } => {
-                self.current().read_only |= read_only;
+                let mode = &mut self.current().read_only;
+                *mode = read_only.filter(|&it| it).or(*mode);
                 Outcome::Done("SET")
             }
             Command::Commit => Outcome::Done(self.commit()),
@@ -677,7 +681,7 @@ impl Session {
             return Err(ErrorKind::ReadOnly.error(message));
         }
         let open = self.transaction.as_ref().or(self.implicit.as_deref());
-        if self.variables.read_only || open.is_some_and(|it| it.read_only) {
+        if open.and_then(|it| it.read_only).unwrap_or(self.variables.read_only) {
             return Err(ErrorKind::ReadOnly
                 .error("cannot write in a read-only transaction")
                 .with_hint("End it, and check default_transaction_read_only."));

@@ -19,7 +19,8 @@ pub(super) struct Transaction {
     pub after_rollback: Variables,
     /// The connection's variables without the effects of `SET LOCAL`.
     pub after_commit: Variables,
-    pub read_only: bool,
+    /// Unless it has been told, it follows `default_transaction_read_only`.
+    pub read_only: Option<bool>,
     pub failed: bool,
     /// Oldest first.
     savepoints: Vec<Savepoint>,
@@ -29,7 +30,7 @@ struct Savepoint {
     name: String,
     variables: Variables,
     after_commit: Variables,
-    read_only: bool,
+    read_only: Option<bool>,
     /// Whether anything was written between the savepoint before this one, or `BEGIN`, and this
     /// one. The session's `Progress` says the same of the time since the last savepoint.
     follows_a_write: bool,
@@ -51,7 +52,7 @@ impl Transaction {
         Self {
             after_rollback: variables.clone(),
             after_commit: variables.clone(),
-            read_only: false,
+            read_only: None,
             failed: false,
             savepoints: Vec::new(),
         }

@@ -191,6 +191,11 @@ fn find(name: &str) -> Result<&'static (&'static str, &'static str, Rule)> {
                 .error(format!("the setting \"{name}\" is not supported"))
                 .with_hint("SELECT current_user names the user who is connected.");
         }
+        if name.eq_ignore_ascii_case("transaction_read_only") {
+            return ErrorKind::Unsupported
+                .error(format!("the setting \"{name}\" is not supported"))
+                .with_hint("Use BEGIN READ ONLY, or default_transaction_read_only.");
+        }
         ErrorKind::UndefinedObject
             .error(format!("there is no setting \"{}\"", excerpt(name.as_bytes())))
             .with_hint("SHOW ALL lists the settings.")

@@ -134,7 +134,7 @@ pub(crate) fn write_by_picture(subject: Subject, picture: &str) -> Result<String
             }
             // PostgreSQL gives the letters that the zone was set with, and only its offset is known here.
             None if field.pattern == "TZ"
-                && matches!(subject, Subject::Timestamp(_, Some(Zone::Fixed(offset))) if offset != 0) =>
+                && matches!(subject, Subject::Timestamp(_, Some(zone)) if zone.is_only_an_offset()) =>
             {
                 let message = "TZ is not supported in a time zone that is only an offset";
                 return Err(ErrorKind::Unsupported.error(message).with_hint("Use OF."));

@@ -127,8 +127,15 @@ impl Zone {
     /// UTC.
     pub const UTC: Self = Self::Fixed(0);
 
-    /// A connection's zone, as Arrow spells it: a place, or an offset east such as `+02:00`.
+    /// An offset of zero that is not called UTC.
+    const NAMELESS_ZERO: Self = Self::Abbreviation("", 0);
+
+    /// A connection's zone, as Arrow spells it: a place, or an offset east such as `+02:00`. UTC is
+    /// `+00:00`, and `-00:00` has its offset but not its name.
     pub fn of_connection(name: &str) -> Result<Self> {
+        if name == "-00:00" {
+            return Ok(Self::NAMELESS_ZERO);
+        }
         let offset = || name.starts_with(['+', '-']).then(|| clock_offset(name)).flatten();
         (offset().map(Self::Fixed).or_else(|| Self::place(name))).ok_or_else(|| Self::unknown(name))
     }
@@ -226,6 +233,10 @@ impl Zone {
             (self.offset_at(local.saturating_sub(DAY)), self.offset_at(local.saturating_add(DAY)));
         let is_after = before == after || self.offset_at(local.saturating_sub(after)) == after;
         checked_timestamp(i128::from(local) - i128::from(if is_after { after } else { before }))
+    }
+
+    pub(super) fn is_only_an_offset(self) -> bool {
+        self == Self::NAMELESS_ZERO || matches!(self, Self::Fixed(offset) if offset != 0)
     }
 
     /// What the zone is called at an instant, such as `CEST` or `+0545`.

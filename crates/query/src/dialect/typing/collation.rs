@@ -60,7 +60,9 @@ impl Collation {
         let Collated { exprs, is_untraced } = &*self.bound.borrow();
         let has_it = |part: &Expr| {
             Ok(match part {
-                Expr::OuterReferenceColumn(_, column) => exprs.contains(&column.clone().into()),
+                Expr::OuterReferenceColumn(_, column) => {
+                    exprs.contains(part) || exprs.contains(&column.clone().into())
+                }
                 Expr::ScalarSubquery(_) => true,
                 _ => exprs.contains(part),
             })

@@ -98,7 +98,9 @@ fn own_name(expr: &Expr, subquery: &str) -> Option<String> {
 
 fn last_resort(expr: &Expr) -> String {
     let ty = match expr {
-        Expr::Nested(inner) => return last_resort(inner),
+        Expr::Nested(inner)
+        | Expr::Collate { expr: inner, .. }
+        | Expr::CompoundFieldAccess { root: inner, .. } => return last_resort(inner),
         Expr::Cast { data_type, .. } => data_type.to_string().to_lowercase(),
         Expr::TypedString(literal) => literal.data_type.to_string().to_lowercase(),
         Expr::Case { .. } => return "case".into(),

@@ -62,6 +62,9 @@ impl Scope {
                 Ok(Self::of(name, columns))
             };
         };
+        if name.quote_style == Some('\'') {
+            return Err(error(ErrorKind::Syntax, "syntax error: a string is not an alias"));
+        }
         let (name, has, given) = (folded(name), columns.len(), names.len());
         if given > has {
             let message = format!("table \"{name}\" has {has} columns, but {given} are named");

@@ -41,7 +41,8 @@ pub(crate) fn zone(name: &str) -> Option<String> {
         _ => return None,
     };
     (seconds % 60 == 0).then_some(())?;
-    let (sign, minutes) = (if seconds < 0 { '-' } else { '+' }, seconds.abs() / 60);
+    // `+00:00` is the zone that is called UTC, so a mere offset of zero is `-00:00`.
+    let (sign, minutes) = (if seconds <= 0 { '-' } else { '+' }, seconds.abs() / 60);
     Some(format!("{sign}{:02}:{:02}", minutes / 60, minutes % 60))
 }
 

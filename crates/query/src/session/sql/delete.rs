@@ -2,7 +2,7 @@
 
 use trefoil_model::{ErrorKind, Result};
 
-use super::lexer::{Lexer, Token};
+use super::lexer::{Lexer, Token, is_reserved};
 use super::query::{Allowance, bare_keyword};
 use super::table_name;
 use crate::Query;
@@ -36,6 +36,9 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Dele
         return Err(bare_keyword());
     }
     let has_alias = lexer.keywords("as") || !(lexer.peek()? == Token::End || is_clause(*lexer));
+    if has_alias && matches!(lexer.peek()?, Token::Word(word) if is_reserved(word)) {
+        return Err(lexer.expected("an alias"));
+    }
     let alias = if has_alias { Some(lexer.name()?) } else { None };
     let separator = match lexer.keywords("using") {
         true => ", ",

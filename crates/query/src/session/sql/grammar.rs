@@ -14,6 +14,8 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::lexer::is_reserved;
+
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
 type Parsed = Result<Expr, ParserError>;
@@ -57,6 +59,13 @@ impl Dialect for Grammar {
 
     fn supports_named_fn_args_with_assignment_operator(&self) -> bool {
         true
+    }
+
+    /// What is left of a condition, as in `DELETE FROM t USING u AND`, must not pass for an alias.
+    fn is_table_factor_alias(&self, explicit: bool, word: &Keyword, parser: &mut Parser) -> bool {
+        let token = &parser.get_current_token().token;
+        !matches!(token, Token::Word(it) if it.quote_style.is_none() && is_reserved(&it.value))
+            && (explicit || self.is_table_alias(word, parser))
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {

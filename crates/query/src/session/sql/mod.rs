@@ -72,10 +72,10 @@ pub(super) enum Command {
     Reset(Option<String>),
     Show(Option<String>),
     Begin {
-        read_only: bool,
+        read_only: Option<bool>,
     },
     SetTransaction {
-        read_only: bool,
+        read_only: Option<bool>,
     },
     Commit,
     Rollback,
@@ -424,10 +424,12 @@ fn set(lexer: &mut Lexer) -> Result<Command> {
         return Ok(Command::SetTransaction { read_only: transaction_modes(lexer) });
     }
     if lexer.keywords("session characteristics as transaction") {
-        let value = Some(transaction_modes(lexer).to_string());
+        let Some(read_only) = transaction_modes(lexer) else {
+            return Ok(Command::SetTransaction { read_only: None });
+        };
         return Ok(Command::Set {
             name: "default_transaction_read_only".into(),
-            value,
+            value: Some(read_only.to_string()),
             local: false,
         });
     }
@@ -466,8 +468,8 @@ fn all_or<'a>(
     if lexer.keywords("all") { Ok(None) } else { name(lexer).map(Some) }
 }
 
-/// Reads the modes of a transaction, and says whether it is read-only. The rest change nothing.
-fn transaction_modes(lexer: &mut Lexer) -> bool {
+/// Reads the modes of a transaction, and says whether it is read-only, if they say. The rest change nothing.
+fn transaction_modes(lexer: &mut Lexer) -> Option<bool> {
     const MODES: &[&str] = &[
         "read only",
         "read write",
@@ -478,9 +480,11 @@ fn transaction_modes(lexer: &mut Lexer) -> bool {
         "isolation level read committed",
         "isolation level read uncommitted",
     ];
-    let mut read_only = false;
+    let mut read_only = None;
     while let Some(mode) = lexer.any_of(MODES) {
-        read_only |= mode == "read only";
+        if mode.starts_with("read") {
+            read_only = Some(mode == "read only");
+        }
         lexer.symbol(b',');
     }
     read_only
