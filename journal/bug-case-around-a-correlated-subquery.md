@@ -32,5 +32,12 @@ worked got `0A000`. A subquery is not guarded there any more, except for countin
 
 `and_and_or_protect_a_correlated_subquery` and `a_guard_holds_for_outer_queries_recursions_draws_and_overflows` in `tests/test_optimiser.py` show it. The cost, which was not measured, is that more subqueries read the outer rows twice.
 
-**Still open.** The tests that a guard leaves out protect nothing. Nor is there a guard for a subquery with an aggregate where the outer rows cannot be read twice, as in a recursion's step
+**Review.** An independent review held about 5,000 random statements with guarded subqueries against PostgreSQL: among nulls, `NOT IN`, outer and lateral joins, groupings, windows, recursions and `DELETE`. None was wrong. But the second fix had two faults.
+
+- A guard hid the key of a join on `IS NOT DISTINCT FROM`, or on an equality that every branch of an `OR` has. Such a query over 60,000 rows had taken 0.1 s, and now ran into a timeout of 25 s. The guard now goes around each call within those (`test_a_guard_leaves_a_join_its_key`).
+- A `DELETE` may read its table only once, so `unit = 1 OR (SELECT avg(x * 2) ...) > 5` had come to be refused. Its form is now judged by a plan without guards, and the query that finds its series keeps them (`test_a_delete_removes_the_rows_that_it_names`).
+
+Six subqueries with aggregates in one `AND` or `OR` took two to four times as long as before, on a busy machine. A few statements with many subqueries are newly refused with `0A000`.
+
+**Still open.** An aggregate that is tied only by equalities, and has no guard, is computed for all its groups, and can fail for one that no row needs. That review found it. The tests that a guard leaves out protect nothing. Nor is there a guard for a subquery with an aggregate where the outer rows cannot be read twice, as in a recursion's step
 (`test_any_earlier_test_protects_a_correlated_subquery`). Both need the outer rows to be computed once and kept, which no plan does.

@@ -25,3 +25,5 @@ and both are described as `text`. `pg_catalog.name 'a'` and `name U&'a'` get `42
 There are no arrays of names, so one is refused unless it is written out for `ANY` or is cast. So are an array of `regtype`, and a `regtype` among other values. Any type after `pg_catalog.` or in quotes can begin a literal.
 The tests are `test_a_value_of_one_of_the_catalogs_types_is_described_as_that_type`, `test_an_untyped_parameter_is_a_name_if_it_first_meets_one` and
 `test_a_rare_form_that_postgres_takes_is_answered_or_refused_as_unsupported`.
+
+**Review.** An independent review tried eleven arrays of names, of the kinds that tools ask for, with and without the third fix. Those in queries of the catalog, and under `ANY`, are answered as before. `ARRAY[current_schema()]` on its own and `array_agg(pg_typeof(x))` are newly refused.

@@ -25,3 +25,6 @@ them, two sorts failed for this reason, one [hung](bug-spilling-lanes-hung.md), 
 (`plan/low_memory.rs`). It sorts all its rows, and reads the branches in turn. That alone was not enough in 64 MiB, where the replies to one scan fill the part of the pool that is for spilling. So in that
 second run each operator may have an eighth of the pool beyond that part. It first waits up to 5 s for the node's pool to empty, since the node holds the first run's replies. A cached plan cannot be run so, and gives way to a full one. Rows that were sent are left out, as after a lost node. `test_a_sort_with_a_large_limit_spills` and
 `test_a_union_of_many_large_scans_fits_a_small_query_memory` show it. Queries that fit are planned as before, and one that fits neither way fails later than it did.
+
+**Review.** An independent review ran unions of five scans in 64 MiB under a slow cursor, a sort, limits with ties and offsets, a window and joins, and checked the rows of most. No row was repeated, dropped or out of order, and nothing hung. Two joins, which cannot spill, failed with `53200`.
+The test's union is smaller than the one that first showed the bug, and still fails without the fix. That one, a `UNION` of forty scans of 600,000 rows, is now answered, but took 13 minutes on a busy machine. As a `UNION ALL` it took 7 s.

@@ -20,3 +20,8 @@
 cannot be read, or an untyped parameter or a column of the answer changes its type, it is refused with `0A000`. That holds for `name` and `"char"` too. A comparison with a text, which is what drivers send,
 works as before, but costs a second call of a worker at each `Parse`. `test_a_parameter_whose_text_would_not_do_is_refused` and
 `test_a_uuid_is_compared_with_text_and_with_its_like_but_lends_its_type_to_no_parameter` show it.
+
+**Review.** An independent review sent some hundred ordinary uses of such parameters, in inserts, filters, lists and queries of the catalog, to builds with and without the third fix. Only those that give a literal or a column of the answer the parameter's type are newly refused.
+
+**Still open.** That review found that the boolean hides a literal which it can be compared with, such as `'true'`, and every literal of a statement that also uses the parameter as a text. PostgreSQL allows no such use of a `uuid`, but does of a `"char"` or a `name`
+(`test_a_literal_beside_a_name_or_char_parameter_is_cut_or_refused`). No fix was tried. Another stand-in would be hidden in the same way, so the planner itself must learn a declared parameter's label.

@@ -4,7 +4,11 @@ import psycopg
 import pytest
 
 RATIO = "(SELECT max(g / n) FROM generate_series(0, 4) g WHERE g = n)"
+CHAIN = " OR ".join(f"(SELECT max(g + n + {k}) FROM generate_series(1, 4) g) = 4" for k in range(8, -1, -1))
 UNPROTECTED = {
+    "chain": f"SELECT {CHAIN} OR {RATIO} > 0 FROM (VALUES (0), (2)) v(n)",
+    "unneeded_group": """SELECT n FROM (VALUES (0), (2)) v(n)
+        WHERE n <> 0 AND (SELECT max(4 / g) FROM generate_series(0, 4) g WHERE g = n) > 0""",
     "draw": f"SELECT CASE WHEN random() > 2 THEN {RATIO} END FROM (VALUES (0), (2)) v(n)",
     "other_side": f"SELECT n FROM (VALUES (0), (2)) v(n) LEFT JOIN (VALUES (0), (1)) w(m) ON CASE WHEN m > 1 THEN {RATIO} END = m",
     "random_rows": f"SELECT CASE WHEN n > 0 THEN {RATIO} END FROM (SELECT n FROM (VALUES (0), (2)) v(n) WHERE random() < 2) x",
@@ -17,3 +21,15 @@ UNPROTECTED = {
 @pytest.mark.parametrize("case", UNPROTECTED)
 def test_any_earlier_test_protects_a_correlated_subquery(shared_cluster, case):
     assert shared_cluster.sql(UNPROTECTED[case])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parameter is a text by then, so the literal is not cut")
+@pytest.mark.parametrize(
+    "oid, value, use",
+    [(18, "a", "length($1) > 0 AND $1 = 'abc'"), (18, "t", "$1 = 'true'"), (19, "x" * 64, f"length($1) > 0 AND $1 = '{'x' * 64}'")],
+    ids=["char", "char_and_boolean", "name"],
+)
+def test_a_literal_beside_a_name_or_char_parameter_is_cut_or_refused(shared_cluster, oid, value, use):
+    with shared_cluster.connect() as connection:
+        result = connection.pgconn.exec_params(f"SELECT {use}".encode(), [value.encode()], [oid])
+    assert result.error_field(ord("C")) == b"0A000" or result.get_value(0, 0) == b"t"

@@ -266,6 +266,8 @@ CASES = {
         SELECT n = 0 OR {RATIO} > 2, n <> 0 AND {RATIO} > 2, NOT (n = 0 OR {RATIO} > 2) FROM {SOME_ZEROS} ORDER BY n;
         SELECT n FROM {SOME_ZEROS} WHERE n = 0 OR n IS NULL OR {RATIO} BETWEEN 1 AND 2 ORDER BY 1;
         SELECT n FROM {SOME_ZEROS} WHERE n = 0 OR EXISTS (SELECT FROM {FOUR} WHERE g = 8 / n) ORDER BY 1;
+        SELECT n = 0 OR EXISTS (SELECT FROM {FOUR} WHERE nullif(g, 1) IS NOT DISTINCT FROM 8 / n),
+          n = 0 OR EXISTS (SELECT FROM {FOUR} WHERE g = 8 / n AND g > 3 OR g / n > 3) FROM {SOME_ZEROS} ORDER BY n;
         SELECT n = 0 OR 3 IN (SELECT g / n FROM {FOUR}), n <> 0 AND 4 / n NOT IN (SELECT g FROM {FOUR} WHERE g > n)
           FROM {SOME_ZEROS} ORDER BY n;
         SELECT n > 1 OR (SELECT g FROM {FOUR} WHERE g <= n) = 1 FROM {SOME_ZEROS} ORDER BY n;
@@ -379,6 +381,14 @@ def test_a_subquery_that_a_row_needs_still_fails(both):
             assert outcome.sqlstate == state
 
 
+@pytest.mark.parametrize("tie", ["b.i IS NOT DISTINCT FROM a.i + 1", "b.i + 1 = a.i AND b.n > 2 OR b.i + 1 = a.i AND b.n < 1"])
+def test_a_guard_leaves_a_join_its_key(both, tie):
+    sql = f"SELECT count(*) FROM many a WHERE n > 5 OR EXISTS (SELECT FROM many b WHERE {tie})"
+    plan = str(both[0].execute(f"EXPLAIN {sql}").fetchall())
+    assert "HashJoin" in plan and "NestedLoop" not in plan
+    assert not differences(both, sql.replace("many", "(SELECT * FROM many WHERE i < 300)"))
+
+
 def test_too_many_scans_are_over_the_limit_as_written_and_unsupported_by_expansion(both):
     def every(times):
         return " UNION ALL ".join(["SELECT faults FROM health"] * times)
@@ -397,8 +407,12 @@ def test_too_many_scans_are_over_the_limit_as_written_and_unsupported_by_expansi
             FROM power) x WHERE time > since AND time > '2026-10-22' UNION ALL SELECT 'none' FROM generate_series(1, 1))""",
         """unit IN (SELECT coalesce(a, 4) FROM (SELECT faults AS a, faults AS b FROM health) x
             WHERE a NOT IN (1, 2, 3, 4) OR b NOT IN (5, 6, 7, 8) UNION ALL SELECT 0 FROM generate_series(1, 1))""",
+        "unit = 1 OR (SELECT avg(faults * 2) FROM health WHERE faults = unit) > 5",
+        """(SELECT count(*) FROM health WHERE faults = unit) = 1
+            AND (SELECT sum(faults) / 2 FROM health WHERE faults = unit) > 0""",
+        "unit = 2 OR (SELECT max(6 / (faults - 2)) FROM health WHERE faults = unit) > 0",
     ],
-    ids=["offset", "strict_bound", "null_bound", "null_in_lists"],
+    ids=["offset", "strict_bound", "null_bound", "null_in_lists", "behind_or", "behind_and", "guarded"],
 )
 def test_a_delete_removes_the_rows_that_it_names(both, condition, request):
     table = f"doomed_{request.node.callspec.id}"

@@ -31,6 +31,12 @@ pub(crate) fn target(plan: &LogicalPlan) -> Result<Arc<dyn TableSource>> {
     }
 }
 
+/// Whether a plan that has not been optimised reads its [`target`] again, for the values that a subquery uses.
+pub(crate) fn reads_target_twice(plan: &LogicalPlan) -> Result<bool> {
+    let target = target(plan)?;
+    Ok(scans(plan)?.iter().filter(|it| Arc::ptr_eq(&it.source, &target)).count() > 1)
+}
+
 /// The rows of `target` that an optimised plan gives, and whether that is exact. If not, they are those that
 /// have one of the combinations of the listed tags which the plan gives, and those have yet to be filled in.
 pub(crate) fn of(plan: &LogicalPlan, target: &Arc<dyn TableSource>) -> Result<(Deletion, bool)> {

@@ -73,6 +73,8 @@ pub(crate) struct Planner<'a> {
     settings: Option<&'a Settings>,
     /// Whether the plan is for a template, and so must not depend on the snapshot's time.
     is_generic: bool,
+    /// Whether the plan will be run, so that subqueries which can fail need guards.
+    pub is_to_run: bool,
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
     one_pass: Cell<bool>,
@@ -93,6 +95,7 @@ impl<'a> Planner<'a> {
             snapshot,
             settings: None,
             is_generic: false,
+            is_to_run: true,
             aliases,
             needs,
             one_pass,
@@ -108,6 +111,11 @@ impl<'a> Planner<'a> {
     /// The same planner, for a text with blanks, whose plan many queries will use.
     pub fn generic(self) -> Self {
         Self { is_generic: true, ..self }
+    }
+
+    /// The same planner, for a plan that is only looked at.
+    pub fn without_guards(self) -> Self {
+        Self { is_to_run: false, ..self }
     }
 
     pub fn is_generic(&self) -> bool {

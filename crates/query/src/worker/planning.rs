@@ -176,8 +176,13 @@ impl Planning<'_> {
 
     async fn plan_deletion(&self, parameters: &[ScalarValue]) -> Result<()> {
         let (tree, types) = (parse(&self.query.text)?, parameters::types_of(parameters));
-        let Planned { plan, snapshot, .. } =
-            self.plan(statement::admit(&tree)?, &types, None).await?;
+        let admitted = statement::admit(&tree)?;
+        let Planned { mut plan, snapshot, .. } = self.plan(admitted, &types, None).await?;
+        // That may be only for a subquery's guard. The query that finds the series keeps its guards.
+        if deletion::reads_target_twice(&plan)? {
+            let planner = self.planner(snapshot.as_ref()).without_guards();
+            plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
+        }
         let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
         let target = deletion::target(&plan)?;
         let execution = Execution {

@@ -281,7 +281,7 @@ impl Binder<'_> {
             let is_outer = |it: &Expr| it.column_refs().iter().all(|it| has_column(&outer, it));
             for condition in domain.restate_all(&conditions, &domain.columns)? {
                 on.push(match &guard {
-                    Some(guard) => behind(guard, &condition, is_outer)?,
+                    Some(guard) => behind(guard, &condition, &is_outer)?,
                     None => condition,
                 });
             }

@@ -67,11 +67,12 @@ pub(super) fn weakened(guard: Expr, usable: impl Fn(&Expr) -> bool) -> Option<Ex
 }
 
 /// A join's condition, whose calls are made only for the rows that meet a guard. `is_outer` says whether
-/// a part of it uses only those rows. An equality stays one, so that it can be the join's key.
+/// a part of it uses only those rows. An equality stays one, so that it can be the join's key, as it can
+/// also if every branch of an `OR` has it.
 pub(super) fn behind(
     guard: &Expr,
     condition: &Expr,
-    is_outer: impl Fn(&Expr) -> bool,
+    is_outer: &impl Fn(&Expr) -> bool,
 ) -> Result<Expr> {
     let is_mixed = |side: &Expr| {
         can_fail(side)
@@ -80,14 +81,19 @@ pub(super) fn behind(
     };
     match condition {
         _ if !can_fail(condition) => Ok(condition.clone()),
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
-            if is_outer(left) != is_outer(right) && !is_mixed(left) && !is_mixed(right) =>
-        {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+            Ok(binary_expr(behind(guard, left, is_outer)?, *op, behind(guard, right, is_outer)?))
+        }
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: op @ (Operator::Eq | Operator::IsNotDistinctFrom),
+            right,
+        }) if is_outer(left) != is_outer(right) && !is_mixed(left) && !is_mixed(right) => {
             let side = |side: &Expr| match can_fail(side) && is_outer(side) {
                 true => when(guard.clone(), side.clone()).end(),
                 false => Ok(side.clone()),
             };
-            Ok(side(left)?.eq(side(right)?))
+            Ok(binary_expr(side(left)?, *op, side(right)?))
         }
         _ => only_if(guard.clone(), condition.clone()),
     }

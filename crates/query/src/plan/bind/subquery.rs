@@ -156,7 +156,8 @@ impl Binder<'_> {
             _ => return Err(foreign("subquery")),
         };
         let (expr, name) = (if is_negated { !expr } else { expr }, self.subquery_name.clone());
-        let (can_fail, level) = (self.typer.risks() > risks, self.level());
+        let can_fail = self.planner.is_to_run && self.typer.risks() > risks;
+        let level = self.level();
         level.subqueries[earlier..].iter_mut().for_each(|it| it.can_fail = can_fail);
         let counts_rows = level.subqueries[earlier..].iter().any(Subquery::counts_rows);
         match known {
