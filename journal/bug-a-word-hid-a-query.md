@@ -25,3 +25,5 @@ A secret that is written as a number, or in a query with no sign at all, cannot 
 
 **Review.** Another independent review tried dollar quotes, escapes, continued strings, `FILTER`, `WINDOW`, `VALUES`, and deletions with the word in a comment or an alias. Those held. A password is still listed if the query
 also has it in a `WHERE` condition without the word, as the documents say, or if the word is itself built from pieces beyond what is kept of a long query. No rule about text can find every such piece.
+
+**Review.** A further independent review reproduced both of those cases. They are open, and `test_a_password_is_not_listed_wherever_a_query_that_builds_a_statement_has_it` is expected to fail.

@@ -12,3 +12,6 @@ started over 8,028 times in 90 s. With a damaged `apart` it asked to start afres
 **The test.** `test_a_bad_file_that_few_disks_have_costs_one_rebuild`.
 
 **The cost.** None.
+
+**Review.** An independent review failed the reads of `format`, `apart` and `retired` on all three nodes at once, the first two for 20 s. All rows were served afterwards. A `format` file of an older or newer version was refused, and no
+file was changed. With `format` damaged on all three, they retired their disks, set nothing aside and waited. It did not get as far as a recovery from that, since `recover --trust-disk` does not know the format for rehearsals.

@@ -12,3 +12,5 @@ The leader waited for that turn with an empty buffer, so it never counted as stu
 **The test.** `test_a_leader_that_waits_for_the_turn_of_a_stuck_replica_holds_up_no_writes`, in `tests/test_failing_log.py`.
 
 **The cost.** None. Large writes to such a partition still stall for 5 s, as they do for a leader whose own flush hangs.
+
+**Review.** Another independent review read the fix, and ran `trefoil import` of 256 MB into three shards while one node's flushes hung. It found nothing there, but [a restore waited](bug-hung-disk-holds-up-a-restore.md).

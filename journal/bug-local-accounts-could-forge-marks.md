@@ -14,3 +14,5 @@ and otherwise the node runs without one. Either way the start counts as a reboot
 
 **The cost.** Another account can still take those names first, as it can take the node's ports. Each restart then counts as a reboot, and a node with an empty disk and no `join` list exits and names the file.
 A `mark_dir` of the node's own prevents that.
+
+**Review.** An independent review killed and restarted a lone node as root, and as another user with the umasks 000, 002 and 077. Each start kept its mark, and none warned of another account. It tried no container.

@@ -11,3 +11,5 @@ An independent review met it once in about thirty starts of a cluster that rehea
 **The test.** `test_a_new_cluster_has_that_format_although_nodes_join_while_its_founder_prepares`.
 
 **The cost.** If a node of the old release joins just then, the founder serves clients 10 s later.
+
+**Review.** Another independent review read the fix, and found nothing.

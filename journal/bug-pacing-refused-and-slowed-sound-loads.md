@@ -13,3 +13,6 @@ and for 1 s at most, which includes what they wait for a straggler's log.
 **The tests.** `test_a_large_write_waits_for_slow_followers_for_as_long_as_they_move` in `tests/test_backlogs.py`, and the unit test `a_write_gives_a_straggler_a_second_at_most_and_one_that_is_stuck_nothing`.
 
 **The cost.** A write may wait for as long as a majority takes to catch up, and crosses the network again every 10 s. A straggler gets less time from writes of over 40 MB.
+
+**Review.** Another independent review ran an import and a restore while two nodes flushed slowly, and both gave the right rows. It read that a write keeps its id and its doubt when it is sent again, so that it is neither
+applied twice nor called refused once it may have been saved. It found that the fix lets [a write outlive its statement](bug-write-is-sent-again-after-a-cancel.md).

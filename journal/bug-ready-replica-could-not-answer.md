@@ -14,3 +14,9 @@ A replica says so itself if it needs a checkpoint, or has stopped applying for w
 
 **Review.** An independent review paused a follower whose log had no room, while the others wrote. It copied a peer, was called `ready`, and answered with all rows. That is right, but the test of a full log had not allowed for it,
 and failed once in five runs. It now accepts a replica that has every row.
+
+**Review.** Another independent review checked that change. The old test was wrong, but the new one could end without ever seeing `catching_up`. It now writes another hundred times if the replica has copied every row, and must see it.
+On the code before the fix, the first test and its first replacement each failed six runs of eight, and the present one, when it still wrote only once more, seven.
+
+**Still open.** That review found that a follower whose log has had no room for only a few writes stays `ready`, although it cannot answer, and `system.problems` was empty. Its leader calls it lagging only once it lacks many entries, and
+its own report did not make up for that. `test_a_replica_whose_log_has_had_no_room_for_one_write_is_not_ready` is expected to fail. No fix has been tried.

@@ -291,14 +291,26 @@ def test_a_replica_whose_log_has_had_no_room_is_not_ready_until_it_can_answer(un
     cluster.settle()
     full = cluster.node(3)
     reported = lambda: next(it for it in cluster.replicas() if it.node == full.number)
-    with fsyncs.failing(f"{full.data}/log/*.raftlog", "write", errno.ENOSPC):
-        for second in range(1, 100):
+    seconds = 100
+
+    def write(each):
+        for second in each:
             eventually(lambda: readings.copy(cluster, grid(range(second, second + 1))))
-        # It needs no log to copy a peer, and may have done so after the last write.
-        is_truthful = lambda it: it.state == "catching_up" or it.rows == len(list(grid(100)))
-        wait_until(lambda: is_truthful(reported()), "it is not called ready while it lacks rows")
+
+    def is_called_catching_up():
+        nonlocal seconds
+        replica = reported()
+        # It needs no log to copy a peer. If it has done so since the last write, it must fall behind again.
+        if replica.state == "ready" and replica.rows == len(grid(seconds)):
+            write(range(seconds, seconds + 100))
+            seconds += 100
+        return replica.state == "catching_up"
+
+    with fsyncs.failing(f"{full.data}/log/*.raftlog", "write", errno.ENOSPC):
+        write(range(1, seconds))
+        wait_until(is_called_catching_up, "it is not called ready")
     wait_until(lambda: reported().state == "ready", "it is ready")
-    assert eventually(lambda: readings.read(cluster, layout=reported().layout)) == sorted(grid(100))
+    assert eventually(lambda: readings.read(cluster, layout=reported().layout)) == sorted(grid(seconds))
 
 
 @pytest.mark.parametrize("nodes", [1, 3])
