@@ -18,3 +18,8 @@ The simulation of recoveries again has no operator who empties a node that waits
 `test_an_undeclared_rehearsal_where_a_member_used_to_be_leaves_a_stopped_cluster_alone`.
 
 **Cost.** One message between nodes has changed. A real restore that has only such an address looks the same, so old machines may serve beside it, as they do when they reach no restored node.
+
+**Review.** A second independent review rehearsed without the flag, with one copy and with all, at new addresses and at a member's, with a list of only the copies and with the real one, beside a running cluster and a stopped one.
+It ran each case also on a build from before nodes could dispute a restore. No running cluster was harmed, and no node gave way that had not done so before. A stopped cluster now waits if a copy is at a member's address. It used to
+serve if all nodes were copied, and to give way if one was. With the real list at a member's address it still gives way, which
+`test_an_undeclared_rehearsal_whose_join_list_names_real_nodes_leaves_alone_one_that_it_names_as_lost` shows as an expected failure. The rules for removed machines and for addresses that a member has left were only read.

@@ -21,3 +21,8 @@ The test is `test_a_recovery_does_not_take_a_forked_catalog_from_a_node_that_fol
 **A replica that had been replaced.** A node keeps such a replica if its successors lack writes that it has, and `status` names it. A later recovery took it for one that was merely far behind, and deleted it. A former
 replica on a disk that was not restored is now set aside, unless the chosen log shows that it has all of it. `test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_writes` shows it. So a node that was away
 while its replicas were rebuilt, and returns just for a recovery, may be left with a folder `former-*` that it did not need.
+
+**A fork of which no voter has heard.** A second independent review stopped the given-up voters before the holder of the other side came back. The recovery then took the catalog of the node with no vote, which lacked the
+holder's table. It took that table for a dropped one, and deleted the last replica of its saved rows. One history gives each id once, so a recovery is now also refused if two committed catalogs of one epoch have given an id
+to different tables or partitions. Where the ids show nothing, as after a purge, a replica that its own node still lists is set aside unless a voter's log reaches the chosen catalog. That can leave a folder `former-*` that
+was not needed. The test is `test_a_recovery_deletes_no_rows_for_a_forked_catalog_of_which_no_voter_has_heard`. Two sides that gave the same id to the same window of the same table were not tried.

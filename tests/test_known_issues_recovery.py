@@ -12,6 +12,7 @@ from test_rehearsals import (
     WAITS,
     rehearse_alone,
     restore_with_one_address_reused,
+    start_emptied,
     start_until_it_has_met_a_copy,
     start_with_first_node_removed,
 )
@@ -71,3 +72,37 @@ def test_an_undeclared_rehearsal_at_most_voters_addresses_leaves_alone_a_node_th
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: "without this disk" in first.log(), "it has given way")
         raise Disturbed("the original has retired its disk")
+
+
+@pytest.mark.xfail(strict=True, raises=Disturbed, reason="it is just what a real restore looks like")
+def test_an_undeclared_rehearsal_whose_join_list_names_real_nodes_leaves_alone_one_that_it_names_as_lost(up, unstarted):
+    original, _ = start_with_rows(up, 3)
+    until_whole(original)
+    stop_and_copy(original, original.nodes)
+    first, second, away = original.nodes
+    [copy] = unstarted(1).nodes
+    copy.port, copy.peer_port = away.port, away.peer_port
+    start_copy(copy, away.dir / "copy", [node.peer_port for node in original.nodes])
+    until_listening(copy)
+    recover(copy, first, second)
+    eventually(lambda: copy.value("SELECT trefoil_snapshot()"))
+
+    start_until_it_has_met_a_copy(original, first)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: "without this disk" in first.log(), "it has given way")
+        raise Disturbed("the original has retired its disk")
+
+
+@pytest.mark.xfail(strict=True, raises=Disturbed, reason="it is just what a real restore looks like")
+def test_an_emptied_node_does_not_join_an_undeclared_rehearsal_while_its_other_seeds_are_down(up, unstarted):
+    original, _ = start_with_rows(up, 3)
+    until_whole(original)
+    stop_and_copy(original, original.nodes)
+    away, _, emptied = original.nodes
+    copy = rehearse_alone(unstarted, original, away, away)
+    eventually(lambda: copy.value("SELECT trefoil_snapshot()"))
+
+    log = start_emptied(original, emptied)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: "joined as node" in log(), "it has joined the only seed that is up")
+        raise Disturbed("the emptied node has joined the copy")

@@ -686,8 +686,8 @@ def test_a_recovery_does_not_choose_between_two_sides_of_a_fork_that_are_both_le
     assert eventually(lambda: readings.read(holder)) == sorted(readings.grid(10))
 
 
-def test_a_recovery_does_not_take_a_forked_catalog_from_a_node_that_followed_the_side_that_is_given_up(up):
-    cluster = up(nodes=4)
+def fork_the_catalog(cluster, one_side=lambda holder: None, other_side=lambda follower: None):
+    """Leaves the holder of the table `kept` down, and the others, of which one has no vote, running without it."""
     until_whole(cluster)
     forgetful, holder, ignorant, follower = voters_first(cluster)
     create = lambda node, name: eventually(
@@ -700,15 +700,23 @@ def test_a_recovery_does_not_take_a_forked_catalog_from_a_node_that_followed_the
     go_back = take_snapshot(forgetful, with_mark=True)
     for name in ("kept", "kept_too", "kept_last"):
         create(holder, name)
+    one_side(holder)
     eventually(lambda: holder.sql("CHECKPOINT"))
     wait_until(lambda: b"kept_last" in (holder.data / "catalog").read_bytes(), "the holder has saved its tables")
     cluster.kill([forgetful, holder])
     go_back()
     for node in (forgetful, ignorant, follower):
         node.start()
+    other_side(follower)
     for number in range(10):
         create(follower, f"given_up_{number}")
     wait_until(lambda: b"given_up_9" in (follower.data / "catalog").read_bytes(), "it has saved the other side's")
+    return forgetful, holder, ignorant, follower
+
+
+def test_a_recovery_does_not_take_a_forked_catalog_from_a_node_that_followed_the_side_that_is_given_up(up):
+    cluster = up(nodes=4)
+    forgetful, holder, ignorant, follower = fork_the_catalog(cluster)
     holder.start()
     wait_until(lambda: "the group has forked" in holder.log(), "the holder has heard of the fork")
 
@@ -718,6 +726,37 @@ def test_a_recovery_does_not_take_a_forked_catalog_from_a_node_that_followed_the
     follower.kill()
     recover(holder, forgetful, ignorant, follower)
     assert eventually(lambda: holder.value("SELECT count(*) FROM kept")) == 0
+
+
+@pytest.mark.parametrize("same_ids", ["are in use", "have been purged"])
+def test_a_recovery_deletes_no_rows_for_a_forked_catalog_of_which_no_voter_has_heard(up, same_ids):
+    cluster = up(nodes=4)
+    until_whole(cluster)
+    # So the partition is placed on the voters, two of which are up.
+    trefoil("drain", voters_first(cluster)[-1].number, "--url", cluster.url)
+    insert = lambda holder: eventually(lambda: holder.sql("INSERT INTO kept VALUES ('2020-01-01')"))
+
+    def use_up_ids(follower):
+        if same_ids == "have been purged":
+            for number in range(1, 7):
+                eventually(lambda: follower.sql(f"INSERT INTO common VALUES ('202{number}-01-01')"))
+            eventually(lambda: follower.sql("DROP TABLE IF EXISTS common"))
+            eventually(lambda: follower.sql("PURGE TRASH"))
+
+    forgetful, holder, ignorant, follower = fork_the_catalog(cluster, insert, use_up_ids)
+    cluster.kill([forgetful, ignorant])
+    holder.start()
+    until_listening(holder)
+
+    outcome = recover(holder, forgetful, ignorant, check=False)
+    if same_ids == "are in use":
+        assert "may be on different sides" in outcome.stderr, outcome.stdout
+        follower.kill()
+        recover(holder, forgetful, ignorant, follower)
+        assert eventually(lambda: holder.value("SELECT count(*) FROM kept")) == 1
+    else:
+        assert f"node {holder.number} sets aside a replica" in outcome.stdout, outcome.stdout + outcome.stderr
+        wait_until(lambda: list(holder.data.glob("former-*")), "the holder has kept its replica")
 
 
 def test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_writes(up):

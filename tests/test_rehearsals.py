@@ -221,3 +221,47 @@ def test_an_emptied_node_does_not_join_a_rehearsal_that_is_first_on_its_list(up,
         for node in others:
             node.start()
     assert eventually(lambda: readings.read(emptied)) == sorted(rows)
+
+
+def start_emptied(cluster, node):
+    """Returns a function that gives all that it has logged since."""
+    shutil.rmtree(node.data)
+    earlier = len(node.log())
+    cluster.processes.append(spawn("node", "--config", node.dir / "config.toml", output=node.dir / "log"))
+    return lambda: node.log()[earlier:]
+
+
+def test_an_emptied_node_does_not_join_a_declared_rehearsal_while_its_other_seeds_are_not_ready(up, unstarted):
+    original, _ = start_with_rows(up, 3)
+    until_whole(original)
+    stop_and_copy(original, original.nodes)
+    away, restored, emptied = original.nodes
+    copy = rehearse_alone(unstarted, original, away, away, "--rehearsal")
+    eventually(lambda: copy.value("SELECT trefoil_snapshot()"))
+    restore(restored)
+    restored.start()
+    until_listening(restored)
+
+    log = start_emptied(original, emptied)
+    has_asked = lambda: re.search("to admit this node|joined as node", log())
+    assert wait_until(has_asked, "it has asked the copy")[0] == "to admit this node"
+
+
+def test_an_emptied_node_joins_its_restored_cluster_although_another_is_later_on_its_list(up):
+    # Without a majority it cannot admit the node, even if the restored cluster should be slow to.
+    other = up(3)
+    until_whole(other)
+    other.kill(other.nodes[1:])
+    cluster, rows = start_with_rows(up, 3)
+    until_whole(cluster)
+    stop_and_copy(cluster, cluster.nodes)
+    restored, emptied, away = cluster.nodes
+    restore(restored)
+    restored.start()
+    until_listening(restored)
+    recover(restored, emptied, away)
+
+    shutil.rmtree(emptied.data)
+    seeds = f"127.0.0.1:{restored.peer_port},127.0.0.1:{other.node(1).peer_port}"
+    emptied.start("--config", emptied.dir / "config.toml", "--join", seeds)
+    assert eventually(lambda: readings.read(emptied)) == sorted(rows)

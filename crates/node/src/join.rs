@@ -8,6 +8,7 @@
 //! none. So it must also hear from the peers that it [knew](crate::acquaintances) before. And a cluster
 //! keeps calling on a node that it is missing, so whoever calls counts as a seed too.
 
+use std::iter::zip;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -212,14 +213,21 @@ pub(crate) async fn find_cluster(
             obstacles.push(obstacle);
         }
         let epochs = join_all(others.iter().map(|answer| epoch_of(answer, tls))).await;
-        let is_any_silent = others.iter().any(|(_, answer)| answer.is_err());
-        let is_barred = |epoch: &Epoch| may_be_copies(epoch, &epochs, is_any_silent);
+        let clusters = Vec::from_iter(others.iter().map(|(_, it)| it.as_ref().ok()?.cluster));
+        // One that is starting, or waiting for a recovery, names its cluster but no epoch.
+        let is_any_silent = others.iter().any(|(_, answer)| answer.is_err())
+            || zip(&clusters, &epochs).any(|(cluster, epoch)| cluster.is_some() && epoch.is_none());
+        let is_barred = |cluster, epoch: &Epoch| {
+            let related = zip(&clusters, &epochs).filter(|(it, _)| **it == Some(cluster));
+            may_be_copies(epoch, &Vec::from_iter(related.map(|it| it.1.clone())), is_any_silent)
+        };
         for ((seed, answer), epoch) in others.into_iter().zip(&epochs) {
             let outcome = match answer.map(|answer| answer.cluster) {
-                Ok(Some(_)) if epoch.as_ref().is_some_and(is_barred) => Err(ErrorKind::Unavailable
-                    .error(
+                Ok(Some(cluster)) if epoch.as_ref().is_some_and(|it| is_barred(cluster, it)) => {
+                    Err(ErrorKind::Unavailable.error(
                         "it was restored from copies, and other seeds are not part of that cluster",
-                    )),
+                    ))
+                }
                 Ok(Some(cluster)) => apply(&seed, cluster, (applicant, past), tls).await,
                 Ok(None) => Err(ErrorKind::Unavailable.error("it has no cluster yet")),
                 Err(error) => Err(ErrorKind::Unavailable.error(error.to_string())),

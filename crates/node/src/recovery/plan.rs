@@ -330,11 +330,21 @@ fn left_out(
     all: &[Holdings],
     holders: &Holders,
 ) -> BTreeSet<(NodeId, PartitionId)> {
+    // A later catalog that no voter's log vouches for may be from the other side of a fork.
+    let version = latest_catalog(all).version;
+    let is_vouched_for = all.iter().any(|it| {
+        let head = it.tentative.as_ref().unwrap_or(&it.catalog);
+        it.catalog_log.last().index > LogIndex::default()
+            && (head.epoch == catalog.epoch && head.version >= version)
+    });
     let is_covered = |node: &Holdings, id: &PartitionId, own: &Holding| match holders.get(id) {
         Some(holders) => own.log.can_follow(&holders[0].1.log) && own.end() <= holders[0].1.end(),
         // It has expired, or been dropped.
         None => {
-            !known.contains(id) && id.0 <= catalog.last_id && node.catalog.epoch == catalog.epoch
+            !known.contains(id)
+                && id.0 <= catalog.last_id
+                && node.catalog.epoch == catalog.epoch
+                && (is_vouched_for || node.catalog.partitions().all(|it| it.id != *id))
         }
     };
     let replicas = all.iter().flat_map(|node| node.replicas.iter().map(move |it| (node, it)));
