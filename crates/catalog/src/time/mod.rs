@@ -134,9 +134,11 @@ impl Timekeeping {
         stamp.0.saturating_add(holding.map_or(0, |&(_, offset)| offset))
     }
 
-    /// The time that retention goes by.
+    /// The time that retention goes by. What is unconfirmed is a part of the latest offset, which an
+    /// earlier stamp may not have.
     pub fn for_retention(&self, stamp: Stamp) -> i64 {
-        self.at(stamp).saturating_sub(self.unconfirmed().as_micros() as i64)
+        let believed = self.offset().saturating_sub(self.unconfirmed().as_micros() as i64);
+        self.at(stamp).min(stamp.0.saturating_add(believed))
     }
 
     /// How far retention is behind the time, until an operator confirms an outage.

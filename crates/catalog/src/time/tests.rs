@@ -154,3 +154,19 @@ fn no_minority_of_wild_clocks_moves_the_time_however_many_voters_there_are() {
         assert_eq!(correction, Correction::Adjust(0), "{errors:?}");
     }
 }
+
+/// A write's stamp can be older than the catalog that it is checked against.
+#[test]
+fn a_stamp_from_just_before_the_time_changes_puts_retention_no_further_ahead() {
+    let mut leader = Leader::of_three();
+    leader.restart_after(0, &[1000 * DAY; 3]);
+    let (stamp, believed) = (leader.running, leader.time.for_retention(leader.running));
+    leader.run(1, &[0; 3]);
+    assert_eq!(leader.errors(), [0; 3]);
+    assert!(leader.time.for_retention(stamp) <= believed, "the wrong time is believed");
+
+    let stamp = leader.running;
+    leader.run(1, &[0; 3]);
+    leader.accept(1000 * DAY);
+    assert_eq!(leader.time.for_retention(stamp), leader.time.at(stamp));
+}
