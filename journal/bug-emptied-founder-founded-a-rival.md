@@ -38,3 +38,4 @@ The same review read the argument about the first start, and found no hole. Only
 That is still open, since its cluster cannot tell it from a stranger while it applies with its port closed. `test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_name_for_its_address` is expected to fail.
 The review also read that the audit log keeps only its newest events, so that many thousands of new addresses would push out every statement, and a cluster with rows would count as empty. Tables and users now count again too
 (`a_cluster_with_a_table_is_not_empty_although_its_audit_log_no_longer_tells_of_it`).
+Another independent review saw that test fail with the fix switched off, and read that tables in the trash count too.

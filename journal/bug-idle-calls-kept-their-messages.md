@@ -20,3 +20,5 @@ Keeping a batch in the share `messages` while it waits for `loads` would have be
 **Review.** An independent review read the meter. It ran 100 uploads on one connection and 24 on their own, and reset uploads with three codes, of which none saved a row. It then had 1,500 calls use their allowances at once.
 Statements of 120 kB, which were free, took a node of 512 MiB to 620 MiB. A command and a schema of 16 to 128 KiB now have a pool of their own, for about 150 of the longest on that node
 (`test_idle_updates_with_long_statements_have_one_limit_for_the_node`). It also found that [large updates waited for one another](bug-large-updates-waited-for-one-another.md).
+
+Another independent review ran 170 updates with statements of 120 kB that timed out, 170 that failed and 170 that ended well. The pool then still had room for 140 at once.

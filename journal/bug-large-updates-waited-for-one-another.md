@@ -10,3 +10,6 @@ Another had the overdraft of parameters, and waited for room for its rows.
 **The test.** `test_an_update_with_large_parameters_does_not_wait_for_the_memory_of_loads`, which fails without the fix.
 
 **The cost.** One more batch of rows can be in a node's memory. After its first 8 MiB, such an update may be saved in smaller batches.
+
+**Review.** Another independent review ran four updates of 12 to 24 MB beside a `COPY` on a node of 512 MiB, three times: in one message, in uneven ones, in many small ones and with a dictionary. None was refused, and every count was right.
+It read that each call has its own session, so rows that were covered leave nothing behind.

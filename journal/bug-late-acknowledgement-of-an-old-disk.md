@@ -13,3 +13,7 @@ The simulation again accepts only the one proof.
 **The test.** `an_acknowledgement_that_arrives_after_its_disk_has_gone_back_commits_nothing`, in the log's simulation, fails without the fix.
 
 **The cost.** Just after a node's restart, one of its answers may be ignored, and its leader then waits for one more heartbeat.
+
+**Review.** Another independent review read the other messages. Answers to heartbeats and fences speak only of the moment at which they were sent, a pre-vote promises nothing, and surveys and receipts carry a number of the start that asked.
+It read that acknowledgements count again after one exchange of packets, also after a forced recovery, with reordered packets and with a full disk. It ran 4,000 new seeds of the log's storms and of its upheavals with marks, 1,000 of four other kinds,
+and 100 to 200 of four kinds of the nodes' simulation, all without a failure. It found that [a leader's own copy](bug-leader-went-back-to-before-its-last-write.md) counts without its mark.

@@ -20,3 +20,7 @@ A large load into a cluster without a majority is refused later on a small node,
 **Review.** An independent review read the allocator and found it sound. Queries with limits, offsets and lengths in the billions behaved as before it. It only read the turns at the log: the thread that votes never waits for one,
 and a read goes on in place if no thread can be had. On a node of under 1.3 GiB, one read that hangs holds up the others that need the disk.
 The test's six loads peaked at 320 to 410 MiB, and at 650 to 740 MiB without the fix. Three dozen peaked at 470 MiB.
+
+Another independent review made one read hang on real nodes of 512 MiB. raft-engine holds its group's lock while it reads, so the node's log stops at that group's next write, whatever the turns. It is then a disk that hangs:
+one node alone took no more writes, and three went round it, with one stall of 4 s. But while that group is quiet, the node would look sound and be unable to apply entries that it has to read back, the catalog's among them. That was read, and not seen.
+A read now loses its turn after 5 s (`a_read_that_hangs_keeps_the_only_turn_for_a_while_but_not_for_ever`). It costs one more batch in memory for each read that takes so long.

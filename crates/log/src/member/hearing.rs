@@ -64,7 +64,7 @@ impl Member {
                 context.lineage.note_vouched(member, mark);
             }
         }
-        if !self.screen(&mut message, context) {
+        if !self.screen(&mut message, context) || self.is_wary_of(&message, context) {
             return Ok(());
         }
         if message.msg_type == MsgAppend && is_current && !self.fits(&message, context) {

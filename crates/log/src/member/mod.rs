@@ -31,6 +31,7 @@ use trefoil_model::{
 
 pub(crate) use self::fork::Fork;
 use self::sleep::Sleep;
+use self::starting::Wariness;
 use crate::cache::Cache;
 use crate::detector::Detector;
 use crate::disk::{Ballot, Update};
@@ -90,6 +91,7 @@ pub(crate) struct Member {
     doubt: Option<Doubt>,
     passed_over: Option<NodeId>,
     is_calling_roll: bool,
+    wariness: Option<Wariness>,
     /// What it waits for, if it is a sole voter that is held.
     hold: Option<String>,
     /// Peers in doubt that get a report once all is on disk, each with its nonce.
@@ -155,6 +157,7 @@ impl Member {
             doubt: is_in_doubt.then(|| Doubt::new(context.rng.random())),
             passed_over: None,
             is_calling_roll: false,
+            wariness: None,
             hold: None,
             surveyors: BTreeMap::new(),
             sleep: Sleep::default(),

@@ -129,6 +129,32 @@ fn an_acknowledgement_that_arrives_after_its_disk_has_gone_back_commits_nothing(
     assert!(has_happened.into_inner());
 }
 
+/// A leader sends an entry before it has saved it, and counts its own copy before any peer has that
+/// batch's mark. All three voters are up when it returns.
+#[test]
+fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_others_are_up() {
+    for seed in 0..50 {
+        let weather = Weather { has_steward: true, peers_remember: true, ..Weather::fair() };
+        let mut world = World::new(seed, weather);
+        world.run_for(2 * SECOND).unwrap();
+        let leader = world.leader(THREE).unwrap();
+        let [holder, ignorant] = [1, 2].map(|step| (leader + step) % 3);
+        let last = |it: &World, node: usize| it.nodes[node].disk.group(THREE).unwrap().last;
+        world.cut(leader, ignorant, FOR_EVER);
+        let is_ahead = |it: &World| last(it, holder) > last(it, leader).max(last(it, ignorant));
+        if !world.run_until(ms(300), is_ahead).unwrap() {
+            continue;
+        }
+        world.nodes[leader].back_up();
+        world.cut_until[leader] = [FOR_EVER; NODES];
+        world.run_for(ms(10)).unwrap();
+        world.resume(leader);
+        world.cut_until = Default::default();
+        world.run_for(2 * SECOND).unwrap();
+        world.checker.finish().unwrap();
+    }
+}
+
 #[test]
 fn a_founder_whose_disk_is_from_when_it_was_alone_is_given_away_while_it_is_held() {
     on_all_cores(0..50, |seed| {
