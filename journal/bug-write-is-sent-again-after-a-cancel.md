@@ -1,12 +1,14 @@
 # A write is sent again after its statement was cancelled
 
-This is open. An independent review found it in [the fix for slow followers](bug-pacing-refused-and-slowed-sound-loads.md).
+An independent review found it in [the fix for slow followers](bug-pacing-refused-and-slowed-sound-loads.md).
 
-**How it shows.** While both followers flushed slowly, a write of 6 MB timed out after 3 s with `40003`. A small correction of one of its rows was then saved. About 20 s later the write landed, and replaced the correction.
+**How it showed.** While both followers flushed slowly, a write of 6 MB timed out after 3 s with `40003`. A small correction of one of its rows was then saved. About 20 s later the write landed, and replaced the correction.
 Before that fix the leader refused it after 10 s, and it never landed. An unknown outcome allows a late write, but a cancel is to stop a statement's work.
 
-**The cause.** A write is sent by a task of its own, which does not hear that its statement has ended. That task now sends it again for as long as the majority moves.
+**The cause.** A write is sent by a task of its own, which does not hear that its statement has ended. That task had come to send it again for as long as the majority moves.
 
-**What would fix it.** The task should send a write again only while its statement waits for it. No fix has been tried.
+**The fix.** The task is told when its statement ends, and from then on sends no write again that a leader has turned down. The call that is under way may still be accepted, for up to 10 s, as before.
 
-**The test.** `test_a_write_that_waits_for_slow_followers_is_not_sent_again_after_its_statement_has_timed_out` is expected to fail.
+**The test.** `test_a_write_that_waits_for_slow_followers_is_not_sent_again_after_its_statement_has_timed_out`. It shows nothing in a run in which the lead moves, or the write is accepted early, so without the fix it failed only one run of three.
+
+**The cost.** None.

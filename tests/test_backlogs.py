@@ -1,5 +1,6 @@
 """Writers go at the pace of a majority's stores, however well their writes compress."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -87,6 +88,33 @@ def test_a_large_write_waits_for_slow_followers_for_as_long_as_they_move(unstart
             with fsyncs.hanging(f"*/node-[!{leader}]/*.segment", times=FOR_EVER - step):
                 time.sleep(1)
         writing.result()
+
+
+def test_a_write_that_waits_for_slow_followers_is_not_sent_again_after_its_statement_has_timed_out(unstarted, fsyncs):
+    cluster = unstarted(buffer="16KiB").start(fsyncs.env)
+    one_partition(cluster)
+    leaders = lambda: [it.node for it in cluster.replicas("t") if it.leader]
+    leader = wait_until(leaders, "it has a leader")[0]
+    # Each new rule lets go the flushes that the last one held.
+    slowly = lambda step: fsyncs.hanging(f"*/node-[!{leader}]/*.segment", times=FOR_EVER - step)
+    is_saved = lambda: eventually(lambda: cluster.value("SELECT count(*) FROM t WHERE k = -1"))
+    owed = lambda: sorted((it.committed_index or 0) - (it.applied_index or 0) for it in cluster.replicas("t"))[1]
+    rows = f"SELECT to_timestamp(1780272000 + g), -1, g || repeat('x', {NOTE_BYTES}) FROM generate_series(1, 300) g"
+    with ThreadPoolExecutor(6) as pool:
+        with slowly(0), contextlib.suppress(psycopg.OperationalError), cluster.connect() as connection:
+            for version in range(6):
+                pool.submit(overwrite, cluster, version, 3 * ROWS)
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: owed() >= 4, "the followers are far behind", timeout=5)
+            connection.execute("SET statement_timeout = '2s'")
+            connection.execute(f"INSERT INTO t {rows}")
+        # The call that was under way may be accepted for another 10 s, and for longer if the lead moves.
+        for step in 1, 2, 3:
+            with slowly(step):
+                time.sleep(5)
+                was_saved, has_moved = is_saved(), leaders() != [leader]
+    time.sleep(2)
+    assert was_saved or has_moved or not is_saved()
 
 
 def test_one_replica_that_is_far_behind_stops_no_large_overwrites(unstarted, fsyncs):

@@ -165,8 +165,10 @@ impl Cluster for ClusterHandle {
     }
 
     async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Gathered) -> Result<()> {
-        let (count, write) = (rows.rows(), self.writer.clone());
-        finish(tokio::spawn(counted(count, write.write(snapshot.stamp, table, rows)))).await
+        let (count, abandoned) = (rows.rows(), tokio_util::sync::CancellationToken::new());
+        let _waiting = abandoned.clone().drop_guard();
+        let write = self.writer.clone().write(snapshot.stamp, table, rows, abandoned);
+        finish(tokio::spawn(counted(count, write))).await
     }
 
     async fn count_to_delete(

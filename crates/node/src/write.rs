@@ -12,6 +12,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
 use trefoil_model::{
     Attempt, EncodedRows, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result, Rows,
@@ -51,12 +52,14 @@ impl Writer {
         Arc::new(Self { catalog, leaders, ledger, opening: Default::default() })
     }
 
-    /// Saves rows whose times the table accepts at `stamp`.
+    /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, a write that a
+    /// leader turns down is not sent again, since its client may have gone on to correct those rows.
     pub async fn write(
         self: Arc<Self>,
         stamp: Stamp,
         table: TableId,
         mut rows: Gathered,
+        abandoned: CancellationToken,
     ) -> Result<()> {
         let _room = rows.room.take();
         let entry = self.table(table)?;
@@ -73,10 +76,10 @@ impl Writer {
         };
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
-        let (in_flight, writer) = (&Semaphore::new(most), &self);
+        let (in_flight, writer, abandoned) = (&Semaphore::new(most), &self, &abandoned);
         let save = |write: Write| async move {
             let _room = in_flight.acquire_many(write.rows.size().min(most) as u32).await;
-            writer.clone().save(write, attempt).await
+            writer.clone().save(write, attempt, abandoned).await
         };
         let outcomes = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
         outcome_of_statement(outcomes.collect().await, total, "saved")
@@ -140,6 +143,7 @@ impl Writer {
         self: Arc<Self>,
         write: Write,
         attempt: Option<Attempt>,
+        abandoned: &CancellationToken,
     ) -> Result<usize, Unconfirmed> {
         let Write { partition, count, rows, may_be_repeats } = write;
         let (electorate, is_long) = (Electorate::from(&*partition), is_long(&rows));
@@ -147,7 +151,7 @@ impl Writer {
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let save = Save { partition: partition.id, id, rows, may_be_repeats };
-        let outcome = self.send(&electorate, &save).await;
+        let outcome = self.send(&electorate, &save, abandoned).await;
         self.ledger.lock().settle(own);
         drop(save);
         if outcome.is_ok() && is_long {
@@ -159,11 +163,19 @@ impl Writer {
 
     /// The writes of one large statement can fill a small node's log for a moment, and must not refuse one another.
     /// Nor is a write refused for a backlog that is getting shorter.
-    async fn send(&self, electorate: &Electorate, save: &Save) -> Result<(), Unconfirmed> {
+    async fn send(
+        &self,
+        electorate: &Electorate,
+        save: &Save,
+        abandoned: &CancellationToken,
+    ) -> Result<(), Unconfirmed> {
         let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
         loop {
             let Err(failure) = self.leaders.ask(electorate, save).await else { return Ok(()) };
             maybe_done |= failure.maybe_done;
+            if abandoned.is_cancelled() {
+                return Err(Unconfirmed { maybe_done, ..failure });
+            }
             if failure.error == stores_are_catching_up() {
                 continue;
             }
