@@ -36,3 +36,8 @@ The runs are short and have little history. They had no analysts, so the cost to
 
 A whole run took 5% more CPU, a write waits 0.5 ms longer, and bulk loads cost 6% more. The gain in live rows is not to be believed, since 860ddf4 gave 218 the first time.
 Long answers and backups, which now read all that they share, were not measured. No checked answer was wrong.
+
+## Not measured: 894ef37
+
+A third comparison, of 860ddf4 against 894ef37, gave no figures. The release build of 860ddf4 was stopped at a limit of 12 minutes, which was set too low, and nothing was run.
+What the changes after 0d67edf cost is not known.
