@@ -96,6 +96,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Casts to `"char"` and `name` kept the whole text](bug-casts-to-char-and-name.md)
 - [A column named `user` could not follow its table's name](bug-column-named-user.md)
 - [Conditions on one column were merged wrongly](bug-conditions-merged-wrongly.md)
+- [A current row was refused as too old, just as a wrong time was taken back](bug-current-row-refused-as-time-moved-back.md)
 - [`current_user` was `trefoil` for everyone](bug-current-user.md)
 - [A cursor kept its zone after SET TimeZone](bug-cursor-kept-its-zone.md)
 - [A failed answer passed for a whole one in HTTP/1.0](bug-cut-answer-in-http-1-0.md)
@@ -128,6 +129,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Noting the rows that were sent took gigabytes](bug-hashing-copied-shared-texts.md)
 - [The task that hosts replicas gave up after one error, and waited for one replica](bug-hosting-gives-up-or-waits.md)
 - [A write by HTTP could be saved although its client had hung up](bug-http-write-outran-its-hang-up.md)
+- [One hung disk holds up a restore](bug-hung-disk-holds-up-a-restore.md)
 - [Loads kept long messages that were no longer counted](bug-idle-calls-kept-their-messages.md)
 - [Idle cursors counted as load, and shut out analysts](bug-idle-cursors-counted-as-load.md)
 - [A batch that an import gave up on could replace a later one](bug-import-batch-lands-after-a-later-one.md)
@@ -146,6 +148,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A late request to join cost a running node its disk](bug-late-request-to-join.md)
 - [A leader on a link that is just too quick to have it replaced stalls writes for over 2 s](bug-leader-just-too-near-to-replace.md)
 - [A leader whose flush hung stopped its partition's writes](bug-leader-that-cannot-flush-stops-writes.md)
+- [A leader that went back to just before its last write lost it, although all three nodes were up](bug-leader-went-back-to-before-its-last-write.md)
 - [A leader that waited for its turn refused a load](bug-leader-without-a-turn-refused-loads.md)
 - [Limits in stages were cut to 32 bits](bug-limits-cut-to-32-bits.md)
 - [Two IN lists were joined as if their operand could not be null](bug-lists-joined-without-nulls.md)
@@ -259,6 +262,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [After a rolling drain, a restart of all nodes killed the catalog](bug-voter-took-memory-for-disk.md)
 - [A wait for a stamp was sometimes counted as planning](bug-wait-for-a-stamp-counted-as-planning.md)
 - [What connections kept was in no share, and a stalled one kept others out](bug-what-connections-keep.md)
+- [A write is sent again after its statement was cancelled](bug-write-is-sent-again-after-a-cancel.md)
 - [An acknowledged upload landed in another table](bug-write-to-a-renamed-table.md)
 - [An acknowledged write destroyed its partition, or ended its nodes](bug-writes-larger-than-they-were-sent.md)
 - [A write read a value otherwise than a query](bug-writes-read-values-otherwise.md)
