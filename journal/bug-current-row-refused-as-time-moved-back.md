@@ -12,3 +12,6 @@ Windows expire at the stamp of the change that expires them, which is never olde
 **The test.** `a_stamp_from_just_before_the_time_changes_puts_retention_no_further_ahead`, which was seen to fail without the fix.
 
 **The cost.** None.
+
+**Review.** An independent review read the fix and the callers of `for_retention`. With a stamp older than its catalog, retention now goes by no later a time than either would give. It ran the fault test again with `--all-faults --seed 841` on d321756, once:
+the same 44 faults, 128,920 writes saved, none refused with `22008`, and every promise kept. The moment is short, so one run need not have met it, and the unit test is the better evidence.

@@ -15,3 +15,5 @@ But the test of the frozen node still failed in 3 runs of 45, and that was [a bu
 
 **Later.** A hostile test once failed with `ProcessLookupError`: the harness listed `/proc` by a glob, which fails if any process of the host ends at the wrong moment.
 It now reads each `stat` by itself and passes over those that are gone, for threads too. No assertion has changed.
+
+An independent review read that change. It eases nothing: a process that has gone has no threads, as before, and the test of cancelling now fails if its node has gone.

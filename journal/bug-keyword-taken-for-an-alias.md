@@ -14,3 +14,5 @@
 Now no reserved word and no string is a table's alias, in any statement. The other forms that only Trefoil takes have one plain meaning, and were left: `==`, `[1]`, `int 1`, a bare `SELECT` in `VALUES`, a reserved word as the name in `DROP TABLE`, and `day` and the like as a column's alias without `AS`.
 
 **Still open.** A second round, with seven more statements, found that the parser drops a stray `GLOBAL` or `WITH` after an alias (`test_a_stray_word_after_a_table_is_a_syntax_error`). No fix was attempted.
+
+Another independent review sent 27 statements with quoted, unreserved and reserved aliases. Those that PostgreSQL's grammar allows were answered, and each `DELETE` that ended in a stray word was refused and removed nothing.

@@ -24,3 +24,5 @@ The test's six loads peaked at 320 to 410 MiB, and at 650 to 740 MiB without the
 Another independent review made one read hang on real nodes of 512 MiB. raft-engine holds its group's lock while it reads, so the node's log stops at that group's next write, whatever the turns. It is then a disk that hangs:
 one node alone took no more writes, and three went round it, with one stall of 4 s. But while that group is quiet, the node would look sound and be unable to apply entries that it has to read back, the catalog's among them. That was read, and not seen.
 A read now loses its turn after 5 s (`a_read_that_hangs_keeps_the_only_turn_for_a_while_but_not_for_ever`). It costs one more batch in memory for each read that takes so long.
+
+Another independent review read the turns that run out. No waiter can miss its turn, since each wakes when a turn ends or runs out, and the test does not depend on speed.

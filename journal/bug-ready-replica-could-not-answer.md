@@ -20,3 +20,5 @@ On the code before the fix, the first test and its first replacement each failed
 
 **Still open.** That review found that a follower whose log has had no room for only a few writes stays `ready`, although it cannot answer, and `system.problems` was empty. Its leader calls it lagging only once it lacks many entries, and
 its own report did not make up for that. `test_a_replica_whose_log_has_had_no_room_for_one_write_is_not_ready` is expected to fail. No fix has been tried.
+
+A third independent review read the present test, and ran it six times. It must see `catching_up`, as the first test had to, and then checks every row that was written, so it is as strict.

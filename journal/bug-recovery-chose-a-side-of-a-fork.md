@@ -26,3 +26,6 @@ while its replicas were rebuilt, and returns just for a recovery, may be left wi
 holder's table. It took that table for a dropped one, and deleted the last replica of its saved rows. One history gives each id once, so a recovery is now also refused if two committed catalogs of one epoch have given an id
 to different tables or partitions. Where the ids show nothing, as after a purge, a replica that its own node still lists is set aside unless a voter's log reaches the chosen catalog. That can leave a folder `former-*` that
 was not needed. The test is `test_a_recovery_deletes_no_rows_for_a_forked_catalog_of_which_no_voter_has_heard`. Two sides that gave the same id to the same window of the same table were not tried.
+
+Another independent review read the comparison of ids. It looks only at committed catalogs of one epoch, and at what never changes for an id, so copies of one history from different times cannot differ. Six existing cases of ordinary recoveries and restores passed,
+as did the recovery and the restore in a run of the fault test.

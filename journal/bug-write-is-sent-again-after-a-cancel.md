@@ -12,3 +12,9 @@ Before that fix the leader refused it after 10 s, and it never landed. An unknow
 **The test.** `test_a_write_that_waits_for_slow_followers_is_not_sent_again_after_its_statement_has_timed_out`. It shows nothing in a run in which the lead moves, or the write is accepted early, so without the fix it failed only one run of three.
 
 **The cost.** None.
+
+**Review.** An independent review ran the test twelve times, and it passed each time. In five of the nine runs that it watched, the write was accepted early, so that the test showed nothing. It read that the test can fail by chance only if a host
+stalls the first sending for seconds, or refuses the query for the leader, which is not retried. It is weaker than the expected failure that it replaced, which tried up to ten times and waited 15 s for the late write. It should repeat until
+a round ends with the write unsaved and the lead unmoved. A unit test of `send`, with a leader that always says that its stores are catching up, would be certain.
+The review also read that only sending *again* is stopped. Those writes of a statement that still wait for their turn (beyond 256 partitions, or half of the share `log`) are sent for the first time after the cancel, and each may wait 10 s.
+So a write can still land more than 10 s after `40003`. That was not run.

@@ -137,3 +137,5 @@ That one, in seed 950384709, is `(date + NULL) + interval / x` with a zero in `x
 
 A further 2,400 queries were drawn once for the guards, with nested `AND`, `OR` and `CASE` around subqueries that divide. None was wrong. Of the last 1,235 that PostgreSQL answered, 8 failed, against 93 before.
 One of those had an `EXISTS` after another subquery's test, which is now guarded too. In the others PostgreSQL had applied a later condition, or another table's, first.
+
+On d321756, `--only-deletes` ran 10,000 `DELETE`s from seed 898967405 with no finding. 8,504 removed the same rows as PostgreSQL, and the others were refused.

@@ -130,9 +130,8 @@ fn an_acknowledgement_that_arrives_after_its_disk_has_gone_back_commits_nothing(
 }
 
 /// A leader sends an entry before it has saved it, and counts its own copy before any peer has that
-/// batch's mark. All three voters are up when it returns.
-#[test]
-fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_others_are_up() {
+/// batch's mark. The follower that missed the entry is out of reach for so long after the leader returns.
+fn resume_a_leader_from_before_its_last_write(lateness: u64) {
     for seed in 0..50 {
         let weather = Weather { has_steward: true, peers_remember: true, ..Weather::fair() };
         let mut world = World::new(seed, weather);
@@ -150,8 +149,30 @@ fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the
         world.run_for(ms(10)).unwrap();
         world.resume(leader);
         world.cut_until = Default::default();
+        if lateness > 0 {
+            for other in [leader, holder] {
+                world.cut_until[ignorant][other] = FOR_EVER;
+                world.cut_until[other][ignorant] = FOR_EVER;
+            }
+            world.run_for(ms(lateness)).unwrap();
+            world.cut_until = Default::default();
+        }
         world.run_for(2 * SECOND).unwrap();
         world.checker.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_others_are_up() {
+    resume_a_leader_from_before_its_last_write(0);
+}
+
+/// A known issue. Its roll call has given up on that follower, so it is not wary.
+#[test]
+#[should_panic(expected = "has two different entries")]
+fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_if_a_follower_is_late() {
+    for lateness in (1800..2600).step_by(100) {
+        resume_a_leader_from_before_its_last_write(lateness);
     }
 }
 
