@@ -139,3 +139,5 @@ A further 2,400 queries were drawn once for the guards, with nested `AND`, `OR` 
 One of those had an `EXISTS` after another subquery's test, which is now guarded too. In the others PostgreSQL had applied a later condition, or another table's, first.
 
 On d321756, `--only-deletes` ran 10,000 `DELETE`s from seed 898967405 with no finding. 8,504 removed the same rows as PostgreSQL, and the others were refused.
+A run of 103,564 queries from seed 694962256 on that commit found no silent difference, and five in errors, which are not yet mended. Three are `make_timestamptz` with both a wrong field and an unknown zone, where Trefoil
+reports the zone first. One is the logarithm of zero in an operand that PostgreSQL folds away (seed 694962266). One is `$1 * 1024.125` with `1e308`, which gets `22003` where a refusal is `0A000` (seed 694962261).
