@@ -37,7 +37,20 @@ The runs are short and have little history. They had no analysts, so the cost to
 A whole run took 5% more CPU, a write waits 0.5 ms longer, and bulk loads cost 6% more. The gain in live rows is not to be believed, since 860ddf4 gave 218 the first time.
 Long answers and backups, which now read all that they share, were not measured. No checked answer was wrong.
 
-## Not measured: 894ef37
+## A third measurement
 
-A third comparison, of 860ddf4 against 894ef37, gave no figures. The release build of 860ddf4 was stopped at a limit of 12 minutes, which was set too low, and nothing was run.
-What the changes after 0d67edf cost is not known.
+860ddf4 against 9cf3e85, in the same way. (A try at 894ef37 gave no figures, since its limit on the time to build was set too low.)
+
+| median (range) | 860ddf4 | 9cf3e85 |
+| --- | --- | --- |
+| panels per CPU-second, beside ingest | 165 (159 to 167) | 150 (143 to 152) |
+| panels per CPU-second, with ingest stopped | 251 (237 to 261) | 233 (207 to 250) |
+| a panel's p99 wait, in ms | 26.4 (25.3 to 27.3) | 24.7 (24.0 to 26.8) |
+| live rows per CPU-second, in thousands | 254 (242 to 269) | 184 (144 to 213) |
+| bulk rows per CPU-second, in thousands | 1,256 (1,239 to 1,272) | 1,137 (1,133 to 1,235) |
+| a write's median wait without panels, in ms | 4.3 (4.1 to 4.4) | 4.7 (4.4 to 5.0) |
+| a write's p99 wait beside panels, in ms | 10.3 (9.8 to 10.3) | 12.4 (12.1 to 12.4) |
+| CPU-seconds of a whole run | 240 (236 to 243) | 263 (252 to 269) |
+
+A whole run takes a tenth more CPU, as do panels and bulk loads, and a write waits 0.3 ms longer, or 2 ms at its p99. Live rows cost 28% of their rate here, but that figure is the least steady: 860ddf4 has given 218, 153 and 254.
+No checked answer was wrong. Two of the three runs of 9cf3e85 had one warning or error each in the nodes' logs, whose text was not kept. The few fixes after 9cf3e85 were not measured.
