@@ -13,6 +13,9 @@
 **Review.** An independent review tried brackets, ranges, escapes and parameters in patterns, and got PostgreSQL's answers. It found that the first fix refused `lower(x COLLATE "C")` even for ASCII, and let `upper('é'::name)` and `\w` through. So the check now looks at each value, and the collation is followed from a `name` and through columns
 (`the_c_collation_is_no_matter_for_ascii`, `the_c_collation_stays_with_its_own_column` and `test_what_would_be_misread_is_refused_as_unsupported`).
 
-**Still open.** Queries of the catalog have an evaluator of their own. It now gives PostgreSQL's answer for `lower`, `upper` and `ILIKE` of a `name`, but its types carry no collation, so the rest differs for names beyond ASCII (`test_only_ascii_has_letters_in_the_c_collation`). A refusal was not built there: one table with such a name would make a tool's listing of all tables fail.
+**A second fix.** Queries of the catalog have an evaluator of their own, whose types carried no collation. So regular expressions, `initcap` and texts made from a name knew all letters, and `COLLATE` changed nothing.
+Each type there now carries one, by PostgreSQL's rules, and a function that is called in the C collation knows only ASCII's letters. A refusal would not do: one table with such a name would make a tool's listing of all tables fail.
+A query that the evaluator leaves to the planner, such as one that also reads a user's table, took the catalog's names for plain texts. They now have the collation there too, and so are refused if they are beyond ASCII and meet such a function.
+The tests are `test_only_ascii_has_letters_in_the_c_collation` and `test_the_planner_refuses_the_case_of_a_name_only_if_it_is_beyond_ascii` in `tests/test_catalog.py`.
 
 **Review.** A later independent review passed the C collation through about 40 kinds of expression and subquery. It was lost in `LATERAL (SELECT site COLLATE "C")`, since a column of the outer row was looked up only in its plain form. That is now refused like the rest. `1::text COLLATE "C"` was called `?column?`, and is now called `text`.

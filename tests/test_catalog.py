@@ -65,6 +65,44 @@ def test_a_parameter_takes_the_type_of_its_place(connection, oracle):
         assert outcome(connection, sql, given, binary=binary) == outcome(oracle, sql, given, binary=binary)
 
 
+@pytest.fixture
+def beyond_ascii(connection, oracle):
+    for it in (connection, oracle):
+        it.execute('CREATE TABLE "éa Éb" (time timestamptz, "größe" text, PRIMARY KEY (time, "größe"))')
+    yield
+    for it in (connection, oracle):
+        it.execute('DROP TABLE "éa Éb"')
+
+
+#: Texts in the C collation and in the default one.
+COLLATED = [
+    *("relname", "relname::text", "relname || 'é'", "c.oid::regclass::text", "'é'::name", "'é'::name::text", "'é'::text::name"),
+    *('relname COLLATE "default"', """'é' COLLATE "C\"""", """relname || ('é' COLLATE "default")""", "quote_ident(relname)"),
+    *("coalesce('é'::text, relname)", "nullif('é'::text, relname)", "CASE relname WHEN '' THEN '' ELSE 'é' END", "relkind::text || 'é'"),
+    *("(SELECT relname::text)", '(SELECT relname COLLATE "default") || relname', "(ARRAY[relname::text])[1]", "length(relname) || 'é'"),
+    "(SELECT max(x) FROM (SELECT 'é'::text UNION SELECT relname::text) q (x))",
+    "(SELECT string_agg(x, '') FROM unnest(string_to_array(relname, ' ')) x)",
+    """(SELECT x FROM (SELECT 'é' COLLATE "C") q (x))""",
+    "(SELECT min(data_type) || 'é' FROM information_schema.columns WHERE table_name = relname)",
+    "(SELECT indexdef FROM pg_indexes WHERE tablename = relname)",
+]
+BY_LETTERS = r"""upper(@), lower(@), initcap(@), @ ILIKE '%É%', @ ~* '^"?É', @ ~* '^[À-Ý]', @ ~ ANY ('{^\\w}'), @ SIMILAR TO '\w%',
+    regexp_replace(@, '\m\w|[[:upper:]]\M', '_', 'g'), regexp_replace(@, '\W\y|\Y\S', '_', 'g'), substring(@ FROM '[[:alpha:]]+')"""
+
+
+def test_only_ascii_has_letters_in_the_c_collation(connection, oracle, beyond_ascii):
+    for text in COLLATED:
+        sql = f"SELECT {BY_LETTERS.replace('@', f'({text})')} FROM pg_class c WHERE relname = 'éa Éb'"
+        expected = outcome(oracle, sql)
+        assert expected[1] and outcome(connection, sql)[1] == expected[1], text
+
+
+def test_the_planner_refuses_the_case_of_a_name_only_if_it_is_beyond_ascii(connection, beyond_ascii):
+    sql = "SELECT upper(relname) FROM pg_class WHERE relname = %s AND NOT EXISTS (SELECT FROM readings)"
+    assert connection.execute(sql, ["readings"]).fetchall() == [("READINGS",)]
+    assert outcome(connection, sql, ["éa Éb"]) == "0A"
+
+
 def test_show_tables_and_describe(connection):
     assert connection.execute("SHOW TABLES").fetchall() == [('Odd "one"',), ("readings",)]
     described = connection.execute('DESCRIBE public."Odd ""one"""').fetchall()

@@ -9,7 +9,7 @@ use trefoil_scalar::Type;
 use crate::Database;
 use crate::contents::procedures::PROCEDURES;
 use crate::eval::Column;
-use crate::types::{self, Object, TypeName};
+use crate::types::{self, Collation, Object, TypeName};
 
 pub(crate) const PG_CATALOG: i64 = 11;
 pub(crate) const PUBLIC: i64 = 2200;
@@ -68,7 +68,13 @@ impl Relation {
         };
         let column = |text: &str| {
             let (name, ty) = text.trim().split_once(' ')?;
-            let column = Column::new(name, TypeName::parse(ty.trim_end_matches('!'))?.ty());
+            let mut column = Column::new(name, TypeName::parse(ty.trim_end_matches('!'))?.ty());
+            // The other views get their texts from functions.
+            if column.ty.collation_oid() != 0
+                && (kind == Kind::Table || schema == "information_schema")
+            {
+                column.ty.collation = Collation::C;
+            }
             Some((column, ty.ends_with('!')))
         };
         let (columns, not_null) = body.split(',').map(column).collect::<Option<_>>()?;

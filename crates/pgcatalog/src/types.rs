@@ -3,11 +3,36 @@
 use trefoil_scalar::Type;
 
 /// The type of an expression: one that functions know, and perhaps a special meaning on top of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub(crate) struct Ty {
     pub base: Type,
     /// If `base` is an array, this is said of its elements, unless it is itself about arrays.
     pub alias: Option<Alias>,
+    /// It is carried with the type, but two types are the same whatever it is.
+    pub collation: Collation,
+}
+
+impl PartialEq for Ty {
+    fn eq(&self, other: &Self) -> bool {
+        (self.base, self.alias) == (other.base, other.alias)
+    }
+}
+
+/// Which characters of a text are letters: all of Unicode's by default, and ASCII's in C. Where
+/// several meet, the greatest wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Collation {
+    Default,
+    C,
+    /// Written with `COLLATE`, within the same expression.
+    ExplicitDefault,
+    ExplicitC,
+}
+
+impl Collation {
+    pub fn is_c(self) -> bool {
+        matches!(self, Self::C | Self::ExplicitC)
+    }
 }
 
 /// The types that only the catalog has.
@@ -60,7 +85,7 @@ macro_rules! types {
         &[$(PgType {
             oid: $oid, array_oid: $array, name: $name, sql_name: $sql, length: $length,
             category: $category, stem: $stem,
-            ty: Ty { base: $base, alias: types!(@alias $($alias)?) },
+            ty: Ty::new($base, types!(@alias $($alias)?)),
         }),*]
     };
     (@alias) => { None };
@@ -188,15 +213,42 @@ pub(crate) fn storage(length: i64) -> &'static str {
 
 impl From<Type> for Ty {
     fn from(base: Type) -> Self {
-        Self { base, alias: None }
+        Self::new(base, None)
     }
 }
 
 impl Ty {
-    pub const JSON: Self = Self { base: Type::Text, alias: Some(Alias::Json) };
+    pub const JSON: Self = Self::new(Type::Text, Some(Alias::Json));
+
+    /// A type with its own collation.
+    pub const fn new(base: Type, alias: Option<Alias>) -> Self {
+        let is_name = matches!(alias, Some(Alias::Name));
+        Self { base, alias, collation: if is_name { Collation::C } else { Collation::Default } }
+    }
+
+    /// This type, as that of a value which is made from some others. It has their collation, if any has one.
+    pub fn made_from(self, operands: impl IntoIterator<Item = Self>) -> Self {
+        let own = Self::new(self.base, self.alias);
+        let of_operand = |it: Self| match it.is_unknown() {
+            true => Some(it.collation.max(own.collation)),
+            false => (it.collation_oid() != 0).then_some(it.collation),
+        };
+        match operands.into_iter().filter_map(of_operand).max() {
+            Some(collation) if own.collation_oid() != 0 => Self { collation, ..own },
+            _ => own,
+        }
+    }
+
+    /// This type, outside the query that has it as a column.
+    pub fn implicit(self) -> Self {
+        Self {
+            collation: if self.collation.is_c() { Collation::C } else { Collation::Default },
+            ..self
+        }
+    }
 
     pub fn reg(object: Object) -> Self {
-        Self { base: Type::Oid, alias: Some(Alias::Reg(object)) }
+        Self::new(Type::Oid, Some(Alias::Reg(object)))
     }
 
     pub fn is_unknown(self) -> bool {
@@ -215,11 +267,11 @@ impl Ty {
     /// The type of its elements, if it is an array.
     pub fn element(self) -> Option<Self> {
         let base = self.base.element().filter(|_| self.alias != Some(Alias::Numbered))?;
-        Some(Self { base, alias: self.alias.filter(|_| self.lower_bound() == 1) })
+        Some(Self { base, alias: self.alias.filter(|_| self.lower_bound() == 1), ..self })
     }
 
-    /// The oid of the collation that its values are compared by, or 0 if it has none.
-    pub fn collation(self) -> i64 {
+    /// The oid of the type's own collation, or 0 if it has none.
+    pub fn collation_oid(self) -> i64 {
         let ty = self.element().unwrap_or(self);
         match ty.alias {
             Some(Alias::Name) => 950,

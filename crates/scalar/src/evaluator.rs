@@ -5,6 +5,7 @@ use std::sync::Arc;
 use trefoil_model::{ErrorKind, Result};
 
 use crate::function::{Body, Context};
+use crate::text::Letters;
 use crate::{Argument, Call, Function, Type, Value, Zone, cast, to_array};
 
 /// One call in a query. It keeps its compiled patterns from row to row.
@@ -30,6 +31,12 @@ impl Evaluator {
             || ErrorKind::CannotCoerce.error(format!("cannot cast type {from} to {to}"));
         from.coercion(to).ok_or_else(impossible)?;
         Self::new(&Call { function: cast(from, to), arguments: vec![from], result: to }, zone)
+    }
+
+    /// The same call in the C collation, in which only ASCII has letters.
+    pub fn in_c_collation(mut self) -> Self {
+        self.context.letters = Letters::Ascii;
+        self
     }
 
     /// The result for one row.

@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use trefoil_model::{ErrorKind, Result};
 
 use crate::column::{Argument, conform, internal, reader, to_array};
-use crate::text::{Pattern, Patterns};
+use crate::text::{Letters, Pattern, Patterns};
 use crate::{Type, Value, Zone};
 
 /// The most that one call may make for one batch of rows. Functions allocate without asking the
@@ -70,17 +70,18 @@ pub(crate) struct Context {
     /// The types of the arguments.
     pub types: Vec<Type>,
     pub result: Type,
+    pub letters: Letters,
     patterns: RefCell<Patterns>,
 }
 
 impl Context {
     pub fn new(zone: Zone, types: Vec<Type>, result: Type) -> Self {
-        Self { zone, types, result, patterns: RefCell::default() }
+        Self { zone, types, result, letters: Letters::Unicode, patterns: RefCell::default() }
     }
 
     /// A regular expression, compiled.
     pub fn pattern(&self, source: &str, flags: &str) -> Result<Arc<Pattern>> {
-        self.patterns.borrow_mut().get(source, flags)
+        self.patterns.borrow_mut().get(source, flags, self.letters)
     }
 }
 

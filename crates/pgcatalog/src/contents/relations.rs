@@ -33,7 +33,7 @@ pub(super) fn pg_attribute(rows: &mut Rows, catalog: &Catalog) {
                 attlen: length, attnum: at + 1, attndims: i64::from(is_array), attcacheoff: -1i64,
                 atttypmod: -1i64, attbyval: types::is_by_value(length),
                 attalign: types::alignment(length), attstorage: types::storage(length),
-                attnotnull: not_null, attislocal: true, attcollation: column.ty.collation());
+                attnotnull: not_null, attislocal: true, attcollation: column.ty.collation_oid());
         }
     }
 }
@@ -44,7 +44,7 @@ pub(super) fn pg_index(rows: &mut Rows, catalog: &Catalog) {
         row!(rows, indexrelid: index.oid, indrelid: index.oid - 1, indnatts: width, indnkeyatts: width,
             indisunique: true, indisprimary: true, indimmediate: true, indisvalid: true,
             indisready: true, indislive: true, indkey: array(primary_key(table).iter().map(|at| at + 1)),
-            indcollation: array(index.columns.iter().map(|column| column.ty.collation())),
+            indcollation: array(index.columns.iter().map(|column| column.ty.collation_oid())),
             indclass: zeros.clone(), indoption: zeros);
     }
 }

@@ -32,7 +32,7 @@ pub(super) fn pg_type(rows: &mut Rows, _: &Catalog) {
                 typisdefined: true, typdelim: ",", typelem: element, typarray: array,
                 typinput: function("in"), typoutput: function("out"), typreceive: function("recv"),
                 typsend: function("send"), typalign: types::alignment(length),
-                typstorage: types::storage(length), typtypmod: -1i64, typcollation: it.ty.collation());
+                typstorage: types::storage(length), typtypmod: -1i64, typcollation: it.ty.collation_oid());
         }
     }
     for (oid, name) in PSEUDO_TYPES {

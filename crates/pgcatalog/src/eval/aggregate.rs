@@ -189,6 +189,7 @@ impl Binder {
                 }),
                 _ => return Err(unsupported(call)),
             };
+        let ty = ty.made_from(inputs.iter().map(|it| it.ty));
         let order = match &list.clauses[..] {
             [] => Vec::new(),
             [FunctionArgumentClause::OrderBy(keys)] => self.sort_keys(keys, &mut inputs)?,

@@ -29,11 +29,6 @@ pub(super) fn arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
     plain.collect()
 }
 
-fn in_ascii_case(text: Scalar, is_upper: bool) -> Scalar {
-    let change = if is_upper { str::to_ascii_uppercase } else { str::to_ascii_lowercase };
-    text.map(Type::Text, move |text, _| Ok(change(text.text()).into()))
-}
-
 impl Binder {
     pub(super) fn call(&mut self, call: &Function) -> Result<Scalar> {
         let name = function_name(&call.name);
@@ -64,7 +59,13 @@ impl Binder {
     }
 
     /// A call that gives one value for each row.
-    pub(super) fn function(&mut self, name: &str, mut given: Vec<Scalar>) -> Result<Scalar> {
+    pub(super) fn function(&mut self, name: &str, given: Vec<Scalar>) -> Result<Scalar> {
+        let operands: Vec<_> = given.iter().map(|it| it.ty).collect();
+        let result = self.uncollated_function(name, given)?;
+        Ok(Scalar { ty: result.ty.made_from(operands), ..result })
+    }
+
+    fn uncollated_function(&mut self, name: &str, mut given: Vec<Scalar>) -> Result<Scalar> {
         match (name, &given[..]) {
             ("coalesce", _) => {
                 let (ty, all) = self.unify("COALESCE", given)?;
@@ -92,17 +93,6 @@ impl Binder {
             }
             ("pg_typeof", [value]) => {
                 Ok(Scalar::constant(Ty::reg(Object::Type), value.ty.oid().into()))
-            }
-            // A name has the C collation, in which only ASCII letters have a case.
-            ("lower" | "upper", [text]) if text.ty.alias == Some(Alias::Name) => {
-                Ok(in_ascii_case(text.clone(), name == "upper"))
-            }
-            ("~~*" | "!~~*", [text, pattern])
-                if text.ty.alias == Some(Alias::Name) && pattern.ty.base.fits(Type::Text) =>
-            {
-                let pattern = self.cast(pattern.clone(), Type::Text)?;
-                let small = [text.clone(), pattern].map(|it| in_ascii_case(it, false));
-                self.function(name.trim_end_matches('*'), small.into())
             }
             ("json_build_object", _) if given.len().is_multiple_of(2) => self.json_object(given),
             ("array_lower" | "array_upper" | "array_position", [array, _])
@@ -161,7 +151,10 @@ impl Binder {
         let converted =
             given.into_iter().zip(&call.arguments).map(|(scalar, &ty)| self.cast(scalar, ty));
         let given: Vec<_> = converted.collect::<Result<_>>()?;
-        let evaluator = Evaluator::new(&call, &self.catalog.database.zone)?;
+        let mut evaluator = Evaluator::new(&call, &self.catalog.database.zone)?;
+        if Ty::from(Type::Text).made_from(given.iter().map(|it| it.ty)).collation.is_c() {
+            evaluator = evaluator.in_c_collation();
+        }
         Ok(Scalar::new(call.result, move |env| {
             let result = evaluator.evaluate(&values(&given, env)?)?;
             env.spend(result.heap_bytes() / 16).map(|()| result)
@@ -227,7 +220,7 @@ impl Binder {
             {
                 let numbered =
                     of_array(array, |item, _, number| vec![item.clone(), number.into()].into());
-                (Ty { base: array.ty.base, alias: Some(Alias::Numbered) }, numbered)
+                (Ty::new(array.ty.base, Some(Alias::Numbered)), numbered)
             }
             ("generate_series", [_, _] | [_, _, _]) => self.series(given)?,
             // No table is a partition.

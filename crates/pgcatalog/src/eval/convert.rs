@@ -83,7 +83,7 @@ impl Binder {
 
     /// A cast that the query has written, or one that is known to be allowed.
     pub(super) fn cast(&mut self, scalar: Scalar, to: impl Into<Ty>) -> Result<Scalar> {
-        let to = to.into();
+        let to = to.into().made_from([scalar.ty]);
         if scalar.ty == to {
             return Ok(scalar);
         }
@@ -126,8 +126,10 @@ impl Binder {
     }
 
     /// The same rows, with each column converted to its type among these.
-    pub(super) fn conform(&self, plan: Plan, types: &[Ty]) -> Result<Plan> {
+    pub(super) fn conform(&self, mut plan: Plan, types: &[Ty]) -> Result<Plan> {
         if plan.columns.iter().map(|column| &column.ty).eq(types) {
+            // Only their collations can differ.
+            plan.columns.iter_mut().zip(types).for_each(|(column, &ty)| column.ty = ty);
             return Ok(plan);
         }
         let pairs = plan.columns.iter().zip(types);
@@ -147,7 +149,8 @@ impl Binder {
 
     /// A column that nothing has given a type is text.
     pub(super) fn settled(&self, plan: Plan) -> Result<Plan> {
-        let settle = |it: &Column| if it.ty.is_unknown() { Type::Text.into() } else { it.ty };
+        let settle =
+            |it: &Column| if it.ty.is_unknown() { Ty { base: Type::Text, ..it.ty } } else { it.ty };
         let types: Vec<_> = plan.columns.iter().map(settle).collect();
         self.conform(plan, &types)
     }
@@ -177,9 +180,9 @@ impl Binder {
 /// The one type that values of these types can all have. It has an alias only if they all do.
 pub(super) fn common(what: &str, types: impl Iterator<Item = Ty> + Clone) -> Result<Ty> {
     let base = common_type(what, types.clone().map(|ty| ty.base))?;
-    let mut aliases = types.filter(|ty| !ty.is_unknown()).map(|ty| ty.alias);
+    let mut aliases = types.clone().filter(|ty| !ty.is_unknown()).map(|ty| ty.alias);
     let first = aliases.next().flatten();
-    Ok(Ty { base, alias: first.filter(|_| aliases.all(|alias| alias == first)) })
+    Ok(Ty::new(base, first.filter(|_| aliases.all(|alias| alias == first))).made_from(types))
 }
 
 pub(super) fn shown(ty: Ty) -> String {

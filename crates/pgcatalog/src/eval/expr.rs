@@ -12,7 +12,7 @@ use trefoil_scalar::Type;
 use super::convert::shown;
 use super::{Binder, Origin, Plan, Scalar};
 use crate::reach::{folded, relation_name};
-use crate::types::{Alias, Ty, TypeName};
+use crate::types::{Alias, Collation, Ty, TypeName};
 use crate::{Value, unsupported};
 
 /// An operator as PostgreSQL's catalog spells it, also if it was written `OPERATOR(pg_catalog.~)`.
@@ -53,6 +53,26 @@ fn connect(decisive: bool, conditions: Vec<Scalar>) -> Scalar {
     Scalar::new(Type::Bool, move |env| fold(decisive, conditions.iter().map(|it| it.eval(env))))
 }
 
+/// A literal as PostgreSQL cuts it, if it is compared with a constant name that is no longer, such as a
+/// parameter. Other names are compared whole, since those of our tables and columns can be longer.
+fn cut_beside(scalar: &Scalar, other: &Scalar) -> Scalar {
+    const NAME_BYTES: usize = 63;
+    match (&scalar.origin, &other.origin) {
+        (Origin::Constant(literal @ Value::Text(_)), Origin::Constant(name @ Value::Text(_)))
+            if scalar.ty.is_unknown()
+                && other.ty.alias == Some(Alias::Name)
+                && name.text().len() <= NAME_BYTES =>
+        {
+            let text = literal.text();
+            Scalar::constant(
+                scalar.ty,
+                text[..text.floor_char_boundary(NAME_BYTES)].to_owned().into(),
+            )
+        }
+        _ => scalar.clone(),
+    }
+}
+
 fn negate_if(negated: bool, condition: Scalar) -> Scalar {
     if negated {
         condition.map(Type::Bool, |truth, _| Ok((!truth.bool()).into()))
@@ -90,10 +110,15 @@ impl Binder {
                 let scalar = self.expr(expr)?;
                 self.cast_as(scalar, data_type)
             }
-            Expr::Collate { expr, collation } => match &*relation_name(collation).1 {
-                "default" | "C" | "POSIX" => self.expr(expr),
-                _ => Err(unsupported(format_args!("the collation {collation}"))),
-            },
+            Expr::Collate { expr, collation } => {
+                let collation = match &*relation_name(collation).1 {
+                    "default" => Collation::ExplicitDefault,
+                    "C" | "POSIX" => Collation::ExplicitC,
+                    _ => return Err(unsupported(format_args!("the collation {collation}"))),
+                };
+                let scalar = self.expr(expr)?;
+                Ok(Scalar { ty: Ty { collation, ..scalar.ty }, ..scalar })
+            }
             Expr::Function(call) => self.call(call),
             Expr::Case { operand, conditions, else_result, .. } => {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
@@ -311,6 +336,7 @@ impl Binder {
             return Ok([left, right]);
         }
         let ty = super::convert::common("comparison", [one, other].into_iter())?;
+        let (left, right) = (cut_beside(&left, &right), cut_beside(&right, &left));
         Ok([self.cast(left, ty)?, self.cast(right, ty)?])
     }
 
@@ -332,7 +358,10 @@ impl Binder {
     ) -> Result<Scalar> {
         let items = match left.ty {
             _ if !items.ty.is_unknown() => items,
-            ty if ty.is_unknown() => self.cast(items, Type::Text.array())?,
+            // A pattern is a text, even beside a name.
+            ty if ty.is_unknown() || ty.base.is_string() && comparison(operator).is_none() => {
+                self.cast(items, Type::Text.array())?
+            }
             ty => self.cast(items, array_of(ty)?)?,
         };
         let cursor = self.new_cursor();
@@ -455,7 +484,7 @@ impl Binder {
     fn single_column(&mut self, query: &Query) -> Result<(Ty, Plan)> {
         let plan = self.subquery(query)?;
         match &plan.columns[..] {
-            [column] => Ok((column.ty, plan)),
+            [column] => Ok((column.ty.implicit(), plan)),
             _ => Err(ErrorKind::Syntax.error("subquery must return only one column")),
         }
     }

@@ -109,7 +109,7 @@ impl Binder {
     /// Reads a column of the scope at this depth.
     pub(super) fn read(&mut self, depth: usize, column: Visible) -> Scalar {
         self.reads.push(column.cursor);
-        let scalar = Scalar::column(column.ty, column.cursor, column.at);
+        let scalar = Scalar::column(column.ty.implicit(), column.cursor, column.at);
         if self.scopes[depth].may_hoist {
             self.scopes[depth].ungrouped.push(column);
         }

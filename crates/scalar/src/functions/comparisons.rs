@@ -12,7 +12,7 @@ use trefoil_model::Result;
 use super::{MIXED_NUMBERS, Table};
 use crate::column::internal;
 use crate::function::{Body, Context};
-use crate::text::{is_like, lower};
+use crate::text::is_like;
 use crate::{Argument, Type, Value};
 
 const OPERATORS: &str = "= <> < <= > >=";
@@ -99,7 +99,8 @@ pub(super) fn holds(operator: &str, left: &Value, right: &Value, cx: &Context) -
         ">" => left.compare(right).is_gt(),
         ">=" => left.compare(right).is_ge(),
         _ if operator.contains("~~") => {
-            let fold = if operator.ends_with('*') { lower } else { std::convert::identity };
+            let ignores_case = operator.ends_with('*');
+            let fold = |it| if ignores_case { cx.letters.lower(it) } else { it };
             is_like(left.text(), right.text(), fold)? != operator.starts_with('!')
         }
         _ => {

@@ -12,7 +12,6 @@ use super::Table;
 use crate::function::{Context, check_size};
 use crate::number::{out_of_range, read_by_picture, write_by_picture};
 use crate::text::{self, excerpt, hex};
-use crate::text::{lower, upper};
 use crate::{Numeric, Type, Value};
 
 /// The key words that cannot be a name without quotes.
@@ -41,16 +40,17 @@ pub(super) fn add_to(table: &mut Table) {
     table.strict("bit_length(text) int4; bit_length(bytea) int4", |a, _| {
         Ok((a[0].heap_bytes() * 8).into())
     });
-    table.strict("lower(text) text", |a, _| {
-        Ok(a[0].text().chars().map(lower).collect::<String>().into())
+    table.strict("lower(text) text", |a, cx| {
+        Ok(a[0].text().chars().map(|it| cx.letters.lower(it)).collect::<String>().into())
     });
-    table.strict("upper(text) text", |a, _| {
-        Ok(a[0].text().chars().map(upper).collect::<String>().into())
+    table.strict("upper(text) text", |a, cx| {
+        Ok(a[0].text().chars().map(|it| cx.letters.upper(it)).collect::<String>().into())
     });
-    table.strict("initcap(text) text", |a, _| {
+    table.strict("initcap(text) text", |a, cx| {
         let before = std::iter::once(' ').chain(a[0].text().chars());
         let case = |(it, before): (char, char)| {
-            if before.is_alphanumeric() { lower(it) } else { upper(it) }
+            let is_within_word = before.is_alphanumeric() && cx.letters.include(before);
+            if is_within_word { cx.letters.lower(it) } else { cx.letters.upper(it) }
         };
         Ok(a[0].text().chars().zip(before).map(case).collect::<String>().into())
     });

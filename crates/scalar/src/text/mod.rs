@@ -14,13 +14,35 @@ use crate::time::{self, Moment};
 use crate::{Numeric, Type, Value, Zone};
 
 /// Case is changed a character at a time, so that `ß` stays as it is.
-pub(crate) fn upper(character: char) -> char {
+fn upper(character: char) -> char {
     let mut changed = character.to_uppercase();
     changed.next().filter(|_| changed.len() == 0).unwrap_or(character)
 }
 
-pub(crate) fn lower(character: char) -> char {
+fn lower(character: char) -> char {
     character.to_lowercase().next().unwrap_or(character)
+}
+
+/// The characters that have a case and a class, which a text's collation decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Letters {
+    Unicode,
+    /// As in the C collation.
+    Ascii,
+}
+
+impl Letters {
+    pub fn include(self, character: char) -> bool {
+        self == Self::Unicode || character.is_ascii()
+    }
+
+    pub fn upper(self, character: char) -> char {
+        if self.include(character) { upper(character) } else { character }
+    }
+
+    pub fn lower(self, character: char) -> char {
+        if self.include(character) { lower(character) } else { character }
+    }
 }
 
 /// As much of a client's text as an error message should repeat.

@@ -15,7 +15,7 @@ use regex_automata::meta::Regex;
 use regex_automata::{Anchored, Input, MatchKind};
 use trefoil_model::{Error, ErrorKind, Result};
 
-use super::{excerpt, lower, upper};
+use super::{Letters, excerpt, lower, upper};
 
 const MAX_PATTERN_BYTES: usize = 1 << 16;
 const MAX_COMPILED_BYTES: usize = 1 << 20;
@@ -51,7 +51,11 @@ pub(crate) fn like_pattern(pattern: &str, escape: &str) -> Result<String> {
 }
 
 /// Whether a text matches a `LIKE` pattern, once `fold` has been applied to the characters of both.
-pub(crate) fn is_like(text: &str, pattern: &str, fold: fn(char) -> char) -> Result<bool> {
+pub(crate) fn is_like(
+    text: &str,
+    pattern: &str,
+    fold: impl Fn(char) -> char + Copy,
+) -> Result<bool> {
     if pattern.ends_with('\\') {
         like_pattern(pattern, "\\")?;
     }
@@ -126,13 +130,14 @@ fn unsupported(what: &str) -> Error {
 }
 
 /// The capitals and small letters of a range's characters that lie outside it.
-fn cases_beyond(first: char, last: char) -> impl Iterator<Item = char> {
+fn cases_beyond(first: char, last: char, letters: Letters) -> impl Iterator<Item = char> {
     /// No later character has another case.
     const LAST_CASED: char = '\u{1e943}';
     static CASED: LazyLock<Vec<char>> =
         LazyLock::new(|| ('A'..=LAST_CASED).filter(|&it| lower(it) != upper(it)).collect());
     let cased = CASED[CASED.partition_point(|&it| it < first)..].iter();
-    let cases = cased.take_while(move |&&it| it <= last).flat_map(|&it| [lower(it), upper(it)]);
+    let cased = cased.take_while(move |&&it| it <= last && letters.include(it));
+    let cases = cased.flat_map(|&it| [lower(it), upper(it)]);
     cases.filter(move |it| !(first..=last).contains(it))
 }
 
@@ -145,6 +150,7 @@ struct Translation<'a> {
     is_expanded: bool,
     /// The library's own way of ignoring case takes `µ` for `μ`, and `İ` for no `i`.
     ignores_case: bool,
+    letters: Letters,
     /// Whether the first quantifier or alternation prefers a longer match.
     is_greedy: Option<bool>,
 }
@@ -160,7 +166,9 @@ impl Translation<'_> {
             return self.exactly(character);
         }
         self.out.push('[');
-        [lower(character), upper(character)].into_iter().for_each(|it| self.exactly(it));
+        [self.letters.lower(character), self.letters.upper(character)]
+            .into_iter()
+            .for_each(|it| self.exactly(it));
         self.out.push(']');
     }
 
@@ -183,7 +191,16 @@ impl Translation<'_> {
             'B' => Some('\\'.into()),
             'e' => Some(27),
             letter => {
+                let is_ascii = self.letters == Letters::Ascii;
                 self.out += match letter {
+                    's' if is_ascii => "[[:space:]]",
+                    'S' if is_ascii => "[^[:space:]]",
+                    'w' if is_ascii => "[[:word:]]",
+                    'W' if is_ascii => "[^[:word:]]",
+                    'm' if is_ascii => "(?-u:\\b{start})",
+                    'M' if is_ascii => "(?-u:\\b{end})",
+                    'y' if is_ascii => "(?-u:\\b)",
+                    'Y' if is_ascii => "(?-u:\\B)",
                     'd' => "[0-9]",
                     'D' => "[^0-9]",
                     'm' => "\\b{start}",
@@ -213,7 +230,15 @@ impl Translation<'_> {
                 '-' if place > 0 && self.rest.peek() != Some(&']') => self.out.push('-'),
                 '[' if self.rest.next_if_eq(&':').is_some() => {
                     let name: String = self.rest.by_ref().take_while(|&it| it != ']').collect();
+                    let is_ascii = self.letters == Letters::Ascii;
                     self.out += &match name.as_str() {
+                        "upper:" | "lower:" if is_ascii && self.ignores_case => "[:alpha:]".into(),
+                        "alpha:" | "alnum:" | "upper:" | "lower:" | "word:" | "space:"
+                        | "print:" | "graph:"
+                            if is_ascii =>
+                        {
+                            format!("[:{name}]")
+                        }
                         "alpha:" => "\\p{Alphabetic}".into(),
                         "alnum:" => "\\p{Alphabetic}0-9".into(),
                         "upper:" | "lower:" if self.ignores_case => "\\p{Alphabetic}".into(),
@@ -245,7 +270,7 @@ impl Translation<'_> {
                 self.literal(last);
             } else {
                 self.exactly(last);
-                other_cases.extend(cases_beyond(first, last));
+                other_cases.extend(cases_beyond(first, last, self.letters));
             }
         }
         other_cases.into_iter().for_each(|it| self.exactly(it));
@@ -279,7 +304,9 @@ impl Translation<'_> {
             let is_bound = next == '{' && self.rest.peek().is_some_and(char::is_ascii_digit);
             let is_quantifier = is_bound || matches!(next, '*' | '+' | '?');
             match next {
-                _ if self.is_expanded && next.is_whitespace() => continue,
+                _ if self.is_expanded && next.is_whitespace() && self.letters.include(next) => {
+                    continue;
+                }
                 '#' if self.is_expanded => drop(self.rest.find(|&it| it == '\n')),
                 _ if is_quantifier && !has_operand => {
                     return Err(invalid("quantifier operand invalid"));
@@ -316,7 +343,7 @@ pub(crate) struct Pattern {
 }
 
 impl Pattern {
-    fn new(source: &str, flags: &str) -> Result<Self> {
+    fn new(source: &str, flags: &str, letters: Letters) -> Result<Self> {
         if source.len() > MAX_PATTERN_BYTES {
             return Err(invalid("regular expression is too complex"));
         }
@@ -350,6 +377,7 @@ impl Pattern {
             stops_at_newline: by_lines.0,
             is_expanded,
             ignores_case,
+            letters,
             is_greedy: None,
         };
         match is_literal {
@@ -414,7 +442,7 @@ impl Pattern {
 /// Where a match and each of its groups lie.
 pub(crate) type Groups = Vec<Option<Range<usize>>>;
 
-type Key = (String, String);
+type Key = (String, String, Letters);
 
 /// The pattern that a batch of rows used last. The few that the process used last are kept too,
 /// since compiling one costs more than matching a batch.
@@ -422,17 +450,18 @@ type Key = (String, String);
 pub(crate) struct Patterns(Option<(Key, Arc<Pattern>)>);
 
 impl Patterns {
-    pub fn get(&mut self, source: &str, flags: &str) -> Result<Arc<Pattern>> {
+    pub fn get(&mut self, source: &str, flags: &str, letters: Letters) -> Result<Arc<Pattern>> {
         static KEPT: LazyLock<Mutex<HashMap<Key, Arc<Pattern>>>> = LazyLock::new(Mutex::default);
         if let Some((_, last)) =
-            self.0.as_ref().filter(|(key, _)| key.0 == source && key.1 == flags)
+            self.0.as_ref().filter(|(key, _)| key.0 == source && key.1 == flags && key.2 == letters)
         {
             return Ok(last.clone());
         }
-        let key = (source.to_owned(), flags.to_owned());
+        let key = (source.to_owned(), flags.to_owned(), letters);
         let kept = || KEPT.lock().unwrap_or_else(PoisonError::into_inner);
         let known = kept().get(&key).cloned();
-        let pattern = known.map_or_else(|| Pattern::new(source, flags).map(Arc::new), Ok)?;
+        let pattern =
+            known.map_or_else(|| Pattern::new(source, flags, letters).map(Arc::new), Ok)?;
         let mut kept = kept();
         if kept.len() >= MAX_KEPT {
             kept.clear();

@@ -76,6 +76,11 @@ impl Collation {
         exprs.extend((!exprs.is_empty()).then(|| column.clone().into()));
     }
 
+    /// Notes that a column has it, as the texts of the catalog do.
+    pub fn give(&self, column: &Column) {
+        self.bound.borrow_mut().exprs.insert(column.clone().into());
+    }
+
     /// Notes what a column holds. That of a stored table holds no expression.
     pub fn define(&self, column: &Column, expr: Option<&Expr>) {
         if !expr.is_some_and(|expr| self.might_be_in(expr)) {

@@ -174,11 +174,15 @@ impl Binder<'_> {
         let cte = if reference.schema().is_none() { self.cte(&name)? } else { None };
         let (mut relation, mut key) = (cte, Vec::new());
         if relation.is_none() {
+            let is_of_catalog = trefoil_pgcatalog::is_catalog_relation(reference.schema(), &name);
             let table = self.planner.get_table_source(reference)?;
             let scan =
                 self.scan(&alias.map_or(name.clone(), |alias| folded(&alias.name)), table)?;
             for column in scan.plan.schema().columns() {
-                self.typer.collation.define(&column, None);
+                match is_of_catalog {
+                    true => self.typer.collation.give(&column),
+                    false => self.typer.collation.define(&column, None),
+                }
             }
             if let LogicalPlan::TableScan(node) = &scan.plan
                 && let Some(UserTable { entry, .. }) = UserTable::of(node)
