@@ -27,3 +27,6 @@ The tests are `test_a_value_of_one_of_the_catalogs_types_is_described_as_that_ty
 `test_a_rare_form_that_postgres_takes_is_answered_or_refused_as_unsupported`.
 
 **Review.** An independent review tried eleven arrays of names, of the kinds that tools ask for, with and without the third fix. Those in queries of the catalog, and under `ANY`, are answered as before. `ARRAY[current_schema()]` on its own and `array_agg(pg_typeof(x))` are newly refused.
+
+**Still open.** The catalog's own evaluator cuts a literal only beside a constant name, such as a parameter. It cuts neither a cast nor a literal beside a column (`test_a_query_of_the_catalog_cuts_a_name_as_postgresql_does`).
+PostgreSQL cuts a table's name when it creates it, and we keep 255 bytes. So with the cut, `relname = '...'` and `relname = '...'::name` would no longer find a table with a long name, and that was not built.

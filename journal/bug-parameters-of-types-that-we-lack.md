@@ -23,5 +23,6 @@ works as before, but costs a second call of a worker at each `Parse`. `test_a_pa
 
 **Review.** An independent review sent some hundred ordinary uses of such parameters, in inserts, filters, lists and queries of the catalog, to builds with and without the third fix. Only those that give a literal or a column of the answer the parameter's type are newly refused.
 
-**Still open.** That review found that the boolean hides a literal which it can be compared with, such as `'true'`, and every literal of a statement that also uses the parameter as a text. PostgreSQL allows no such use of a `uuid`, but does of a `"char"` or a `name`
-(`test_a_literal_beside_a_name_or_char_parameter_is_cut_or_refused`). No fix was tried. Another stand-in would be hidden in the same way, so the planner itself must learn a declared parameter's label.
+**A fourth fix.** That review found that the boolean hides a literal which it can be compared with, such as `'true'`, and every literal of a statement that also uses the parameter as a text. PostgreSQL allows no such use of a `uuid`, but does of a `"char"` or a `name`.
+Another stand-in would be hidden in the same way, so each use of such a parameter is now cast to its type in the statement's text, from which the planner learns it. That covers the expressions of `INSERT ... VALUES` too, which had no check.
+It costs one more call of a worker at `Parse`, `system.queries` shows the casts, and outside queries of the catalog a parameter that is an array of either type is refused. The tests are `test_a_literal_beside_a_name_or_char_parameter_is_cut` and `test_a_write_cuts_a_literal_beside_a_char_parameter_too`.

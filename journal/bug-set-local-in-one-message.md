@@ -14,4 +14,7 @@ A `SET` stayed in force when a later statement of its message failed.
 **Review.** An independent review held about 30 sequences of `SET`, `BEGIN`, errors and savepoints against PostgreSQL. The zone always agreed. `READ WRITE` does not lift a `READ ONLY`, so a write then fails with `25006`. `default_transaction_read_only` takes effect at once, and in PostgreSQL with the next transaction.
 
 **Review.** A later independent review made `BEGIN READ WRITE` override the default. It found that `SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL ...` turned the default off, so that a read-only connection could write, and fixed that (`test_a_connection_that_is_read_only_writes_only_when_told_that_it_may`).
-`transaction_read_only` gets `0A000` and not `42704`. The rest is open, and was not attempted: it needs a transaction to know whether it has run a query (`test_a_transaction_is_read_only_when_it_is_in_postgresql`).
+`transaction_read_only` gets `0A000` and not `42704`.
+
+**A second fix.** A transaction now takes its mode from the default as it begins, and knows whether it has run a query. Until then `READ WRITE` lifts `READ ONLY`. Later it changes nothing and the write fails with `25006`, where PostgreSQL fails at the `SET`
+(`test_a_transaction_is_read_only_when_it_is_in_postgresql`, `test_a_transaction_that_is_under_way_stays_read_only`).

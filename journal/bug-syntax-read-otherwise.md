@@ -22,4 +22,6 @@ The forms in the fourth item are refused with `0A000`.
 
 **Review.** An independent review held about 200 more statements against PostgreSQL, and each of its keywords as an alias and as a name. `x::text COLLATE "C"`, an operator that touches a `--` comment, and columns called `cube` or `exists` failed with `42601`, and now work. A keyword as an alias without `AS`, a comparison as a bound of `BETWEEN`, `CAST` in `FROM` and two more forms now get `0A000`. Over 100 nested `CASE`s were a syntax error, and are now refused as too deep.
 
-**Still open.** Rarer forms still fail with another error than `0A000` (`test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported`). Each needs a rule of its own, since nothing else tells it from a mistake.
+**A later fix.** A CTE called `recursive`, and `or` or `like` as an alias just before `FROM`, now work. So does the type `text ARRAY`, whose second word was taken for an alias. `ARRAY[1]` after a type, `COLLATION FOR`, `TREAT`, `IS JSON` and the national character types get `0A000` (`test_a_rare_name_or_type_is_no_syntax_error`).
+
+**Still open.** Of some sixty more forms that were tried then, those in `test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported` still fail with another error than `0A000`. Each needs a rule of its own, since nothing else tells it from a mistake.

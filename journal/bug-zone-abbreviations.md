@@ -17,4 +17,6 @@
 **Review.** An independent review found that `to_char(t, 'TZ')` gave `-03` in a zone that was set as `'UTC+3'`, where PostgreSQL gives `UTC`. A function knows only such a zone's offset, so `TZ` now gets `0A000` there
 (`test_a_zone_that_is_only_an_offset_has_no_abbreviation` in `tests/test_syntax.py`).
 
-**Review.** A later independent review found that `TZ` was `UTC` in the zone `GMT`, which is now a named zone like any other (`gmt_is_called_so`). After `SET TIME ZONE 0` it was `UTC` too, and not `+00`. Plans now spell that zone `-00:00`, and `TZ` gets `0A000` in it as in any other offset. `SHOW` still calls it `UTC`, since drivers are told the same text and some cannot read PostgreSQL's (`test_an_offset_of_zero_is_not_shown_as_utc`).
+**Review.** A later independent review found that `TZ` was `UTC` in the zone `GMT`, which is now a named zone like any other (`gmt_is_called_so`). After `SET TIME ZONE 0` it was `UTC` too, and not `+00`. Plans now spell that zone `-00:00`, and `TZ` gets `0A000` in it as in any other offset.
+
+**A later fix.** `SHOW` still called that zone `UTC`. It now spells it as PostgreSQL does, and as it did every other offset. Drivers are told the same text, as PostgreSQL tells them (`test_an_offset_of_zero_is_not_shown_as_utc`).

@@ -1,5 +1,7 @@
 """Queries whose outcome is still not PostgreSQL's. Each test fails, and will say so once it no longer does."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -23,13 +25,12 @@ def test_any_earlier_test_protects_a_correlated_subquery(shared_cluster, case):
     assert shared_cluster.sql(UNPROTECTED[case])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parameter is a text by then, so the literal is not cut")
-@pytest.mark.parametrize(
-    "oid, value, use",
-    [(18, "a", "length($1) > 0 AND $1 = 'abc'"), (18, "t", "$1 = 'true'"), (19, "x" * 64, f"length($1) > 0 AND $1 = '{'x' * 64}'")],
-    ids=["char", "char_and_boolean", "name"],
-)
-def test_a_literal_beside_a_name_or_char_parameter_is_cut_or_refused(shared_cluster, oid, value, use):
-    with shared_cluster.connect() as connection:
-        result = connection.pgconn.exec_params(f"SELECT {use}".encode(), [value.encode()], [oid])
-    assert result.error_field(ord("C")) == b"0A000" or result.get_value(0, 0) == b"t"
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidArgumentForLogarithm, reason="a call with a null is not folded away")
+def test_an_operand_beside_a_constant_null_is_not_computed(shared_cluster):
+    assert shared_cluster.sql("SELECT div(log(n::numeric, 2), array_lower(ARRAY[1], 2)) FROM generate_series(0, 1) n")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="once it has a value, the parameter is a double")
+def test_a_decimal_parameter_whose_product_is_beyond_a_double_is_answered_or_refused(shared_cluster):
+    with shared_cluster.connect() as connection, contextlib.suppress(psycopg.errors.FeatureNotSupported):
+        connection.execute("SELECT %s * 1024.125", ["1e308"])

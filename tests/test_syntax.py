@@ -151,7 +151,8 @@ def test_a_delete_removes_the_rows_that_postgresql_does(both, condition):
 @pytest.mark.parametrize(
     "rest",
     ["masts LIMIT", "masts END", "masts AND WHERE true", "masts * m", "ONLY (masts)", "masts current_date", "masts AS WHERE"]
-    + [f"masts USING (SELECT 1) {alias}" for alias in ["AND", "NOT", "AS WHERE", "'a'"]],
+    + [f"masts USING (SELECT 1) {alias}" for alias in ["AND", "NOT", "AS WHERE", "'a'", "x GLOBAL"]]
+    + ["masts USING unnest(ARRAY[1]) x WITH", "masts USING unnest(ARRAY[1]) WITH WHERE true"],
 )
 def test_a_delete_takes_no_stray_keyword_for_an_alias(both, rest):
     ours, theirs = (reply(connection, f"DELETE FROM {rest}") for connection in both)
@@ -202,6 +203,36 @@ def test_a_mistake_is_still_a_syntax_error(both, rest):
     assert reply(both[0], f"SELECT n FROM masts WHERE {rest}").sqlstate == "42601"
 
 
+@pytest.mark.parametrize("word", ["global", "with"])
+def test_a_stray_word_after_a_table_is_a_syntax_error(both, word):
+    for alias in ["x", "AS x", "x (n)", "WITH ORDINALITY x", 'WITH ORDINALITY AS "x" (n, m)']:
+        for rest in ["", "WHERE true", "JOIN masts ON true"]:
+            assert reply(both[0], f"SELECT 1 FROM unnest(ARRAY[1]) {alias} {word} {rest}").sqlstate == "42601"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "WITH recursive AS (SELECT 1) TABLE recursive",
+        "SELECT ARRAY[1]::int ARRAY[1]",
+        "WITH x AS (SELECT 1) SELECT 1 or FROM x",
+        "WITH x AS (SELECT 1) SELECT 1 like FROM x",
+        "SELECT '{a}'::text ARRAY, CAST('{a}' AS text ARRAY), x.array FROM (SELECT 1 AS array) x",
+        *("SELECT collation for ('a')", "SELECT treat(1 AS int)", "SELECT 'a' IS JSON", "SELECT 'a'::national character varying"),
+        "SELECT global.n FROM masts global ORDER BY 1",
+        "SELECT CAST(unnest(ARRAY['2026-10-01Z']) AS timestamp(3) WITH TIME ZONE), unnest(ARRAY[1]) AS with",
+    ],
+)
+def test_a_rare_name_or_type_is_no_syntax_error(both, sql):
+    assert verdict(both, sql).kind != DIFFERENT
+
+
+def test_make_timestamptz_reports_a_wrong_field_before_a_wrong_zone(both):
+    for fields, zone in itertools.product(["2026, 13, 1, 0, 0, 0", "2026, 1, 1, 25, 0, 0", "300000, 1, 1, 0, 0, 0"], ["x", "1"]):
+        ours, theirs = (reply(it, f"SELECT make_timestamptz({fields}, '{zone}')").sqlstate for it in both)
+        assert ours == theirs
+
+
 def test_cases_that_are_nested_too_deeply_are_no_syntax_error(both):
     assert reply(both[0], "SELECT " + "CASE WHEN true THEN " * 101 + "1" + " END" * 101).sqlstate.startswith("54")
     assert verdict(both, "SELECT x.case, CASE x.case WHEN 1 THEN x.case END FROM (SELECT 1 AS case) x").kind == EQUAL
@@ -243,6 +274,61 @@ def test_a_connection_that_is_read_only_writes_only_when_told_that_it_may(both, 
         connection.execute("COMMIT")
         connection.execute("RESET ALL")
     assert outcomes[0] == outcomes[1]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "BEGIN READ ONLY; SET TRANSACTION READ WRITE",
+        "BEGIN; SET default_transaction_read_only = on",
+        "SET default_transaction_read_only = on; BEGIN; SET default_transaction_read_only = off",
+        "SET default_transaction_read_only = on; BEGIN; SET TRANSACTION READ WRITE",
+        "BEGIN; SELECT 1; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK TO s",
+    ],
+)
+def test_a_transaction_is_read_only_when_it_is_in_postgresql(shared_cluster, postgres, steps):
+    outcomes = []
+    for server in (shared_cluster, postgres):
+        with server.connect() as connection:
+            for sql in steps.split(";"):
+                connection.execute(sql)
+            outcomes.append(getattr(reply(connection, "DROP TABLE IF EXISTS never_made"), "sqlstate", None))
+    assert outcomes[0] == outcomes[1]
+
+
+@pytest.mark.parametrize("step", ["SELECT 1", "SAVEPOINT s"])
+def test_a_transaction_that_is_under_way_stays_read_only(shared_cluster, step):
+    with shared_cluster.connect() as connection:
+        connection.execute(f"BEGIN READ ONLY; {step}; SET TRANSACTION READ WRITE; BEGIN READ WRITE")
+        assert reply(connection, "DROP TABLE IF EXISTS never_made").sqlstate == "25006"
+
+
+@pytest.mark.parametrize(
+    "messages",
+    [
+        *("BEGIN; {}; ROLLBACK", "BEGIN; {} | SELECT 1 / 0 | COMMIT", "{}; SELECT 1 / 0", "{}; BEGIN; ROLLBACK"),
+        *("BEGIN; SAVEPOINT s; {}; ROLLBACK TO s; COMMIT", "BEGIN; {}; SAVEPOINT s; ROLLBACK TO s; COMMIT"),
+        *("{} | BEGIN; ROLLBACK | SELECT 1 / 0", "{}; COMMIT; SELECT 1 / 0", "BEGIN; {}; COMMIT; BEGIN; ROLLBACK"),
+    ],
+)
+def test_a_rollback_closes_the_held_cursors_of_its_transaction_and_no_others(shared_cluster, postgres, messages):
+    outcomes = []
+    for server in (shared_cluster, postgres):
+        with server.connect() as connection:
+            for message in messages.format("DECLARE held CURSOR WITH HOLD FOR SELECT 1").split("|"):
+                reply(connection, message)
+            outcomes.append(getattr(reply(connection, "FETCH held"), "sqlstate", None))
+    assert outcomes[0] == outcomes[1]
+
+
+@pytest.mark.parametrize("zone", ["0", "'-0'", "'+00:00'", "'UTC+0'", "'utc'", "-3", "5.5"])
+def test_an_offset_of_zero_is_not_shown_as_utc(both, zone):
+    for connection in both:
+        connection.execute(f"SET TIME ZONE {zone}")
+    assert verdict(both, "SHOW TimeZone").kind == EQUAL
+    # A client may put back what it was shown.
+    assert verdict(both, "SELECT set_config('TimeZone', $1, false)", [both[0].info.parameter_status("TimeZone")]).kind == EQUAL
+    assert verdict(both, "SELECT max(time) FROM masts").kind == EQUAL
 
 
 def test_a_cursor_is_not_read_in_another_zone(both):

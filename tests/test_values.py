@@ -304,6 +304,7 @@ def test_a_uuid_is_compared_with_text_and_with_its_like_but_lends_its_type_to_no
         *((UUID, ID, use) for use in (f"$1 = '{ID}'", f"'{ID}' IN ($1, $1)", f"$1 = ANY ('{{{ID}}}')", "coalesce($1, $1)")),
         *((UUID, ID, f"x > '{ID}' FROM (SELECT coalesce($1, $1) x) q"), (2951, f"{{{ID}}}", f"'{ID}' = ANY ($1)")),
         *((CHAR, "a", "$1 = 'abc'"), (NAME, LONG, f"$1 = '{LONG}'")),
+        (1003, f"{{{LONG}}}", f"'a'::text = ANY ($1), '{LONG}' = ANY ($1)"),
         *((829, "08-00-2B-01-02-03", "$1::text"), (3904, "[1,2]", "$1::text")),
     ],
     ids=lambda it: str(it)[:20],
@@ -311,6 +312,40 @@ def test_a_uuid_is_compared_with_text_and_with_its_like_but_lends_its_type_to_no
 def test_a_parameter_whose_text_would_not_do_is_refused(both, oid, text, use):
     ours, theirs = (outcome(it, f"SELECT {use}", [text.encode()], [oid]) for it in both)
     assert ours == "0A000" and isinstance(theirs, list)
+
+
+@pytest.mark.parametrize(
+    "oid, text, use",
+    [
+        *((CHAR, "a", "length($1) > 0 AND $1 = 'abc'"), (CHAR, "t", "$1 = 'true'"), (CHAR, "a", "length($1) > 0 AND $1 IN ('ab', 'cd')")),
+        *((NAME, LONG, f"length($1) > 0 AND $1 = '{LONG}'"), (NAME, LONG, f"length(x), x = '{LONG}' FROM (SELECT $1 AS x) q")),
+        *((NAME, LONG, "length($1), $1 = $2"), (NAME, LONG, f"length($1), $1 = '{LONG}' FROM pg_namespace LIMIT 1")),
+        (CHAR, "r", "count(*) > 0 FROM pg_class WHERE relkind = $1 AND $1 = 'rx' AND relname = 'pg_class'"),
+        (1002, "{r,v}", "relname FROM pg_class WHERE relkind = ANY ($1) AND relname = 'pg_class'"),
+        (NAME, "pg_class", "relname FROM pg_class WHERE relname = $1"),
+    ],
+    ids=lambda it: str(it)[:20],
+)
+def test_a_literal_beside_a_name_or_char_parameter_is_cut(both, oid, text, use):
+    values = [text.encode()] * (1 + ("$2" in use))
+    ours, theirs = (run(it, f"SELECT {use}", values, [oid, 0][: len(values)]) for it in both)
+    assert ours == theirs
+
+
+def test_a_write_cuts_a_literal_beside_a_char_parameter_too(both):
+    table = next(_names)
+    for connection, kind in zip(both, ("", "TEMPORARY")):
+        run(connection, f"CREATE {kind} TABLE {table} (time timestamptz, site text, flag boolean, PRIMARY KEY (time, site))")
+    for sql in (
+        f"INSERT INTO {table} VALUES ('{DAY}', $1, $1 = 'abc'), ('{DAY}', $1 || 'b', $1 <> 'abc')",
+        f"INSERT INTO {table} SELECT '{DAY}', $1 || 'c', length($1) > 0 AND $1 = 'abc'",
+        f"DELETE FROM {table} WHERE site = $1 AND $1 <> 'abc'",
+        f"DELETE FROM {table} WHERE site = concat($1, 'b') AND length($1) > 0 AND $1 = 'abc'",
+    ):
+        for connection in both:
+            run(connection, sql.replace("$1 ||", "$1::text ||"), [b"a"], [CHAR])
+        ours, theirs = (run(it, f"SELECT site, flag FROM {table} ORDER BY 1") for it in both)
+        assert ours == theirs, sql
 
 
 @pytest.mark.parametrize(

@@ -108,6 +108,7 @@ impl<'a> Connection<'a> {
     async fn ready(&mut self) -> Result<()> {
         let zone = self.session.zone();
         self.session.end_implicit(true);
+        self.close_undone_cursors();
         for (name, reported) in REPORTED.into_iter().zip(&mut self.reported) {
             let value = self.session.setting(name)?;
             if reported.as_deref() != Some(value) {
@@ -125,6 +126,12 @@ impl<'a> Connection<'a> {
         }));
         self.pipeline = Pipeline::default();
         self.outbox.flush().await
+    }
+
+    fn close_undone_cursors(&mut self) {
+        if let Some(last) = self.session.take_last_cursor_kept() {
+            self.portals.retain(|portal| portal.number <= last);
+        }
     }
 
     async fn request(&mut self, frame: Frame) -> Result<()> {
@@ -287,6 +294,7 @@ impl<'a> Connection<'a> {
         let execute = self.session.execute(statement, parameters, types, arrived);
         // A client that has hung up may have sent the same write elsewhere, and corrected it since.
         let outcome = supervise(execute, self.inbox.hung_up()).await?;
+        self.close_undone_cursors();
         if was_in_transaction && self.session.transaction_status() == TransactionStatus::Idle {
             self.portals.retain(|portal| portal.outlives_transaction(zone));
         }
@@ -306,7 +314,8 @@ impl<'a> Connection<'a> {
                 self.outbox.complete(format!("COPY {rows}"));
             }
             Outcome::Declared(declaration, answer) => {
-                let portal = Portal::declared(&declaration, answer, self.session.zone())?;
+                let number = self.session.cursors_declared();
+                let portal = Portal::declared(&declaration, number, answer, self.session.zone())?;
                 self.portals.insert(&declaration.name, portal)?;
                 self.outbox.complete("DECLARE CURSOR");
             }

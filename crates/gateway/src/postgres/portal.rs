@@ -59,6 +59,8 @@ impl Prepared {
         {
             check_lends_no_type(session, &statement, ty, &given, &signature).await?;
         }
+        let (statement, signature) =
+            with_casts(session, statement, &given, &declared, signature).await?;
         let parameter = |at: usize| match (given.get(at), signature.parameters.get(at)) {
             (Some(Some(given)), _) => given.clone(),
             (_, inferred) => inferred.map_or(Type::TEXT, types::postgres),
@@ -148,6 +150,29 @@ async fn check_lends_no_type(
     if lends { Err(needs_a_cast(ty)) } else { Ok(()) }
 }
 
+/// The statement with each parameter that is a `name` or a `"char"` cast to that, and its signature.
+///
+/// A boolean cannot stand in where a statement uses such a parameter as a text too, as PostgreSQL allows.
+async fn with_casts(
+    session: &Session,
+    statement: Statement,
+    given: &[Option<Type>],
+    declared: &[Option<DataType>],
+    signature: Signature,
+) -> Result<(Statement, Signature)> {
+    let cast_to = |ty: &Option<Type>| spelling::in_plans(ty.as_ref()?);
+    let Some(ty) = given.iter().find(|ty| cast_to(ty).is_some()).and_then(Option::as_ref) else {
+        return Ok((statement, signature));
+    };
+    let statement = statement.with_parameters_cast(&Vec::from_iter(given.iter().map(cast_to)))?;
+    let cast = session.prepare(&statement, declared).await?;
+    // A cast gives its name to a column that has none.
+    let names = |it: &Signature| {
+        Vec::from_iter(it.schema.iter().flat_map(|it| it.fields()).map(|it| it.name().clone()))
+    };
+    if names(&cast) == names(&signature) { Ok((statement, cast)) } else { Err(needs_a_cast(ty)) }
+}
+
 fn needs_a_cast(ty: &Type) -> Error {
     let error = ErrorKind::Unsupported.error(format!("the type {ty} is not supported here"));
     error.with_hint("Cast the parameter to text, as in $1::text.")
@@ -159,6 +184,8 @@ pub(super) struct Portal {
     pub stage: Stage,
     /// Whether it is a cursor that was declared to outlive its transaction.
     pub hold: bool,
+    /// Its [number](Session::cursors_declared) if it was declared, and otherwise 0.
+    pub number: u64,
 }
 
 pub(super) enum Stage {
@@ -200,16 +227,21 @@ impl Portal {
         let bytes = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let values = off_the_reactor(bytes, || (0..given).map(decode).collect::<Result<_>>())?;
         let (formats, stage) = (bind.result_formats, Stage::Bound(values));
-        Ok(Self { prepared, formats, stage, hold: false })
+        Ok(Self { prepared, formats, stage, hold: false, number: 0 })
     }
 
     /// The portal of a query that `DECLARE` has started.
-    pub fn declared(declaration: &Declaration, answer: Answer, zone: Tz) -> Result<Self> {
+    pub fn declared(
+        declaration: &Declaration,
+        number: u64,
+        answer: Answer,
+        zone: Tz,
+    ) -> Result<Self> {
         let (schema, formats) = (answer.schema.clone(), Formats(vec![declaration.binary]));
         let stage = Stage::Reading(Cursor::new(answer, &schema, zone)?);
         let signature = Signature { parameters: Vec::new(), schema: Some(schema) };
         let prepared = Arc::new(Prepared { signature, ..Prepared::default() });
-        Ok(Self { prepared, formats, stage, hold: declaration.hold })
+        Ok(Self { prepared, formats, stage, hold: declaration.hold, number })
     }
 }
 

@@ -20,6 +20,17 @@ pub(super) const ONLY_FOR_CASTS: &[Type] =
 pub(super) const COMPARED_AS_TEXT: &[Type] =
     &[Type::UUID, Type::UUID_ARRAY, Type::NAME, Type::NAME_ARRAY, Type::CHAR, Type::CHAR_ARRAY];
 
+/// The name of a type among those, if the planner has it and cuts a literal beside it.
+pub(super) fn in_plans(ty: &Type) -> Option<&'static str> {
+    Some(match *ty {
+        Type::NAME => "name",
+        Type::NAME_ARRAY => "name[]",
+        Type::CHAR => "\"char\"",
+        Type::CHAR_ARRAY => "\"char\"[]",
+        _ => return None,
+    })
+}
+
 /// A node reads a `jsonb` itself, and reads each part of it once for each level above that.
 const MAX_JSONB_BYTES: usize = 4 << 20;
 const MAX_JSONB_DEPTH: usize = 64;

@@ -57,6 +57,9 @@ pub struct Session {
     transaction: Option<Transaction>,
     /// Outside one, the statements of a message or a pipeline share this, once any has changed a setting.
     implicit: Option<Box<Transaction>>,
+    /// See [`Session::cursors_declared`] and [`Session::take_last_cursor_kept`].
+    cursors: u64,
+    last_cursor_kept: Option<u64>,
     progress: Arc<Mutex<Progress>>,
     /// Held while the connection allows stale reads.
     cuts: Option<CutLease>,
@@ -114,6 +117,8 @@ impl Session {
             initial,
             transaction,
             implicit: None,
+            cursors: 0,
+            last_cursor_kept: None,
             progress,
             cuts,
             batches_inserts,
@@ -295,6 +300,9 @@ impl Session {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(arrived);
+        if let Some(open) = self.transaction.as_mut().or(self.implicit.as_deref_mut()) {
+            open.has_queried |= statement.query().is_some();
+        }
         let outcome = match &*statement.0 {
             Command::Query(query) => Outcome::Rows(
                 self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
@@ -411,6 +419,9 @@ impl Session {
             Command::Declare(declaration, query) => {
                 let answer =
                     self.query(query, coerce(parameters, types, &self.variables.settings)?).await?;
+                // A cursor `WITH HOLD` may be the first thing that an implicit transaction has to undo.
+                self.current();
+                self.cursors += 1;
                 Outcome::Declared(declaration.clone(), answer)
             }
             Command::InsertQuery(target, query) => {
@@ -504,15 +515,11 @@ impl Session {
             }
             Command::Show(name) => Outcome::Rows(self.show(name.as_deref())?),
             Command::Begin { read_only } => {
-                // PostgreSQL takes `READ WRITE` only before a transaction's first query.
-                let is_new = self.transaction.is_none();
-                let mode = &mut self.begin().read_only;
-                *mode = read_only.filter(|&it| it || is_new && mode.is_none()).or(*mode);
+                self.begin().set_read_only(*read_only);
                 Outcome::Done("BEGIN")
             }
             Command::SetTransaction { read_only } => {
-                let mode = &mut self.current().read_only;
-                *mode = read_only.filter(|&it| it).or(*mode);
+                self.current().set_read_only(*read_only);
                 Outcome::Done("SET")
             }
             Command::Commit => Outcome::Done(self.commit()),
@@ -681,7 +688,7 @@ impl Session {
             return Err(ErrorKind::ReadOnly.error(message));
         }
         let open = self.transaction.as_ref().or(self.implicit.as_deref());
-        if open.and_then(|it| it.read_only).unwrap_or(self.variables.read_only) {
+        if open.map_or(self.variables.read_only, |it| it.read_only) {
             return Err(ErrorKind::ReadOnly
                 .error("cannot write in a read-only transaction")
                 .with_hint("End it, and check default_transaction_read_only."));

@@ -1,7 +1,7 @@
 //! `BEGIN`, savepoints and their ends.
 //!
 //! A transaction groups no writes: each is saved as it is made. It exists because drivers open one
-//! around everything. What it can undo, it does undo, which is the effect of `SET` and the state of
+//! around everything. What it can undo, it does undo, which is the effect of `SET` and `DECLARE`, and the state of
 //! having failed. A rollback that would have to undo a write is an error that says so.
 //!
 //! As in PostgreSQL, the statements of one message are an implicit transaction. So `SET LOCAL` holds for
@@ -19,8 +19,12 @@ pub(super) struct Transaction {
     pub after_rollback: Variables,
     /// The connection's variables without the effects of `SET LOCAL`.
     pub after_commit: Variables,
-    /// Unless it has been told, it follows `default_transaction_read_only`.
-    pub read_only: Option<bool>,
+    /// At first, what `default_transaction_read_only` was when it began.
+    pub read_only: bool,
+    /// Whether it has run a statement that PostgreSQL takes a snapshot for.
+    pub has_queried: bool,
+    /// How many cursors the connection had declared before it.
+    cursors: u64,
     pub failed: bool,
     /// Oldest first.
     savepoints: Vec<Savepoint>,
@@ -30,7 +34,8 @@ struct Savepoint {
     name: String,
     variables: Variables,
     after_commit: Variables,
-    read_only: Option<bool>,
+    read_only: bool,
+    cursors: u64,
     /// Whether anything was written between the savepoint before this one, or `BEGIN`, and this
     /// one. The session's `Progress` says the same of the time since the last savepoint.
     follows_a_write: bool,
@@ -48,14 +53,22 @@ pub enum TransactionStatus {
 }
 
 impl Transaction {
-    fn new(variables: &Variables) -> Self {
+    fn new(variables: &Variables, cursors: u64) -> Self {
         Self {
             after_rollback: variables.clone(),
             after_commit: variables.clone(),
-            read_only: None,
+            read_only: variables.read_only,
+            has_queried: false,
+            cursors,
             failed: false,
             savepoints: Vec::new(),
         }
+    }
+
+    /// As in PostgreSQL, it can be allowed to write only before its first query, and outside any savepoint.
+    pub fn set_read_only(&mut self, read_only: Option<bool>) {
+        let is_fixed = self.read_only && (self.has_queried || !self.savepoints.is_empty());
+        self.read_only = is_fixed || read_only.unwrap_or(self.read_only);
     }
 
     /// The newest savepoint of this name.
@@ -91,10 +104,22 @@ impl Session {
         ))
     }
 
+    /// How many cursors the connection has ever declared. That numbers them, from 1.
+    pub fn cursors_declared(&self) -> u64 {
+        self.cursors
+    }
+
+    /// After a rollback, the number of the last cursor that it leaves open. The door closes the later ones.
+    pub fn take_last_cursor_kept(&mut self) -> Option<u64> {
+        self.last_cursor_kept.take()
+    }
+
     pub(super) fn begin(&mut self) -> &mut Transaction {
         self.transaction.get_or_insert_with(|| {
             self.progress.lock().changed = false;
-            self.implicit.take().map_or_else(|| Transaction::new(&self.variables), |it| *it)
+            self.implicit
+                .take()
+                .map_or_else(|| Transaction::new(&self.variables, self.cursors), |it| *it)
         })
     }
 
@@ -102,13 +127,18 @@ impl Session {
     pub(super) fn current(&mut self) -> &mut Transaction {
         match &mut self.transaction {
             Some(open) => open,
-            None => self.implicit.get_or_insert_with(|| Transaction::new(&self.variables).into()),
+            None => self
+                .implicit
+                .get_or_insert_with(|| Transaction::new(&self.variables, self.cursors).into()),
         }
     }
 
     /// Ends the implicit transaction, if there is one. A door calls this before it says that it is ready.
     pub fn end_implicit(&mut self, commits: bool) {
         if let Some(ended) = self.implicit.take() {
+            if !commits {
+                self.last_cursor_kept = Some(ended.cursors);
+            }
             self.variables = if commits { ended.after_commit } else { ended.after_rollback };
             self.mind_staleness();
         }
@@ -119,6 +149,9 @@ impl Session {
         self.end_implicit(true);
         let Some(mut transaction) = self.transaction.take() else { return "COMMIT" };
         let has_written = transaction.forget(0) || self.progress.lock().changed;
+        if transaction.failed {
+            self.last_cursor_kept = Some(transaction.cursors);
+        }
         if transaction.failed && !has_written {
             self.variables = transaction.after_rollback;
             return "ROLLBACK";
@@ -132,6 +165,7 @@ impl Session {
         let Some(mut transaction) = self.transaction.take() else { return Ok("ROLLBACK") };
         let has_written = transaction.forget(0) || self.progress.lock().changed;
         self.variables = transaction.after_rollback;
+        self.last_cursor_kept = Some(transaction.cursors);
         if !has_written {
             return Ok("ROLLBACK");
         }
@@ -152,6 +186,7 @@ impl Session {
             variables: self.variables.clone(),
             after_commit: transaction.after_commit.clone(),
             read_only: transaction.read_only,
+            cursors: self.cursors,
             follows_a_write: std::mem::take(&mut self.progress.lock().changed),
         });
         Ok("SAVEPOINT")
@@ -180,6 +215,7 @@ impl Session {
         }
         let savepoint = &transaction.savepoints[place];
         self.variables = savepoint.variables.clone();
+        self.last_cursor_kept = Some(savepoint.cursors);
         transaction.after_commit = savepoint.after_commit.clone();
         (transaction.read_only, transaction.failed) = (savepoint.read_only, false);
         Ok("ROLLBACK")

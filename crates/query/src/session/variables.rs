@@ -264,13 +264,14 @@ fn time_zone(variables: &mut Variables, value: &str) -> Result<String> {
     let zone = literal::zone(value).filter(|zone| zone.parse::<Tz>().is_ok());
     let zone = zone.ok_or_else(|| invalid(value, "a name like Europe/Berlin, or an offset"))?;
     variables.settings.time_zone.clone_from(&zone);
-    let opposite = if zone.starts_with('-') { '+' } else { '-' };
+    let is_west = zone.starts_with('-') && zone != "-00:00";
+    let (sign, opposite) = if is_west { ('-', '+') } else { ('+', '-') };
     Ok(match zone.strip_prefix(['+', '-']).map(|it| it.trim_end_matches(":00")) {
         None => zone,
-        Some("00") => "UTC".into(),
+        Some(_) if zone == "+00:00" => "UTC".into(),
         // As PostgreSQL does, a number of hours is shown in the notation of POSIX.
         Some(offset) if value.parse::<f64>().is_ok() => {
-            format!("<{}{offset}>{opposite}{offset}", &zone[..1])
+            format!("<{sign}{offset}>{opposite}{offset}")
         }
         Some(_) => value.to_uppercase(),
     })

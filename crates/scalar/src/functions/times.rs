@@ -267,6 +267,9 @@ fn constructors(table: &mut Table) {
         |a, cx| Ok(Moment::At(date(a)?, clock(&a[3..])?, None).value(cx.result, cx.zone)?.into()),
     );
     table.strict(&format!("make_timestamptz({PARTS}, text) timestamptz"), |a, cx| {
+        // PostgreSQL reports a wrong field before a wrong zone.
+        let (date, clock) = (date(a)?, clock(&a[3..])?);
+        Moment::At(date, clock, None).value(Type::Timestamp, cx.zone)?;
         // Here, as in a literal, a bare offset counts eastwards.
         let zone = match a[6].text() {
             name if name.starts_with(['+', '-']) => Zone::of_offset(name)?,
@@ -277,7 +280,7 @@ fn constructors(table: &mut Table) {
             }
             name => Zone::named(name)?,
         };
-        Ok(Moment::At(date(a)?, clock(&a[3..])?, Some(zone)).value(cx.result, cx.zone)?.into())
+        Ok(Moment::At(date, clock, Some(zone)).value(cx.result, cx.zone)?.into())
     });
     table.strict("make_interval(int4, int4, int4, int4, int4, int4, float8) interval", |a, _| {
         let [years, months, weeks, days, hours, minutes] =

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use trefoil_model::{Error, ErrorKind};
 
@@ -31,6 +32,10 @@ const UNSUPPORTED: &[(&str, &str, &str)] = &[
     ("only|ties offset", "OFFSET after FETCH", "Put OFFSET first."),
     ("escape ' concat|::", "an expression after ESCAPE", "Write the character in quotes."),
     ("like|ilike all ( select", "LIKE ALL with a subquery", "Use ALL (ARRAY(SELECT ...))."),
+    ("collation for (", "COLLATION FOR", "Text always compares by its bytes."),
+    ("treat (", "TREAT", "Use CAST."),
+    ("is|not json", "IS JSON", "Check the text in the client."),
+    ("national|nchar character|char|varying", "a national character type", "Use text."),
     (") . *", "expanding a value with .*", "Name the columns."),
 ];
 
@@ -43,6 +48,7 @@ const NAMES: &[Keyword] = {
         DISTRIBUTE,
         DIV,
         EXCLUDE,
+        GLOBAL,
         MATCH,
         MATCH_CONDITION,
         MATCH_RECOGNIZE,
@@ -96,6 +102,7 @@ impl<'a> Words<'a> {
                 Token::Word(word) if word.quote_style.is_none() => word.value.as_str(),
                 Token::LParen => "(",
                 Token::RParen => ")",
+                Token::LBracket => "[",
                 Token::Comma => ",",
                 Token::Period => ".",
                 Token::Mul => "*",
@@ -182,6 +189,16 @@ impl<'a> Words<'a> {
             {
                 (0, "interval")
             }
+            () if self.are(at, "and|or|like|ilike from") && !self.are(before, ".|as|select|,") => {
+                (0, "as")
+            }
+            // It would take the end of the type `text ARRAY` for an alias.
+            () if self.are(at, "array")
+                && !self.are(before, ".|as")
+                && !self.are(at + 1, "(|[") =>
+            {
+                (1, "[ ]")
+            }
             () if self.are(at, "exclude no others") => (3, ""),
             () if self.are(at, "for read only") => (3, ""),
             () if self.are(before, "between asymmetric") => (1, ""),
@@ -215,6 +232,7 @@ pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let is_name = |&at: &usize| {
         words.are(at, "cube|rollup|exists") && !words.are(at + 1, "(")
             || words.are(at, "partition") && !words.are(at + 1, "by|(")
+            || words.are(at.wrapping_sub(1), "with recursive as|(")
     };
     let names: HashSet<_> =
         (0..words.tokens.len()).filter(is_name).map(|at| words.tokens[at].0).collect();
@@ -238,6 +256,8 @@ pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             let token = match word {
                 "(" => Token::LParen,
                 ")" => Token::RParen,
+                "[" => Token::LBracket,
+                "]" => Token::RBracket,
                 "*" => Token::Mul,
                 word => Token::make_word(word, None),
             };
@@ -250,6 +270,27 @@ pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     }
     respelled.extend_from_slice(&tokens[copied..]);
     respelled
+}
+
+/// Fails at a `WITH` after `unnest(...)` or its alias. The parser would look for `OFFSET`, and then drop it.
+pub(super) fn check_no_stray_with(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
+    let words = Words::of(tokens);
+    for at in (0..words.tokens.len()).filter(|&at| words.are(at, "unnest (")) {
+        let mut end = words.after_brackets[at + 1];
+        end += 2 * usize::from(words.are(end, "with ordinality"));
+        let has_as = words.are(end, "as");
+        end += usize::from(has_as);
+        if matches!(words.tokens.get(end), Some((_, Token::Word(_))))
+            && (has_as || !words.are(end, "with"))
+        {
+            end = if words.are(end + 1, "(") { words.after_brackets[end + 1] } else { end + 1 };
+        }
+        // That of `CAST(unnest(a) AS timestamp WITH TIME ZONE)` is no stray.
+        if words.are(end, "with") && !words.are(end + 1, "time|offset") {
+            return Err(ParserError::ParserError("WITH cannot follow unnest here".into()));
+        }
+    }
+    Ok(())
 }
 
 /// The error for a query that could not be parsed, if it has a clause that the parser is known to lack.
@@ -293,6 +334,11 @@ pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
             && !words.are(at.wrapping_sub(3), "extract|substring|trim")
         {
             return Some(("CAST as a table", "Write (SELECT CAST(...))."));
+        }
+        let follows_type = words.are(at.wrapping_sub(2), "::|as")
+            || words.are(at.wrapping_sub(1), "precision|varying|zone");
+        if follows_type && words.are(at, "array [") {
+            return Some(("ARRAY with a size after a type", "Write [] after it."));
         }
         UNSUPPORTED.iter().find(|(pattern, ..)| words.are(at, pattern)).map(|it| (it.1, it.2))
     })?;

@@ -126,6 +126,13 @@ impl Delete {
         Ok(Self { table, is_truncate: false, rows, alias, clauses })
     }
 
+    /// The same statement, with its clauses respelled.
+    pub(super) fn respelled(&self, respell: impl Fn(&str) -> Result<String>) -> Result<Self> {
+        let clauses = respell(&self.clauses)?;
+        let rows = Query::new(&format!("SELECT 1 {clauses}"));
+        Ok(Self { table: self.table.clone(), alias: self.alias.clone(), rows, clauses, ..*self })
+    }
+
     /// The statement, as `system.queries` shows it.
     pub fn text(&self) -> String {
         format!("DELETE {}", self.clauses)

@@ -196,6 +196,48 @@ impl Statement {
         placeholders::not_cast_to_text(self.query().map_or("", |query| &query.text))
     }
 
+    /// The same statement, with a cast at each use of a parameter that has a type among these. That is how
+    /// the planner learns of a type which Arrow lacks.
+    pub fn with_parameters_cast(&self, types: &[Option<&str>]) -> Result<Self> {
+        // Casts make a text longer, and that of `VALUES` has no other bound.
+        let used = std::cell::Cell::new(0);
+        let respell = |sql: &str| {
+            used.set(used.get() + if sql.contains('$') { sql.len() } else { 0 });
+            query::check_length(used.get()).and_then(|()| placeholders::with_casts(sql, types))
+        };
+        let cast = |query: &Query| Result::<_>::Ok(Query::new(&respell(&query.text)?));
+        let command = off_the_reactor(self.2, || {
+            Result::<_>::Ok(match &*self.0 {
+                Command::Query(query) => Some(Command::Query(cast(query)?)),
+                Command::InsertQuery(to, query) => {
+                    Some(Command::InsertQuery(to.clone(), cast(query)?))
+                }
+                Command::CopyOut(query, format) => {
+                    Some(Command::CopyOut(cast(query)?, format.clone()))
+                }
+                Command::Declare(cursor, query) => {
+                    Some(Command::Declare(cursor.clone(), cast(query)?))
+                }
+                Command::Delete(delete) => Some(Command::Delete(delete.respelled(respell)?)),
+                Command::InsertValues(to, rows) => {
+                    Some(Command::InsertValues(to.clone(), rows.respelled(respell)?))
+                }
+                _ => None,
+            })
+        })?;
+        let bytes = |command: &Command| match command {
+            Command::InsertValues(_, rows) => rows.bytes(),
+            _ => 0,
+        };
+        Ok(command.map_or_else(
+            || self.clone(),
+            |it| {
+                let bytes = self.2.max(bytes(&it));
+                Self(Arc::new(it), None, bytes)
+            },
+        ))
+    }
+
     /// About the memory that it takes.
     pub fn kept_bytes(&self) -> usize {
         /// Lists of names take several times their text, but none is very long.

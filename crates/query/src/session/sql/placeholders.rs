@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fmt::Write;
+use std::ops::Range;
 
 use trefoil_model::Result;
 
@@ -32,9 +33,28 @@ pub fn number_placeholders(sql: &str) -> Result<Cow<'_, str>> {
 
 /// The parameters that occur other than as `$1::text` or `CAST($1 AS text)`.
 pub(super) fn not_cast_to_text(sql: &str) -> Result<BTreeSet<usize>> {
+    Ok(uses_without_a_cast(sql)?.into_iter().map(|(at, _)| at).collect())
+}
+
+/// The same text, with each such use cast to its parameter's type among these, if it has one.
+pub(super) fn with_casts(sql: &str, types: &[Option<&str>]) -> Result<String> {
+    let (mut cast, mut copied) = (String::new(), 0);
+    for (at, place) in uses_without_a_cast(sql)? {
+        if let Some(Some(ty)) = types.get(at) {
+            let (before, parameter) = (&sql[copied..place.start], &sql[place.clone()]);
+            write!(cast, "{before}({parameter}::{ty})").expect("a string takes any text");
+            copied = place.end;
+        }
+    }
+    Ok(cast + &sql[copied..])
+}
+
+/// The parameter of each such use, and its place in the text.
+fn uses_without_a_cast(sql: &str) -> Result<Vec<(usize, Range<usize>)>> {
     let is_among = |token: &Token, words: &[&str]| matches!(token, Token::Word(word) if words.iter().any(|it| word.eq_ignore_ascii_case(it)));
-    let (mut lexer, mut found) = (Lexer::new(sql), BTreeSet::new());
+    let (mut lexer, mut found) = (Lexer::new(sql), Vec::new());
     loop {
+        let start = sql.len() - lexer.next_start()?.len();
         match lexer.next()? {
             Token::End => return Ok(found),
             Token::Parameter(at) => {
@@ -46,7 +66,7 @@ pub(super) fn not_cast_to_text(sql: &str) -> Result<BTreeSet<usize>> {
                     }
                     _ => false,
                 };
-                found.extend((!is_cast).then_some(at));
+                found.extend((!is_cast).then_some((at, start..sql.len() - lexer.rest().len())));
             }
             _ => {}
         }

@@ -37,7 +37,8 @@ pub(crate) fn parse(sql: &str) -> Result<Box<ast::Statement>> {
     check_length(sql.len())?;
     let sql = &*with_plain_literals(sql)?;
     let tokens = || Tokenizer::new(&Grammar, sql).tokenize_with_location();
-    let read = |tokens| {
+    let read = |tokens: Vec<_>| {
+        clauses::check_no_stray_with(&tokens)?;
         let mut parser = Parser::new(&Grammar)
             .with_recursion_limit(MAX_NESTING)
             .with_tokens_with_locations(clauses::respell(tokens));
@@ -197,7 +198,7 @@ fn only_reads(statement: &ast::Statement) -> bool {
     }
 }
 
-fn check_length(bytes: usize) -> Result<()> {
+pub(super) fn check_length(bytes: usize) -> Result<()> {
     if bytes <= MAX_QUERY_BYTES {
         return Ok(());
     }

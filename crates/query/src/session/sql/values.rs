@@ -89,6 +89,22 @@ impl Values {
         Ok((after.peek()? == Token::End).then(|| Self { text: text.into(), width, parameters }))
     }
 
+    /// The same rows, with each expression respelled. A bare parameter or literal is left as it is.
+    pub(super) fn respelled(&self, respell: impl Fn(&str) -> Result<String>) -> Result<Self> {
+        let mut text = String::new();
+        self.for_each(|cell| {
+            text += match (cell.row, cell.position) {
+                (0, 0) => "(",
+                (_, 0) => "),(",
+                _ => ",",
+            };
+            let is_bare = cell.plain.is_some() && cell.cast.is_none();
+            text += &if is_bare { cell.text.into() } else { respell(cell.text)? };
+            Ok(())
+        })?;
+        Ok(Self { text: text + ")", ..*self })
+    }
+
     /// The length of their text.
     pub fn bytes(&self) -> usize {
         self.text.len()
