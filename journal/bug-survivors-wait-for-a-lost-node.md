@@ -27,3 +27,8 @@ One of the two must wait, and the present choice is the one that an operator can
 By the first, A and C save a write while B is down, after any absence of C's. That write touches only A's disk, A's memory and C. If A then reboots on a copy from just before, and C is down, A and B are in the very state of the third case, and so is every clock. To go on breaks the second.
 Nothing that A and B agreed on earlier helps, since it is on the copy too. Nor does a note beside the data directory, such as the list of peers, since a copy of the volume has that as well. The first two are promised, so the third must give way. Only storage that is known not to go back with the disk, or a fourth voter, would allow all three.
 `test_a_node_that_is_long_overdue_still_makes_a_majority_and_what_it_saves_then_is_waited_for` runs that history, and would fail under any rule that ends the wait.
+
+**Clean stops of both wait too.** A check of the promises met this on seven nodes (`--seed 1020 --duration 120s --faults restore,recover,readdress,lose`): all were stopped with SIGTERM and lost their marks, 0.4 s after a node was lost.
+[Receipts](receipts.md) are held in memory, so none outlives a stop of both survivors. To keep them on disk would not help. Say that A and B stop cleanly, A's disk is copied, A restarts with its mark and saves a write with C, and C fails.
+If A then reboots on the copy and B starts, they are in the very state of two honest survivors. To go on loses that write, and to forbid it breaks the first rule above. So no fix was built.
+`test_two_sound_survivors_of_a_lost_node_come_back_from_a_clean_stop_and_a_reboot_of_both` is expected to fail.

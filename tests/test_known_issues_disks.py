@@ -3,6 +3,7 @@
 import itertools
 import re
 import shutil
+import signal
 from contextlib import suppress
 
 import psycopg
@@ -169,6 +170,20 @@ def test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_na
 def test_two_sound_survivors_of_a_lost_node_come_back_from_a_power_cut(up, after):
     cluster = up(grace="2s")
     lose_one_and_reboot_the_rest(cluster, after)
+    try:
+        wait_until(lambda: [readings.read(cluster)], "it answers", timeout=10)
+    except TimeoutError:
+        raise StillBroken("they wait for the lost node, for its replacement or for an operator") from None
+
+
+@known_issue("receipts are held in memory, so none is left once both survivors have stopped")
+def test_two_sound_survivors_of_a_lost_node_come_back_from_a_clean_stop_and_a_reboot_of_both(cluster):
+    *survivors, lost = cluster.nodes
+    cluster.sql(readings.create())
+    lost.kill()
+    eventually(lambda: readings.copy(cluster, grid(5)))
+    cluster.kill(survivors, signal.SIGTERM)
+    reboot(survivors)
     try:
         wait_until(lambda: [readings.read(cluster)], "it answers", timeout=10)
     except TimeoutError:
