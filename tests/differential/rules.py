@@ -10,6 +10,7 @@ and without, and in stages. Some choose the rows of a `DELETE`.
 import re
 from dataclasses import replace
 from random import Random
+from uuid import uuid4
 
 from .beside import TOLERANCE, ZONES, StructureTrial
 from .sql import Expr, commas
@@ -18,6 +19,8 @@ from .verdict import DIFFERENT, EQUAL, Failure, judge, reply
 
 #: Cached plans and stages. A template is built by a worker the first time, and run by the node the second.
 WAYS = [("on", "auto"), ("on", "auto"), ("off", "auto"), ("off", "on")]
+#: Stands for the name of a prepared statement, which must be new each time.
+PREPARED = "prepared_name"
 #: More than two batches.
 MANY_ROWS = 17000
 
@@ -145,9 +148,45 @@ class RuleMaker(Maker):
         return sql
 
 
+class ShortMaker(RuleMaker):
+    """DELETEs with one such shape alone. Within a large condition, a wrong part seldom changes which rows go."""
+
+    def deletion(self, table):
+        return self.one_of(self.by_bounds, self.by_offset, self.by_argument)(f"DELETE FROM {table} WHERE")
+
+    def by_bounds(self, delete):
+        x = self.one_of(Expr("unit", "int"), Expr("time", "time"), Expr("site", "text"))
+        values, bounds = self.random.sample(CONSTANTS[x.type], 2), []
+        upwards = self.chance(0.5)
+        for value in self.random.choices(values, k=self.one_of(2, 2, 3)):
+            hidden = [f"(CASE WHEN 1 IS NULL THEN {x} ELSE {it} END)" for it in (value, value, "NULL")]
+            other, is_first = self.one_of(value, *hidden, self.constant(x.type)), self.chance(0.5)
+            operator = "<>"[upwards == is_first] + self.one_of("", "=")
+            bounds.append(f"{x} {operator} {other}" if is_first else f"{other} {operator} {x}")
+        return f"{delete} {' AND '.join(bounds)}"
+
+    def by_offset(self, delete):
+        name, shown = self.random.choice(list(self.tables)[:2]), self.one_of("unit", "site")
+        keys = commas(f"{key}{self.direction()}" for key in [*self.random.sample(list(COLUMNS), 2), shown])
+        rows = f"SELECT {shown} FROM {name} ORDER BY {keys} OFFSET {self.tables[name] - self.one_of(1, 2, 3)}"
+        return f"{delete} {shown} {self.one_of('', 'NOT ')}IN ({rows})"
+
+    def by_argument(self, delete):
+        if self.chance(0.5):
+            column, types, arguments = "unit", ["integer", "bigint", "numeric", "float8"], ["2", "1.5", "2::int8", "'2'"]
+            casts = ["", "", "::int", "::numeric"]
+        else:
+            column, types = "time", ["timestamptz", "timestamp", "date"]
+            arguments = [f"{type} '2024-03-31 {self.one_of('00', '01', '23')}:00Z'" for type in types]
+            casts = ["", "", "::date", "::timestamp"]
+        condition = f"{column} {self.one_of('<', '<=', '=', '>')} $1{self.one_of(*casts)}"
+        return f"PREPARE {PREPARED}({self.one_of(*types)}) AS {delete} {condition}; EXECUTE {PREPARED}({self.one_of(*arguments)})"
+
+
 class RuleTrial(StructureTrial):
     QUERIES = 200
     SHARE_OF_DELETES = 0.1
+    deleter = RuleMaker
 
     def __init__(self, urls, seed):
         super().__init__(urls, seed)
@@ -207,16 +246,17 @@ class RuleTrial(StructureTrial):
 
     def delete(self, random, client):
         fill, look = f"INSERT INTO {self.doomed} SELECT * FROM {self.large}", f"SELECT * FROM {self.doomed}"
+        named = lambda: sql.replace(PREPARED, f"rule_{uuid4().hex}")
         while True:
-            sql = RuleMaker(random, self.tables, self.many).deletion(self.doomed)
+            sql = self.deleter(random, self.tables, self.many).deletion(self.doomed)
             self.oracle.execute(f"TRUNCATE {self.doomed}; {fill}")
-            if not isinstance(reply(self.oracle, sql), Failure):
+            if not isinstance(reply(self.oracle, named()), Failure):
                 break
         theirs, verdicts = reply(self.oracle, look), []
         for way in WAYS[1:]:
             self.choose(client, way)
             client.execute(fill)
-            outcome = reply(client, sql)
+            outcome = reply(client, named())
             ours = outcome if isinstance(outcome, Failure) else reply(client, look)
             verdicts.append((way, judge(ours, theirs, ordered=False)))
         return sql, verdicts
@@ -227,4 +267,9 @@ class RuleTrial(StructureTrial):
 
 
 class DeleteTrial(RuleTrial):
+    QUERIES = 300
     SHARE_OF_DELETES = 1
+
+    def try_query(self, number):
+        self.deleter = RuleMaker if number < RuleTrial.QUERIES else ShortMaker
+        super().try_query(number)
