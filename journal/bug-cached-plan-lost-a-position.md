@@ -9,3 +9,6 @@
 **Test.** `a_position_after_a_column_with_the_name_of_a_clause_is_one` in `tests/test_syntax.py`.
 
 **Cost.** Such a query has no cached plan.
+
+**Review.** An independent review ran 1,232 queries with such columns beside PostgreSQL, with cached plans and without: positions and constants in `ORDER BY`, `GROUP BY`, grouping sets, `DISTINCT ON`, aggregates and windows, and frames, offsets and repeated expressions.
+The cache changed no answer. With or without it, `ORDER BY -(-2)` was a constant, where PostgreSQL folds the signs and has a position. It now is one, as `two_signs_leave_a_position_one` shows, which fails without the change.

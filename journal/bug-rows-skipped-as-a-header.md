@@ -9,3 +9,12 @@
 **Test.** `test_a_file_whose_lines_end_in_cr_is_not_skipped_as_its_header` in `tests/test_syntax.py`.
 
 **Cost.** None.
+
+**Review.** An independent review sent 28 files with other line ends to `COPY` in four forms, beside PostgreSQL, and to `trefoil import`. It also ended comments with CR in SQL, in the shell and in line protocol. No header hid a row. It found three related faults:
+
+- Without a header, lines that end in CR CR LF, as Python writes a CSV file in text mode on Windows, were saved with a CR in their last field. They now get `22P04`.
+- In CSV, the rows after a line of only `\.` were skipped without an error, as up to PostgreSQL 17. They now get `22P04`. The mark is still taken at the end, where older clients send it.
+- In line protocol, a comment that ended in CR hid all such lines after it, and the write succeeded. A comment now ends there, and several such lines are an error, as they were without it.
+
+`test_a_csv_gets_no_cr_added_to_a_key_and_loses_no_rows_after_an_end_mark` fails without the first two changes. The third was seen on a real node before and after, and has `a_comment_does_not_hide_the_lines_after_it_that_end_in_cr`.
+A CR in the middle of a field is still data without quotes, and a header with a quoted CR in it is refused. PostgreSQL does the opposite in both.

@@ -35,8 +35,13 @@ CASES = {
     "a position after a column with the name of a clause is one": """
         SELECT site AS values, n FROM masts ORDER BY values, 2 DESC;
         SELECT DISTINCT ON (x.on, 2) x.on, n FROM (SELECT n > 0 AS on, n FROM masts) x ORDER BY x.on, 2 DESC""",
+    "two signs leave a position one": "SELECT site, n FROM masts ORDER BY -(-2) DESC, - -1",
     "a cached plan meets no error that a full one avoids": """
-        SELECT count(*) FROM masts WHERE 3 <> 3 AND n IN (SELECT site::int FROM masts)""",
+        SELECT count(*) FROM masts WHERE 3 <> 3 AND n IN (SELECT site::int FROM masts);
+        SELECT count(*) FROM masts WHERE 3 <> 3 AND n IN (SELECT sqrt(n)::int FROM masts)""",
+    "case protects a subquery from any error of its values": """
+        SELECT CASE WHEN n > 9 THEN (SELECT max(ln(n)) FROM masts) END FROM masts;
+        SELECT CASE WHEN n > 9 THEN (SELECT max(site::date) FROM masts) END FROM masts""",
     "trim keeps its side": """
         SELECT trim(LEADING 'xax', 'x'), trim(TRAILING 'xax', 'x'), trim(BOTH 'xax', 'x'), trim('xax', 'x');
         SELECT trim(FROM 'xax', 'x'), trim(LEADING FROM ' a '), trim(TRAILING 'x' FROM 'xax'), trim(' a ');
@@ -361,6 +366,25 @@ def test_a_binary_array_that_does_not_start_at_one_is_refused(both):
         return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or result.get_value(0, 0)
 
     assert [first_item(1), first_item(0)] == [b"10", b"0A000"]
+
+
+def test_a_binary_array_is_not_read_as_another_type_or_length_than_it_has(both):
+    def read(element, count, *items):
+        array = struct.pack("!5i", 1, 0, element, count, 1) + b"".join(struct.pack("!i", 4) + it for it in items)
+        results = [it.pgconn.exec_params(b"SELECT $1::int[]", [array], [0], [1]) for it in both]
+        return {it.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or it.get_value(0, 0) for it in results}
+
+    one = struct.pack("!i", 1)
+    assert read(23, 2, one, one) == {b"{1,1}"}
+    assert read(700, 1, struct.pack("!f", 1)) == {b"42804"}
+    assert read(23, 1, one, one) == {b"22P03"}
+
+
+@pytest.mark.parametrize("data", [b"1,2026-10-07,b\r\r\n", b"1,2026-10-07,b\n\\.\n2,2026-10-08,b\n"])
+def test_a_csv_gets_no_cr_added_to_a_key_and_loses_no_rows_after_an_end_mark(both, data):
+    for connection in both:
+        with pytest.raises(psycopg.DataError), connection.cursor().copy("COPY masts (n, time, site) FROM STDIN CSV") as copy:
+            copy.write(data)
 
 
 def test_a_file_whose_lines_end_in_cr_is_not_skipped_as_its_header(both):

@@ -89,7 +89,7 @@ pub(crate) fn decode(
         digits.count(values.push_mut(decode(element, bytes, binary, zone)?))
     };
     if binary {
-        binary_elements(bytes, push)?
+        binary_elements(element, bytes, push)?
     } else {
         text::for_each_element(literal::text(bytes)?, |item| push(item.map(str::as_bytes)))?
     }
@@ -171,9 +171,13 @@ fn timestamp(ty: &Type, micros: i64) -> ScalarValue {
     )
 }
 
-fn binary_elements(bytes: &[u8], mut push: impl FnMut(Option<&[u8]>) -> Result<()>) -> Result<()> {
+fn binary_elements(
+    element: &Type,
+    bytes: &[u8],
+    mut push: impl FnMut(Option<&[u8]>) -> Result<()>,
+) -> Result<()> {
     let mut reader = Reader(bytes);
-    let (dimensions, _has_nulls, _element_type) = (reader.int()?, reader.int()?, reader.int()?);
+    let (dimensions, _has_nulls, oid) = (reader.int()?, reader.int()?, reader.int()?);
     let (count, first_index) = match dimensions {
         0 => (0, 1),
         _ => (reader.int()?, reader.int()?),
@@ -182,7 +186,20 @@ fn binary_elements(bytes: &[u8], mut push: impl FnMut(Option<&[u8]>) -> Result<(
         let error = ErrorKind::Unsupported.error("an array has one dimension, and starts at 1");
         return Err(error.with_hint("Send a flat array whose lower bound is 1."));
     }
-    (0..count).try_for_each(|_| push(reader.value()?))
+    // The bytes of a `real` would pass for an integer. Those of all kinds of text are alike.
+    if let Some(sent) = Type::from_oid(oid as u32).filter(|_| count > 0)
+        && types::arrow(&sent) != types::arrow(element)
+    {
+        let message = format!("a binary array has elements of type {sent}, and not {element}");
+        return Err(ErrorKind::DatatypeMismatch.error(message));
+    }
+    (0..count).try_for_each(|_| push(reader.value()?))?;
+    if count < 0 || !reader.0.is_empty() {
+        return Err(
+            ErrorKind::InvalidBinary.error("a binary array has another length than it says")
+        );
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -37,8 +37,8 @@ pub(crate) fn innermost(plan: &LogicalPlan) -> Result<Option<Arc<LogicalPlan>>> 
 /// Whether an error comes of the rows that a subquery read. A query that needs no value from that
 /// subquery does not fail with it.
 pub(crate) fn is_of_values(error: &Error) -> bool {
-    use ErrorKind::{Cardinality, DivisionByZero, InvalidText, NumberOutOfRange};
-    matches!(error.kind, Cardinality | DivisionByZero | InvalidText | NumberOutOfRange)
+    // That is SQL's class of data exceptions.
+    error.kind == ErrorKind::Cardinality || error.kind.sqlstate().starts_with("22")
 }
 
 /// What stands for a subquery that has failed, if a `CASE` may keep the plan from needing it.

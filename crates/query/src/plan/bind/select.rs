@@ -183,7 +183,7 @@ impl Binder<'_> {
 
     /// The output column that an expression means, if it is a number.
     fn by_position(&mut self, syntax: &ast::Expr) -> Result<Option<Expr>> {
-        let ast::Expr::Value(literal) = without_brackets(syntax) else { return Ok(None) };
+        let ast::Expr::Value(literal) = without_double_signs(syntax) else { return Ok(None) };
         let number = match &literal.value {
             ast::Value::Number(number, _) => number,
             // The tokens after a column that is called `values` pass for those of a condition.
@@ -355,6 +355,17 @@ fn wants_latest_rows(
     choice.first().is_some_and(is_latest)
         && on.iter().all(names_series)
         && !outputs.iter().map(|it| &it.expr).chain(on).any(Expr::is_volatile)
+}
+
+/// A sign is part of its number, so to PostgreSQL `-(-2)` is a position like `2`.
+fn without_double_signs(syntax: &ast::Expr) -> &ast::Expr {
+    fn negated(syntax: &ast::Expr) -> Option<&ast::Expr> {
+        match without_brackets(syntax) {
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => Some(expr),
+            _ => None,
+        }
+    }
+    negated(syntax).and_then(negated).map_or_else(|| without_brackets(syntax), without_double_signs)
 }
 
 fn is_plain(options: &ast::WildcardAdditionalOptions) -> bool {

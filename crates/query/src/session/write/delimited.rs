@@ -50,6 +50,10 @@ impl DelimitedReader {
     /// Reads the line that `input` begins with. Once the data has `ended`, it needs no line break.
     pub fn step(&mut self, input: &[u8], ended: bool, builder: &mut RowsBuilder) -> Result<Step> {
         if self.past_end_mark {
+            // To PostgreSQL 18 the mark is only data in CSV, so it would not skip what follows.
+            if self.format.quoting.is_some() && !input.trim_ascii().is_empty() {
+                return Err(malformed("there is more data after the end mark \\."));
+            }
             return Ok(Step::Skip(input.len()));
         }
         let special = self.format.quoting.as_ref().map_or(b'\\', |quoting| quoting.quote);
@@ -62,8 +66,11 @@ impl DelimitedReader {
         let line = input[..end].strip_suffix(b"\r").unwrap_or(&input[..end]);
         let length = input.len().min(end + 1);
 
-        // All the rows of such a file would be skipped as its header.
-        if self.in_header && memchr_iter(b'\r', line).any(|at| line.get(at + 1) != Some(&b'\n')) {
+        // All the rows of such a file would be skipped as its header, or have a CR added to their last field.
+        let is_lone = |at: usize| line.get(at + 1) != Some(&b'\n');
+        if self.in_header && memchr_iter(b'\r', line).any(is_lone)
+            || line.ends_with(b"\r") && !line.ends_with(b"\\\r")
+        {
             return Err(malformed("lines must end in LF or CRLF, and not in CR alone"));
         }
         self.past_end_mark = line == END_MARK;

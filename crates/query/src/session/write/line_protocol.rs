@@ -128,7 +128,9 @@ impl<'a> Parser<'a> {
         loop {
             self.rest = self.rest.trim_start_matches([' ', '\t', '\r']);
             if self.rest.starts_with('#') {
-                self.take(self.rest.find('\n').unwrap_or(self.rest.len()));
+                // Where lines end in CR alone, all of them would otherwise be skipped as one comment.
+                self.take(self.rest.find(['\r', '\n']).unwrap_or(self.rest.len()));
+                continue;
             }
             if !self.eat('\n') {
                 return;
@@ -308,6 +310,12 @@ mod tests {
         ] {
             assert_eq!(parse(&format!("m f=1\n{bad}\nm f=1")), Err(2), "{bad}");
         }
+    }
+
+    #[test]
+    fn a_comment_does_not_hide_the_lines_after_it_that_end_in_cr() {
+        assert_eq!(parse("# a\rm f=1\rm f=2\r"), Err(1));
+        assert!(matches!(parse("# a\r\n# b\r\nm f=1\r\n").unwrap()[..], [(3, _)]));
     }
 
     proptest! {
