@@ -7,22 +7,39 @@ It was then elected by the follower that had missed the entry, and overwrote the
 **The cause.** A leader sends an entry before it has saved it, and counts its own copy at once. So no peer need have heard of that batch, and the old disk passes the roll call.
 The holder did not know that the entry had committed, so it saw no fork.
 
-**The fix.** A member that starts with a vote for itself may have led. If enough of the other voters answer its roll call to elect without it, it is *wary* until it has a leader, for 1.8 s at most (`log/src/member/starting.rs`).
-It gives no vote to a log that has nothing of a later term, and becomes a candidate only once all of them have granted it a pre-vote. So the others elect the holder. It only ignores messages, which cannot break Raft.
+**The first fix,** which [has been replaced](#the-second-fix). A member that started with a vote for itself may have led. If enough of the other voters answered its roll call to elect without it, it was *wary* until it had a leader, for 1.8 s at most.
+It gave no vote to a log that had nothing of a later term, and became a candidate only once all of them had granted it a pre-vote. So the others elected the holder.
 To count the leader's copy only once a peer has its mark would have been stronger, and would have cost a round trip for every write while a follower is slow or away.
 
 **The test.** `a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_others_are_up`, which fails without the fix.
 
-**The cost.** A former leader that restarts needs one more round trip to be elected again. If a voter answers the roll call and then takes no part, the election waits for up to 1.8 s.
+**Its cost.** A former leader that restarted needed one more round trip to be elected again. If a voter answered the roll call and then took no part, the election waited for up to 1.8 s.
 Under the faults `kill` and `kill-all`, stalls were about as long as before. One kill that came within a second of another node's return stalled writes for 2.3 s, which may be this wait.
-
-**What is left.** The write is still lost if its holder is down, or takes no part in an election for those 1.8 s. That is [the case that no rule can mend](bug-disk-goes-back-with-its-mark.md).
 
 **Review.** An independent review showed the loss on real processes. It held the leader's write to its log, copied its disk and mark, let the write be confirmed, and killed the holder before it read another packet. With all three
 started together, the row was lost in three runs of three without the fix, and in none of three with it. Stalls after killing all nodes (under 1 s), a stop, a quick restart, and a kill just after another node's return were as before.
 A node that is killed 0.15 s after all have restarted now stalls writes for 1.8 to 1.9 s, where it was 0.6 to 0.7 s. Sleeping groups, hand-overs and two wary members at once were only read: each waits for 1.8 s at most.
 
-**Still open.** That review also lost the row while its holder was up. If the follower that missed the entry answers only after the roll call has given up on it, the former leader is not wary, and that follower elects it
-before the holder is elected. With the follower started 1.85 to 2.5 s after the other two, the row was lost in ten runs of ten, and with 1.8 s or less, or 2.8 s or more, in none. With the holder started first, it was lost in one run of four near that moment.
-From reading, the same can happen if the holder cannot reach that follower, since a wary member gives no vote even to a longer log. No fix has been tried. A former leader could wait for the pre-votes of all who have answered, however few they are.
-`a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_if_a_follower_is_late` is expected to fail.
+## The second fix
+
+**How it showed.** That review also lost the row while its holder was up. If the follower that missed the entry answered only after the roll call had given up on it, the former leader was not wary, and that follower elected it
+before the holder was elected. With the follower started 1.85 to 2.5 s after the other two, the row was lost in ten runs of ten.
+
+**The cause.** Wariness was decided once, from those who had answered by then, and ended by the clock, even while no election was possible. To wait for the pre-votes of all who had answered, as the review proposed, would have left
+a holder that is late too, one that cannot reach the follower, and a second restart, which comes after the vote for itself has gone.
+
+**The fix.** Every majority without the entry includes the former leader, so it is enough that this member helps to elect no log that lacks it (`log/src/member/wariness.rs`). It is wary from its start until it has a leader, however long that takes, unless its log shows that
+another led the current term. It asks the other voters where their logs end, with the question of a survey, so no message is new. It votes, and stands, only for a log that is behind none of those which are up. So it does vote for the holder, and the most advanced log is never refused.
+A voter that has not said is waited for, 3.6 s if its node answers and 0.3 s if not. Both are counted anew whenever a voter returns, since time without a majority is of no use to the holder. A longer log is waited for as long as its member keeps answering.
+
+A leader that is resumed *with its memory* does not start, and so is not wary. It used to answer without its lost entry until the next write took that place, which showed the fork. Now a follower that finds a leader also names its last entry of that term,
+and a leader that lacks it stops the group at once. Like any resumed process, it may answer until that packet arrives.
+
+**The tests.** In `log/src/simulation/lineage.rs`, the stories that use `resume_a_leader_from_before_its_last_write` sweep the delays with three voters and with five: a late follower, a late holder, a holder that cannot reach the follower, one that cannot lead yet, and a second restart.
+`a_former_leader_waits_under_two_seconds_for_a_longer_log_whose_node_is_killed` bounds the wait. The resumed process is in `a_leader_that_is_resumed_with_its_memory_stops_at_a_follower_that_has_its_lost_entry`.
+
+**The cost.** A former leader that restarts needs one more round trip before it votes or stands, and calls the other voters ten times a second until there is a leader. An honest crash can leave one follower with a longer log too. If that follower is then killed, the election waits for 1.5 s.
+If it is up but cannot be elected, as when it has rebooted and cannot reach the third node, the group waits until it can, or is stopped, and `status` says so. If a voter's node is up without its replica, a former leader waits for 3.6 s.
+
+**What is left.** The write is still lost if its holder is down or out of reach when the other two meet, or if its node is up for 3.6 s without a word of the group. The two then hold and hear just what they would if the leader had crashed before it sent the entry, and must go on.
+That is [the case that no rule can mend](bug-disk-goes-back-with-its-mark.md). `a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_holder_is_down` is expected to fail.

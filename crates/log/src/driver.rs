@@ -361,6 +361,7 @@ impl Driver {
             return;
         }
         self.stop_calling(packet.from);
+        self.context.roll_call.note_packet(packet.from, self.context.ticks);
         self.context.detector.note_packet(raft_id(packet.from));
         // A packet of an earlier run may arrive late, and the disk have lost the batch that it speaks of.
         let is_witnessed = self.context.lineage.remembers(packet.from, packet.marks.sender);

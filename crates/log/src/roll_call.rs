@@ -15,11 +15,15 @@ use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
 pub(crate) const CALLING_TICKS: usize = 3 * ELECTION_TICKS;
 /// Members that start later than this in a process are new, and are not held up by a peer that is down.
 pub(crate) const OPEN_TICKS: usize = 100 * ELECTION_TICKS;
+/// A peer that has sent nothing for this long counts as down. An election must fit into what is left of 2 s.
+const SILENT_TICKS: usize = 5 * ELECTION_TICKS / 2;
 
 #[derive(Default)]
 pub(crate) struct RollCall {
     /// For how many more ticks each peer that has not answered is called.
     left: BTreeMap<MemberId, usize>,
+    /// The ticks of each peer's first packet since it was last down, and of its latest.
+    heard: BTreeMap<MemberId, (usize, usize)>,
     /// Those to call at the end of this round.
     pub due: Vec<MemberId>,
 }
@@ -31,6 +35,24 @@ impl RollCall {
             self.due.push(peer);
             CALLING_TICKS
         });
+    }
+
+    /// Calls a peer once, to learn whether it is up.
+    pub fn ping(&mut self, peer: MemberId) {
+        if !self.due.contains(&peer) {
+            self.due.push(peer);
+        }
+    }
+
+    pub fn note_packet(&mut self, peer: MemberId, now: usize) {
+        let first = now - self.has_been_up_for(peer, now).unwrap_or(0);
+        self.heard.insert(peer, (first, now));
+    }
+
+    /// In ticks, if it is up. One that has answered has no less time than one that is called in vain.
+    pub fn has_been_up_for(&self, peer: MemberId, now: usize) -> Option<usize> {
+        let (first, latest) = self.heard.get(&peer)?;
+        (now < (latest + SILENT_TICKS).max(CALLING_TICKS)).then_some(now - first)
     }
 
     pub fn awaits(&self, peer: MemberId) -> bool {

@@ -67,7 +67,7 @@ impl Member {
     }
 
     /// The voter with the most advanced log is to lead, and may not know yet that it is a voter.
-    fn tell(&self, to: u64, note: Note, context: &mut Context) {
+    pub(super) fn tell(&self, to: u64, note: Note, context: &mut Context) {
         let committed = self.position(self.raft.raft_log.committed);
         context.outbox.note(self.group, to, Note::Committed(committed));
         context.outbox.note(self.group, to, note);
@@ -138,7 +138,7 @@ impl Member {
             && !self.raft.store().record().membership_in_doubt
         {
             self.clear(context);
-            self.is_calling_roll = false;
+            (self.is_calling_roll, self.wariness) = (false, None);
         }
     }
 
@@ -181,7 +181,7 @@ impl Member {
         let record = self.raft.mut_store().amend();
         (record.membership_in_doubt, record.fork) = (false, None);
         self.clear(context);
-        (self.is_calling_roll, self.hold) = (false, None);
+        (self.is_calling_roll, self.hold, self.wariness) = (false, None, None);
         (self.leaders_base, self.is_eager) = (None, true);
         self.wake();
         Ok(())

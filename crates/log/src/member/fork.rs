@@ -137,8 +137,23 @@ impl Member {
         }
     }
 
+    /// Such a leader may also lack its own last entries, which it confirmed without telling this member so.
+    pub(super) fn send_last(&self, leader: u64, term: u64, context: &mut Context) {
+        let log = &self.raft.raft_log;
+        let last = log.store.sample(log.last_index());
+        if let Some((position, checksum)) =
+            last.filter(|(at, _)| at.term.0 == term && at.index.0 > log.applied)
+        {
+            context.outbox.note(self.group, leader, Note::Sample(position, checksum));
+        }
+    }
+
     pub(super) fn compare_sample(&mut self, from: u64, sample: Sample, context: &mut Context) {
-        if sample.0.index.0 > self.raft.raft_log.applied {
+        let LogPosition { index, term } = sample.0;
+        let is_own = self.lead_in(term.0).is_some();
+        if is_own && index.0 > self.raft.raft_log.last_index() && self.counts_on(from) {
+            self.fork_from(from, context);
+        } else if index.0 > self.raft.raft_log.applied {
             self.send_sample(from, context);
         } else if self.contradicts(sample) && self.counts_on(from) {
             self.fork_from(from, context);

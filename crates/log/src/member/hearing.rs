@@ -76,6 +76,7 @@ impl Member {
                 context.detector.note_gap(message.from, self.raft.election_elapsed);
             } else if is_current {
                 self.send_sample(message.from, context);
+                self.send_last(message.from, message.term, context);
             }
         }
         match message.msg_type {
@@ -197,7 +198,10 @@ impl Member {
             }
             Note::Vouch { nonce, floor } => self.vouched(nonce, floor),
             Note::Survey { nonce, term } => self.surveyed(from, nonce, term),
-            Note::Report { nonce, report } => self.reported(from, nonce, report),
+            Note::Report { nonce, report } => {
+                self.note_log(from, nonce, &report, context);
+                self.reported(from, nonce, report);
+            }
             Note::Resigned(term) if term == self.raft.term => self.give_up_on(from),
             Note::Stalled(term) if term == self.raft.term => self.challenge(from, context),
             Note::Sleep(last) => self.told_to_sleep(last),

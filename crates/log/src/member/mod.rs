@@ -16,6 +16,7 @@ mod sleep;
 mod starting;
 #[cfg(test)]
 mod tests;
+mod wariness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,7 +32,7 @@ use trefoil_model::{
 
 pub(crate) use self::fork::Fork;
 use self::sleep::Sleep;
-use self::starting::Wariness;
+use self::wariness::Wariness;
 use crate::cache::Cache;
 use crate::detector::Detector;
 use crate::disk::{Ballot, Update};
@@ -238,6 +239,7 @@ impl Member {
             && self.is_saved()
             && context.health.may_lead()
             && !context.receipts.is_mute()
+            && self.awaited_holder(context).is_none()
     }
 
     fn stand(&mut self, context: &mut Context) {
@@ -286,6 +288,7 @@ impl Member {
             self.raft.tick();
         }
         self.watch_leader(context);
+        self.tick_wariness(context);
         let has_leader = self.has_leader();
         if self.doubt.as_mut().is_some_and(|doubt| doubt.tick(has_leader)) {
             self.survey(true, context);
@@ -473,6 +476,7 @@ impl Member {
         let is_clogged =
             self.minds_room() && self.unreleased_bytes() > context.options.unreleased_bytes;
         self.clogged = is_clogged.then(|| self.clogged.unwrap_or(0));
+        self.wariness.take_if(|_| self.raft.leader_id != INVALID_ID);
         self.is_eager &= !self.has_leader();
         if self.is_eager {
             self.stand(context);

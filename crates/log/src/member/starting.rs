@@ -2,38 +2,20 @@
 //!
 //! It waits for the [roll call](crate::roll_call). And a sole voter, which would otherwise have nobody to ask, is
 //! *held* until its node has asked those that may have joined the group since the disk was copied.
-//!
-//! A leader counts its own copy of an entry before any peer has heard of the batch that holds it. So its disk can lose
-//! its last entries unnoticed, and one follower be their only holder. A member that may have led is therefore *wary* for
-//! a moment, if the others can elect without it: it votes for nobody, and goes for the lead only once all of them have
-//! granted it a pre-vote, which shows that none has a longer log.
 
-use std::collections::BTreeSet;
-
-use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 use trefoil_model::MemberId;
 
 use super::{Context, Member};
 use crate::membership::raft_id;
 use crate::packet::Note;
-use crate::roll_call::{CALLING_TICKS, OPEN_TICKS};
+use crate::roll_call::OPEN_TICKS;
 
 /// The most terms that a member skips when it goes on without the voters that could know better.
 const SKIPPED_TERMS: u64 = 1 << 24;
 
-pub(super) struct Wariness {
-    /// The term in which it may have led.
-    term: u64,
-    /// The tick at which it stops waiting.
-    until: usize,
-    /// The voters that are up, and may have a longer log.
-    awaited: BTreeSet<u64>,
-}
-
 impl Member {
-    fn other_voters(&self, me: MemberId) -> impl Iterator<Item = MemberId> {
+    pub(super) fn other_voters(&self, me: MemberId) -> impl Iterator<Item = MemberId> {
         self.raft.store().record().membership.voters.iter().copied().filter(move |it| *it != me)
     }
 
@@ -43,6 +25,7 @@ impl Member {
         if is_alone && has_past && context.options.holds_sole_voters {
             self.hold = Some("it is the only voter, and asks whether others have joined".into());
         }
+        self.grow_wary(context);
         if !context.lineage.is_first_run() && context.ticks < OPEN_TICKS {
             for peer in self.other_voters(context.me) {
                 if !context.lineage.has_checked_with(peer) && !context.emptied.contains(&peer) {
@@ -53,7 +36,6 @@ impl Member {
             let awaits_any = self.other_voters(context.me).any(is_awaited);
             self.is_calling_roll = awaits_any;
             if !awaits_any && self.doubt.is_none() {
-                self.grow_wary(context);
                 self.skip_terms(context);
             }
         }
@@ -70,7 +52,9 @@ impl Member {
 
     fn enter(&mut self, context: &mut Context) {
         let preferred = self.other_voters(context.me).find(|it| Some(it.node) == self.preferred);
+        self.ask_for_logs(context);
         if self.is_first_in_line(context) {
+            self.is_eager |= self.wariness.is_some();
             self.stand(context);
         } else if let Some(preferred) = preferred.filter(|_| self.raft.term == 0) {
             context.outbox.note(self.group, raft_id(preferred), Note::Started);
@@ -89,7 +73,7 @@ impl Member {
             let nodes = Vec::from_iter(awaited.map(|peer| format!("node {}", peer.node)));
             format!("it has just started, and gives {} a moment to answer", nodes.join(" and "))
         });
-        self.hold.clone().or(roll_call)
+        self.hold.clone().or(roll_call).or_else(|| self.describe_wariness(context))
     }
 
     pub(super) fn finish_roll_call(&mut self, context: &mut Context) {
@@ -101,45 +85,9 @@ impl Member {
         if self.doubt.is_some() {
             return;
         }
-        self.grow_wary(context);
         self.skip_terms(context);
         self.enter(context);
         self.is_eager = self.is_first_in_line(context);
-    }
-
-    fn grow_wary(&mut self, context: &Context) {
-        let has_answered = |peer: &MemberId| context.lineage.has_checked_with(*peer);
-        let awaited: BTreeSet<_> =
-            self.other_voters(context.me).filter(has_answered).map(raft_id).collect();
-        let voters = self.raft.store().record().membership.voters.len();
-        if self.raft.vote == self.raft.id && awaited.len() > voters / 2 {
-            let (term, until) = (self.raft.term, context.ticks + CALLING_TICKS);
-            self.wariness = Some(Wariness { term, until, awaited });
-        }
-    }
-
-    /// Whether it keeps `message` from raft-rs, as if it had been lost.
-    pub(super) fn is_wary_of(&mut self, message: &Message, context: &Context) -> bool {
-        use MessageType::{MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote};
-        let follows = self.raft.leader_id != INVALID_ID;
-        self.wariness.take_if(|it| follows || it.until <= context.ticks);
-        let Some(wariness) = &mut self.wariness else { return false };
-        match message.msg_type {
-            // A later leader had all that this one committed.
-            MsgRequestPreVote | MsgRequestVote => message.log_term <= wariness.term,
-            MsgRequestPreVoteResponse if !message.reject => {
-                if (self.raft.state, self.raft.term + 1) == (StateRole::PreCandidate, message.term)
-                {
-                    wariness.awaited.remove(&message.from);
-                }
-                if wariness.awaited.is_empty() {
-                    // It asks again, since raft-rs has seen none of the answers.
-                    (self.wariness, self.is_eager) = (None, true);
-                }
-                true
-            }
-            _ => false,
-        }
     }
 
     /// For a member that goes on without some of its voters.

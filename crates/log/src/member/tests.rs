@@ -259,6 +259,23 @@ fn a_leader_whose_follower_has_more_of_its_term_than_itself_stops_the_group() {
     }
 }
 
+/// It would otherwise answer without a write that it has confirmed, until the next one takes that entry's place.
+#[test]
+fn a_leader_that_is_resumed_with_its_memory_stops_at_a_follower_that_has_its_lost_entry() {
+    for (held, is_fork) in [(11, false), (12, true)] {
+        let (mut leader, mut holder) = (with_history(2, 10, "row"), with_history(1, 10, "row"));
+        resume_as_leader(&mut leader);
+        let data = |index| if index == 11 { "" } else { "row" }.into();
+        let entry = |index| Entry { index, term: 1, data: data(index), ..Entry::default() };
+        holder.0.raft.raft_log.append(&Vec::from_iter((11..=held).map(entry)));
+        save(&mut holder.0);
+        for answer in tell(&mut holder, raft(MsgHeartbeat, 1, 0)) {
+            leader.0.receive(1, answer, &mut leader.1).unwrap();
+        }
+        assert_eq!(leader.0.fork().is_some(), is_fork);
+    }
+}
+
 /// A member that has dropped the entries of so many terms since entry 9, the last that everyone had.
 fn after_elections(count: u64) -> (Member, Context) {
     let mut leader = with_log(2, 9 + count, |index| (index.saturating_sub(8).max(1), ""));

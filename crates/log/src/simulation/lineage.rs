@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+use trefoil_model::Result;
 
 use super::node::{NODES, member};
 use super::weather::Weather;
 use super::world::World;
-use super::{GROWING, SECOND, THREE, endure, endure_all, ms, on_all_cores};
+use super::{FIVE, GROWING, SECOND, THREE, endure, endure_all, ms, on_all_cores};
 use crate::driver::Input;
 
 const FOR_EVER: Duration = Duration::from_secs(3600);
@@ -129,51 +130,171 @@ fn an_acknowledgement_that_arrives_after_its_disk_has_gone_back_commits_nothing(
     assert!(has_happened.into_inner());
 }
 
-/// A leader sends an entry before it has saved it, and counts its own copy before any peer has that
-/// batch's mark. The follower that missed the entry is out of reach for so long after the leader returns.
-fn resume_a_leader_from_before_its_last_write(lateness: u64) {
-    for seed in 0..50 {
-        let weather = Weather { has_steward: true, peers_remember: true, ..Weather::fair() };
-        let mut world = World::new(seed, weather);
-        world.run_for(2 * SECOND).unwrap();
-        let leader = world.leader(THREE).unwrap();
-        let [holder, ignorant] = [1, 2].map(|step| (leader + step) % 3);
-        let last = |it: &World, node: usize| it.nodes[node].disk.group(THREE).unwrap().last;
-        world.cut(leader, ignorant, FOR_EVER);
-        let is_ahead = |it: &World| last(it, holder) > last(it, leader).max(last(it, ignorant));
-        if !world.run_until(ms(300), is_ahead).unwrap() {
-            continue;
+/// The voters of a group whose leader has been resumed from just before an entry that it confirmed.
+struct Cast {
+    leader: usize,
+    holders: Vec<usize>,
+    /// With the leader they are a majority.
+    ignorant: Vec<usize>,
+}
+
+impl World {
+    fn isolate(&mut self, nodes: &[usize], time: Duration) {
+        for &node in nodes {
+            (0..NODES).for_each(|other| self.cut(node, other, self.now + time));
         }
-        world.nodes[leader].back_up();
-        world.cut_until[leader] = [FOR_EVER; NODES];
-        world.run_for(ms(10)).unwrap();
-        world.resume(leader);
-        world.cut_until = Default::default();
-        if lateness > 0 {
-            for other in [leader, holder] {
-                world.cut_until[ignorant][other] = FOR_EVER;
-                world.cut_until[other][ignorant] = FOR_EVER;
-            }
-            world.run_for(ms(lateness)).unwrap();
+    }
+
+    fn keep_apart(&mut self, ones: &[usize], others: &[usize]) {
+        ones.iter().for_each(|&one| others.iter().for_each(|&it| self.cut(one, it, FOR_EVER)));
+    }
+
+    fn kill(&mut self, nodes: &[usize], outage: Duration) {
+        nodes.iter().for_each(|&node| self.crash(node, outage));
+    }
+}
+
+/// A leader sends an entry before it has saved it, and counts its own copy before any peer has that batch's mark.
+/// Whatever `then` does as it returns, for each of the `delays` in ms, the group must go on with that entry.
+fn resume_a_leader_from_before_its_last_write(
+    delays: impl IntoIterator<Item = u64>,
+    then: impl Fn(&mut World, &Cast, Duration) + Sync,
+) {
+    for (delay, (group, size)) in
+        delays.into_iter().flat_map(|it| [(it, (THREE, 3)), (it, (FIVE, 5))])
+    {
+        let outcomes = on_all_cores(delay..delay + 4, |seed| -> Result<bool> {
+            let weather = Weather { has_steward: true, peers_remember: true, ..Weather::fair() };
+            let mut world = World::new(seed, weather);
+            world.run_for(2 * SECOND).unwrap();
+            let leader = world.leader(group).unwrap();
+            let mut holders = Vec::from_iter((1..size).map(|step| (leader + step) % size));
+            let ignorant = holders.split_off(size / 2);
+            let last = |it: &World, node: usize| it.nodes[node].disk.group(group).unwrap().last;
+            world.keep_apart(&[leader], &ignorant);
+            let is_saving = |it: &World| {
+                let mut updates = it.nodes[leader].writing.iter().flat_map(|batch| &batch.updates);
+                updates.any(|update| update.group == group && !update.entries.is_empty())
+            };
+            assert!(world.run_until(2 * SECOND, |it| !is_saving(it))?);
+            assert!(world.run_until(2 * SECOND, is_saving)?);
+            let entry = last(&world, leader) + 1;
+            world.nodes[leader].back_up();
+            world.cut_until[leader] = [FOR_EVER; NODES];
+            world.run_for(ms(10)).unwrap();
+            let is_confirmed = world.checker.last_committed(group).index.0 >= entry;
+            world.resume(leader);
             world.cut_until = Default::default();
-        }
-        world.run_for(2 * SECOND).unwrap();
-        world.checker.finish().unwrap();
+            then(&mut world, &Cast { leader, holders, ignorant }, ms(delay));
+            let has_gone_on = |it: &World| it.checker.last_committed(group).index.0 > entry + 10;
+            let has_gone_on = world.run_until(ms(delay) + 10 * SECOND, has_gone_on)?;
+            assert!(has_gone_on, "seed {seed}, {delay} ms: {}", world.statuses());
+            world.run_for(SECOND)?;
+            world.checker.finish().map(|_| is_confirmed)
+        });
+        let have_happened = Result::<Vec<_>>::from_iter(outcomes);
+        assert!(have_happened.unwrap_or_else(|it| panic!("{delay} ms: {it}")).contains(&true));
     }
 }
 
 #[test]
 fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_others_are_up() {
-    resume_a_leader_from_before_its_last_write(0);
+    resume_a_leader_from_before_its_last_write((0..64).step_by(4), |_, _, _| {});
 }
 
-/// A known issue. Its roll call has given up on that follower, so it is not wary.
+/// A known issue. The other two hold and hear just what they would if the entry had never been sent.
 #[test]
 #[should_panic(expected = "has two different entries")]
+fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_holder_is_down() {
+    resume_a_leader_from_before_its_last_write([4000], |world, cast, delay| {
+        world.kill(&cast.holders, delay);
+    });
+}
+
+#[test]
 fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_if_a_follower_is_late() {
-    for lateness in (1800..2600).step_by(100) {
-        resume_a_leader_from_before_its_last_write(lateness);
+    let delays = || (0..6000).step_by(300).chain((1800..2600).step_by(16));
+    resume_a_leader_from_before_its_last_write(delays(), |world, cast, delay| {
+        world.isolate(&cast.ignorant, delay);
+    });
+    resume_a_leader_from_before_its_last_write((0..6000).step_by(200), |world, cast, delay| {
+        world.kill(&cast.holders, ms(1));
+        world.kill(&cast.ignorant, delay);
+    });
+}
+
+#[test]
+fn a_resumed_leader_loses_nothing_if_the_holder_is_late_but_no_later_than_the_follower() {
+    for lead in [0, 300, 2000].map(ms) {
+        let delays = || (0..5000).step_by(450);
+        resume_a_leader_from_before_its_last_write(delays(), |world, cast, delay| {
+            world.isolate(&cast.ignorant, delay + lead);
+            world.kill(&cast.holders, delay);
+        });
+        resume_a_leader_from_before_its_last_write(delays(), |world, cast, delay| {
+            world.isolate(&cast.holders, delay);
+            world.isolate(&cast.ignorant, delay + lead);
+        });
     }
+}
+
+#[test]
+fn a_resumed_leader_loses_nothing_if_the_holder_cannot_reach_the_follower() {
+    let delays = || (0..5000).step_by(300);
+    resume_a_leader_from_before_its_last_write(delays(), |world, cast, delay| {
+        world.kill(&cast.ignorant, delay);
+        world.keep_apart(&cast.holders, &cast.ignorant);
+    });
+    // The holder calls its roll in vain, and is silent meanwhile.
+    resume_a_leader_from_before_its_last_write((0..1800).step_by(100), |world, cast, delay| {
+        world.kill(&cast.holders, delay);
+        world.keep_apart(&cast.holders, &cast.ignorant);
+    });
+}
+
+#[test]
+fn a_resumed_leader_loses_nothing_if_it_restarts_once_more_before_the_follower_returns() {
+    resume_a_leader_from_before_its_last_write((0..4000).step_by(200), |world, cast, delay| {
+        world.kill(&cast.holders, 3 * SECOND);
+        world.isolate(&cast.ignorant, 3 * SECOND + delay);
+        world.run_for(ms(2500)).unwrap();
+        world.crash(cast.leader, ms(1));
+    });
+}
+
+/// Having rebooted, the holder cannot stand before it has heard from the follower.
+#[test]
+fn a_resumed_leader_waits_for_a_holder_that_is_up_and_cannot_lead_yet_and_says_so() {
+    resume_a_leader_from_before_its_last_write([0, 16], |world, cast, _| {
+        cast.holders.iter().for_each(|&holder| world.reboot(holder, ms(1)));
+        world.keep_apart(&cast.holders, &cast.ignorant);
+        world.run_for(15 * SECOND).unwrap();
+        let group = if cast.holders.len() == 1 { THREE } else { FIVE };
+        let why = world.status(cast.leader, group).unwrap().doubt.unwrap();
+        assert!(why.contains("waiting for that node to lead"), "{why}");
+        world.cut_until = Default::default();
+    });
+}
+
+/// The leader is killed with an entry that only one follower has, and that one at any moment after the restart.
+#[test]
+fn a_former_leader_waits_under_two_seconds_for_a_longer_log_whose_node_is_killed() {
+    let waits = on_all_cores(0..400, |seed| {
+        let mut world = World::new(seed, Weather { peers_remember: true, ..Weather::fair() });
+        world.run_for(SECOND).unwrap();
+        world.cut(0, 2, FOR_EVER);
+        let last = |it: &World, node: usize| it.nodes[node].disk.group(THREE).unwrap().last;
+        world.run_until(ms(300), |it| last(it, 1) > last(it, 0)).unwrap();
+        world.kill(&[0, 1, 2], ms(1));
+        world.cut_until = Default::default();
+        world.run_for(ms(20 + 3 * seed)).unwrap();
+        let killed = world.now;
+        world.crash(1, FOR_EVER);
+        assert!(world.run_until(5 * SECOND, |it| it.leader(THREE).is_some()).unwrap());
+        world.now - killed
+    });
+    let longest = waits.into_iter().max().unwrap();
+    assert!(longest < 2 * SECOND, "{longest:?}");
 }
 
 #[test]
