@@ -35,7 +35,14 @@ other cluster. Now it asks only for the place that it was called by, at its own 
 The same review read the argument about the first start, and found no hole. Only a flag, or a file on other storage, could tell the two starts apart.
 
 **Review.** An independent review let an emptied founder found a rival, and it rejoined by itself, also with a new zone. One that advertised `localhost` for `127.0.0.1` was turned down, kept its empty cluster and named the other in `status`.
-That is still open, since its cluster cannot tell it from a stranger while it applies with its port closed. `test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_name_for_its_address` is expected to fail.
+Its cluster compared addresses as text.
 The review also read that the audit log keeps only its newest events, so that many thousands of new addresses would push out every statement, and a cluster with rows would count as empty. Tables and users now count again too
 (`a_cluster_with_a_table_is_not_empty_although_its_audit_log_no_longer_tells_of_it`).
 Another independent review saw that test fail with the fix switched off, and read that tables in the trash count too.
+
+**Another name for its address.** The node that is applied to now resolves both names, and admits the founder under the listed one if they stand for one address. The founder gives its own name when it starts, as a node does that has moved.
+`test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_name_for_its_address` fails without that. It costs two look-ups, only for such an applicant.
+
+That attempt does not reach a founder that advertises another *address* of its machine. It applies with its port closed, so its cluster sees just what it would of a stranger at an address that a member has left, while that member is down at its new one. To admit that stranger
+would give up a sound disk. The caller would have to say which address it dialled, which changes the greeting and the record of a retirement, and was not tried. Nothing is deleted meanwhile, and `status` names the remedy.
+`test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_address_of_its_machine` is expected to fail.

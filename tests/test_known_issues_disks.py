@@ -13,6 +13,7 @@ from harness import eventually, readings, wait_until
 from harness.readings import grid
 from harness.relays import Relays
 from test_old_disks import (
+    answer_to_an_empty_rival,
     back_up,
     grow_from_one_node,
     lose_a_write_unnoticed,
@@ -149,19 +150,10 @@ def test_a_founder_without_a_join_list_that_loses_its_list_of_peers_too_founds_n
         raise StillBroken("it founded a rival")
 
 
-@known_issue("its cluster compares addresses as text, and takes it for a stranger at an address that was given up")
-def test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_name_for_its_address(up):
+@known_issue("its cluster takes it for a stranger at an address that was given up")
+def test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_address_of_its_machine(up):
     cluster, _ = grow_from_one_node(up)
-    founder, *others = cluster.nodes
-    founder.kill()
-    with others[0].paused(), others[1].paused():
-        shutil.rmtree(founder.data)
-        (founder.dir / "peers").unlink()
-        founder.forget_mark()
-        founder.start("--config", founder.dir / "config.toml", "--advertise", "localhost")
-        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
-    decided = lambda: re.search("keeps its own cluster|joined as node 1", founder.log())
-    if wait_until(decided, "it has been answered")[0] == "keeps its own cluster":
+    if answer_to_an_empty_rival(cluster, "--advertise", "127.0.0.2") == "keeps its own cluster":
         raise StillBroken("it stays apart until an operator comes")
 
 

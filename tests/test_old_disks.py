@@ -258,6 +258,27 @@ def test_a_founder_that_has_founded_an_empty_rival_gives_it_up_when_its_cluster_
     assert_all_there(cluster, grid(10))
 
 
+def answer_to_an_empty_rival(cluster, *flags):
+    founder, *others = cluster.nodes
+    founder.kill()
+    with others[0].paused(), others[1].paused():
+        shutil.rmtree(founder.data)
+        (founder.dir / "peers").unlink()
+        founder.forget_mark()
+        founder.start("--config", founder.dir / "config.toml", *flags)
+        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
+    decided = lambda: re.search("keeps its own cluster|joined as node 1", founder.log())
+    return wait_until(decided, "it has been answered")[0]
+
+
+def test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_name_for_its_address(up):
+    cluster, _ = grow_from_one_node(up)
+    assert answer_to_an_empty_rival(cluster, "--advertise", "localhost") == "joined as node 1"
+    assert_all_there(cluster, grid(10))
+    listed = lambda: str(eventually(lambda: cluster.node(2).sql("SELECT * FROM system.nodes")))
+    wait_until(lambda: "localhost" in listed(), "the catalog has its new name")
+
+
 def test_a_founder_that_has_saved_rows_in_a_rival_keeps_them_and_says_so_when_its_cluster_calls(up):
     cluster, _ = grow_from_one_node(up)
     with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:

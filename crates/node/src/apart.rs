@@ -390,7 +390,7 @@ fn addresses_of_members(catalog: &Catalog) -> Vec<String> {
 }
 
 /// These addresses, and all that their names stand for.
-fn with_aliases(addresses: &[String]) -> BTreeSet<String> {
+pub(crate) fn with_aliases(addresses: &[String]) -> BTreeSet<String> {
     let resolved = addresses.iter().flat_map(|it| it.to_socket_addrs().into_iter().flatten());
     resolved.map(|it| it.to_string()).chain(addresses.iter().cloned()).collect()
 }

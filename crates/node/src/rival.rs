@@ -12,9 +12,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_catalog::{Catalog, EventKind};
+use trefoil_catalog::{Applicant, Catalog, EventKind};
 use trefoil_model::{ErrorKind, Result, Severity};
 
+use crate::apart::with_aliases;
 use crate::catalog::client::CatalogClient;
 use crate::disk::Disk;
 use crate::net::door::Door;
@@ -26,6 +27,8 @@ use crate::threads::blocking;
 const KIND: &str = "other_cluster";
 /// A cluster calls a missing node far more often than this.
 const REMEMBERED_FOR: Duration = Duration::from_secs(30);
+/// The applicant must have its answer before its call times out, or it would ask for ever.
+const RESOLVED_WITHIN: Duration = Duration::from_secs(5);
 
 /// For a node that has no seeds, and so asked nobody before it founded. Ends the process if the node gives way.
 pub(crate) async fn listen(
@@ -66,6 +69,22 @@ pub(crate) async fn listen(
             me.node
         );
         notices.post(KIND, Severity::Unhealthy.problem(KIND, message));
+    }
+}
+
+/// For the cluster that such a node applies to. The node may now advertise another name for the address at which it is
+/// missed. It is admitted under the listed one, and gives its own when it starts, as any node does that has moved.
+pub(crate) async fn spell_address_as_listed(applicant: &mut Applicant, catalog: &Catalog) {
+    let Some(missed) = applicant.node.and_then(|node| catalog.nodes.get(&node)) else { return };
+    let names = [&applicant.addresses.peer, &missed.addresses.peer].map(String::clone);
+    if names[0] == names[1] {
+        return;
+    }
+    let resolve = blocking(move || names.map(|name| with_aliases(&[name])));
+    if let Ok([given, listed]) = tokio::time::timeout(RESOLVED_WITHIN, resolve).await
+        && !given.is_disjoint(&listed)
+    {
+        applicant.addresses.peer.clone_from(&missed.addresses.peer);
     }
 }
 

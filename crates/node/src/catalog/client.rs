@@ -24,6 +24,7 @@ use crate::net::lane::Lane;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
 use crate::net::peers::{Peers, Ping};
 use crate::renew::Emptied;
+use crate::rival;
 use crate::vital::Vitals;
 
 pub(super) const QUEUE: usize = 1 << 14;
@@ -122,11 +123,14 @@ impl CatalogClient {
             reopeners,
         });
         batch::serve(&client, handlers);
-        handlers.serve(&client, |client, Join(applicant, past)| async move {
+        handlers.serve(&client, |client, Join(mut applicant, past)| async move {
             // The catalog takes its first node for the founder of its group. Another node in that
             // place would elect itself, and lead a second catalog.
             if client.copy.get().nodes.is_empty() {
                 return Err(ErrorKind::Unavailable.error("it has yet to enter its own catalog"));
+            }
+            if past == Past::Rival {
+                rival::spell_address_as_listed(&mut applicant, &client.copy.get()).await;
             }
             let catalog = client.copy.get();
             let is_new = catalog.node_with_disk(applicant.disk).is_none();
