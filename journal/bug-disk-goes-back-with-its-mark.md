@@ -51,6 +51,10 @@ its earlier writes and the catalog has saved that. The first breaks the promise,
 There are only two halves, and they change at most once in a quarter of an hour of running, since to change back would let the forgotten stamps in again. So the second of two long outages in a row is not covered. Each further share would cost as many snapshots again.
 Clocks that are slow by less than the outage look right, and stamps then jump too little. To change halves after every outage would cover that, and would let any short one use up the change that a long one needs.
 
+Both were then tried, and taken out again. With a change of halves at every long outage, the second of two was covered, but `stamps_that_go_on_after_an_outage_are_not_those_that_may_have_been_forgotten` failed, since a leader that dies
+before it has accounted for an outage makes its successor change back. With a change at short outages too, the slow clocks were covered, but `a_short_outage_does_not_use_up_the_change_of_halves_that_a_long_one_needs` failed. With both, the first of those failed again.
+Each trades one wrong answer for another. Any fixed number of shares is used up by as many outages, and a stamp has no room for a number that never repeats.
+
 **Review.** A third independent review pinned snapshots under load through 30 random kills, pauses and power cuts of one, two and three nodes, and read nearly 300 of them afterwards. None was refused, none that was read twice changed, and no disk was accused.
 It also ran the outage of over five minutes, after which a snapshot of 640 rows had 320. That has been mended since.
 

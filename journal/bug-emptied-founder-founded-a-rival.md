@@ -14,7 +14,7 @@
 **Review.** An independent review ran what follows when the list is lost too, and the old members call later. A rival went on for ever, and said that it was healthy. A founder on a disk from before the others joined
 was retired, and the rows that it had saved alone were then deleted with that disk.
 
-The first start cannot be mended. The process has the same arguments, files and silence as at a true first start, which must found a cluster. What follows can. A rival that has no tables and no other nodes is now given up
+The first start cannot be mended. The process has the same arguments, files and silence as at a true first start, which must found a cluster. Likewise a founder on an early disk, with no list of peers, has and hears just what one does that has always been alone, which must serve. What follows can. A rival that has no tables and no other nodes is now given up
 at the first call, and the node joins the caller (`node/src/rival.rs`). Any other keeps its rows, and `status` has the problem `other_cluster`. It goes on serving, since it may just as well be a new cluster at an address that an
 old one has not given up. A former disk on which the node was a sole voter is kept, even if it never ran again, since nothing on it says whether it did.
 

@@ -38,6 +38,9 @@ and a leader that lacks it stops the group at once. Like any resumed process, it
 **The tests.** In `log/src/simulation/lineage.rs`, the stories that use `resume_a_leader_from_before_its_last_write` sweep the delays with three voters and with five: a late follower, a late holder, a holder that cannot reach the follower, one that cannot lead yet, and a second restart.
 `a_former_leader_waits_under_two_seconds_for_a_longer_log_whose_node_is_killed` bounds the wait. The resumed process is in `a_leader_that_is_resumed_with_its_memory_stops_at_a_follower_that_has_its_lost_entry`.
 
+Each of those five stories fails with the first fix, as does the test of the resumed process. The review's experiment on real processes kept the row in ten runs of ten, with the follower 0 to 4 s late. In eight of them the write had been confirmed.
+The log's storms passed on 5,000 further seeds each. The fault test kept every promise under `resume`, the default faults, and rolling restarts and reboots, and a killed leader stalled writes for 1.3 s at most, on a host with a load of over 300.
+
 **The cost.** A former leader that restarts needs one more round trip before it votes or stands, and calls the other voters ten times a second until there is a leader. An honest crash can leave one follower with a longer log too. If that follower is then killed, the election waits for 1.5 s.
 If it is up but cannot be elected, as when it has rebooted and cannot reach the third node, the group waits until it can, or is stopped, and `status` says so. If a voter's node is up without its replica, a former leader waits for 3.6 s.
 

@@ -40,6 +40,9 @@ An honest node that returns after 16,384 elections stops its groups until an ope
 **Still open.** The checksums thin out, so a fork within one term may be missed if the holder had over 128 entries on their way when the leader was copied, and under a 64th as many were lost. To keep them all would have no bound, and to keep the files whenever none fits would
 keep those of nearly every node that returns. `a_fork_of_one_entry_within_one_term_is_noticed_however_far_the_holder_was_behind` is expected to fail.
 
+To keep them all was then tried, and that test's fork was seen. It was taken out again, since a group would hold 16 bytes for every entry that is written while a member is away, and write them all again whenever it drops some. No bounded record can do the same.
+The leader does not know when it was resumed, so the histories may part at any entry since the holder last answered, and the holder may have only that one more. To tell for each of those entries whether it is the holder's takes at least a bit for each.
+
 A holder that is killed before it has saved a commit holds just what it would if the other node had crashed before its own fsync, and Raft must overwrite that, as it does after many an election. No rule at the holder can tell the two apart. The only other way is to
 acknowledge a write later, once all three have it or two have saved that it committed. That was tried, with an empty entry after each commit that a voter lacked. The holder's disk then showed the commit. But three of the simulation's stories failed:
 a handover and a clean stop left writes of unknown outcome, and a slow leader took up to 1.7 s to replace. Nearly every lone write also cost a second round of fsyncs. It was taken out again, and not refined, since it would not keep the write but only name its loss.

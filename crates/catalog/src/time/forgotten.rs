@@ -86,6 +86,13 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_short_outage_does_not_use_up_the_change_of_halves_that_a_long_one_needs() {
+        let mut copy = catalog_with_windows(1);
+        copy.apply(at(130), &Change::SkipStamps(at(100))).unwrap();
+        assert!(!takes(&resumed(&copy, 200), &copy, 209));
+    }
+
     /// A known issue. Such clocks look right, so stamps jump to them and keep their half.
     #[test]
     #[should_panic(expected = "a forgotten stamp is issued again")]
