@@ -18,3 +18,13 @@ stalls the first sending for seconds, or refuses the query for the leader, which
 a round ends with the write unsaved and the lead unmoved. A unit test of `send`, with a leader that always says that its stores are catching up, would be certain.
 The review also read that only sending *again* is stopped. Those writes of a statement that still wait for their turn (beyond 256 partitions, or half of the share `log`) are sent for the first time after the cancel, and each may wait 10 s.
 So a write can still land more than 10 s after `40003`. That was not run.
+
+**The second fix.** That reading was right, and there were more such ways. A write was also sent after the cancel if it had waited for its window to be opened, for an election, or for a way round a late leader. So was a `DELETE`,
+which goes to 64 partitions at a time, and would remove rows that the client had written since. All of these go through [one loop](../crates/node/src/net/leaders.rs), which now looks before each attempt whether the statement has ended.
+Every door ends a statement by dropping it, so this holds for `COPY`, Flight SQL and HTTP too. A call that a leader already has is still waited for, and may be saved.
+
+**The tests now.** The first test is gone, since it depended on the host's speed both to pass and to fail. `a_write_that_is_turned_down_is_not_sent_again_once_its_statement_has_ended` has a leader that always turns the write down, and counts the calls.
+`writes_that_wait_for_their_turn_are_not_sent_once_their_statement_has_ended` and `deletions_that_wait_for_their_turn_are_not_sent_once_their_statement_has_ended` do the same for the turns, and
+`test_a_write_that_is_still_waiting_when_its_statement_times_out_is_never_sent` shows it on a real node. `a_write_that_fails_gives_up_its_turn_and_is_settled` guards what already held.
+
+**Its cost.** A statement that is stopped is more often left done in only some partitions. A `DELETE` whose client hangs up no longer runs to its end.

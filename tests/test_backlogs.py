@@ -1,10 +1,12 @@
 """Writers go at the pace of a majority's stores, however well their writes compress."""
 
-import contextlib
+import datetime
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 
 from harness import eventually, wait_until
 from harness.container import MIB
@@ -90,33 +92,6 @@ def test_a_large_write_waits_for_slow_followers_for_as_long_as_they_move(unstart
         writing.result()
 
 
-def test_a_write_that_waits_for_slow_followers_is_not_sent_again_after_its_statement_has_timed_out(unstarted, fsyncs):
-    cluster = unstarted(buffer="16KiB").start(fsyncs.env)
-    one_partition(cluster)
-    leaders = lambda: [it.node for it in cluster.replicas("t") if it.leader]
-    leader = wait_until(leaders, "it has a leader")[0]
-    # Each new rule lets go the flushes that the last one held.
-    slowly = lambda step: fsyncs.hanging(f"*/node-[!{leader}]/*.segment", times=FOR_EVER - step)
-    is_saved = lambda: eventually(lambda: cluster.value("SELECT count(*) FROM t WHERE k = -1"))
-    owed = lambda: sorted((it.committed_index or 0) - (it.applied_index or 0) for it in cluster.replicas("t"))[1]
-    rows = f"SELECT to_timestamp(1780272000 + g), -1, g || repeat('x', {NOTE_BYTES}) FROM generate_series(1, 300) g"
-    with ThreadPoolExecutor(6) as pool:
-        with slowly(0), contextlib.suppress(psycopg.OperationalError), cluster.connect() as connection:
-            for version in range(6):
-                pool.submit(overwrite, cluster, version, 3 * ROWS)
-            with contextlib.suppress(TimeoutError):
-                wait_until(lambda: owed() >= 4, "the followers are far behind", timeout=5)
-            connection.execute("SET statement_timeout = '2s'")
-            connection.execute(f"INSERT INTO t {rows}")
-        # The call that was under way may be accepted for another 10 s, and for longer if the lead moves.
-        for step in 1, 2, 3:
-            with slowly(step):
-                time.sleep(5)
-                was_saved, has_moved = is_saved(), leaders() != [leader]
-    time.sleep(2)
-    assert was_saved or has_moved or not is_saved()
-
-
 def test_one_replica_that_is_far_behind_stops_no_large_overwrites(unstarted, fsyncs):
     cluster = unstarted(buffer="16KiB").start(fsyncs.env)
     one_partition(cluster)
@@ -140,3 +115,31 @@ def test_a_damaged_replica_is_repaired_from_peers_that_are_always_behind(cluster
     eventually(lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 1, 'new')"))
     write = lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 2, '')")
     wait_until(lambda: write() or "copied partition" in cluster.node(3).log(), "it has copied a peer")
+
+
+@pytest.mark.parametrize("door", ["INSERT", "COPY"])
+def test_a_write_that_is_still_waiting_when_its_statement_times_out_is_never_sent(unstarted, fsyncs, door):
+    cluster = unstarted(nodes=1).start(fsyncs.env)
+    one_partition(cluster)
+    days = itertools.count(1)
+
+    def times_out_while_its_window_is_being_opened():
+        day = datetime.date(2026, 6, 1) - datetime.timedelta(next(days))
+        with cluster.connect() as connection, fsyncs.hanging("*/log/*.raftlog"):
+            connection.execute("SET statement_timeout = '300ms'")
+            try:
+                if door == "INSERT":
+                    connection.execute(f"INSERT INTO t VALUES ('{day}', -1, 'late')")
+                else:
+                    with connection.cursor().copy("COPY t FROM STDIN") as copy:
+                        copy.write(f"{day}\t-1\tlate\n")
+            except psycopg.OperationalError as error:
+                # A busy host may end it before it has begun to write.
+                return error.sqlstate == "40003" and day
+        pytest.fail("a window was opened without the log")
+
+    day = wait_until(times_out_while_its_window_is_being_opened, "a statement has ended with its write under way")
+    # This has its turn to open the window after that statement.
+    eventually(lambda: cluster.sql(f"INSERT INTO t VALUES ('{day}', 1, '')"))
+    eventually(lambda: cluster.sql("CHECKPOINT"))
+    assert eventually(lambda: cluster.value(f"SELECT count(*) FROM t WHERE time = '{day}'")) == 1

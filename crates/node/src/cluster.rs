@@ -181,7 +181,7 @@ impl Cluster for ClusterHandle {
     }
 
     async fn delete(&self, counted: trefoil_query::Counted) -> Result<()> {
-        self.delete_rows(counted).await
+        crate::delete::delete_rows(self.writer.clone(), counted).await
     }
 
     async fn checkpoint(&self) -> Result<()> {

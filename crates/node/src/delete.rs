@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, table_was_dropped};
 use trefoil_model::{Content, Deletion, Error, ErrorKind, Result, Stamp, TableId, Threshold};
 use trefoil_query::{Cluster, Counted, Snapshot};
@@ -19,9 +20,10 @@ use crate::cluster::ClusterHandle;
 use crate::net::leaders::PATIENCE;
 use crate::replica::delete::Count;
 use crate::threads::finish;
+use crate::write::{Writer, outcome_of_statement};
 
 const COUNTS_PER_NODE: usize = 2;
-const LOGGED_AT_ONCE: usize = 64;
+pub(crate) const LOGGED_AT_ONCE: usize = 64;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 impl ClusterHandle {
@@ -82,19 +84,20 @@ impl ClusterHandle {
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
+}
 
-    /// Dropping the future does not stop it.
-    pub(crate) async fn delete_rows(&self, counted: Counted) -> Result<()> {
-        let (writer, total) = (self.writer.clone(), counted.total() as usize);
-        let Counted { rows, stamp, partitions } = counted;
-        let log = move |(partition, content): (Arc<Partition>, Content)| {
-            let (writer, rows) = (writer.clone(), Deletion::clone(&rows));
-            async move {
-                let logged = writer.log_delete(&partition, rows, (stamp, content)).await;
-                logged.map(|()| content.rows as usize)
-            }
-        };
-        let outcomes = stream::iter(partitions).map(log).buffer_unordered(LOGGED_AT_ONCE).collect();
-        crate::write::outcome_of_statement(finish(tokio::spawn(outcomes)).await, total, "deleted")
-    }
+/// Dropping the future stops only what has yet to be sent.
+pub(crate) async fn delete_rows(writer: Arc<Writer>, counted: Counted) -> Result<()> {
+    let (total, abandoned) = (counted.total() as usize, CancellationToken::new());
+    let _waiting = abandoned.clone().drop_guard();
+    let Counted { rows, stamp, partitions } = counted;
+    let log = move |(partition, content): (Arc<Partition>, Content)| {
+        let (writer, rows, abandoned) = (writer.clone(), Deletion::clone(&rows), abandoned.clone());
+        async move {
+            let logged = writer.log_delete(&partition, rows, (stamp, content), Some(&abandoned));
+            logged.await.map(|()| content.rows as usize)
+        }
+    };
+    let outcomes = stream::iter(partitions).map(log).buffer_unordered(LOGGED_AT_ONCE).collect();
+    outcome_of_statement(finish(tokio::spawn(outcomes)).await, total, "deleted")
 }

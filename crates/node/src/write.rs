@@ -52,8 +52,8 @@ impl Writer {
         Arc::new(Self { catalog, leaders, ledger, opening: Default::default() })
     }
 
-    /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, a write that a
-    /// leader turns down is not sent again, since its client may have gone on to correct those rows.
+    /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, no write is sent,
+    /// be it again or for the first time.
     pub async fn write(
         self: Arc<Self>,
         stamp: Stamp,
@@ -76,13 +76,23 @@ impl Writer {
         };
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
-        let (in_flight, writer, abandoned) = (&Semaphore::new(most), &self, &abandoned);
+        outcome_of_statement(self.save_all(writes, most, attempt, &abandoned).await, total, "saved")
+    }
+
+    /// Has `most` bytes on their way at a time, or one write.
+    async fn save_all(
+        self: &Arc<Self>,
+        writes: Vec<Write>,
+        most: usize,
+        attempt: Option<Attempt>,
+        abandoned: &CancellationToken,
+    ) -> Vec<Result<usize, Unconfirmed>> {
+        let in_flight = &Semaphore::new(most);
         let save = |write: Write| async move {
             let _room = in_flight.acquire_many(write.rows.size().min(most) as u32).await;
-            writer.clone().save(write, attempt, abandoned).await
+            self.clone().save(write, attempt, abandoned).await
         };
-        let outcomes = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
-        outcome_of_statement(outcomes.collect().await, total, "saved")
+        futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE).collect().await
     }
 
     fn table(&self, table: TableId) -> Result<Arc<TableEntry>> {
@@ -171,11 +181,9 @@ impl Writer {
     ) -> Result<(), Unconfirmed> {
         let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
         loop {
-            let Err(failure) = self.leaders.ask(electorate, save).await else { return Ok(()) };
+            let outcome = self.leaders.ask_unless(Some(abandoned), electorate, save).await;
+            let Err(failure) = outcome else { return Ok(()) };
             maybe_done |= failure.maybe_done;
-            if abandoned.is_cancelled() {
-                return Err(Unconfirmed { maybe_done, ..failure });
-            }
             if failure.error == stores_are_catching_up() {
                 continue;
             }
@@ -196,10 +204,11 @@ impl Writer {
         partition: &Partition,
         rows: trefoil_model::Deletion,
         counted: (Stamp, trefoil_model::Content),
+        abandoned: Option<&CancellationToken>,
     ) -> Result<(), Unconfirmed> {
         let id = self.ledger.lock().begin();
         let call = LogDelete(partition.id, trefoil_store::Delete { id, rows, counted });
-        let outcome = self.leaders.ask(&Electorate::from(partition), &call).await;
+        let outcome = self.leaders.ask_unless(abandoned, &Electorate::from(partition), &call).await;
         self.ledger.lock().settle(id);
         outcome
     }
@@ -291,7 +300,159 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
+    use tokio::runtime::Handle;
+    use trefoil_catalog::{Catalog, Phase};
+    use trefoil_model::{Content, Deletion, MemberId, NodeId, PartitionId};
+    use trefoil_query::Counted;
+
     use super::*;
+    use crate::catalog::copy::CatalogCopy;
+    use crate::delete::LOGGED_AT_ONCE;
+    use crate::net::call::Handlers;
+    use crate::net::lane::ClusterId;
+    use crate::net::leaders::Rebuff;
+    use crate::net::peers::Peers;
+    use crate::vital::Vitals;
+
+    const ME: MemberId = MemberId { node: NodeId(1), incarnation: 0 };
+
+    /// Leads every partition, and gives each call the same reply once it is let.
+    struct Leader {
+        reply: Result<(), Rebuff>,
+        calls: tokio::sync::watch::Sender<usize>,
+        replies: Semaphore,
+    }
+
+    impl Leader {
+        fn with_writer(reply: Result<(), Rebuff>) -> (Arc<Self>, Arc<Writer>) {
+            let leader = Self { reply, calls: Default::default(), replies: Semaphore::new(0) };
+            let (leader, mut handlers) = (Arc::new(leader), Handlers::default());
+            handlers.serve(&leader, |leader, _: Save| leader.answer());
+            handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
+            let copy = CatalogCopy::new(Catalog::default());
+            let peers = Peers::new(ME, ClusterId(0), None, copy.watch(), Handle::current());
+            let (leaders, vitals) = (Leaders::new(peers.clone()), Vitals::default());
+            let catalog =
+                CatalogClient::start(copy, leaders.clone(), None, 32, &mut handlers, &vitals);
+            peers.serve(handlers);
+            (leader, Writer::new(catalog, leaders))
+        }
+
+        async fn answer(self: Arc<Self>) -> Result<(), Rebuff> {
+            self.calls.send_modify(|calls| *calls += 1);
+            self.replies.acquire().await.unwrap().forget();
+            self.reply.clone()
+        }
+
+        async fn has_had(&self, calls: usize) {
+            self.calls.subscribe().wait_for(|now| *now >= calls).await.unwrap();
+        }
+
+        /// Abandons a statement while its first calls are unanswered. Returns how many it makes in all.
+        async fn calls_of(
+            &self,
+            writer: &Arc<Writer>,
+            writes: usize,
+            most: usize,
+            first: usize,
+        ) -> usize {
+            let abandoned = CancellationToken::new();
+            let abandon = async {
+                self.has_had(first).await;
+                abandoned.cancel();
+                self.replies.add_permits(first + 1);
+                self.has_had(first + 1).await;
+            };
+            tokio::select! {
+                _ = writer.save_all(some_writes(writes), most, None, &abandoned) => {}
+                () = abandon => {}
+            }
+            *self.calls.borrow()
+        }
+    }
+
+    fn partition(shard: usize) -> Arc<Partition> {
+        Arc::new(Partition {
+            id: PartitionId(1 + shard as u64),
+            table: TableId(1),
+            time: TimeRange { first: 0, last: 0 },
+            shard: shard as u32,
+            replicas: Vec::new(),
+            preferred_leader: ME.node,
+            founders: vec![ME],
+            incoming: None,
+            leaving: Vec::new(),
+            unsettled: false,
+            revision: 0,
+            phase: Phase::Open { since: Stamp(0) },
+            reopenings: 0,
+        })
+    }
+
+    /// Each has one byte.
+    fn some_writes(count: usize) -> Vec<Write> {
+        // A part is its hash, its decoded size and its bytes.
+        let parts = postcard::to_stdvec(&vec![(0_u64, 1_usize, vec![0_u8])]).unwrap();
+        let rows: Parts = postcard::from_bytes(&parts).unwrap();
+        let write = |shard| Write {
+            partition: partition(shard),
+            count: 1,
+            rows: rows.clone(),
+            may_be_repeats: false,
+        };
+        (0..count).map(write).collect()
+    }
+
+    #[tokio::test]
+    async fn a_write_that_is_turned_down_is_not_sent_again_once_its_statement_has_ended() {
+        let catching_up = Rebuff::Refused(stores_are_catching_up());
+        for (rebuff, calls) in
+            [(catching_up, 3), (Rebuff::NotLeader(None), 1), (Rebuff::Deposed, 1)]
+        {
+            let (leader, writer) = Leader::with_writer(Err(rebuff.clone()));
+            leader.replies.add_permits(calls - 1);
+            assert_eq!(leader.calls_of(&writer, 1, 1, calls).await, calls, "{rebuff:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn writes_that_wait_for_their_turn_are_not_sent_once_their_statement_has_ended() {
+        for (most, first) in [(2, 2), (1 << 20, WRITES_AT_ONCE)] {
+            let (leader, writer) = Leader::with_writer(Ok(()));
+            assert_eq!(leader.calls_of(&writer, first + 5, most, first).await, first);
+        }
+    }
+
+    #[tokio::test]
+    async fn deletions_that_wait_for_their_turn_are_not_sent_once_their_statement_has_ended() {
+        let (leader, writer) = Leader::with_writer(Ok(()));
+        let partitions = (0..LOGGED_AT_ONCE + 5).map(|it| (partition(it), Content::default()));
+        let rows = Deletion::of_nothing().into();
+        let counted = Counted { rows, stamp: Stamp(0), partitions: partitions.collect() };
+        tokio::select! {
+            _ = crate::delete::delete_rows(writer.clone(), counted) => unreachable!("none is answered"),
+            () = leader.has_had(LOGGED_AT_ONCE) => {}
+        }
+        leader.replies.add_permits(2 * LOGGED_AT_ONCE);
+        // Its task has the writer until it ends.
+        while Arc::strong_count(&writer) > 1 {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(*leader.calls.borrow(), LOGGED_AT_ONCE);
+    }
+
+    #[tokio::test]
+    async fn a_write_that_fails_gives_up_its_turn_and_is_settled() {
+        let full = Rebuff::Refused(ErrorKind::DiskFull.error("no room"));
+        let (leader, writer) = Leader::with_writer(Err(full));
+        leader.replies.add_permits(3);
+        let waiting = CancellationToken::new();
+        let saving = writer.save_all(some_writes(3), 1, None, &waiting);
+        let outcomes = tokio::time::timeout(Duration::from_secs(60), saving).await;
+        let outcome = outcome_of_statement(outcomes.expect("a turn was kept"), 3, "saved");
+        assert_eq!((outcome.unwrap_err().kind, *leader.calls.borrow()), (ErrorKind::DiskFull, 3));
+        assert!(writer.ledger.lock().waiting.is_empty());
+    }
 
     #[test]
     fn a_statement_is_refused_only_if_nothing_can_have_been_saved() {

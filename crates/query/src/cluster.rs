@@ -170,7 +170,7 @@ pub trait Cluster: Send + Sync + 'static {
     /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one.
     ///
     /// `Ok` means that a majority holds every row durably. `OutcomeUnknown` means that some may be
-    /// saved. Any other error means that none is. Dropping the future does not stop the write.
+    /// saved. Any other error means that none is. Dropping the future stops only what has yet to be sent.
     async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Gathered) -> Result<()>;
 
     /// Counts the rows that a deletion would remove at a fresh snapshot. It changes nothing.

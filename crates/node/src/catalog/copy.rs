@@ -99,7 +99,7 @@ impl CatalogCopy {
         Ok(Self::new(later.unwrap_or(saved)))
     }
 
-    pub(super) fn new(catalog: Catalog) -> Arc<Self> {
+    pub fn new(catalog: Catalog) -> Arc<Self> {
         let (recent, settled, last_sent, forked_at) = Default::default();
         Arc::new(Self {
             saved_id: catalog.last_id.into(),

@@ -21,6 +21,7 @@ use futures::future::select_ok;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Catalog, Partition};
 use trefoil_log::{Failure, Group};
 use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Term};
@@ -200,15 +201,36 @@ impl Leaders {
     where
         C: Call<Reply = Result<T, Rebuff>>,
     {
+        self.ask_unless(None, electorate, call).await
+    }
+
+    /// The same, but nothing more is sent once the call's statement is `abandoned`, since its client may have
+    /// gone on to change those rows. An attempt that is under way is waited for.
+    pub async fn ask_unless<T, C>(
+        &self,
+        abandoned: Option<&CancellationToken>,
+        electorate: &Electorate,
+        call: &C,
+    ) -> Result<T, Unconfirmed>
+    where
+        C: Call<Reply = Result<T, Rebuff>>,
+    {
         let deadline = Instant::now() + PATIENCE;
         let (mut maybe_done, mut pause) = (false, Duration::ZERO);
         let (mut node, mut round) = (self.guess(electorate), Vec::new());
+        let is_abandoned = || abandoned.is_some_and(CancellationToken::is_cancelled);
         loop {
+            if is_abandoned() {
+                let error = ErrorKind::Cancelled.error("the statement has ended");
+                return Err(Unconfirmed { maybe_done, error });
+            }
             let mut hint = None;
             let reply = tokio::select! {
                 biased;
-                reply = self.call_or_relay(node, call) => reply,
-                reply = self.go_round(node, electorate, call, &mut maybe_done) => return Ok(reply),
+                reply = self.call_or_relay(node, call, is_abandoned) => reply,
+                reply = self.go_round(node, electorate, call, is_abandoned, &mut maybe_done) => {
+                    return Ok(reply);
+                }
             };
             match reply {
                 Ok(Ok(reply)) => {
@@ -232,12 +254,21 @@ impl Leaders {
         }
     }
 
-    async fn call_or_relay<T, C>(&self, node: NodeId, call: &C) -> Result<C::Reply, NoReply>
+    async fn call_or_relay<T, C>(
+        &self,
+        node: NodeId,
+        call: &C,
+        is_abandoned: impl Fn() -> bool,
+    ) -> Result<C::Reply, NoReply>
     where
         C: Call<Reply = Result<T, Rebuff>>,
     {
         let leader = match self.peers.call(node, call).await? {
-            Err(Rebuff::NotLeader(Some(leader))) if self.peers.is_suspect(leader) => leader,
+            Err(Rebuff::NotLeader(Some(leader)))
+                if self.peers.is_suspect(leader) && !is_abandoned() =>
+            {
+                leader
+            }
             reply => return Ok(reply),
         };
         // A leader that a majority still follows is not replaced just because we cannot reach it.
@@ -251,6 +282,7 @@ impl Leaders {
         asked: NodeId,
         electorate: &Electorate,
         call: &C,
+        is_abandoned: impl Fn() -> bool,
         maybe_done: &mut bool,
     ) -> T
     where
@@ -265,6 +297,9 @@ impl Leaders {
                 Some(way) => way,
                 None => self.find_way_round(asked, electorate).await,
             };
+            if is_abandoned() {
+                return pending().await;
+            }
             let was_in_doubt = std::mem::replace(maybe_done, true);
             let attempt = async {
                 match via == leader {

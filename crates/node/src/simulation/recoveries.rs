@@ -485,8 +485,12 @@ impl Story {
                 let catalog = node.cluster.catalog();
                 let (partition, counted) =
                     (catalog.partitions().next()?, (pin, Default::default()));
-                let logged =
-                    node.cluster.writer.log_delete(partition, Deletion::of_nothing(), counted);
+                let logged = node.cluster.writer.log_delete(
+                    partition,
+                    Deletion::of_nothing(),
+                    counted,
+                    None,
+                );
                 Some(logged.await.is_ok())
             };
             let asked = self.present(absent).next().expect("some machine is present");
