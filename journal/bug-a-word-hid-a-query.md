@@ -26,4 +26,8 @@ A secret that is written as a number, or in a query with no sign at all, cannot 
 **Review.** Another independent review tried dollar quotes, escapes, continued strings, `FILTER`, `WINDOW`, `VALUES`, and deletions with the word in a comment or an alias. Those held. A password is still listed if the query
 also has it in a `WHERE` condition without the word, as the documents say, or if the word is itself built from pieces beyond what is kept of a long query. No rule about text can find every such piece.
 
-**Review.** A further independent review reproduced both of those cases. They are open, and `test_a_password_is_not_listed_wherever_a_query_that_builds_a_statement_has_it` is expected to fail.
+**Review.** A further independent review reproduced both of those cases. It wrote `test_a_password_is_not_listed_wherever_a_query_that_builds_a_statement_has_it` for them.
+
+**The third fix.** Both cases are mended. A string of a condition is now hidden if it repeats a hidden one: if it is the same, is a word of it, or if either has the other in it and that has four bytes or more. The search of a long query joins its strings,
+as that of a short one did. Both now find a keyword in pieces even if another string comes just before or after them, which used to hide it. A long query with a sign loses all its strings, since what they repeat may have been cut off, and padding hides a condition anyway. That test now passes, with a third case, and so does `a_condition_does_not_show_a_string_that_is_hidden_elsewhere`.
+A query of over 4 KiB is now searched up to three times. A string that stands only in a condition without the word is still shown, as the guide says, since that is how an admin sees which rows were deleted.

@@ -434,6 +434,22 @@ def test_a_password_is_not_listed_although_its_keyword_is_beyond_what_is_kept_of
     assert "hunter2" not in str(wait_until(listed, "the query is listed"))
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT 'ALTER USER ada PASSWORD ' || 'hunter2' FROM (SELECT 'old' AS p) marked WHERE p <> 'hunter2'",
+        f"WITH marked AS (SELECT 'hunter2' AS p{' ' * 5000}) SELECT 'PASS' || 'WORD ' || p FROM marked",
+        f"WITH marked AS (SELECT 1 WHERE user <> 'hunter2'{' ' * 5000}) SELECT 'PASSWORD ' || 'hunter2' FROM marked",
+    ],
+    ids=["repeated in a condition", "keyword in pieces beyond what is kept", "repeated beyond what is kept"],
+)
+def test_a_password_is_not_listed_wherever_a_query_that_builds_a_statement_has_it(shared_secure_cluster, query):
+    node, name = shared_secure_cluster.node(1), f"marked_{os.urandom(4).hex()}"
+    eventually(lambda: node.sql(query.replace("marked", name)))
+    listed = lambda: [row.sql for row in node.sql("SELECT sql FROM system.queries") if name in row.sql]
+    assert "hunter2" not in str(wait_until(listed, "the query is listed"))
+
+
 def test_a_page_without_tls_cannot_post_to_a_node_that_has_it(shared_secure_cluster):
     node, password = shared_secure_cluster.node(1), shared_secure_cluster.password
 

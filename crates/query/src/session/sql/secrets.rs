@@ -13,6 +13,11 @@ use trefoil_model::Error;
 use super::lexer::{Lexer, Token};
 
 const HIDDEN: &str = "[hidden]";
+const KEYWORDS: [&str; 2] = ["password", "identified"];
+/// Ends a text that has been cut, and has a sign of a secret somewhere.
+const CUT_SHORT: &str = " /* goes on, and may hold a password */";
+/// A shorter string is found in another too often by chance.
+const TELLING_BYTES: usize = 4;
 
 /// A text that may not parse, up to the first sign of a secret.
 pub(crate) fn redact(sql: &str) -> Cow<'_, str> {
@@ -26,25 +31,41 @@ pub(crate) fn redact(sql: &str) -> Cow<'_, str> {
 ///
 /// Any string may be a piece of a statement that the query builds, so one sign hides them all. But those of a
 /// `WHERE` clause only choose rows, and say which were read or deleted. They are hidden only by a sign in the
-/// same condition. No sign hides more than parameters would.
+/// same condition, or if they repeat a hidden one, or might repeat one that has been cut off. No sign hides more than parameters would.
 pub(crate) fn without_secrets(sql: &str) -> Cow<'_, str> {
     if !may_hold_secret(sql) {
         return sql.into();
     }
     let (lexemes, unread) = lexemes(sql);
+    let runs = || lexemes.chunk_by(|one, next| one.condition == next.condition);
+    let hides_strings = |run: &[Lexeme]| {
+        let text = Vec::from_iter(run.iter().map(|it| it.written)).join(" ");
+        run[0].condition.is_none() || sql.ends_with(CUT_SHORT) || may_hold_secret(&text)
+    };
+    let hidden = runs().filter(|run| hides_strings(run)).flatten();
+    let hidden = Vec::from_iter(hidden.filter_map(|it| match &it.token {
+        Token::Text(text) => Some(&**text),
+        _ => None,
+    }));
+    let joined = hidden.concat();
+    let is_in = |part: &str, whole: &str| part.len() >= TELLING_BYTES && whole.contains(part);
+    let is_repeated = |text: &str| {
+        let has_it =
+            |it: &&str| *it == text || is_in(it, text) || words(it).any(|word| word == text);
+        is_in(text, &joined) || hidden.iter().any(has_it)
+    };
     let mut shown = String::new();
     // A statement about users gets into a query for want of a semicolon.
     let (mut is_about_users, mut follows_sign, mut previous) = (false, false, "");
-    for run in lexemes.chunk_by(|one, next| one.condition == next.condition) {
-        let text = Vec::from_iter(run.iter().map(|it| it.written)).join(" ");
-        let hides_strings = run[0].condition.is_none() || may_hold_secret(&text);
+    for run in runs() {
+        let hides_strings = hides_strings(run);
         for Lexeme { comments, token, written, .. } in run {
             shown += &redact(comments);
             if first_sign(comments).is_some() {
                 shown += if comments.trim_end().ends_with("*/") { " */ " } else { "\n" };
             }
             let is_secret = match token {
-                Token::Text(_) => hides_strings || is_about_users,
+                Token::Text(text) => hides_strings || is_about_users || is_repeated(text),
                 Token::Word(_) | Token::Quoted(_) | Token::Number(_) => {
                     follows_sign && is_about_users
                 }
@@ -63,11 +84,10 @@ pub(crate) fn without_secrets(sql: &str) -> Cow<'_, str> {
     shown.into()
 }
 
-/// The first bytes of a text, with a sign of a secret if only the rest had one.
+/// The first bytes of a text, with a sign of a secret if the whole has one.
 pub(crate) fn beginning(sql: &str, bytes: usize) -> String {
     let kept = &sql[..sql.floor_char_boundary(bytes)];
-    let loses_sign = !may_hold_secret(kept) && first_sign(sql).is_some();
-    if loses_sign { format!("{kept} /* goes on to a password */") } else { kept.into() }
+    if may_hold_secret(sql) { format!("{kept}{CUT_SHORT}") } else { kept.into() }
 }
 
 struct Lexeme<'a> {
@@ -179,8 +199,17 @@ fn first_sign(sql: &str) -> Option<usize> {
 
 /// Whether a text has a sign of a secret, or its strings have one when they are joined.
 fn may_hold_secret(sql: &str) -> bool {
-    let strings = Vec::from_iter(sql.split('\'').skip(1).step_by(2));
-    first_sign(sql).is_some() || ["", " "].iter().any(|it| first_sign(&strings.join(it)).is_some())
+    let strings = sql.split('\'').skip(1).step_by(2);
+    let joined = |gap| {
+        let mut text = String::from_iter(strings.clone().flat_map(|it| [it, gap]));
+        text.make_ascii_lowercase();
+        text
+    };
+    let (close, apart) = (joined(""), joined(" "));
+    // The strings on either side run into a word that is in pieces.
+    let is_in_pieces = |word: &&str| close.matches(word).count() > apart.matches(word).count();
+    [sql, &close, &apart].into_iter().any(|it| first_sign(it).is_some())
+        || KEYWORDS.iter().any(is_in_pieces)
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
@@ -193,7 +222,7 @@ fn names_a_user((first, second): (&str, &str)) -> bool {
 }
 
 fn comes_before_a_secret(word: &str) -> bool {
-    names_a_store_setting(word) || is_any(word, &["password", "identified"])
+    names_a_store_setting(word) || is_any(word, &KEYWORDS)
 }
 
 fn is_any(word: &str, these: &[&str]) -> bool {
@@ -247,6 +276,8 @@ mod tests {
                 "SELECT f('ALTER', x, 'USER', 'hunter2')",
                 "SELECT f([hidden], x, [hidden], [hidden])",
             ),
+            ("SELECT 'hunter2', f('Pass', 'word')", "SELECT [hidden], f([hidden], [hidden])"),
+            ("SELECT 'a', 'unidentified', 'passwords'", "SELECT 'a', 'unidentified', 'passwords'"),
             ("SELECT 1 ALTER USER a PASSWORD hunter2", "SELECT 1 ALTER USER a PASSWORD [hidden]"),
             ("SELECT 1 ALTER USER a PASSWROD 'hunter2'", "SELECT 1 ALTER USER a PASSWROD [hidden]"),
             ("SELECT 1, password = 'hunter2", "SELECT 1, password = [hidden]"),
@@ -279,12 +310,33 @@ mod tests {
     }
 
     #[test]
+    fn a_condition_does_not_show_a_string_that_is_hidden_elsewhere() {
+        for (built, condition, secret) in [
+            ("'PASSWORD ' || 'hunter2'", "p <> 'hunter2'", "hunter2"),
+            ("'PASSWORD ' || '#!'", "p <> $$#!$$", "#!"),
+            ("'PASSWORD ''hunter-2'''", "p <> 'hunter-2'", "hunter"),
+            ("'PASSWORD ''h2'''", "p <> 'h2'", "h2"),
+            ("'PASSWORD ' || 'hun' || 'ter' || '2'", "p <> 'hunter2'", "hunter2"),
+            ("'PASSWORD ' || 'hunter2'", "p NOT LIKE '%hunter2%'", "hunter2"),
+            ("1", "p <> 'hunter2' AND password = 'hunter2'", "hunter2"),
+        ] {
+            let sql = format!("SELECT {built} FROM t WHERE {condition} AND site IN ('shown', 'S')");
+            let shown = without_secrets(&sql);
+            assert!(shown.contains("('shown', 'S')") && !shown.contains(secret), "{shown}");
+        }
+    }
+
+    #[test]
     fn a_secret_is_hidden_wherever_its_query_is_cut() {
-        let sql =
-            "WITH s AS (SELECT 'hunter2' AS p, 'é' /* a */) -- b\nSELECT 'PASSWORD ' || p FROM s";
-        for bytes in 0..sql.len() {
-            let kept = beginning(sql, bytes);
-            assert!(!without_secrets(&kept).contains("hunter"), "{kept}");
+        for sql in [
+            "WITH s AS (SELECT 'hunter2' AS p, 'é' /* a */) -- b\nSELECT 'PASSWORD ' || p FROM s",
+            "WITH s AS (SELECT 'hunter2' AS p) SELECT 'PASS' || 'WORD ' || p FROM s",
+            "WITH s AS (SELECT 1 WHERE p <> 'hunter2') SELECT 'PASSWORD ' || 'hunter2' FROM s",
+        ] {
+            for bytes in 0..sql.len() {
+                let kept = beginning(sql, bytes);
+                assert!(!without_secrets(&kept).contains("hunter"), "{kept}");
+            }
         }
     }
 
