@@ -1,11 +1,15 @@
 # One hung disk holds up a restore
 
-This is open. An independent review found it.
+An independent review found it.
 
-**How it shows.** While the fsyncs of segments hung on one node of three, `trefoil restore` had not ended after 100 s. It ends once they do. A node that is frozen as a whole holds up nothing.
+**How it showed.** While the fsyncs of segments hung on one node of three, `trefoil restore` had not ended after 100 s. It ended once they did. A node that is frozen as a whole held up nothing.
 
-**The cause.** [A restore](../crates/node/src/backup/restore.rs) waits for every replica's download before it counts a majority, and a download may take a week.
+**The cause.** [A restore](../crates/node/src/backup/restore.rs) waited for every replica's download before it counted a majority, and a download may take a week. It also waited without end for every replica that was installing the files.
 
-**What would fix it.** Once a majority has the files, the restore should wait for the rest only while they make progress. No fix has been tried.
+**The fix.** A download says nothing until it ends, so [a node is judged by the others](../crates/node/src/backup/downloads.rs). Once a majority has the files, the restore gives up on a node that has ended no download for 10 s, and for three times
+as long as any has taken. That download goes on, and the node gets no other until it ends, unless a majority needs the node. So a large restore pays the wait once, and the hung node does not gather threads and buffers. The wait for a last replica to
+install its files has the same kind of limit. A replica that comes to the log's entry without the files copies a peer, as one on a node that was away always did. No call has changed.
 
-**The test.** `test_one_node_whose_disk_hangs_holds_up_no_restore` is expected to fail.
+**The tests.** `test_one_node_whose_disk_hangs_holds_up_no_restore` and `a_node_is_stalled_only_while_it_ends_nothing_for_far_longer_than_others_take`.
+
+**The cost.** A sound node that is so much slower than the others is given up on too, and may then fetch a partition twice. The restore ends while its replicas are still copying, and `status` says so.

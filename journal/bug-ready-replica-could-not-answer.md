@@ -18,7 +18,10 @@ and failed once in five runs. It now accepts a replica that has every row.
 **Review.** Another independent review checked that change. The old test was wrong, but the new one could end without ever seeing `catching_up`. It now writes another hundred times if the replica has copied every row, and must see it.
 On the code before the fix, the first test and its first replacement each failed six runs of eight, and the present one, when it still wrote only once more, seven.
 
-**Still open.** That review found that a follower whose log has had no room for only a few writes stays `ready`, although it cannot answer, and `system.problems` was empty. Its leader calls it lagging only once it lacks many entries, and
-its own report did not make up for that. `test_a_replica_whose_log_has_had_no_room_for_one_write_is_not_ready` is expected to fail. No fix has been tried.
+**A second case.** That review found that a follower whose log has had no room for only a few writes stays `ready`, although it cannot answer, and `system.problems` was empty. Its leader calls it lagging only once it lacks many entries, and
+its own report did not make up for that.
 
 A third independent review read the present test, and ran it six times. It must see `catching_up`, as the first test had to, and then checks every row that was written, so it is as strict.
+
+**The second fix.** A log called itself full only by the free room of its file system, and a write can be refused although that shows room, as under a quota. A node now also reports that it has no room while the last attempt to write its log was refused.
+Only the report has changed, and not what the log does, and a replica is still `ready` unless a peer has committed more. `test_a_replica_whose_log_has_had_no_room_for_one_write_is_not_ready` shows it, and that `system.problems` names the node.

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import Load, eventually, readings, wait_until
+from harness import Load, eventually, readings, trefoil, wait_until
 from harness.fsync import Power
 from harness.readings import LAYOUTS, grid
 from harness.waiting import PATIENCE
@@ -282,6 +282,37 @@ def test_nodes_that_find_their_disks_full_as_they_first_start_wait_for_room(unst
     rows = filled(cluster)
     for layout in LAYOUTS:
         assert readings.read(cluster, layout=layout) == rows
+
+
+def test_one_node_whose_disk_hangs_holds_up_no_restore(unstarted, fsyncs, tmp_path):
+    cluster = unstarted().start(fsyncs.env)
+    # More partitions than are restored at once.
+    rows = filled(cluster, shards=8)
+    cluster.settle()
+    trefoil("backup", tmp_path / "backups", "--url", cluster.url)
+    eventually(lambda: cluster.sql("DROP TABLE IF EXISTS readings"))
+    with fsyncs.hanging("*/node-3/*.segment"):
+        trefoil("restore", tmp_path / "backups", "--url", cluster.url)
+        assert eventually(lambda: readings.read(cluster)) == rows
+    for layout in LAYOUTS:
+        assert eventually(lambda: readings.read(cluster, layout=layout)) == rows
+
+
+def test_a_replica_whose_log_has_had_no_room_for_one_write_is_not_ready(unstarted, fsyncs):
+    cluster = unstarted().start(fsyncs.env)
+    cluster.sql(readings.create(shards=1))
+    eventually(lambda: readings.copy(cluster, grid(1)))
+    cluster.settle()
+    full = cluster.node(max(it.node for it in cluster.replicas() if not it.leader))
+    reported = lambda: next(it for it in cluster.replicas() if it.node == full.number)
+    problems = lambda: str(cluster.sql("SELECT * FROM system.problems"))
+    with fsyncs.failing(f"{full.data}/log/*.raftlog", "write", errno.ENOSPC) as failed:
+        eventually(lambda: readings.copy(cluster, grid(range(1, 2))))
+        wait_until(failed, "its log has had no room")
+        wait_until(lambda: reported().state == "catching_up", "it is not called ready")
+        wait_until(lambda: f"node {full.number} has no room" in problems(), "the problem is named")
+    wait_until(lambda: reported().state == "ready" and "no room" not in problems(), "it is ready")
+    assert eventually(lambda: readings.read(cluster, layout=reported().layout)) == sorted(grid(2))
 
 
 def test_a_replica_whose_log_has_had_no_room_is_not_ready_until_it_can_answer(unstarted, fsyncs):

@@ -99,6 +99,11 @@ pub(crate) trait Disk {
         None
     }
 
+    /// Whether the last attempt to write found no room.
+    fn lacks_room(&self) -> bool {
+        false
+    }
+
     /// The entries of `from..=to` up to the first that is missing, and within `max_bytes`.
     fn entries(
         &self,

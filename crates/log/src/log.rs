@@ -180,6 +180,12 @@ impl Log {
         self.ask(Input::HasRoom).await.unwrap_or(false)
     }
 
+    /// Whether a batch is waiting because the disk has refused it for want of room. A quota can do so to a
+    /// disk that does not look full.
+    pub fn awaits_room(&self) -> bool {
+        self.wal.lacks_room()
+    }
+
     /// Hands every lead to another voter, leaving no proposal in doubt, and takes none from now on.
     /// Resolves once no lead is left that a peer could take. Sleeping groups are left asleep.
     pub fn abdicate(&self) -> BoxFuture<'static, ()> {

@@ -11,7 +11,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
@@ -69,6 +69,7 @@ pub(crate) struct Wal {
     readers: Readers,
     /// The number of the last batch. Only one thread writes.
     sequence: AtomicU64,
+    lacks_room: AtomicBool,
 }
 
 fn failure(error: raft_engine::Error) -> Error {
@@ -163,7 +164,16 @@ impl Wal {
         let marks = options.mark.iter().chain([&beside]).map(|path| open_mark(path));
         let (marks, reserve) = (marks.collect::<Result<_>>()?, reserve.into());
         let readers = Readers::new(options.readers);
-        let wal = Self { engine, files, me, marks, reserve, readers, sequence: sequence.into() };
+        let wal = Self {
+            engine,
+            files,
+            me,
+            marks,
+            reserve,
+            readers,
+            sequence: sequence.into(),
+            lacks_room: false.into(),
+        };
         // The doubt is on disk before the mark says that there is no new one.
         let reboots = (!is_current).then_some(wal.reboots()?.one_more());
         wal.write(&Batch { reboots, ..Batch::default() })?;
@@ -198,6 +208,13 @@ impl Wal {
     /// Returns once the batch is durable. After an error nothing more may be written, unless it is
     /// a full disk: raft-engine takes such a write back before any fsync.
     pub fn write(&self, batch: &Batch) -> Result<()> {
+        let outcome = self.write_and_mark(batch);
+        let lacks_room = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull);
+        self.lacks_room.store(lacks_room, Ordering::Relaxed);
+        outcome
+    }
+
+    fn write_and_mark(&self, batch: &Batch) -> Result<()> {
         let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
         self.files.persist(|_| false, || catch_folder_failure(|| self.append(batch, mark)))??;
         self.sequence.store(mark.batch, Ordering::Relaxed);
@@ -265,6 +282,10 @@ impl Wal {
 }
 
 impl Disk for Wal {
+    fn lacks_room(&self) -> bool {
+        self.lacks_room.load(Ordering::Relaxed)
+    }
+
     fn take_unreadable(&self) -> Option<PathBuf> {
         self.files.take_unreadable()
     }

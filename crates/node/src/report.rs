@@ -69,7 +69,7 @@ pub(crate) fn serve(
 }
 
 /// Nothing, if the member has stopped for good.
-fn member_report(group: &Group, is_store_out_of_service: bool) -> Option<MemberReport> {
+fn member_report(group: &Group, is_store_out_of_service: bool, log: &Log) -> Option<MemberReport> {
     let status = group.status().borrow().clone();
     status.stopped.is_none().then_some(MemberReport {
         voters: status.voters,
@@ -77,7 +77,7 @@ fn member_report(group: &Group, is_store_out_of_service: bool) -> Option<MemberR
         has_leader: status.leader.is_some(),
         lagging: status.lagging,
         doubt: status.doubt,
-        is_full: status.is_full,
+        is_full: status.is_full || log.awaits_room(),
         lacks_copy: is_store_out_of_service || status.needs_checkpoint.is_some(),
     })
 }
@@ -85,8 +85,9 @@ fn member_report(group: &Group, is_store_out_of_service: bool) -> Option<MemberR
 impl Reporter {
     pub fn memberships(&self) -> Memberships {
         let catalog = self.voter.group().map(|group| (PartitionId::CATALOG, group));
-        let report =
-            |(id, group)| Some((id, member_report(&group, self.host.is_out_of_service(id))?));
+        let report = |(id, group)| {
+            Some((id, member_report(&group, self.host.is_out_of_service(id), &self.log)?))
+        };
         let groups = self.host.groups().into_iter().chain(catalog).filter_map(report).collect();
         let (incarnation, is_stopping) = (self.peers.me.incarnation, self.log.is_abdicating());
         let leads = self.voter.role().1;

@@ -6,6 +6,7 @@
 //! - [take] has every partition held at one stamp, and then sent;
 //! - [restore] has every partition of some unseen tables filled, and then makes them visible.
 
+mod downloads;
 mod place;
 mod restore;
 mod take;
@@ -16,13 +17,16 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 use trefoil_backup::{Action, JobProgress, Part, Report, Repository, Request, TableBackup};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result};
 
+use self::downloads::Downloads;
 pub use self::place::check_place;
 use crate::cluster::ClusterHandle;
 use crate::net::call::Call;
+use crate::net::peers::Peers;
 use crate::replica::backup::Place;
 
 /// Partitions that are sent or fetched at once, for each node of the cluster.
@@ -52,6 +56,9 @@ struct Job<'a> {
     number: u64,
     /// Drawn at random.
     id: u64,
+    downloads: Arc<Mutex<Downloads>>,
+    /// Those of stalled nodes, which go on until the job ends.
+    overdue: Mutex<JoinSet<()>>,
 }
 
 /// Carries out a request. Dropping the future calls it off.
@@ -69,7 +76,8 @@ pub(crate) async fn run(
     let is_in_data_dir =
         matches!(action, Action::Backup { .. }) && cluster.host.check_place(&location)?;
     let place = Place { location, id: repository.id.clone() };
-    let job = Job { cluster, repository, place, number, id: rand::random() };
+    let (downloads, overdue) = Default::default();
+    let job = Job { cluster, repository, place, number, id: rand::random(), downloads, overdue };
     match action {
         Action::Backup { full, keep } => {
             let mut report = job.take(full, keep).await?;
@@ -96,8 +104,7 @@ impl Job<'_> {
 
     /// Makes a call whose errors say which node they are from.
     async fn call<T, C: Call<Reply = Result<T>>>(&self, node: NodeId, call: &C) -> Result<T> {
-        let reply = self.cluster.leaders.peers.call(node, call).await;
-        reply.unwrap_or_else(|it| Err(it.into())).map_err(|it| it.context(format!("node {node}")))
+        call_node(&self.cluster.leaders.peers, node, call).await
     }
 
     async fn check_present(&self, tables: &[TableBackup]) -> Result<()> {
@@ -111,6 +118,15 @@ impl Drop for Job<'_> {
     fn drop(&mut self) {
         self.cluster.backups.0.lock().remove(&self.number);
     }
+}
+
+async fn call_node<T, C: Call<Reply = Result<T>>>(
+    peers: &Arc<Peers>,
+    node: NodeId,
+    call: &C,
+) -> Result<T> {
+    let reply = peers.call(node, call).await;
+    reply.unwrap_or_else(|it| Err(it.into())).map_err(|it| it.context(format!("node {node}")))
 }
 
 fn report(backup: String, snapshot: i64, tables: &[TableBackup]) -> Report {

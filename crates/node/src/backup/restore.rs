@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, timeout};
 use trefoil_backup::{Backup, Part, Report, TableBackup, WindowBackup};
 use trefoil_catalog::{
     Change, Partition, RESTORE_LEASE, RestoreStep, TableEntry, restore_was_dropped,
@@ -19,7 +21,8 @@ use trefoil_model::{
 };
 use trefoil_query::{Cluster, Snapshot};
 
-use super::{Cleanup, Job, Retries, report, while_renewing};
+use super::downloads::patience;
+use super::{Cleanup, Job, RETRY_AFTER, Retries, call_node, report, while_renewing};
 use crate::catalog::windows;
 use crate::net::leaders::Electorate;
 use crate::replica::backup::{Download, Install, Installed};
@@ -180,7 +183,7 @@ impl Job<'_> {
         Ok(opened.ok_or_else(restore_was_dropped)?.partitions.clone())
     }
 
-    /// Returns once a majority of the replicas have the part's rows, and no other is about to.
+    /// Returns once a majority of the replicas have the part's rows, and no other is about to, unless it is far slower.
     async fn fill(
         &self,
         partition: Arc<Partition>,
@@ -188,23 +191,17 @@ impl Job<'_> {
         fetched: &AtomicU64,
     ) -> Result<()> {
         let (place, id) = (self.place.clone(), partition.id);
-        let download = Download { place, part: part.clone(), partition: Some(id) };
+        let download = Arc::new(Download { place, part: part.clone(), partition: Some(id) });
         let (mut retries, mut staged) = (Retries::default(), Vec::new());
         let index: LogIndex = loop {
             let now = self.placed(&partition)?;
-            let lacking = Vec::from_iter(now.nodes().filter(|node| !staged.contains(node)));
-            let replies = join_all(lacking.iter().map(|&node| self.call(node, &download))).await;
-            let mut errors = Vec::new();
-            for (node, reply) in lacking.into_iter().zip(replies) {
-                match reply {
-                    Ok(bytes) => {
-                        staged.push(node);
-                        fetched.fetch_add(bytes, Relaxed);
-                    }
-                    Err(error) if error.kind == ErrorKind::Corrupt => return Err(error),
-                    Err(error) => errors.push(error),
-                }
+            let is_stalled = |&node: &NodeId| self.downloads.lock().is_stalled(node);
+            let mut lacking = Vec::from_iter(now.nodes().filter(|node| !is_stalled(node)));
+            if retries.first_failure.is_some() || !is_majority(&now, &lacking) {
+                lacking = now.nodes().collect();
             }
+            lacking.retain(|node| !staged.contains(node));
+            let mut errors = self.stage(&now, &download, lacking, &mut staged, fetched).await?;
             if is_majority(&now, &staged) {
                 let install = Install { partition: id, content: part.content };
                 match self.cluster.leaders.ask(&Electorate::from(&*now), &install).await {
@@ -216,6 +213,7 @@ impl Job<'_> {
         };
 
         let (mut retries, question) = (Retries::default(), Installed { partition: id, index });
+        let (began, mut deadline) = (Instant::now(), None);
         loop {
             let now = self.placed(&partition)?;
             let replies = join_all(now.nodes().map(|node| self.call(node, &question))).await;
@@ -232,13 +230,67 @@ impl Job<'_> {
                 }
             }
             match (is_at_work, is_majority(&now, &whole)) {
-                (true, _) => {}
+                (true, true) => {
+                    let time = Instant::now();
+                    if time > *deadline.get_or_insert(time + patience(time - began)) {
+                        break;
+                    }
+                }
+                (true, false) => {}
                 (false, true) => break,
                 (false, false) => retries.after(errors).await?,
             }
         }
         self.note(part.bytes, 0);
         Ok(())
+    }
+
+    /// Has the `lacking` nodes fetch a partition's files, and adds those that do to `staged`. Returns the errors
+    /// of the others, but for any that are [stalled](super::downloads).
+    async fn stage(
+        &self,
+        partition: &Partition,
+        download: &Arc<Download>,
+        mut lacking: Vec<NodeId>,
+        staged: &mut Vec<NodeId>,
+        fetched: &AtomicU64,
+    ) -> Result<Vec<Error>> {
+        let began = Instant::now();
+        let ask = |&node: &NodeId| {
+            let (peers, downloads) = (self.cluster.leaders.peers.clone(), self.downloads.clone());
+            let download = download.clone();
+            async move {
+                let reply = call_node(&peers, node, &*download).await;
+                downloads.lock().note_end(node, began, Instant::now());
+                (node, reply)
+            }
+        };
+        let (mut replies, mut errors) =
+            (FuturesUnordered::from_iter(lacking.iter().map(ask)), Vec::new());
+        while !lacking.is_empty() {
+            let gives_up =
+                |&node: &NodeId| self.downloads.lock().gives_up_on(node, began, Instant::now());
+            if is_majority(partition, staged) && lacking.iter().all(gives_up) {
+                // Their ends will show that those nodes are back.
+                let mut overdue = self.overdue.lock();
+                while overdue.try_join_next().is_some() {}
+                overdue.spawn(replies.for_each(async |_| {}));
+                break;
+            }
+            let Ok(Some((node, reply))) = timeout(RETRY_AFTER, replies.next()).await else {
+                continue;
+            };
+            lacking.retain(|it| *it != node);
+            match reply {
+                Ok(bytes) => {
+                    staged.push(node);
+                    fetched.fetch_add(bytes, Relaxed);
+                }
+                Err(error) if error.kind == ErrorKind::Corrupt => return Err(error),
+                Err(error) => errors.push(error),
+            }
+        }
+        Ok(errors)
     }
 
     /// A partition as it is now. Its replicas may have been moved.
