@@ -26,3 +26,6 @@ one node alone took no more writes, and three went round it, with one stall of 4
 A read now loses its turn after 5 s (`a_read_that_hangs_keeps_the_only_turn_for_a_while_but_not_for_ever`). It costs one more batch in memory for each read that takes so long.
 
 Another independent review read the turns that run out. No waiter can miss its turn, since each wakes when a turn ends or runs out, and the test does not depend on speed.
+
+**A read that hangs, measured.** A leader's read of its log was made to hang while it sent old entries to a follower that had returned. In three runs the longest write and query through another node took 0.6 to 0.7 s together, and with a hanging fsync
+in its place 0.5 to 0.7 s. Another node led, no row was lost, and `status` said that the cluster could not lose a node. So it costs what any disk that hangs does, and no promise was seen to break. The stall of 4 s was not seen again, and its cause was not traced.

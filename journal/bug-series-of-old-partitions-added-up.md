@@ -36,3 +36,7 @@ It also ran joins and unions of old partitions beside idle cursors. It only read
 **Review.** Another independent review opened six cursors, with filters on the tag, on a partition that was being written, on three nodes of 512 MiB. It read them on after new series, flushes, late rows for seven other days,
 a deletion, a new column, overwrites and `DROP TABLE`. Every count, sum and tag was right. It did not try a rebuild, and read why one does no harm: a dictionary only grows, a rebuilt replica has another, and a scan keeps the file of its own, whose number is never used again. It only read how to bound what cursors read ahead: the batches would have to be cut and reserved in each lane of a scan,
 since to count them at their present size would let one export fill a small node's memory for queries.
+
+**An attempt that failed.** The queues between a scan and its client were cut from two batches to one. The 16 cursors of that test still left 990 and 1,028 MiB uncounted, where ten runs without the change left 988 to 1,047 MiB, which is about all of their rows.
+From reading, each lane of a scan also holds a batch of its own while it waits to send it. The change would slow long answers for nothing, and was not kept. To reserve in each lane was not tried, for the reason above.
+The test's limit is 400 MiB, so it cannot pass by chance. It left as much uncounted on four cores.
