@@ -78,7 +78,7 @@ although a node that has yet to be admitted is documented not to serve HTTP. The
 
 ## What was not checked
 
-- Any commit after bb10f10. Checks of e6783ca, 18fcd35 and 53d1606 follow below.
+- Any commit after bb10f10. Checks of e6783ca, 18fcd35, 53d1606 and 9cf3e85 follow below.
 - Many faults. There were about 190 in all, where the check of 860ddf4 had 367.
 - Backups, upgrades, TLS, zones, and the limits on memory and access, under faults. Most of their promises were checked only by the cases of their former bugs.
 - Real power cuts and separate machines. In the record `kill -9` leaves the page cache, so it tests no fsync.
@@ -173,7 +173,7 @@ The record's writes and answers are small, so these were added. All had three no
 ## A fourth check, of 53d1606
 
 Someone else again, who wrote none of the code, checked in the same way, with new seeds. The machine's load was between 50 and 254.
-Reviews found and fixed more bugs meanwhile. **No commit after 53d1606 was checked.**
+Reviews found and fixed more bugs meanwhile.
 
 ### The record
 
@@ -235,4 +235,63 @@ since the log's library panics at a failed fsync. The node then stops, as docume
 
 - The faults of the known issues that lose rows, beyond the record's forms of them and the forks above. Their own tests show them.
 - Reads of the log that fail, and a node's memory, beyond the cases of their former bugs. SQL's grammar only in its limits and in literals.
+- Stalls on a quiet machine, real power cuts, separate machines, zones and large tables.
+
+## A fifth check, of 9cf3e85
+
+Someone else again, who wrote none of the code, checked in the same way, with new seeds and more weight on restores, recoveries and changes of address.
+The machine's load was between 108 and 400. Each run was made once. **In 68 runs, with 878 faults, no saved write was found lost, no answer was wrong, and no node died.**
+Twelve runs failed: one by a known issue, and the others by findings 1 to 3. A rolling restart, or several faults at once, counts as one fault.
+
+### The record
+
+| nodes | seeds | faults | number | writes saved | answers checked | promises broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1003 | none | 0 | 541 | 1,370 | |
+| 3, 5, 7 | 1005, 1007, 1009, 1050, 1052 | the mix, with each of its 29 kinds | 97 | 28,316 | 56,829 | P54, once |
+| 3, 4, 5, 7 | 1001, 1008, 1012, 1025, 1026, 1032, 1035, 1036 | restores, forced recoveries and new addresses, among other faults | 77 | 23,271 | 47,407 | |
+| 3 | 1055 | old and emptied disks, crashes of all, several faults at once | 12 | 8,248 | 19,982 | |
+| 3 | 1030 | links that lose packets, and kills, to chase finding 4 | 28 | 7,015 | 14,703 | |
+| 3, 5 | 1011, 1038, 1042, 1062 | a machine resumed with its mark | 4 | 4,902 | 11,919 | |
+| 3, 7 | 1013, 1037, 1043 | two bad disks in one power cut | 3 | 2,326 | 2,858 | none: the cluster refused, as it must |
+| 3 | 1015, 1019, 1022 | the founder's early disk; a folder with another partition's files; no file descriptors | 3 | 2,567 | 6,195 | |
+| 4, 4, 5 | 1016, 1017, 1023 | a disk from before it joined; a rolling drain; a disk emptied after a drain | 3 | 5,303 | 10,822 | |
+| 3 | 1021 | one node lost, and the others rebooted | 1 | 211 | 669 | P47, a known issue |
+
+These 30 runs had 228 faults, 82,700 saved writes and 172,754 checked answers. The checker caught all 32 lies that were planted in the records of seeds 1003 and 1008.
+
+Twelve runs of a minute, each with its own seed, cut the power 280 times at a random call on a file, and dropped what was not synced. They lost nothing.
+Each of the 172 cases of former bugs was run once, and 171 hold. The other is the power cut long after a node was lost, a known issue.
+
+### The project's fault test
+
+| faults | nodes | seeds | number | writes saved | answers | outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--all-faults` | 3 | 1010 | 39 | 76,944 | 51,739 | Passed. |
+| `--all-faults --changes` | 3 | 1002 | 42 | 81,327 | 56,958 | Passed. |
+| the same | 5 | 1027 | 32 | 77,231 | 77,774 | **Failed**, by finding 3. |
+| one round of `restore,recover,readdress`, as in CI | 4 | 1000, 1040, 1044, 1061, 1066, 1070 to 1075 | 47 | 82,687 | 77,033 | **Nine of eleven failed**, by finding 1 alone. |
+| longer runs with `restore` and `readdress`, most with other faults too | 3, 4, 5, 7 | 1006, 1014, 1024, 1031, 1033, 1034, 1039, 1051 | 80 | 153,696 | 150,143 | Passed. |
+| `restore,recover,readdress,lose` | 7 | 1020 | 5 | 6,273 | 6,368 | **Failed**, by finding 2. |
+| kills, cuts, reboots and lost replies | 3, 7 | 1053, 1054, 1060 | 125 | 126,867 | 99,973 | Passed. |
+
+### What it found
+
+The README's known issues say which of these are still open.
+
+1. **A query that had pinned nothing failed with `72000`** (P19), "from before the cluster was recovered". Such queries had waited for a majority on the survivors, and failed in the moment
+   of `recover --lost`. Five to ten did in each of nine runs. Most were fresh, and some had a `max_staleness`. Only `57P03` and `53000` are allowed.
+2. **The survivors of a lost node also wait after clean stops** (P47). One node of seven was lost, and 0.4 s later all were stopped with SIGTERM and started without their marks.
+   The partitions that had a replica on the lost node took no more writes, so that run could not read its rows back. On three nodes it showed whether the two survivors stopped together or in turn,
+   and with their marks they served after 3 s. The cause is that of [the known issue](bug-survivors-wait-for-a-lost-node.md), which spoke only of unclean reboots.
+3. **A replica was still `sorting` 90 s after the faults had ended**, at a load of 300. It voted already, and the cluster was whole 35 s later. Sorts run one at a time and at a low priority,
+   so this is put down to the load. It was not tried on a quiet machine.
+4. **A write stalled for 4.8 s while another node's links lost one packet in five** (P54), at a load of 174. That is one of 60 losses of a node that the record timed. Thirteen more faults of that kind,
+   with 2% to 35% lost and at a higher load, stalled the others for at most 1.5 s. Whether the system or the load caused it is not known.
+
+### What was not checked
+
+- Any commit after 9cf3e85.
+- The direct tests of the earlier checks were not repeated. Promises outside the record were checked only by the cases of their former bugs.
+- The faults of the known issues that lose rows, beyond the record's forms of them. After two bad disks the cluster refused, so not all of its rows could be read back.
 - Stalls on a quiet machine, real power cuts, separate machines, zones and large tables.
