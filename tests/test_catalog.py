@@ -103,6 +103,44 @@ def test_the_planner_refuses_the_case_of_a_name_only_if_it_is_beyond_ascii(conne
     assert outcome(connection, sql, ["éa Éb"]) == "0A"
 
 
+#: Places where a text meets a name. PostgreSQL cuts it in most.
+BESIDE_A_NAME = """length(@::name); n = @; @ = n; n < @; n IN (@); n IN (@, 'a'); n IN (@, n || 'a'); n IS DISTINCT FROM @; nullif(n, @)::text;
+    coalesce(NULL::name, @)::text; coalesce(@, n); nullif(@, n); greatest(n, @)::text; CASE n WHEN @ THEN 1 END; n = ANY (ARRAY[@]);
+    CASE WHEN true THEN @ ELSE n END::text; CASE WHEN false THEN n ELSE @ END::text; ARRAY[n, @]::text; array_position(ARRAY[n], @);
+    n LIKE @; n = @::text; (SELECT max(length(x)) FROM (SELECT n UNION SELECT @) u (x));
+    (SELECT max(length(x)) FROM (SELECT @ UNION SELECT n) u (x))"""
+
+
+def test_a_text_is_cut_where_it_becomes_a_name(connection, oracle):
+    def both_give(value, given=(), types=None):
+        sql = f"SELECT {value} FROM (SELECT repeat('x', 63)::name AS n FROM pg_namespace LIMIT 1) q"
+        ours, theirs = (it.pgconn.exec_params(sql.encode(), [it.encode() for it in given], types) for it in (connection, oracle))
+        assert (ours.ntuples, ours.error_message) == (theirs.ntuples, theirs.error_message) == (1, b""), (value, types)
+        assert ours.get_value(0, 0) == theirs.get_value(0, 0), (value, types)
+
+    long = "x" * 70
+    for use in BESIDE_A_NAME.split(";"):
+        for text in (f"'{long}'", f"'{long}'::text", f"'{long}'::varchar", f"'{'x' * 62}é'"):
+            both_give(use.replace("@", text))
+        for oid in (0, 25):
+            both_give(use.replace("@", "$1"), [long], [oid])
+    for oid in (0, 1009):
+        both_give("n = ANY ($1)", [f"{{{long}}}"], [oid])
+
+
+def test_a_table_or_column_whose_name_is_longer_than_postgres_keeps_is_found(connection):
+    name = "y" * 100
+    connection.execute(f"CREATE TABLE {name} (time timestamptz, {name}c text, PRIMARY KEY (time, {name}c))")
+    try:
+        for test in ("= '{}'", "= '{}'::name", "IN ('{}', 'a')", "= ANY ('{{{}}}')"):
+            sql = f"""SELECT relname, attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+                WHERE relname {test.format(f"{name}_pkey")} AND attname {test.format(f"{name}c")}"""
+            assert connection.execute(sql).fetchall() == [(f"{name}_pkey", f"{name}c")]
+        assert connection.execute("SELECT tablename FROM pg_tables WHERE tablename = %s", [name]).fetchall() == [(name,)]
+    finally:
+        connection.execute(f"DROP TABLE {name}")
+
+
 def test_show_tables_and_describe(connection):
     assert connection.execute("SHOW TABLES").fetchall() == [('Odd "one"',), ("readings",)]
     described = connection.execute('DESCRIBE public."Odd ""one"""').fetchall()

@@ -31,7 +31,19 @@ def test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported(shared_clus
     compare(shared_cluster, postgres, sql)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the names of tables can be longer than PostgreSQL's")
-@pytest.mark.parametrize("value", ["length(repeat('x', 70)::name)", f"n = '{'x' * 70}'"], ids=["cast", "literal"])
-def test_a_query_of_the_catalog_cuts_a_name_as_postgresql_does(shared_cluster, postgres, value):
-    compare(shared_cluster, postgres, f"SELECT {value} FROM (SELECT repeat('x', 63)::name AS n FROM pg_namespace LIMIT 1) q")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner takes the catalog's names for texts")
+def test_the_planner_cuts_a_literal_beside_a_name_of_the_catalog(shared_cluster, postgres):
+    answers = []
+    for server, kind in ((shared_cluster, ""), (postgres, "TEMPORARY")):
+        with server.connect() as connection:
+            connection.execute(f"CREATE {kind} TABLE {'z' * 63} (time timestamptz, site text, PRIMARY KEY (time, site))")
+            sql = f"SELECT count(*) FROM pg_class WHERE relname = '{'z' * 70}' AND NOT EXISTS (SELECT FROM {'z' * 63})"
+            answers.append(connection.execute(sql).fetchall())
+    assert answers[0] == answers[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a declared varchar is held as a declared text is")
+def test_a_varchar_parameter_before_a_name_is_cut(shared_cluster):
+    with shared_cluster.connect() as connection:
+        sql = b"SELECT length(coalesce($1, nspname)) FROM pg_namespace"
+        assert connection.pgconn.exec_params(sql, [b"x" * 70], [1043]).get_value(0, 0) == b"63"

@@ -1,5 +1,7 @@
 //! The objects that the catalog lists, each with its oid and its name.
 
+use std::cell::OnceCell;
+use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ pub(crate) const SCHEMAS: [(i64, &str); 4] = [
 ];
 /// The first user, who is shown as the owner of everything.
 pub(crate) const OWNER: i64 = 10;
+/// As much of a text as PostgreSQL keeps in a `name`.
+pub(crate) const NAME_BYTES: usize = 63;
 const FIRST_VIEW: i64 = 12_000;
 /// Tools take the oids below this one for the system's own.
 const FIRST_TABLE: i64 = 16_384;
@@ -196,6 +200,8 @@ pub(crate) struct Catalog {
     pub database: Database,
     /// The relations that are not [`BUILT_IN`], in the order of their oids.
     own: Vec<Relation>,
+    /// Their names, and their columns', that are longer than [`NAME_BYTES`].
+    long_names: OnceCell<HashSet<String>>,
 }
 
 impl Catalog {
@@ -220,7 +226,21 @@ impl Catalog {
         let tables = database.tables.iter().flat_map(|(id, table)| Relation::of_table(*id, table));
         let mut own: Vec<_> = system.chain(tables).collect();
         own.sort_by_key(|relation| relation.oid);
-        Self { database, own }
+        Self { database, own, long_names: OnceCell::new() }
+    }
+
+    /// A text as a `name`. It is cut as in PostgreSQL, unless a relation or a column is called so:
+    /// ours can have longer names, and tools must find them.
+    pub fn as_name<'a>(&self, text: &'a str) -> &'a str {
+        let long_names = || {
+            let columns = self.own.iter().flat_map(|it| &it.columns).map(|it| &it.name);
+            let names = self.own.iter().map(|it| &it.name).chain(columns);
+            names.filter(|name| name.len() > NAME_BYTES).map(|name| name.to_string()).collect()
+        };
+        if text.len() <= NAME_BYTES || self.long_names.get_or_init(long_names).contains(text) {
+            return text;
+        }
+        &text[..text.floor_char_boundary(NAME_BYTES)]
     }
 
     pub fn relations(&self) -> impl Iterator<Item = &Relation> {

@@ -48,7 +48,7 @@ pub fn describe(
     declared: &[Option<DataType>],
     database: Database,
 ) -> Result<(Vec<DataType>, SchemaRef)> {
-    let parameters = declared.iter().map(|ty| Parameter::new(ty.as_ref().and_then(Type::of), None));
+    let parameters = declared.iter().map(|ty| Parameter::new(ty.as_ref(), None));
     let mut binder = Binder::new(Rc::new(Catalog::new(database)), parameters.collect(), true);
     let plan = binder.statement(query)?;
     let zone = &binder.catalog.database.zone;
@@ -61,7 +61,7 @@ pub fn describe(
 pub fn run(query: &Query, parameters: &[ArrayRef], database: Database) -> Result<RecordBatch> {
     let parameters = parameters
         .iter()
-        .map(|array| Ok(Parameter::new(Type::of(array.data_type()), Value::all_of(array)?.pop())));
+        .map(|array| Ok(Parameter::new(Some(array.data_type()), Value::all_of(array)?.pop())));
     let parameters = parameters.collect::<Result<_>>()?;
     let mut binder = Binder::new(Rc::new(Catalog::new(database)), parameters, false);
     let plan = binder.statement(query)?;

@@ -94,6 +94,14 @@ impl Binder {
             ("pg_typeof", [value]) => {
                 Ok(Scalar::constant(Ty::reg(Object::Type), value.ty.oid().into()))
             }
+            ("array_position", [array, item, ..])
+                if array.ty == Ty::new(Type::Text, Some(Alias::Name)).array()
+                    && item.ty.alias.is_none()
+                    && (item.ty.base.is_string() || item.ty.is_unknown()) =>
+            {
+                given[1] = self.cast(item.clone(), Ty::new(Type::Text, Some(Alias::Name)))?;
+                self.function(name, given)
+            }
             ("json_build_object", _) if given.len().is_multiple_of(2) => self.json_object(given),
             ("array_lower" | "array_upper" | "array_position", [array, _])
                 if array.ty.lower_bound() == 0 =>

@@ -24,6 +24,16 @@ fn is_text(ty: Ty) -> bool {
     ty.base.is_string() || ty.is_unknown()
 }
 
+impl Scalar {
+    /// A parameter that was declared as a text is read like a literal, but it is a text where it may meet a name.
+    pub(super) fn with_declared_type(self, may_meet_name: bool) -> Self {
+        if may_meet_name && self.is_declared == Some(true) && self.ty.is_unknown() {
+            return Self { ty: Ty { base: Type::Text, ..self.ty }, ..self };
+        }
+        self
+    }
+}
+
 impl Binder {
     fn conversion(&self, from: Ty, to: Ty) -> Result<Conversion> {
         let is_reg = |ty: Ty| matches!(ty.alias, Some(Alias::Reg(_)));
@@ -45,6 +55,16 @@ impl Binder {
             }
             _ if is_reg(from) && is_text(to) && from.element().is_some() => {
                 self.by_way_of(from, Type::Text.array().into(), to)?
+            }
+            // PostgreSQL spells it as it would for a client.
+            (_, Some(Alias::Name), _) if from.base == Type::Bool => {
+                return Err(crate::unsupported("a cast of a boolean to name"));
+            }
+            (_, Some(Alias::Name), _) if from != to && is_text(to) => {
+                let spell = self.conversion(from, Type::Text.into())?;
+                Rc::new(move |value, catalog| {
+                    Ok(catalog.as_name(spell(value, catalog)?.text()).to_owned().into())
+                })
             }
             (_, Some(Alias::Reg(object)), _) if is_text(from) => {
                 Rc::new(move |name, catalog| catalog.find(object, name.text()).map(Value::Int))
@@ -121,6 +141,8 @@ impl Binder {
 
     /// Converts scalars to the one type that they can all have. `what` names them in an error.
     pub(super) fn unify(&mut self, what: &str, scalars: Vec<Scalar>) -> Result<(Ty, Vec<Scalar>)> {
+        let has_name = scalars.iter().any(|it| it.ty.alias == Some(Alias::Name));
+        let scalars = Vec::from_iter(scalars.into_iter().map(|it| it.with_declared_type(has_name)));
         let ty = common(what, scalars.iter().map(|scalar| scalar.ty))?;
         Ok((ty, scalars.into_iter().map(|scalar| self.cast(scalar, ty)).collect::<Result<_>>()?))
     }
@@ -177,10 +199,17 @@ impl Binder {
     }
 }
 
-/// The one type that values of these types can all have. It has an alias only if they all do.
+/// The one type that values of these types can all have. It has an alias only if they all do, or
+/// if a name or a `varchar` comes first and one of them is a name.
 pub(super) fn common(what: &str, types: impl Iterator<Item = Ty> + Clone) -> Result<Ty> {
     let base = common_type(what, types.clone().map(|ty| ty.base))?;
-    let mut aliases = types.clone().filter(|ty| !ty.is_unknown()).map(|ty| ty.alias);
+    let known = types.clone().filter(|ty| !ty.is_unknown());
+    let is_name = |ty: Ty| ty.alias == Some(Alias::Name);
+    let may_yield = known.clone().next().is_some_and(|ty| is_name(ty) || ty.base == Type::Varchar);
+    if base.is_string() && may_yield && known.clone().any(is_name) {
+        return Ok(Ty::new(Type::Text, Some(Alias::Name)).made_from(types));
+    }
+    let mut aliases = known.map(|ty| ty.alias);
     let first = aliases.next().flatten();
     Ok(Ty::new(base, first.filter(|_| aliases.all(|alias| alias == first))).made_from(types))
 }

@@ -11,6 +11,7 @@ use trefoil_scalar::Type;
 
 use super::convert::shown;
 use super::{Binder, Origin, Plan, Scalar};
+use crate::catalog::NAME_BYTES;
 use crate::reach::{folded, relation_name};
 use crate::types::{Alias, Collation, Ty, TypeName};
 use crate::{Value, unsupported};
@@ -54,9 +55,8 @@ fn connect(decisive: bool, conditions: Vec<Scalar>) -> Scalar {
 }
 
 /// A literal as PostgreSQL cuts it, if it is compared with a constant name that is no longer, such as a
-/// parameter. Other names are compared whole, since those of our tables and columns can be longer.
+/// parameter. That has been cut even if a table has the longer name.
 fn cut_beside(scalar: &Scalar, other: &Scalar) -> Scalar {
-    const NAME_BYTES: usize = 63;
     match (&scalar.origin, &other.origin) {
         (Origin::Constant(literal @ Value::Text(_)), Origin::Constant(name @ Value::Text(_)))
             if scalar.ty.is_unknown()
@@ -205,7 +205,8 @@ impl Binder {
                 (is_same, matches!(whole, Expr::IsDistinctFrom(..)))
             }
             Expr::InList { expr, list, negated } => {
-                let (left, items) = (self.expr(expr)?, self.exprs(list)?);
+                let left = self.expr(expr)?;
+                let items = self.list_beside(left.ty, list)?;
                 let tests = items.into_iter().map(|item| self.operator(left.clone(), "=", item));
                 (connect(true, tests.collect::<Result<_>>()?), *negated)
             }
@@ -304,11 +305,13 @@ impl Binder {
         let parameter = self.parameters.get(index).ok_or_else(missing)?;
         let value = parameter.value.clone().unwrap_or(Value::Null);
         let scalar = Scalar::constant(parameter.ty.unwrap_or(Type::Unknown), value);
+        let scalar = Scalar { is_declared: Some(parameter.is_declared), ..scalar };
         let is_open = self.is_preparing && parameter.ty.is_none();
         Ok(if is_open { Scalar { origin: Origin::Parameter(index), ..scalar } } else { scalar })
     }
 
     fn cast_as(&mut self, scalar: Scalar, written: &DataType) -> Result<Scalar> {
+        let scalar = Scalar { is_declared: None, ..scalar };
         // A length would cut text short, and `char` alone has the length 1.
         let name = TypeName::parse(&written.to_string());
         let name = name.filter(|name| !name.is_modified && name.entry.name != "bpchar");
@@ -327,8 +330,28 @@ impl Binder {
         }
     }
 
+    /// The list of `IN`. Beside a name, PostgreSQL makes names of the items that read no column, if there are several.
+    fn list_beside(&mut self, left: Ty, list: &[Expr]) -> Result<Vec<Scalar>> {
+        let (mut items, mut fixed) = (Vec::new(), Vec::new());
+        for (at, item) in list.iter().enumerate() {
+            let reads = self.reads.len();
+            items.push(self.expr(item)?);
+            fixed.extend((self.reads.len() == reads).then_some(at));
+        }
+        if left.alias == Some(Alias::Name) && left.base.is_string() && fixed.len() > 1 {
+            for at in fixed {
+                if items[at].ty.base.is_string() || items[at].ty.is_unknown() {
+                    items[at] = self.cast(items[at].clone(), left)?;
+                }
+            }
+        }
+        Ok(items)
+    }
+
     /// Two scalars, converted so that their values can be compared.
     pub(super) fn comparable(&mut self, left: Scalar, right: Scalar) -> Result<[Scalar; 2]> {
+        let has_name = [left.ty.alias, right.ty.alias].contains(&Some(Alias::Name));
+        let (left, right) = (left.with_declared_type(has_name), right.with_declared_type(has_name));
         let (one, other) = (left.ty, right.ty);
         if (one.is_integral() && other.is_integral())
             || (one.base.is_string() && other.base.is_string())
@@ -357,6 +380,14 @@ impl Binder {
         is_any: bool,
     ) -> Result<Scalar> {
         let items = match left.ty {
+            // An untyped parameter is an array of names here, though it was described as one of texts.
+            ty if ty.alias == Some(Alias::Name)
+                && items.is_declared == Some(false)
+                && items.ty.base == Type::Text.array()
+                && comparison(operator).is_some() =>
+            {
+                self.cast(items, array_of(ty)?)?
+            }
             _ if !items.ty.is_unknown() => items,
             // A pattern is a text, even beside a name.
             ty if ty.is_unknown() || ty.base.is_string() && comparison(operator).is_none() => {
@@ -412,8 +443,12 @@ impl Binder {
             None => self.condition(&arm.condition),
         };
         let conditions: Vec<_> = arms.iter().map(condition).collect::<Result<_>>()?;
-        let results = self.exprs(arms.iter().map(|arm| &arm.result).chain(otherwise))?;
-        let (ty, results) = self.unify("CASE", results)?;
+        let mut results = self.exprs(arms.iter().map(|arm| &arm.result).chain(otherwise))?;
+        // `ELSE` has the first say in the type.
+        let elses = results.len() - arms.len();
+        results.rotate_right(elses);
+        let (ty, mut results) = self.unify("CASE", results)?;
+        results.rotate_left(elses);
         Ok(Scalar::new(ty, move |env| {
             for (at, result) in results.iter().enumerate() {
                 if conditions.get(at).map_or(Ok(true), |condition| condition.is_true(env))? {

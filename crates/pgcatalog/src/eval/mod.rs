@@ -20,6 +20,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use arrow::datatypes::DataType;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_scalar::Type;
 
@@ -124,6 +125,8 @@ impl Plan {
 struct Scalar {
     ty: Ty,
     origin: Origin,
+    /// If it is a parameter, whether the client gave it a type of text.
+    is_declared: Option<bool>,
     compute: Compute<Value>,
 }
 
@@ -139,7 +142,12 @@ enum Origin {
 
 impl Scalar {
     fn new(ty: impl Into<Ty>, compute: impl Fn(&Env) -> Result<Value> + 'static) -> Self {
-        Self { ty: ty.into(), origin: Origin::Computed, compute: Rc::new(compute) }
+        Self {
+            ty: ty.into(),
+            origin: Origin::Computed,
+            is_declared: None,
+            compute: Rc::new(compute),
+        }
     }
 
     fn constant(ty: impl Into<Ty>, value: Value) -> Self {
@@ -203,12 +211,19 @@ pub(crate) struct Parameter {
     ty: Option<Type>,
     value: Option<Value>,
     inferred: Option<Type>,
+    /// Whether the client gave it a type of text, or of an array of texts.
+    is_declared: bool,
 }
 
 impl Parameter {
-    pub fn new(ty: Option<Type>, value: Option<Value>) -> Self {
-        let ty = ty.filter(|ty| !ty.is_string() && *ty != Type::Unknown);
-        Self { ty, value, inferred: None }
+    pub fn new(arrow: Option<&DataType>, value: Option<Value>) -> Self {
+        // A text that was inferred is held otherwise.
+        let is_declared = match arrow {
+            Some(DataType::List(element)) => *element.data_type() == DataType::Utf8,
+            other => other == Some(&DataType::Utf8),
+        };
+        let ty = arrow.and_then(Type::of).filter(|ty| !ty.is_string() && *ty != Type::Unknown);
+        Self { ty, value, inferred: None, is_declared }
     }
 }
 

@@ -122,7 +122,7 @@ impl Binder {
                 }
                 _ => return Err(unsupported(item)),
             };
-            let mut scalar = self.expr(expr)?;
+            let mut scalar = self.expr(expr)?.with_declared_type(true);
             if matches!(scalar.origin, Origin::Parameter(_)) {
                 self.cast(scalar.clone(), Type::Text)?;
                 scalar.origin = Origin::Computed;
