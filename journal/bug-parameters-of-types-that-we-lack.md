@@ -26,3 +26,7 @@ works as before, but costs a second call of a worker at each `Parse`. `test_a_pa
 **A fourth fix.** That review found that the boolean hides a literal which it can be compared with, such as `'true'`, and every literal of a statement that also uses the parameter as a text. PostgreSQL allows no such use of a `uuid`, but does of a `"char"` or a `name`.
 Another stand-in would be hidden in the same way, so each use of such a parameter is now cast to its type in the statement's text, from which the planner learns it. That covers the expressions of `INSERT ... VALUES` too, which had no check.
 It costs one more call of a worker at `Parse`, `system.queries` shows the casts, and outside queries of the catalog a parameter that is an array of either type is refused. The tests are `test_a_literal_beside_a_name_or_char_parameter_is_cut` and `test_a_write_cuts_a_literal_beside_a_char_parameter_too`.
+
+**Review.** An independent review sent about 85 statements with each of four such parameters, and ten with arrays, to PostgreSQL and to builds with and without the fourth fix. They had `$1` in strings, comments and dollar quotes and beside `$10`, in `INSERT`, `DELETE` and `PREPARE`. The casts were never misplaced.
+But they made `site = ANY ($1)`, `set_config`, `current_setting` and `ESCAPE $1` fail, which had worked. Nothing can take a parameter's type there, so those get no cast (`test_a_name_or_char_parameter_is_a_text_where_nothing_could_take_its_type`).
+A `"char"` parameter is still newly refused as a column of a subquery or of `INSERT ... SELECT`, and so is `ILIKE $1` with a `name` if a value is beyond ASCII.

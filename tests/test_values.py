@@ -332,6 +332,21 @@ def test_a_literal_beside_a_name_or_char_parameter_is_cut(both, oid, text, use):
     assert ours == theirs
 
 
+@pytest.mark.parametrize(
+    "oid, text, use",
+    [
+        *((oid, "{a,c}", f"x FROM (VALUES ('a'), ('b')) q (x) WHERE x {test} ($1)") for oid in (1002, 1003) for test in ("= ANY", "<> ALL")),
+        (1003, f"{{{LONG}}}", f"q.x = ANY ($1) FROM (SELECT '{LONG}' AS x) q"),
+        *((NAME, "a", "set_config('application_name', $1, false)"), (NAME, "TimeZone", "current_setting($1, true)")),
+        (CHAR, "#", "'a%' LIKE 'a#%' ESCAPE $1"),
+    ],
+    ids=lambda it: str(it)[:20],
+)
+def test_a_name_or_char_parameter_is_a_text_where_nothing_could_take_its_type(both, oid, text, use):
+    ours, theirs = (run(it, f"SELECT {use}", [text.encode()], [oid]) for it in both)
+    assert ours == theirs
+
+
 def test_a_write_cuts_a_literal_beside_a_char_parameter_too(both):
     table = next(_names)
     for connection, kind in zip(both, ("", "TEMPORARY")):
