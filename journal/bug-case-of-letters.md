@@ -19,3 +19,5 @@ A query that the evaluator leaves to the planner, such as one that also reads a 
 The tests are `test_only_ascii_has_letters_in_the_c_collation` and `test_the_planner_refuses_the_case_of_a_name_only_if_it_is_beyond_ascii` in `tests/test_catalog.py`.
 
 **Review.** A later independent review passed the C collation through about 40 kinds of expression and subquery. It was lost in `LATERAL (SELECT site COLLATE "C")`, since a column of the outer row was looked up only in its plain form. That is now refused like the rest. `1::text COLLATE "C"` was called `?column?`, and is now called `text`.
+
+**Review.** An independent review of the second fix held about 40 queries against PostgreSQL, with names in unions, aggregates, recursion, `USING` and joins with a user's table. None gave a wrong answer. Three that are left to the planner were refused, since the database had a name beyond ASCII. None of `tests/catalog_queries.sql` was.

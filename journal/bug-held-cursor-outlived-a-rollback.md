@@ -9,3 +9,5 @@
 **Test.** `test_a_rollback_closes_the_held_cursors_of_its_transaction_and_no_others` in `tests/test_syntax.py`.
 
 **Cost.** None.
+
+**Review.** An independent review held 1,500 random sequences of cursors, savepoints and errors against PostgreSQL, as messages and as pipelines. It saw no cursor that a commit or a rollback treated otherwise. A cursor without `HOLD` still needs `BEGIN`, even within one message.

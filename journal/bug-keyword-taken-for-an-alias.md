@@ -16,3 +16,5 @@ Now no reserved word and no string is a table's alias, in any statement. The oth
 **A second fix.** A second round, with seven more statements, found that the parser drops a stray `GLOBAL` or `WITH` after an alias (`test_a_stray_word_after_a_table_is_a_syntax_error`). `GLOBAL` begins a join of another database, and is now a plain word. `WITH` is dropped only after `unnest`, where it is now looked for before the parser runs.
 
 Another independent review sent 27 statements with quoted, unreserved and reserved aliases. Those that PostgreSQL's grammar allows were answered, and each `DELETE` that ended in a stray word was refused and removed nothing.
+
+**Review.** An independent review of the second fix sent 34 statements with `GLOBAL`, `WITH`, `ARRAY`, `recursive` and operators as aliases. No stray word was dropped, and nothing that worked before was refused. `SELECT a OR b and FROM t` is now taken with `and` as an alias, where PostgreSQL takes that only after a simpler expression.

@@ -18,3 +18,6 @@ A `SET` stayed in force when a later statement of its message failed.
 
 **A second fix.** A transaction now takes its mode from the default as it begins, and knows whether it has run a query. Until then `READ WRITE` lifts `READ ONLY`. Later it changes nothing and the write fails with `25006`, where PostgreSQL fails at the `SET`
 (`test_a_transaction_is_read_only_when_it_is_in_postgresql`, `test_a_transaction_that_is_under_way_stays_read_only`).
+
+**Review.** An independent review held 1,500 random sequences of modes, defaults, savepoints and writes against PostgreSQL, as messages and as pipelines. By reading, it found that a query outside `BEGIN` was not always noted, so that `SELECT 1; SET TRANSACTION READ WRITE` let a read-only connection write. The session now notes it (`test_a_message_that_has_run_a_query_stays_read_only`).
+`DISCARD ALL` is taken within a transaction, where PostgreSQL refuses it, and `READ ONLY` outlives the `RELEASE` of its savepoint. Both were left.

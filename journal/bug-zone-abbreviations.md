@@ -20,3 +20,5 @@
 **Review.** A later independent review found that `TZ` was `UTC` in the zone `GMT`, which is now a named zone like any other (`gmt_is_called_so`). After `SET TIME ZONE 0` it was `UTC` too, and not `+00`. Plans now spell that zone `-00:00`, and `TZ` gets `0A000` in it as in any other offset.
 
 **A later fix.** `SHOW` still called that zone `UTC`. It now spells it as PostgreSQL does, and as it did every other offset. Drivers are told the same text, as PostgreSQL tells them (`test_an_offset_of_zero_is_not_shown_as_utc`).
+
+**Review.** An independent review set 26 spellings of zones, most of them of zero. Wherever both servers took one, `SHOW` and what drivers are told were PostgreSQL's.

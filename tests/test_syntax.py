@@ -308,6 +308,17 @@ def test_a_transaction_that_is_under_way_stays_read_only(shared_cluster, step):
         assert reply(connection, "DROP TABLE IF EXISTS never_made").sqlstate == "25006"
 
 
+@pytest.mark.parametrize("change", ["SET TRANSACTION READ WRITE", "BEGIN READ WRITE"])
+def test_a_message_that_has_run_a_query_stays_read_only(shared_cluster, change):
+    with shared_cluster.connect() as connection:
+        connection.execute("SET default_transaction_read_only = on")
+        write = f"{change}; DROP TABLE IF EXISTS never_made"
+        for before in ("", "SELECT 1; COMMIT;", "BEGIN; SELECT 1; COMMIT;", "BEGIN; SELECT 1; ROLLBACK;"):
+            connection.execute("SELECT 1")
+            connection.execute(f"{before} {write}; COMMIT")
+        assert reply(connection, f"SELECT 1; {write}").sqlstate == "25006"
+
+
 @pytest.mark.parametrize(
     "messages",
     [

@@ -57,6 +57,8 @@ pub struct Session {
     transaction: Option<Transaction>,
     /// Outside one, the statements of a message or a pipeline share this, once any has changed a setting.
     implicit: Option<Box<Transaction>>,
+    /// Whether the transaction, or else the message, has run a statement that PostgreSQL takes a snapshot for.
+    has_queried: bool,
     /// See [`Session::cursors_declared`] and [`Session::take_last_cursor_kept`].
     cursors: u64,
     last_cursor_kept: Option<u64>,
@@ -117,6 +119,7 @@ impl Session {
             initial,
             transaction,
             implicit: None,
+            has_queried: false,
             cursors: 0,
             last_cursor_kept: None,
             progress,
@@ -300,9 +303,7 @@ impl Session {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(arrived);
-        if let Some(open) = self.transaction.as_mut().or(self.implicit.as_deref_mut()) {
-            open.has_queried |= statement.query().is_some();
-        }
+        self.has_queried |= statement.query().is_some();
         let outcome = match &*statement.0 {
             Command::Query(query) => Outcome::Rows(
                 self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
@@ -515,11 +516,13 @@ impl Session {
             }
             Command::Show(name) => Outcome::Rows(self.show(name.as_deref())?),
             Command::Begin { read_only } => {
-                self.begin().set_read_only(*read_only);
+                let has_queried = self.has_queried;
+                self.begin().set_read_only(*read_only, has_queried);
                 Outcome::Done("BEGIN")
             }
             Command::SetTransaction { read_only } => {
-                self.current().set_read_only(*read_only);
+                let has_queried = self.has_queried;
+                self.current().set_read_only(*read_only, has_queried);
                 Outcome::Done("SET")
             }
             Command::Commit => Outcome::Done(self.commit()),

@@ -21,8 +21,6 @@ pub(super) struct Transaction {
     pub after_commit: Variables,
     /// At first, what `default_transaction_read_only` was when it began.
     pub read_only: bool,
-    /// Whether it has run a statement that PostgreSQL takes a snapshot for.
-    pub has_queried: bool,
     /// How many cursors the connection had declared before it.
     cursors: u64,
     pub failed: bool,
@@ -58,7 +56,6 @@ impl Transaction {
             after_rollback: variables.clone(),
             after_commit: variables.clone(),
             read_only: variables.read_only,
-            has_queried: false,
             cursors,
             failed: false,
             savepoints: Vec::new(),
@@ -66,8 +63,8 @@ impl Transaction {
     }
 
     /// As in PostgreSQL, it can be allowed to write only before its first query, and outside any savepoint.
-    pub fn set_read_only(&mut self, read_only: Option<bool>) {
-        let is_fixed = self.read_only && (self.has_queried || !self.savepoints.is_empty());
+    pub fn set_read_only(&mut self, read_only: Option<bool>, has_queried: bool) {
+        let is_fixed = self.read_only && (has_queried || !self.savepoints.is_empty());
         self.read_only = is_fixed || read_only.unwrap_or(self.read_only);
     }
 
@@ -135,6 +132,7 @@ impl Session {
 
     /// Ends the implicit transaction, if there is one. A door calls this before it says that it is ready.
     pub fn end_implicit(&mut self, commits: bool) {
+        self.has_queried &= self.transaction.is_some();
         if let Some(ended) = self.implicit.take() {
             if !commits {
                 self.last_cursor_kept = Some(ended.cursors);
@@ -148,6 +146,7 @@ impl Session {
     pub(super) fn commit(&mut self) -> &'static str {
         self.end_implicit(true);
         let Some(mut transaction) = self.transaction.take() else { return "COMMIT" };
+        self.has_queried = false;
         let has_written = transaction.forget(0) || self.progress.lock().changed;
         if transaction.failed {
             self.last_cursor_kept = Some(transaction.cursors);
@@ -163,6 +162,7 @@ impl Session {
     pub(super) fn rollback(&mut self) -> Result<&'static str> {
         self.end_implicit(false);
         let Some(mut transaction) = self.transaction.take() else { return Ok("ROLLBACK") };
+        self.has_queried = false;
         let has_written = transaction.forget(0) || self.progress.lock().changed;
         self.variables = transaction.after_rollback;
         self.last_cursor_kept = Some(transaction.cursors);
