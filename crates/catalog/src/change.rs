@@ -224,6 +224,11 @@ impl Catalog {
         self.node_with_disk(applicant.disk).is_none().then_some(old.member)
     }
 
+    /// The same, unless the applicant would be turned down.
+    pub fn displaced_by(&self, applicant: &Applicant) -> Option<MemberId> {
+        self.predecessor_of(applicant).filter(|_| self.identify(applicant).is_ok())
+    }
+
     fn join(&mut self, applicant: &Applicant) -> Result<()> {
         let member = self.identify(applicant)?;
         self.reseat(member, applicant);

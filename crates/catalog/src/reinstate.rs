@@ -168,6 +168,13 @@ mod tests {
     }
 
     #[test]
+    fn only_a_disk_that_the_node_has_never_had_would_displace_it() {
+        let displaced = |address, disk| after_the_mistake().displaced_by(&applicant(address, disk));
+        assert_eq!(displaced("a", 3), Some(incarnation(1)));
+        assert_eq!([displaced("a", 1), displaced("a", 2), displaced("b", 3)], [None; 3]);
+    }
+
+    #[test]
     fn a_disk_is_not_taken_back_elsewhere_or_after_an_operator_has_given_it_up() {
         assert_eq!(after_the_mistake().returning_member(&applicant("b", 1)), None);
         assert_eq!(after_the_mistake().returning_member(&applicant("a", 9)), None);

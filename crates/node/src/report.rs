@@ -150,6 +150,8 @@ impl Reporter {
         let (catalog_voter, catalog_leader) = self.voter.role();
         let (clock, cluster_time) = self.voter.times();
         let usage = Usage::of(&self.workers);
+        // Before the catalog's version is read, so that one which takes effect meanwhile shows in either.
+        let replacements = self.voter.pending_replacements();
         NodeReport {
             clock,
             cluster_time,
@@ -167,6 +169,7 @@ impl Reporter {
             problems: self
                 .conflicts()
                 .into_iter()
+                .chain(replacements)
                 .chain(self.notices.0.lock().values().cloned())
                 .collect(),
         }

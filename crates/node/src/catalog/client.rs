@@ -164,6 +164,7 @@ impl CatalogClient {
                     let running = format!("node {} is running on another disk", old.node);
                     return Err(ErrorKind::Unavailable.error(running));
                 }
+                client.copy.successors.expect(&applicant, old);
                 client.tell_voters(&catalog, &Emptied(old)).await;
             }
             match (client.change(Change::Join(applicant.clone())).await, holder) {

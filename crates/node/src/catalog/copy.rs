@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use trefoil_catalog::{Catalog, Change};
 use trefoil_model::{ErrorKind, PartitionId, Result, Stamp};
 
+use super::successors::Successors;
 use crate::disk::Disk;
 use crate::net::call::encode;
 use crate::threads::blocking;
@@ -78,6 +79,7 @@ pub(crate) struct CatalogCopy {
     forked_at: OnceLock<u64>,
     /// The last id that either file knows of.
     saved_id: tokio::sync::Mutex<u64>,
+    pub(super) successors: Successors,
 }
 
 /// Saves the first catalog that a disk has of a cluster, or of an epoch.
@@ -108,6 +110,7 @@ impl CatalogCopy {
             settled,
             last_sent,
             forked_at,
+            successors: Successors::default(),
         })
     }
 

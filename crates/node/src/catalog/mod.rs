@@ -10,6 +10,7 @@ pub(crate) mod copy;
 pub(crate) mod oracle;
 pub(crate) mod steward;
 mod stuck;
+mod successors;
 mod timekeeper;
 pub(crate) mod voter;
 pub(crate) mod windows;

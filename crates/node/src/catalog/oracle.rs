@@ -155,10 +155,13 @@ impl Oracle {
         // and an empty disk may have given way to the real one meanwhile.
         if let Wish::Change(_, Change::Join(applicant)) = &petition.wish
             && let Some(old) = self.voter.copy.get().predecessor_of(applicant)
-            && self.voter.peers.call(old.node, &Ping).await.is_ok()
         {
-            let running = format!("node {} is running on another disk", old.node);
-            return Err(Rebuff::Refused(ErrorKind::Unavailable.error(running)));
+            // First, since the real disk may be back by the time that the ping has failed.
+            self.voter.copy.successors.expect(applicant, old);
+            if self.voter.peers.call(old.node, &Ping).await.is_ok() {
+                let running = format!("node {} is running on another disk", old.node);
+                return Err(Rebuff::Refused(ErrorKind::Unavailable.error(running)));
+            }
         }
         let is_for_stamps = matches!(petition.wish, Wish::Stamps(_));
         let grant = match petition.wish {

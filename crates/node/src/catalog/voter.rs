@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_catalog::{Catalog, Change};
 use trefoil_log::{Entry, Group, GroupSpec, Log};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Stamp};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Problem, Result, Stamp};
 
 use super::copy::{CatalogCopy, Update};
 use super::oracle::OracleTask;
@@ -132,6 +132,11 @@ impl Voter {
     /// The version of this node's copy of the catalog, whether or not it has a seat.
     pub fn catalog_version(&self) -> u64 {
         self.copy.get().version
+    }
+
+    /// The nodes that a request to join, which this one has passed on, may yet displace.
+    pub fn pending_replacements(&self) -> Vec<Problem> {
+        self.copy.successors.risks(&self.copy.get())
     }
 
     /// Whether this node votes in the catalog's group, and whether it leads it.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trefoil_model::Severity;
 use trefoil_query::{Cluster, find_problems};
 
@@ -20,6 +20,8 @@ use super::{endure_all, seeds_to_run};
 const WANTED: &str = "TREFOIL_SIMULATED_REPLACING";
 /// Its value if the operator is to put old copies of disks back.
 const OLD_DISKS: &str = "old disks";
+/// Its value if there is to be no storm, but one empty disk whose request to join is slow to commit.
+const SLOW_JOIN: &str = "slow join";
 const ACTIONS: usize = 6;
 /// How long the cluster may take to be safe again, or to take a write, in the worst weather.
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -45,6 +47,10 @@ enum Action {
 
 pub fn is_wanted() -> bool {
     std::env::var_os(WANTED).is_some()
+}
+
+pub fn is_slow_join_wanted() -> bool {
+    std::env::var(WANTED).is_ok_and(|kind| kind == SLOW_JOIN)
 }
 
 impl World {
@@ -126,6 +132,45 @@ impl World {
         self.checker.count_if(is_back, "real disks taken back");
     }
 
+    /// The real disk is back while the empty one's request waits for the other nodes' fsyncs.
+    pub async fn misplace_disk_during_slow_fsyncs(&'static self, clients: Clients) {
+        self.insist("a write to every partition", || clients.write_everywhere()).await;
+        self.insist("the cluster to say that it is safe", || self.says_it_is_safe()).await;
+        let (victim, others) = self.machines.split_last().expect("there are machines");
+        let stall = |until| others.iter().for_each(|it| it.condition.lock().stalled_until = until);
+        let name = victim.node().expect("it runs").me;
+
+        self.stop_cleanly(victim).await;
+        let real = victim.take_disk_out();
+        stall(Some(Instant::now() + TIMEOUT));
+        victim.start(false);
+        sleep(ms(60)).await;
+        victim.crash(&self.checker);
+        victim.put_disk_back(real);
+        victim.start(false);
+        let (end, mut fewest_risks) = (Instant::now() + ms(300), usize::MAX);
+        while Instant::now() < end {
+            if let Some(problems) = self.problems().await {
+                let risks = problems.iter().filter(|it| it.severity >= Severity::AtRisk);
+                let others = risks.clone().filter(|it| !it.message.contains("may yet replace"));
+                self.checker.count_if(others.count() == 0, "verdicts that the join decides");
+                fewest_risks = fewest_risks.min(risks.count());
+            }
+            sleep(ms(10)).await;
+        }
+        stall(None);
+
+        let mut catalog = others[0].node().expect("it runs").cluster.catalog.copy.watch();
+        let displaced = timeout(ms(3000), catalog.wait_for(|it| !it.is_current(name)));
+        let is_displaced = displaced.await.is_ok();
+        assert!(
+            fewest_risks > 0 || !is_displaced,
+            "a disk was displaced after all was called safe"
+        );
+        self.checker.count_if(is_displaced, "running disks displaced");
+        self.insist("the cluster to get over it", || self.says_it_is_safe()).await;
+    }
+
     async fn roll_back(&'static self, victim: &'static Machine) {
         copy_dir(&victim.dir, &victim.dir.with_extension("real"));
         let log = victim.log_disk.lock().copy();
@@ -167,6 +212,14 @@ fn the_promises_hold_when_one_disk_after_another_goes_back_in_time() {
     let outcomes = endure_all(seeds, |command| _ = command.env(WANTED, OLD_DISKS));
     let tallies = outcomes.into_iter().map(Result::unwrap);
     assert!(tallies.filter(|tally| tally.contains_key("old disks found out")).count() > 0);
+}
+
+#[test]
+fn the_cluster_does_not_say_that_it_is_safe_while_an_empty_disk_may_yet_displace_a_running_one() {
+    let outcomes = endure_all(0..8, |command| _ = command.env(WANTED, SLOW_JOIN));
+    let tallies = outcomes.into_iter().map(Result::unwrap);
+    let needed = ["verdicts that the join decides", "running disks displaced"];
+    assert!(tallies.filter(|tally| needed.iter().all(|it| tally.contains_key(*it))).count() > 0);
 }
 
 #[test]

@@ -131,6 +131,10 @@ impl World {
             super::poison::tell(self, clients).await;
             return Some(());
         }
+        if replacing::is_slow_join_wanted() {
+            self.misplace_disk_during_slow_fsyncs(clients).await;
+            return Some(());
+        }
         let clock_storm = ClockStorm::prepare(self, clients).await;
 
         tracing::info!("a storm begins: {:?}, {weather:?}", self.setup);
