@@ -29,3 +29,8 @@ and takes them up again if nothing was given up.
 
 **Review of that change.** An independent review read it, and found the checker as strict as before. The acknowledgements are of writes that began before the disaster, which the checker already set aside once a recovery had
 ended, and no recovery within an epoch ends in under three seconds. What the disks held is demanded separately.
+
+Seed 202002 was the simulation's own too. A move away from node 1 was complete: the group had promoted its successor and dropped it 1.6 s before all three other nodes were lost.
+The catalog's entry that says so took effect on node 1 just after that loss, and node 1 then removed its replica, as it should. The check excused only a replica that the catalog had
+ceased to name before the disaster. It now also excuses one that the catalog names only as leaving, if a successor reports at the disaster that the group has just the new voters and has dropped it.
+As before, the node must really have begun to remove it.

@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_catalog::{Catalog, Epoch, Partition, REPLICAS};
 use trefoil_log::SimulatedDisk;
-use trefoil_model::{Deletion, Error, ErrorKind, NodeId, PartitionId, Stamp};
+use trefoil_model::{Deletion, Error, ErrorKind, MemberId, NodeId, PartitionId, Stamp};
 use trefoil_query::Cluster;
 
 use super::checker::{Answer, Cell};
@@ -304,7 +304,7 @@ impl Story {
                 let catalog = self.latest_catalog();
                 let readings = catalog.tables.values().filter(|it| it.table.name == clients::TABLE);
                 for partition in readings.flat_map(|entry| entry.partitions()) {
-                    if partition.placements().all(|it| it.member.node != machine.id) {
+                    if self.has_moved_away(partition, machine.id) {
                         let cell = Cell::Partition((partition.time.first, partition.shard));
                         moved.insert(cell, (machine.id, partition.id));
                     }
@@ -338,6 +338,24 @@ impl Story {
         }
         self.present(&absent).for_each(|machine| machine.start(false));
         (absent, owed)
+    }
+
+    /// Whether a node has no more part in a partition. The catalog hears of that only after the group has let
+    /// the node go, and the change that says so may commit just after a disaster.
+    fn has_moved_away(&self, partition: &Partition, node: NodeId) -> bool {
+        let successors = BTreeSet::from_iter(partition.replicas.iter().map(|it| it.member));
+        let has_let_go = |member: &MemberId| {
+            let running = self.world.machine(member.node).node().filter(|it| it.me == *member);
+            let groups = running.map(|it| it.cluster.host.groups()).unwrap_or_default();
+            groups.iter().filter(|(id, _)| *id == partition.id).any(|(_, group)| {
+                let status = group.status().borrow().clone();
+                BTreeSet::from_iter(status.voters) == successors
+                    && status.learners.iter().all(|it| it.node != node)
+            })
+        };
+        let places = partition.placements().filter(|it| it.member.node == node).count();
+        let leaving = partition.leaving.iter().filter(|it| it.member.node == node).count();
+        places == 0 || (places == leaving && successors.iter().any(has_let_go))
     }
 
     /// Two nodes without which some partition has no majority, while the catalog still has one.
