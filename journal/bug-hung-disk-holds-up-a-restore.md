@@ -13,3 +13,7 @@ install its files has the same kind of limit. A replica that comes to the log's 
 **The tests.** `test_one_node_whose_disk_hangs_holds_up_no_restore` and `a_node_is_stalled_only_while_it_ends_nothing_for_far_longer_than_others_take`.
 
 **The cost.** A sound node that is so much slower than the others is given up on too, and may then fetch a partition twice. The restore ends while its replicas are still copying, and `status` says so.
+
+**Review.** An independent review restored 24 partitions on three nodes and on five, while one node's segments, downloads or whole replicas hung, and cut the power of all just after. Every row was there in every layout, and each restore took under 15 s.
+With two nodes of three hung, the restore waited. The review found that [a stalled node was not asked when it was needed](bug-restore-failed-without-asking-a-stalled-node.md). It also gave the first test 200 sites, since its eight were not sure to fill more partitions
+than are restored at once, and saw the unit test fail with each of two of its rules switched off. After a power cut, some replicas kept the fetched files in `from-backup`, which costs only room.

@@ -284,18 +284,41 @@ def test_nodes_that_find_their_disks_full_as_they_first_start_wait_for_room(unst
         assert readings.read(cluster, layout=layout) == rows
 
 
+#: How many partitions three nodes restore at once.
+RESTORED_AT_ONCE = 6
+
+
+def backed_up_and_dropped(cluster, place):
+    """Returns the rows of a backup that has more partitions than are restored at once."""
+    rows = sorted(grid(2, turbines=400, sensors=1))
+    cluster.sql(readings.create(shards=RESTORED_AT_ONCE + 2))
+    eventually(lambda: readings.copy(cluster, rows))
+    cluster.settle()
+    trefoil("backup", place, "--url", cluster.url)
+    eventually(lambda: cluster.sql("DROP TABLE IF EXISTS readings"))
+    return rows
+
+
 def test_one_node_whose_disk_hangs_holds_up_no_restore(unstarted, fsyncs, tmp_path):
     cluster = unstarted().start(fsyncs.env)
-    # More partitions than are restored at once.
-    rows = filled(cluster, shards=8)
-    cluster.settle()
-    trefoil("backup", tmp_path / "backups", "--url", cluster.url)
-    eventually(lambda: cluster.sql("DROP TABLE IF EXISTS readings"))
+    rows = backed_up_and_dropped(cluster, tmp_path / "backups")
     with fsyncs.hanging("*/node-3/*.segment"):
         trefoil("restore", tmp_path / "backups", "--url", cluster.url)
         assert eventually(lambda: readings.read(cluster)) == rows
     for layout in LAYOUTS:
         assert eventually(lambda: readings.read(cluster, layout=layout)) == rows
+
+
+def test_a_restore_goes_back_to_a_stalled_node_when_another_has_no_room(unstarted, fsyncs, tmp_path):
+    cluster = unstarted().start(fsyncs.env)
+    rows = backed_up_and_dropped(cluster, tmp_path / "backups")
+    full = fsyncs.failing("*/node-2/*/from-backup", "rename", errno.ENOSPC, skip=RESTORED_AT_ONCE)
+    with ThreadPoolExecutor(1) as thread, full as failed:
+        with fsyncs.hanging("*/node-3/*.segment"):
+            restoring = thread.submit(trefoil, "restore", tmp_path / "backups", "--url", cluster.url)
+            wait_until(failed, "it has gone on without the third node, and the second has had no room")
+        restoring.result()
+    assert eventually(lambda: readings.read(cluster)) == rows
 
 
 def test_a_replica_whose_log_has_had_no_room_for_one_write_is_not_ready(unstarted, fsyncs):

@@ -193,13 +193,15 @@ impl Job<'_> {
         let (place, id) = (self.place.clone(), partition.id);
         let download = Arc::new(Download { place, part: part.clone(), partition: Some(id) });
         let (mut retries, mut staged) = (Retries::default(), Vec::new());
+        let mut asks_all = false;
         let index: LogIndex = loop {
             let now = self.placed(&partition)?;
             let is_stalled = |&node: &NodeId| self.downloads.lock().is_stalled(node);
             let mut lacking = Vec::from_iter(now.nodes().filter(|node| !is_stalled(node)));
-            if retries.first_failure.is_some() || !is_majority(&now, &lacking) {
+            if asks_all || !is_majority(&now, &lacking) {
                 lacking = now.nodes().collect();
             }
+            let leaves_some_out = lacking.len() < now.nodes().count();
             lacking.retain(|node| !staged.contains(node));
             let mut errors = self.stage(&now, &download, lacking, &mut staged, fetched).await?;
             if is_majority(&now, &staged) {
@@ -209,7 +211,11 @@ impl Job<'_> {
                     Err(unconfirmed) => errors.push(unconfirmed.error),
                 }
             }
-            retries.after(errors).await?;
+            // No error is final while a stalled node might still make the majority.
+            if !leaves_some_out || is_majority(&now, &staged) {
+                retries.after(errors).await?;
+            }
+            asks_all = true;
         };
 
         let (mut retries, question) = (Retries::default(), Installed { partition: id, index });
