@@ -31,3 +31,6 @@ also has it in a `WHERE` condition without the word, as the documents say, or if
 **The third fix.** Both cases are mended. A string of a condition is now hidden if it repeats a hidden one: if it is the same, is a word of it, or if either has the other in it and that has four bytes or more. The search of a long query joins its strings,
 as that of a short one did. Both now find a keyword in pieces even if another string comes just before or after them, which used to hide it. A long query with a sign loses all its strings, since what they repeat may have been cut off, and padding hides a condition anyway. That test now passes, with a third case, and so does `a_condition_does_not_show_a_string_that_is_hidden_elsewhere`.
 A query of over 4 KiB is now searched up to three times. A string that stands only in a condition without the word is still shown, as the guide says, since that is how an admin sees which rows were deleted.
+
+**Review.** One more independent review found that a keyword in pieces was still missed if the pieces had dollar quotes or escapes, or if a comment before them had an apostrophe. The strings are now also joined as the lexer reads them, which
+`a_query_loses_only_what_may_be_a_secret` shows. A query of 10 MB was searched in a fraction of a second. But a short one with hundreds of strings took 6 ms each time that it was listed, so the words of the hidden strings are now looked up in a set.

@@ -7,6 +7,7 @@
 //! A query that runs must not be able to hide behind such a sign. Of that, only what may be a secret is left out.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 
 use trefoil_model::Error;
 
@@ -49,10 +50,9 @@ pub(crate) fn without_secrets(sql: &str) -> Cow<'_, str> {
     }));
     let joined = hidden.concat();
     let is_in = |part: &str, whole: &str| part.len() >= TELLING_BYTES && whole.contains(part);
+    let known: HashSet<_> = hidden.iter().flat_map(|&it| words(it).chain([it])).collect();
     let is_repeated = |text: &str| {
-        let has_it =
-            |it: &&str| *it == text || is_in(it, text) || words(it).any(|word| word == text);
-        is_in(text, &joined) || hidden.iter().any(has_it)
+        known.contains(text) || is_in(text, &joined) || hidden.iter().any(|it| is_in(it, text))
     };
     let mut shown = String::new();
     // A statement about users gets into a query for want of a semicolon.
@@ -199,16 +199,27 @@ fn first_sign(sql: &str) -> Option<usize> {
 
 /// Whether a text has a sign of a secret, or its strings have one when they are joined.
 fn may_hold_secret(sql: &str) -> bool {
-    let strings = sql.split('\'').skip(1).step_by(2);
-    let joined = |gap| {
-        let mut text = String::from_iter(strings.clone().flat_map(|it| [it, gap]));
-        text.make_ascii_lowercase();
-        text
-    };
-    let (close, apart) = (joined(""), joined(" "));
+    let mut lexer = Lexer::new(sql);
+    let tokens = std::iter::from_fn(|| lexer.next().ok().filter(|it| !matches!(it, Token::End)));
+    let strings =
+        tokens.filter_map(|it| if let Token::Text(text) = it { Some(text) } else { None });
+    // Only the lexer knows dollar quotes and comments, but it stops where a text is malformed.
+    first_sign(sql).is_some()
+        || join_into_a_sign(sql.split('\'').skip(1).step_by(2))
+        || join_into_a_sign(strings)
+}
+
+fn join_into_a_sign(strings: impl Iterator<Item = impl AsRef<str>>) -> bool {
+    let (mut close, mut apart) = (String::new(), String::new());
+    for string in strings {
+        close.push_str(string.as_ref());
+        apart.extend([string.as_ref(), " "]);
+    }
+    close.make_ascii_lowercase();
+    apart.make_ascii_lowercase();
     // The strings on either side run into a word that is in pieces.
     let is_in_pieces = |word: &&str| close.matches(word).count() > apart.matches(word).count();
-    [sql, &close, &apart].into_iter().any(|it| first_sign(it).is_some())
+    [&close, &apart].into_iter().any(|it| first_sign(it).is_some())
         || KEYWORDS.iter().any(is_in_pieces)
 }
 
@@ -277,6 +288,12 @@ mod tests {
                 "SELECT f([hidden], x, [hidden], [hidden])",
             ),
             ("SELECT 'hunter2', f('Pass', 'word')", "SELECT [hidden], f([hidden], [hidden])"),
+            ("SELECT f($$Pass$$, $a$word$a$), 'hunter2'", "SELECT f([hidden], [hidden]), [hidden]"),
+            ("SELECT E'Pass\\x77ord', 'hunter2'", "SELECT [hidden], [hidden]"),
+            (
+                "SELECT /* it's */ f('Pass', 'word'), 'hunter2'",
+                "SELECT /* it's */ f([hidden], [hidden]), [hidden]",
+            ),
             ("SELECT 'a', 'unidentified', 'passwords'", "SELECT 'a', 'unidentified', 'passwords'"),
             ("SELECT 1 ALTER USER a PASSWORD hunter2", "SELECT 1 ALTER USER a PASSWORD [hidden]"),
             ("SELECT 1 ALTER USER a PASSWROD 'hunter2'", "SELECT 1 ALTER USER a PASSWROD [hidden]"),
