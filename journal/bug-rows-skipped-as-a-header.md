@@ -18,3 +18,6 @@
 
 `test_a_csv_gets_no_cr_added_to_a_key_and_loses_no_rows_after_an_end_mark` fails without the first two changes. The third was seen on a real node before and after, and has `a_comment_does_not_hide_the_lines_after_it_that_end_in_cr`.
 A CR in the middle of a field is still data without quotes, and a header with a quoted CR in it is refused. PostgreSQL does the opposite in both.
+
+**Review.** A second independent review sent ordinary files with CRLF, quoted line ends and a last end mark, whole and a byte at a time. None was refused. But a last field that ended in a backslash still got the CR of CR CR LF, since the backslash
+passed for an escape in CSV, and when it was itself escaped. That now gets `22P04` too, as `test_a_key_that_ends_in_a_backslash_gets_no_cr_added` shows, which fails without the change.

@@ -398,6 +398,14 @@ def test_a_csv_gets_no_cr_added_to_a_key_and_loses_no_rows_after_an_end_mark(bot
             copy.write(data)
 
 
+@pytest.mark.parametrize("format, site", [("csv", b"b\\"), ("text", b"b\\\\")])
+def test_a_key_that_ends_in_a_backslash_gets_no_cr_added(both, format, site):
+    statement = f"COPY masts (n, time, site) FROM STDIN (FORMAT {format}, DELIMITER ',')"
+    for connection in both:
+        with pytest.raises(psycopg.DataError), connection.cursor().copy(statement) as copy:
+            copy.write(b"1,2026-10-07," + site + b"\r\r\n")
+
+
 def test_a_file_whose_lines_end_in_cr_is_not_skipped_as_its_header(both):
     with pytest.raises(psycopg.errors.BadCopyFileFormat), both[0].cursor().copy("COPY masts FROM STDIN CSV HEADER") as copy:
         copy.write(b"time,site,n\r2026-10-07,b,1\r2026-10-08,b,2\r")

@@ -68,8 +68,12 @@ impl DelimitedReader {
 
         // All the rows of such a file would be skipped as its header, or have a CR added to their last field.
         let is_lone = |at: usize| line.get(at + 1) != Some(&b'\n');
+        let ends_in_escape = |text: &[u8]| {
+            self.format.quoting.is_none()
+                && text.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
+        };
         if self.in_header && memchr_iter(b'\r', line).any(is_lone)
-            || line.ends_with(b"\r") && !line.ends_with(b"\\\r")
+            || line.strip_suffix(b"\r").is_some_and(|before| !ends_in_escape(before))
         {
             return Err(malformed("lines must end in LF or CRLF, and not in CR alone"));
         }
