@@ -15,3 +15,5 @@ One that streams its rows can still meet such an error later, which docs/sql.md 
 `sqrt` of a negative number still failed with a cached plan alone. The same list decides whether `CASE` protects an uncorrelated subquery, which docs/sql.md promises, and `ln` or a cast to `date` got past that. It now has all of class 22.
 That test has a second query for this, and `case_protects_a_subquery_from_any_error_of_its_values` is new. Both fail without the change.
 Two shapes still meet an error in rows that they do not need, which docs/sql.md leaves free: `3 <> 3 AND n > (SELECT min(1 / n) ...)` with any plan, and a sorted subquery with a limit below `WHERE 3 <> 3` with a cached one.
+
+**Review.** A second independent review put ten failing subqueries in sixteen places in and beside a `CASE`, and compared with PostgreSQL. No error was hidden, and no answer changed.

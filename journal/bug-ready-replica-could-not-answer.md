@@ -25,3 +25,5 @@ A third independent review read the present test, and ran it six times. It must 
 
 **The second fix.** A log called itself full only by the free room of its file system, and a write can be refused although that shows room, as under a quota. A node now also reports that it has no room while the last attempt to write its log was refused.
 Only the report has changed, and not what the log does, and a replica is still `ready` unless a peer has committed more. `test_a_replica_whose_log_has_had_no_room_for_one_write_is_not_ready` shows it, and that `system.problems` names the node.
+
+**Review.** An independent review ran that test ten times on a busy host, and it passed. It read that a refused batch is tried until it is saved, so that the report cannot outlast the want of room.

@@ -28,3 +28,6 @@ Every door ends a statement by dropping it, so this holds for `COPY`, Flight SQL
 `test_a_write_that_is_still_waiting_when_its_statement_times_out_is_never_sent` shows it on a real node. `a_write_that_fails_gives_up_its_turn_and_is_settled` guards what already held.
 
 **Its cost.** A statement that is stopped is more often left done in only some partitions. A `DELETE` whose client hangs up no longer runs to its end.
+
+**Review.** Another independent review ran about 6,000 `INSERT`s, pipelines, `COPY`s and `DELETE`s of six partitions each, under time-outs and cancel requests, while nodes were frozen and killed. Each that succeeded was whole, and none that got `57014` had changed
+a row, but for those of a pipeline that its error called saved. It only read Flight SQL and HTTP, and that no two clients share a statement's token. Each of the four unit tests failed with its subject switched off, so they are stricter than the test that they replace.
