@@ -1,6 +1,7 @@
 """Rare forms that are known to go otherwise than in PostgreSQL. The README's known issues describe them."""
 
 import pytest
+from psycopg.pq import DiagnosticField
 
 from differential.verdict import DIFFERENT, Failure, judge, reply
 
@@ -47,3 +48,17 @@ def test_a_varchar_parameter_before_a_name_is_cut(shared_cluster):
     with shared_cluster.connect() as connection:
         sql = b"SELECT length(coalesce($1, nspname)) FROM pg_namespace"
         assert connection.pgconn.exec_params(sql, [b"x" * 70], [1043]).get_value(0, 0) == b"63"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no statement is refused for coming too late in a transaction")
+@pytest.mark.parametrize("last", ["DISCARD ALL", "SET TRANSACTION READ WRITE"])
+def test_a_statement_that_comes_too_late_in_a_transaction_is_refused(shared_cluster, postgres, last):
+    codes = []
+    for server in (shared_cluster, postgres):
+        with server.connect() as connection:
+            connection.execute("BEGIN READ ONLY")
+            connection.execute("SELECT 1")
+            codes.append(connection.pgconn.exec_(last.encode()).error_field(DiagnosticField.SQLSTATE))
+    if codes[1] != b"25001":
+        raise ValueError(codes[1])
+    assert codes[0] == codes[1]
