@@ -144,24 +144,42 @@ fn peers(arguments: &[String]) -> Result<()> {
 /// A fault run mostly waits, so more clusters beside the first cost no time.
 fn short_fault_runs() -> Result<()> {
     let words = |line: &str| Vec::from_iter(line.split_whitespace().map(String::from));
-    let mut others = Vec::from_iter(OTHER_FAULT_RUNS.iter().map(|line| fault_test(&words(line))));
-    others.push(panels_under_faults());
-    let others: Vec<_> = others.into_iter().collect::<Result<_>>()?;
+    let mut runs = vec![fault_test(&[])];
+    runs.extend(OTHER_FAULT_RUNS.iter().map(|line| fault_test(&words(line))));
+    runs.push(panels_under_faults());
+    run_side_by_side(runs.into_iter().collect::<Result<_>>()?)
+}
+
+/// Its error repeats how each command that failed ended, since only the end of a log may be kept.
+fn run_side_by_side(commands: Vec<Command>) -> Result<()> {
     thread::scope(|scope| {
         let start =
             |mut command: Command| scope.spawn(move || (describe(&command), command.output()));
-        let others = Vec::from_iter(others.into_iter().map(start));
-        let mut outcomes = vec![faults(&[])];
-        for other in others {
-            let (line, output) = other.join().expect("it only waits");
+        let running = Vec::from_iter(commands.into_iter().map(start));
+        let mut failures = Vec::new();
+        for command in running {
+            let (line, output) = command.join().expect("it only waits");
             let output = output.with_context(|| format!("cannot run `{line}`"))?;
-            eprint!("\nMeanwhile:\n$ {line}\n{}", String::from_utf8_lossy(&output.stderr));
-            print!("{}", String::from_utf8_lossy(&output.stdout));
-            let passed = output.status.success().then_some(());
-            outcomes.push(passed.with_context(|| format!("`{line}` failed")));
+            let [progress, report] =
+                [&output.stderr, &output.stdout].map(|it| String::from_utf8_lossy(it));
+            eprint!("\n$ {line}\n{progress}");
+            print!("{report}");
+            if !output.status.success() {
+                let (progress, report) = (last_lines(&progress, 6), last_lines(&report, 12));
+                failures
+                    .push(format!("`{line}` failed ({}):\n{progress}\n{report}", output.status));
+            }
         }
-        outcomes.into_iter().collect()
+        ensure!(failures.is_empty(), failures.join("\n"));
+        Ok(())
     })
+}
+
+/// The last lines that are not empty, each cut to a length that can be read.
+fn last_lines(text: &str, count: usize) -> String {
+    let lines = text.lines().filter(|line| !line.trim().is_empty());
+    let lines = Vec::from_iter(lines.map(|line| format!("    {line:.400}")));
+    lines[lines.len().saturating_sub(count)..].join("\n")
 }
 
 /// A minute in which summaries, tiles and cached plans meet faults. Its record stays until the next.
@@ -287,4 +305,22 @@ fn root() -> &'static Path {
 
 fn target() -> PathBuf {
     root().join(env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_error_of_runs_side_by_side_says_how_each_that_failed_ended() {
+        let shell = |script: &str| {
+            let mut command = Command::new("sh");
+            command.args(["-c", script]);
+            command
+        };
+        let scripts = ["seq 100 200; exit 1", "seq 300 400", "seq 500 600 >&2; exit 1"];
+        let error = run_side_by_side(scripts.map(shell).into()).unwrap_err().to_string();
+        let shown = ["150", "199", "399", "599"].map(|line| error.contains(line));
+        assert_eq!(shown, [false, true, false, true], "{error}");
+    }
 }
