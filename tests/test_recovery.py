@@ -2,6 +2,8 @@
 
 import shutil
 import signal
+import subprocess
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -290,6 +292,22 @@ def test_one_restored_node_catches_up_and_disturbs_no_other(cluster):
         assert_everywhere(cluster, rows)
         connection.execute("SELECT 1")
     assert readings.read(last, snapshot=pin) == sorted(pinned)
+
+
+@pytest.mark.parametrize("late, status", [(signal.SIGPIPE, None), (signal.SIGTERM, -signal.SIGTERM)])
+def test_a_node_that_starts_over_survives_a_broken_connection_and_misses_no_request_to_stop(up, tmp_path, late, status):
+    library, source = tmp_path / "late_signal.so", Path(__file__).parent / "harness/late_signal.c"
+    subprocess.run(["cc", "-w", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    cluster, rows = start_with_rows(up, 1)
+    [node] = cluster.nodes
+    node.kill()
+    trust(node)
+    process = node.start(env={"LD_PRELOAD": library, "LATE_SIGNAL": str(int(late))})
+    wait_until(lambda: process.poll() is not None or "has entered epoch 1" in node.log(), "it has started over")
+    assert process.poll() == status and "a late signal comes" in node.log()
+    if status:
+        node.start()
+    assert eventually(lambda: readings.read(node)) == sorted(rows)
 
 
 def test_a_restore_needs_no_operator_for_one_empty_disk(cluster):

@@ -19,7 +19,7 @@ use trefoil_model::{Error, ErrorKind};
 use trefoil_node::{Config, Node, finish_retiring};
 
 use crate::settings::{Ports, Service, Settings};
-use crate::signal::StopRequests;
+use crate::signal::{StopRequests, block_broken_pipes};
 use crate::{claim, display, logging, memory};
 
 /// Tells a process that has started over why the one before gave up its disk, which may have had no room to say.
@@ -45,6 +45,8 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<()> {
+    // Before there is any other thread, since all of them run on while the node starts over.
+    block_broken_pipes()?;
     if options.tethered {
         die_with_parent()?;
     }
@@ -118,6 +120,10 @@ pub async fn run(options: Options) -> Result<()> {
                 _ => error!("the node cannot go on: {failure:#}"),
             }
             if let Some(ErrorKind::StaleDisk | ErrorKind::Restart | ErrorKind::DiskFull) = kind {
+                // The next process would know nothing of a request that this one had caught.
+                if stop.stop_listening().await {
+                    std::process::exit(0)
+                }
                 let stale = (kind == Some(ErrorKind::StaleDisk)).then(|| failure.to_string());
                 error!("it cannot start over either: {}", start_over(&data_dir, stale));
             }
