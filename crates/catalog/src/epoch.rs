@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, Result, Stamp, Table, TableId};
+use trefoil_model::{Error, ErrorKind, Result, Stamp, Table, TableId};
 
 use crate::stamps::LEASE;
 use crate::{Catalog, Partition, Window};
@@ -27,6 +27,7 @@ const LEAP_MICROS: u64 = 365 * 86_400 * 1_000_000;
 const READ_STEP: i64 = 20;
 /// An epoch's stamps to read at differ from those of the first, and of so many before it.
 const EPOCHS_AVOIDED: usize = 4;
+const BEFORE_RECOVERY: &str = "is from before the cluster was recovered";
 
 /// The stamps at which the queries of an epoch read: every `step`th, with one `remainder`.
 ///
@@ -236,9 +237,7 @@ impl Catalog {
     pub fn check_pin_is_of_this_epoch(&self, pinned: Stamp, fresh: Stamp) -> Result<()> {
         let is_foreign = || !self.epoch.read_stamps().contains(pinned) || pinned.horizon() > fresh;
         if self.epoch.number() > 0 && is_foreign() {
-            let other = format!(
-                "snapshot {pinned} is from before the cluster was recovered, or was never issued"
-            );
+            let other = format!("snapshot {pinned} {BEFORE_RECOVERY}, or was never issued");
             return Err(ErrorKind::SnapshotTooOld.error(other));
         }
         self.check_not_before_recovery(pinned)
@@ -249,8 +248,12 @@ impl Catalog {
         if snapshot > self.recovered || self.recovered == Stamp::default() {
             return Ok(());
         }
-        let old = format!("snapshot {snapshot} is from before the cluster was recovered");
-        Err(ErrorKind::SnapshotTooOld.error(old))
+        Err(ErrorKind::SnapshotTooOld.error(format!("snapshot {snapshot} {BEFORE_RECOVERY}")))
+    }
+
+    /// Whether a snapshot was refused because of a forced recovery, and not for its age.
+    pub fn is_refusal_after_recovery(error: &Error) -> bool {
+        error.kind == ErrorKind::SnapshotTooOld && error.message.contains(BEFORE_RECOVERY)
     }
 
     /// The same partitions as [`Self::partitions`], to be changed.

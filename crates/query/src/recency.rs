@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use trefoil_model::{Result, Stamp};
+use trefoil_catalog::Catalog;
+use trefoil_model::{Error, ErrorKind, Result, Stamp};
 
 use crate::{Cluster, Cut, Settings, Snapshot};
 
@@ -81,12 +82,28 @@ pub(crate) async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Resu
     if settings.snapshot.is_none() {
         let cut = (!settings.max_staleness.is_zero()).then(|| cluster.cut()).flatten();
         let mut floor = settings.recency.0.lock();
-        if let Some(old) = floor.choose(cut.as_ref(), Instant::now(), settings.max_staleness) {
+        // A forced recovery ends the connection's own last snapshot too.
+        if let Some(old) = floor.choose(cut.as_ref(), Instant::now(), settings.max_staleness)
+            && cluster.catalog().check_not_before_recovery(old.stamp).is_ok()
+        {
             floor.read = old.stamp;
             return Ok(old);
         }
     }
     current_snapshot(cluster, settings).await
+}
+
+/// What to tell a client that has pinned no snapshot of a statement's `error`.
+///
+/// Replicas refuse a statement that a forced recovery has overtaken as they do an old pin. But this
+/// client has nothing to correct, and need only send it again, as after any other outage.
+pub(crate) fn for_unpinned(error: Error) -> Error {
+    if !Catalog::is_refusal_after_recovery(&error) {
+        return error;
+    }
+    ErrorKind::Unavailable
+        .error("the cluster was recovered while the statement ran")
+        .with_hint("Send it again.")
 }
 
 /// The pinned snapshot, or else a fresh one.

@@ -22,7 +22,7 @@ use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use trefoil_catalog::{Change, EventKind};
@@ -44,7 +44,7 @@ use variables::Variables;
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Reservation, convert};
 use write::{Batch, Load, Progress, insert};
 
-use crate::{Answer, CutLease, Engine, Query, Snapshot};
+use crate::{Answer, CutLease, Engine, Query, Snapshot, recency};
 
 /// One client's connection.
 pub struct Session {
@@ -309,7 +309,8 @@ impl Session {
                 self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
             ),
             Command::InsertValues(target, values) => {
-                self.insert_values(target, values, (parameters, types)).await?
+                let inserted = self.insert_values(target, values, (parameters, types)).await;
+                inserted.map_err(recency::for_unpinned)?
             }
             // On the heap, so that a query does not carry the state of a write about.
             _ => Box::pin(self.audited(statement, access, parameters, types)).await?,
@@ -360,8 +361,12 @@ impl Session {
         }
         let audit = self.engine.audit();
         let entry = match access {
-            Access::Anyone | Access::Read | Access::Write => {
+            Access::Anyone | Access::Read => {
                 return self.command(&statement.0, parameters, types).await;
+            }
+            Access::Write => {
+                let written = self.command(&statement.0, parameters, types).await;
+                return written.map_err(recency::for_unpinned);
             }
             Access::Admin => {
                 audit.begin(EventKind::Statement, &self.client, &statement.summary()).await?
@@ -392,7 +397,13 @@ impl Session {
     async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
         let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
         let settings = self.variables.settings_for(&query.text);
-        let answer = self.engine.run(&answered.query, parameters, &settings).await?;
+        let mut answer = self.engine.run(&answered.query, parameters, &settings).await;
+        if settings.snapshot.is_none() {
+            answer = answer.map_err(recency::for_unpinned).map(|Answer { schema, batches }| {
+                Answer { schema, batches: batches.map_err(recency::for_unpinned).boxed() }
+            });
+        }
+        let answer = answer?;
         for assignment in &answered.assignments {
             Box::pin(self.set(&assignment.name, &assignment.value, assignment.local)).await?;
             self.mind_staleness();

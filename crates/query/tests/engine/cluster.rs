@@ -52,6 +52,8 @@ pub enum Fault {
     /// It hangs, and its node's link freezes before it can say that it is behind.
     Freeze,
     Panic,
+    /// It answers once the cluster has been recovered by force, which happens only once.
+    AwaitRecovery,
 }
 
 /// What all the nodes agree on, and the faults that a test has arranged.
@@ -62,6 +64,7 @@ pub struct World {
     replicas: Mutex<BTreeMap<(PartitionId, NodeId), Arc<Replica>>>,
     last_writes: Mutex<HashMap<PartitionId, Stamp>>,
     links: OnceLock<Vec<Arc<Link>>>,
+    recovery: parking_lot::Once,
     pub faults: Mutex<HashMap<(PartitionId, NodeId), Fault>>,
     pub suspects: Mutex<HashSet<NodeId>>,
     pub no_majority: AtomicBool,
@@ -160,6 +163,10 @@ impl Cluster for Node {
         match fault.filter(|_| threshold.is_some()) {
             None => Ok(self.world.replicas.lock()[&(partition, self.id)].view()),
             Some(Fault::Fail(error)) => Err(error),
+            Some(Fault::AwaitRecovery) => {
+                self.world.recovery.call_once(|| self.world.change(Change::Recover).unwrap());
+                self.view(partition, None).await
+            }
             Some(Fault::Panic) => panic!("a replica has a bug"),
             Some(Fault::Freeze) => {
                 self.world.link(self.id).freeze();

@@ -9,6 +9,7 @@ mod lateness;
 mod link;
 mod overload;
 mod pruning;
+mod recoveries;
 mod spellings;
 mod statements;
 mod templates;

@@ -1,0 +1,21 @@
+# A query that a forced recovery overtook was told that its snapshot was too old
+
+**How it showed.** CI's run of the fault test with `restore,recover,readdress` failed once, and its report was not kept. The same command then failed
+in 10 of 60 runs on a busy machine, each time with `UndocumentedError`. At the moment of `trefoil recover --lost`, queries that had pinned nothing got `72000`,
+"snapshot is from before the cluster was recovered". Under faults a query may fail only with `57P03` or `53000`, which tell a client to try again. No row was lost and no answer was wrong.
+
+**The cause.** If the catalog keeps its majority, a recovery revives the partitions that are stuck and restarts no node. Queries are waiting for just those partitions.
+A replica is right to refuse one whose snapshot is from before, since rows that it saw may be gone, but it used the error of an old pin. Most runs did not show it: a recovery that
+begins a new epoch breaks every connection instead.
+
+A connection with `trefoil.max_staleness` had a second way to the same error. The node's own cut was dropped at a recovery, and the connection's last snapshot was not.
+So each of its queries was refused until that snapshot was older than the bound, which may be ten minutes.
+
+**The fix.** The session turns that refusal into `57P03` unless its client has pinned a snapshot (`query/src/recency.rs`). That covers cursors, `COPY TO`, and the
+queries inside an `INSERT` or a `DELETE`. A snapshot from before a recovery is no longer chosen for a stale read. The fault test is unchanged. It cost nothing.
+
+Having the replica itself say `57P03` would have been shorter. But a pin would then not always get its `72000`, and the query would go on to the other replicas in vain.
+A first version changed the error of every statement on a connection without a pin. That took the `72000` from the `SET` of an old pin, as `tests/test_recovery.py` showed.
+
+**The tests.** `crates/query/tests/engine/recoveries.rs` has one for each way. `cargo xtask test` now ends with the last lines of each fault run that failed,
+so that the end of its log says why.
