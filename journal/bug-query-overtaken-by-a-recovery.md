@@ -19,3 +19,6 @@ A first version changed the error of every statement on a connection without a p
 
 **The tests.** `crates/query/tests/engine/recoveries.rs` has one for each way. `cargo xtask test` now ends with the last lines of each fault run that failed,
 so that the end of its log says why.
+
+**The runs.** All were on a very busy machine, with four nodes and `restore,recover,readdress`. Before, seed 4 failed in 12 of 72 runs and other seeds in 15 of 33, all but [one](bug-sigpipe-while-starting-over.md) for this reason.
+Afterwards none of 48 with seed 4 failed, and none of 52 with other seeds. Those had the first version of the fix. CI's seven other runs passed 12 times each on the old program, side by side.

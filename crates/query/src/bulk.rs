@@ -107,9 +107,31 @@ fn serve(class: Class) {
 
 impl Drop for Bulk {
     fn drop(&mut self) {
-        // Dropping a runtime waits for its threads, which a task may not do.
-        self.runtimes.iter_mut().filter_map(OnceLock::take).for_each(Runtime::shutdown_background);
+        // Dropping a runtime waits for its threads, which a task may not do. Not to wait at all would
+        // detach them just as they end.
+        for runtime in self.runtimes.iter_mut().filter_map(OnceLock::take) {
+            let runtime = std::mem::ManuallyDrop::new(runtime);
+            let stop = move || drop(std::mem::ManuallyDrop::into_inner(runtime));
+            // If there is no thread for this, the runtime is left to idle.
+            let _ = spawn_detached(std::thread::Builder::new(), stop);
+        }
     }
+}
+
+/// Starts a thread that nobody will join, and keeps it from ending until it has been detached.
+///
+/// glibc's `pthread_detach` reads from a thread's stack after it has let the thread free that, and a
+/// large stack is unmapped at once.
+pub(crate) fn spawn_detached(
+    thread: std::thread::Builder,
+    work: impl FnOnce() + Send + 'static,
+) -> std::io::Result<()> {
+    let (_until_detached, detached) = std::sync::mpsc::channel::<()>();
+    drop(thread.spawn(move || {
+        let _ = detached.recv();
+        work()
+    })?);
+    Ok(())
 }
 
 /// The items that a new task sends. Dropping the stream stops the task.

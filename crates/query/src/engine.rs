@@ -451,10 +451,8 @@ impl Engine {
             done.send(template?).ok()
         };
         // A thread of its own holds up no panel, and has more stack than the worker had.
-        std::thread::Builder::new()
-            .name("template".into())
-            .stack_size(2 * STACK_BYTES)
-            .spawn(build)?;
+        let thread = std::thread::Builder::new().name("template".into());
+        bulk::spawn_detached(thread.stack_size(2 * STACK_BYTES), move || _ = build())?;
         Ok(built.await.ok())
     }
 

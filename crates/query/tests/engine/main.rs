@@ -13,3 +13,4 @@ mod recoveries;
 mod spellings;
 mod statements;
 mod templates;
+mod threads;
