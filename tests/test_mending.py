@@ -5,6 +5,7 @@ import contextlib
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -200,6 +201,34 @@ def test_writes_go_round_a_leader_that_cannot_call_out(unstarted):
                 assert eventually(lambda: node.value("SELECT count(*) FROM t")) == 3100
         relays.muzzled.clear()
         assert eventually(lambda: muzzled.value("SELECT count(*) FROM t")) == 3100
+
+
+def test_a_write_that_waits_at_a_leader_which_cannot_call_out_is_saved_by_its_successor(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays, ThreadPoolExecutor() as pool:
+        fill(cluster, shards=12, rows=3000)
+
+        def is_saved_at_the_first_try():
+            until_whole(cluster.node(1))
+            asked = cluster.catalog_leader()
+            muzzled = another_leader(cluster, asked).number
+            with asked.connect() as connection:
+                eventually(lambda: connection.execute(LARGE_WRITE))
+                relays.has_starved.clear()
+                relays.starved.add(muzzled)
+                write = pool.submit(connection.execute, LARGE_WRITE)
+                wait_until(lambda: relays.has_starved or write.done(), "the leader asks for stamps")
+                # A majority confirms its lead meanwhile, so that stamps are all that the write waits for.
+                time.sleep(0.3)
+                relays.muzzled.add(muzzled)
+                error = write.exception()
+            relays.starved.clear()
+            relays.muzzled.clear()
+            return error is None
+
+        # A busy host may fail one write for reasons of its own. The wait for stamps failed every one.
+        assert any(is_saved_at_the_first_try() for _ in range(3))
+        assert eventually(lambda: cluster.node(1).value("SELECT count(*) FROM t")) == 6000
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD")

@@ -10,6 +10,7 @@ import time
 from .waiting import eventually, wait_until
 
 LARGE = 1400
+STAMPS_CALL = re.compile(rb"petition|on-trust")
 
 
 def host_of(node):
@@ -33,6 +34,8 @@ class Relays:
         self.choked_links = set()
         #: Nodes whose own calls are lost, while they can still be called.
         self.muzzled = set()
+        #: Nodes whose connections stall for good at their first request for stamps, and those to which that has happened.
+        self.starved, self.has_starved = set(), set()
         #: Nodes whose connections are closed at their next message, which is lost.
         self.cut = set()
         #: The same, at their next large message in either direction.
@@ -100,6 +103,9 @@ class Relays:
                 link = tuple(ends if to else reversed(ends))
                 is_stalled |= len(data) > LARGE and bool(self.choked & {sender, to} or link in self.choked_links)
                 is_stalled |= ends[0] in self.muzzled
+                if to and sender in self.starved and STAMPS_CALL.search(data):
+                    is_stalled = True
+                    self.has_starved.add(sender)
                 if not is_stalled:
                     line.put((time.monotonic() + self.delays.get((sender, to), 0), data))
         line.put(None)
