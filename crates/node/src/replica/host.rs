@@ -643,7 +643,7 @@ impl Host {
                     self.keep_until_taken(id).await;
                 }
                 #[cfg(all(test, target_os = "linux"))]
-                crate::simulation::note_removal(id);
+                crate::simulation::note_removal(id, &self.catalog.copy.get());
                 self.log.remove(id).await?;
                 Ok(blocking(move || remove_dir_if_present(&dir)).await?)
             };

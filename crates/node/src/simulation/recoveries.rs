@@ -68,11 +68,20 @@ const COVERAGE: [&str; 13] = [
 /// The machines whose disks may turn out to be of no more use.
 static EXPENDABLE: Mutex<BTreeSet<NodeId>> = Mutex::new(BTreeSet::new());
 
-/// The replicas that their own nodes have begun to remove since the last disaster.
-static REMOVED: Mutex<BTreeSet<(NodeId, PartitionId)>> = Mutex::new(BTreeSet::new());
+/// The replicas that their own nodes have begun to remove since the last disaster, and in which period.
+static REMOVED: Mutex<BTreeMap<(NodeId, PartitionId), Period>> = Mutex::new(BTreeMap::new());
 
-pub fn note_removal(partition: PartitionId) {
-    REMOVED.lock().extend(super::here().map(|machine| (machine.id, partition)));
+/// What tells the time between two forced recoveries from any other.
+type Period = (u64, Stamp);
+
+fn period_of(catalog: &Catalog) -> Period {
+    (catalog.epoch.id(), catalog.recovered)
+}
+
+pub fn note_removal(partition: PartitionId, catalog: &Catalog) {
+    if let Some(machine) = super::here() {
+        REMOVED.lock().entry((machine.id, partition)).or_insert(period_of(catalog));
+    }
 }
 
 pub fn are_wanted() -> bool {
@@ -111,13 +120,19 @@ type Receipts = BTreeMap<Cell, BTreeSet<i64>>;
 struct Debt {
     receipts: Receipts,
     /// Its replicas that had been moved away. A node that was not restored may yet rightly remove those.
-    moved: BTreeMap<Cell, (NodeId, PartitionId)>,
+    ///
+    /// One that the catalog still named has the period of the disaster. Only the end of its move may remove
+    /// it, since a recovery must take in what is leaving.
+    moved: BTreeMap<Cell, ((NodeId, PartitionId), Option<Period>)>,
 }
 
 impl Debt {
     fn due(mut self) -> Receipts {
         let removed = REMOVED.lock();
-        self.receipts.retain(|cell, _| self.moved.get(cell).is_none_or(|it| !removed.contains(it)));
+        let is_excused = |(replica, only_in): &(_, Option<Period>)| {
+            removed.get(replica).is_some_and(|period| only_in.is_none_or(|it| it == *period))
+        };
+        self.receipts.retain(|cell, _| !self.moved.get(cell).is_some_and(is_excused));
         self.receipts
     }
 }
@@ -306,7 +321,10 @@ impl Story {
                 for partition in readings.flat_map(|entry| entry.partitions()) {
                     if self.has_moved_away(partition, machine.id) {
                         let cell = Cell::Partition((partition.time.first, partition.shard));
-                        moved.insert(cell, (machine.id, partition.id));
+                        let is_named =
+                            partition.placements().any(|it| it.member.node == machine.id);
+                        let only_in = is_named.then(|| period_of(&catalog));
+                        moved.insert(cell, ((machine.id, partition.id), only_in));
                     }
                 }
                 owed.push(Debt { receipts, moved });
