@@ -7,7 +7,7 @@ use trefoil_backup::{Action, JobProgress, Report, Request};
 use trefoil_model::Result;
 
 use super::{Session, answer_of};
-use crate::Answer;
+use crate::{Answer, recency};
 
 impl Session {
     pub(super) async fn run_backup(&self, request: &Request) -> Result<Answer> {
@@ -19,7 +19,8 @@ impl Session {
         };
         match request.action {
             Action::Restore { .. } => self.define(work, None).await?,
-            Action::Backup { .. } | Action::Verify { .. } => work.await?,
+            Action::Backup { .. } => work.await.map_err(recency::for_unpinned)?,
+            Action::Verify { .. } => work.await?,
         }
         Ok(report(&done))
     }

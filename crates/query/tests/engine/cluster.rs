@@ -16,11 +16,12 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tonic::transport::Channel;
+use trefoil_backup::{Report, Request};
 use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
 use trefoil_model::{
-    Column, ColumnType, Error, ErrorKind, Gathered, LogIndex, LogPosition, NodeId, PartitionId,
-    ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table, TableDefinition,
-    TableId, Term, Threshold, WriteId,
+    Client, Column, ColumnType, Error, ErrorKind, Gathered, LogIndex, LogPosition, NodeId,
+    PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table,
+    TableDefinition, TableId, Term, Threshold, WriteId,
 };
 use trefoil_query::{
     Class, Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Query, Settings, Snapshot,
@@ -113,6 +114,15 @@ struct Node {
 
 #[async_trait]
 impl Cluster for Node {
+    /// It saves nothing, and only sees that its snapshot lasts.
+    async fn run_backup(&self, _: Request, _: Arc<Client>) -> Result<Report> {
+        let stamp = self.snapshot(None).await?.stamp;
+        if self.world.faults.lock().values().any(|it| matches!(it, Fault::AwaitRecovery)) {
+            self.world.recovery.call_once(|| self.world.change(Change::Recover).unwrap());
+        }
+        self.catalog().check_not_before_recovery(stamp).map(|()| Report::default())
+    }
+
     fn node(&self) -> NodeId {
         self.id
     }

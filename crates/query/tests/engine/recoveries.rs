@@ -45,6 +45,7 @@ async fn a_statement_that_a_recovery_overtakes_can_be_sent_again_unless_it_was_p
         "SELECT (SELECT max(value) FROM readings)",
         "COPY readings TO STDOUT",
         "INSERT INTO readings SELECT * FROM readings",
+        "BACKUP TO '/backups'",
     ] {
         let cluster = TestCluster::with_readings(3).await;
         let mut session = connect(&cluster);
