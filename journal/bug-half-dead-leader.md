@@ -20,8 +20,11 @@ for a stalled disk, until an echo passes again. If only the caller's link is bad
 successor while its second copy is under way.
 
 **The tests.** In `tests/test_mending.py`: `test_writes_go_round_a_leader_that_answers_pings_and_gets_no_large_message`,
-`test_a_leader_that_gets_no_large_message_is_replaced_or_gone_round`, `test_writes_go_round_a_leader_that_cannot_call_out` and
+`test_a_leader_that_gets_no_large_message_is_replaced_or_gone_round`, `test_a_write_that_waits_at_a_leader_which_cannot_call_out_is_saved_by_its_successor` and
 `test_a_new_window_takes_writes_while_the_disk_of_the_catalogs_leader_hangs`.
+
+`test_writes_go_round_a_leader_that_cannot_call_out` was once listed here, but passes on 860ddf4. It sends its write again for 40 s, and the stall needs a race: a majority must confirm the lead
+while the request for stamps is lost. The newer test loses that request first and all other calls afterwards. On 860ddf4 each of its writes then fails with "the catalog has no majority".
 
 **The cost.** Two small calls every half second for each request that is held up, and as often an echo to each node that holds one up, on a
 connection of its own. Over a single bad link, each large write takes about half a second longer.

@@ -34,3 +34,7 @@ Seed 202002 was the simulation's own too. A move away from node 1 was complete: 
 The catalog's entry that says so took effect on node 1 just after that loss, and node 1 then removed its replica, as it should. The check excused only a replica that the catalog had
 ceased to name before the disaster. It now also excuses one that the catalog names only as leaving, if a successor reports at the disaster that the group has just the new voters and has dropped it.
 As before, the node must really have begun to remove it.
+
+**Review of that change.** An independent review traced the seed, with the node's system calls, and agrees that the check was wrong. Node 1 deleted the replica about half a second after the loss at most,
+and over seven seconds before the recovery. Three voters had it, and the operator named all three. It was by then the last copy, but no rule can keep every such copy, since the successors may as well be lost a moment after the removal.
+The new check went too far, though. It also excused a leaving replica that a recovery had overlooked, since the recovery then removes it too. It now excuses one only if its node began to remove it before any forced recovery.

@@ -17,3 +17,6 @@ It fails with the new risk left out of the report, as does the seed, and both pa
 
 **Not tried.** Letting a holder that was taken for lost still honour a receipt might have mended this seed too. But the verdict would have stayed untrue, and the receipt's
 safety rests on counting each holder once.
+
+**Review.** An independent review had two empty disks ask for a running node's place for 20 s, one with its number and one without. No risk was reported, since such a request is refused before it is noted.
+Three ordinary replacements in a row never showed the new risk either. It read the change to the simulation, which only adds a story.

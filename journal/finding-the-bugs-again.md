@@ -86,7 +86,7 @@ Each test failed on 860ddf4 as the last column says. One with a star first faile
 
 ## Kinds with no test that was seen to fail
 
-- **A leader that cannot call out.** `test_writes_go_round_a_leader_that_cannot_call_out` passed on 860ddf4, in both of two runs. The stall was a race on five nodes, and the test has three and waits for 40 s. It does not guard that fix.
+- **A leader that cannot call out.** `test_writes_go_round_a_leader_that_cannot_call_out` passed on 860ddf4, in both of two runs. The stall was a race on five nodes, and the test has three and waits for 40 s. It does not guard that fix. `test_a_write_that_waits_at_a_leader_which_cannot_call_out_is_saved_by_its_successor` was added since. It makes the race certain, and fails on 860ddf4.
 - **A panic in a stage** has tests in Rust, which [were seen to fail](bug-panic-in-a-stage.md) without the fix, but not here. No generator injects panics.
 
 ## Changes to the tests, checked
