@@ -46,3 +46,5 @@ Another independent review saw that test fail with the fix switched off, and rea
 That attempt does not reach a founder that advertises another *address* of its machine. It applies with its port closed, so its cluster sees just what it would of a stranger at an address that a member has left, while that member is down at its new one. To admit that stranger
 would give up a sound disk. The caller would have to say which address it dialled, which changes the greeting and the record of a retirement, and was not tried. Nothing is deleted meanwhile, and `status` names the remedy.
 `test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_address_of_its_machine` is expected to fail.
+
+**Review.** An independent review read that change. It applies only to a node that was called by that number and has an empty cluster, and the listed member is still asked first whether it runs. So another name admits nobody whom the listed one would not.

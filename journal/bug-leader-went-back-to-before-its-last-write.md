@@ -28,7 +28,7 @@ before the holder was elected. With the follower started 1.85 to 2.5 s after the
 **The cause.** Wariness was decided once, from those who had answered by then, and ended by the clock, even while no election was possible. To wait for the pre-votes of all who had answered, as the review proposed, would have left
 a holder that is late too, one that cannot reach the follower, and a second restart, which comes after the vote for itself has gone.
 
-**The fix.** Every majority without the entry includes the former leader, so it is enough that this member helps to elect no log that lacks it (`log/src/member/wariness.rs`). It is wary from its start until it has a leader, however long that takes, unless its log shows that
+**The fix.** Every majority without the entry includes the former leader, so it is enough that this member helps to elect no log that lacks it (`log/src/member/wariness.rs`). It is wary from its start until a leader has reached its log, however long that takes, unless its log shows that
 another led the current term. It asks the other voters where their logs end, with the question of a survey, so no message is new. It votes, and stands, only for a log that is behind none of those which are up. So it does vote for the holder, and the most advanced log is never refused.
 A voter that has not said is waited for, 3.6 s if its node answers and 0.3 s if not. Both are counted anew whenever a voter returns, since time without a majority is of no use to the holder. A longer log is waited for as long as its member keeps answering.
 
@@ -46,3 +46,19 @@ If it is up but cannot be elected, as when it has rebooted and cannot reach the 
 
 **What is left.** The write is still lost if its holder is down or out of reach when the other two meet, or if its node is up for 3.6 s without a word of the group. The two then hold and hear just what they would if the leader had crashed before it sent the entry, and must go on.
 That is [the case that no rule can mend](bug-disk-goes-back-with-its-mark.md). `a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_holder_is_down` is expected to fail.
+
+**Review.** An independent review ran the first review's case on real processes, with the follower 0 to 4 s late, and kept the row in ten runs of ten. The simulation's former story, with its own set-up and seeds, passes unchanged too.
+It then simulated 8,000 resumed leaders with random crashes, pauses, reboots and cuts, in which a holder was back no later than the rest. Four of them lost the write.
+
+Wariness ended at a leader's first heartbeat. If that leader was deposed before it had passed the entry on, the former leader elected the follower that lacked it. It now ends once its log has an entry of its leader's term
+(`a_resumed_leader_loses_nothing_if_the_holder_is_deposed_before_it_has_passed_the_entry_on`, which fails without that). It also ends after 1.2 s in all under leaders whose entries do not arrive, or a holder whose links lose every large message would be
+elected for ever (`a_former_leader_gives_up_a_longer_log_whose_links_lose_every_entry`). Such a holder counts as out of reach. With one, a restart stalled a simulated group for up to 3.5 s, where it was 2.3 s.
+With this change, none of 16,000 resumed leaders lost its write, those 8,000 among them.
+
+The review also simulated 9,600 honest crashes, of the leader or of all, eleven in twelve with one more fault, before the second fix and after it. With a dead, paused or unheard voter, a cut between two, or another restart, the stalls were about as before, but for one of 3.6 s.
+With a voter that is deaf or has a hung disk they last up to 4.8 s, where it was 2.9 s. Full logs, sleeping groups and changes of membership were only read, and left to the storms. So was the rule for a leader that is resumed with its memory:
+a leader's log never shrinks within its term, so no honest follower can name an entry beyond it.
+
+On real processes, two sound nodes waited for a third that had rebooted with a longer log and was cut off from one of them. `status` named it, and the group answered 1.6 s after it was killed. Those two hold and hear just what they would after a lost write, so to end the wait would
+bring the loss back. `two_sound_voters_elect_a_leader_although_the_third_has_a_longer_log_and_cannot_lead` is expected to fail. The advice to stop that node was also given while the other follower was down, when it ends no wait. It no longer is
+(`a_former_leader_advises_to_stop_the_longer_log_only_if_the_rest_can_then_elect`).

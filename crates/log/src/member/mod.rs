@@ -476,7 +476,7 @@ impl Member {
         let is_clogged =
             self.minds_room() && self.unreleased_bytes() > context.options.unreleased_bytes;
         self.clogged = is_clogged.then(|| self.clogged.unwrap_or(0));
-        self.wariness.take_if(|_| self.raft.leader_id != INVALID_ID);
+        self.end_wariness();
         self.is_eager &= !self.has_leader();
         if self.is_eager {
             self.stand(context);

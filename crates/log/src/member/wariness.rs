@@ -2,8 +2,8 @@
 //!
 //! A leader sends an entry before it has saved it, and counts its own copy before any peer has heard of the batch. So
 //! its disk can go back to before that entry and still pass the [roll call](crate::roll_call). Every majority without
-//! the entry then includes this member. So until it has a leader again it is *wary*: it asks the other voters where
-//! their logs end, and helps to elect no log, not even its own, that is behind that of a voter which is up.
+//! the entry then includes this member. So until a leader has reached its log it is *wary*: it asks the other voters
+//! where their logs end, and helps to elect no log, not even its own, that is behind that of a voter which is up.
 //!
 //! It only ignores messages and puts off standing, which cannot break Raft. The most advanced log is never refused.
 //!
@@ -27,6 +27,8 @@ use crate::roll_call::CALLING_TICKS;
 const PATIENCE_TICKS: usize = 2 * CALLING_TICKS;
 /// How long it waits for one that is silent. Whatever has brought one voter back may bring that one too.
 const MOMENT_TICKS: usize = ELECTION_TICKS / 2;
+/// How long, in all, it follows leaders whose entries do not arrive. Their links may lose every large message.
+const FOLLOWING_TICKS: usize = 2 * ELECTION_TICKS;
 
 pub(super) struct Wariness {
     /// The last term in which it may have led.
@@ -35,6 +37,8 @@ pub(super) struct Wariness {
     nonce: u64,
     /// For how many ticks it has been asking.
     ticks: usize,
+    /// For how many it has had a leader.
+    followed: usize,
     /// Where each voter's log ends, and the tick at which it last said so.
     logs: BTreeMap<MemberId, (LogPosition, usize)>,
 }
@@ -53,13 +57,23 @@ impl Member {
         let term = self.raft.term;
         if self.raft.vote == self.raft.id || term > self.raft.raft_log.last_term() {
             let nonce = context.rng.random();
-            self.wariness = Some(Wariness { term, nonce, ticks: 0, logs: BTreeMap::new() });
+            let logs = BTreeMap::new();
+            self.wariness = Some(Wariness { term, nonce, ticks: 0, followed: 0, logs });
         }
+    }
+
+    /// To hear of a leader is not enough, since that may be deposed before it has passed the lost entries on.
+    pub(super) fn end_wariness(&mut self) {
+        let raft = &self.raft;
+        self.wariness.take_if(|it| {
+            raft.leader_id != INVALID_ID
+                && (raft.raft_log.last_term() == raft.term || it.followed >= FOLLOWING_TICKS)
+        });
     }
 
     /// A doubt has stricter rules, but may yet be excused.
     fn wariness(&self) -> Option<&Wariness> {
-        self.wariness.as_ref().filter(|_| self.doubt.is_none() && self.raft.leader_id == INVALID_ID)
+        self.wariness.as_ref().filter(|_| self.doubt.is_none() && !self.has_leader())
     }
 
     fn last(&self) -> LogPosition {
@@ -67,6 +81,8 @@ impl Member {
     }
 
     pub(super) fn tick_wariness(&mut self, context: &mut Context) {
+        let has_leader = self.has_leader();
+        self.wariness.iter_mut().for_each(|it| it.followed += usize::from(has_leader));
         let is_asking = self.wariness().is_some() && !context.receipts.is_mute();
         let Some(wariness) = self.wariness.as_mut().filter(|_| is_asking) else { return };
         wariness.ticks += 1;
@@ -150,6 +166,13 @@ impl Member {
     pub(super) fn describe_wariness(&self, context: &Context) -> Option<String> {
         let wariness = self.wariness().filter(|it| it.ticks > PATIENCE_TICKS)?;
         let node = self.awaited_holder(context).filter(|it| wariness.logs.contains_key(it))?.node;
+        let is_up = |it: &MemberId| context.roll_call.has_been_up_for(*it, context.ticks).is_some();
+        let rest =
+            1 + self.other_voters(context.me).filter(|it| it.node != node && is_up(it)).count();
+        // Otherwise the group lacks a majority anyway, and to stop the holder would only make that worse.
+        if rest <= self.raft.store().record().membership.voters.len() / 2 {
+            return None;
+        }
         Some(format!(
             "its disk may have lost entries that node {node} has: waiting for that node to lead \
              (to stop it ends the wait, and gives those entries up)"

@@ -262,6 +262,19 @@ fn a_resumed_leader_loses_nothing_if_it_restarts_once_more_before_the_follower_r
     });
 }
 
+/// The holder is elected, and then hesitates for long enough to be deposed.
+#[test]
+fn a_resumed_leader_loses_nothing_if_the_holder_is_deposed_before_it_has_passed_the_entry_on() {
+    resume_a_leader_from_before_its_last_write([700, 900, 1100], |world, cast, delay| {
+        world.keep_apart(&cast.holders, &cast.ignorant);
+        let group = if cast.holders.len() == 1 { THREE } else { FIVE };
+        let follows =
+            |it: &World| it.status(cast.leader, group).is_some_and(|it| it.leader.is_some());
+        assert!(world.run_until(5 * SECOND, follows).unwrap());
+        cast.holders.iter().for_each(|&holder| world.pause(holder, delay));
+    });
+}
+
 /// Having rebooted, the holder cannot stand before it has heard from the follower.
 #[test]
 fn a_resumed_leader_waits_for_a_holder_that_is_up_and_cannot_lead_yet_and_says_so() {
@@ -274,6 +287,44 @@ fn a_resumed_leader_waits_for_a_holder_that_is_up_and_cannot_lead_yet_and_says_s
         assert!(why.contains("waiting for that node to lead"), "{why}");
         world.cut_until = Default::default();
     });
+}
+
+/// All three voters are killed, with an entry that only node 1 has. That node reboots, so it must hear from both others.
+fn restart_with_a_longer_log_in_doubt() -> World {
+    let mut world = World::new(0, Weather { peers_remember: true, ..Weather::fair() });
+    world.run_for(SECOND).unwrap();
+    world.cut(0, 2, FOR_EVER);
+    let last = |it: &World, node: usize| it.nodes[node].disk.group(THREE).unwrap().last;
+    assert!(world.run_until(5 * SECOND, |it| last(it, 1) > last(it, 0)).unwrap());
+    world.nodes[0].writing = None;
+    world.kill(&[0, 2], ms(1));
+    world.reboot(1, ms(1));
+    world.cut_until = Default::default();
+    world
+}
+
+/// A known issue. No disk has lost anything, but the former leader cannot tell that of its own.
+#[test]
+#[should_panic(expected = "two sound voters elect nobody")]
+fn two_sound_voters_elect_a_leader_although_the_third_has_a_longer_log_and_cannot_lead() {
+    let mut world = restart_with_a_longer_log_in_doubt();
+    world.cut(1, 2, FOR_EVER);
+    let is_led = world.run_until(15 * SECOND, |it| it.leader(THREE).is_some()).unwrap();
+    assert!(is_led, "two sound voters elect nobody");
+}
+
+#[test]
+fn a_former_leader_advises_to_stop_the_longer_log_only_if_the_rest_can_then_elect() {
+    let mut world = restart_with_a_longer_log_in_doubt();
+    let why = |it: &World| it.status(0, THREE).unwrap().doubt;
+    world.cut(1, 2, FOR_EVER);
+    world.crash(2, 10 * SECOND);
+    world.run_for(9 * SECOND).unwrap();
+    assert_eq!(why(&world), None);
+    world.run_for(6 * SECOND).unwrap();
+    assert!(why(&world).unwrap().contains("to stop it ends the wait"));
+    world.crash(1, FOR_EVER);
+    assert!(world.run_until(2 * SECOND, |it| it.leader(THREE).is_some()).unwrap());
 }
 
 /// The leader is killed with an entry that only one follower has, and that one at any moment after the restart.
@@ -295,6 +346,23 @@ fn a_former_leader_waits_under_two_seconds_for_a_longer_log_whose_node_is_killed
     });
     let longest = waits.into_iter().max().unwrap();
     assert!(longest < 2 * SECOND, "{longest:?}");
+}
+
+/// That follower is elected again and again, and its entry never arrives.
+#[test]
+fn a_former_leader_gives_up_a_longer_log_whose_links_lose_every_entry() {
+    on_all_cores(0..50, |seed| {
+        let mut world = World::new(seed, Weather { peers_remember: true, ..Weather::fair() });
+        world.run_for(SECOND).unwrap();
+        world.cut(0, 2, FOR_EVER);
+        let last = |it: &World, node: usize| it.nodes[node].disk.group(THREE).unwrap().last;
+        world.run_until(ms(300), |it| last(it, 1) > last(it, 0)).unwrap();
+        world.kill(&[0, 1, 2], ms(1));
+        (world.cut_until, world.black_hole) = (Default::default(), Some(1));
+        let before = world.checker.last_committed(THREE).index.0;
+        let has_gone_on = |it: &World| it.checker.last_committed(THREE).index.0 > before + 10;
+        assert!(world.run_until(6 * SECOND, has_gone_on).unwrap(), "seed {seed}");
+    });
 }
 
 #[test]
