@@ -62,3 +62,6 @@ a leader's log never shrinks within its term, so no honest follower can name an 
 On real processes, two sound nodes waited for a third that had rebooted with a longer log and was cut off from one of them. `status` named it, and the group answered 1.6 s after it was killed. Those two hold and hear just what they would after a lost write, so to end the wait would
 bring the loss back. `two_sound_voters_elect_a_leader_although_the_third_has_a_longer_log_and_cannot_lead` is expected to fail. The advice to stop that node was also given while the other follower was down, when it ends no wait. It no longer is
 (`a_former_leader_advises_to_stop_the_longer_log_only_if_the_rest_can_then_elect`).
+
+The log's storms ran with 6,000 new seeds each before that change, and 6,000 more after it. Seed 715608 fails two of the upheavals, with and without it, and the fault is the simulation's. It emptied the only disk that had an empty entry which a sole voter had committed.
+`may_lose_a_disk` took another member's entry at that index for a copy, since it does not compare terms. That guard was left as it is.
