@@ -17,3 +17,9 @@ install its files has the same kind of limit. A replica that comes to the log's 
 **Review.** An independent review restored 24 partitions on three nodes and on five, while one node's segments, downloads or whole replicas hung, and cut the power of all just after. Every row was there in every layout, and each restore took under 15 s.
 With two nodes of three hung, the restore waited. The review found that [a stalled node was not asked when it was needed](bug-restore-failed-without-asking-a-stalled-node.md). It also gave the first test 200 sites, since its eight were not sure to fill more partitions
 than are restored at once, and saw the unit test fail with each of two of its rules switched off. After a power cut, some replicas kept the fetched files in `from-backup`, which costs only room.
+
+**Still open.** Two smaller bugs were then reproduced. No fix was tried for either, and both are in the [known issues](../README.md#known-issues).
+
+- A replica removes `from-backup` once it has installed the files, but does not sync its folder then, and a start does not look for one that is left. So a power cut brings it back for good. `test_a_power_cut_just_after_a_restore_leaves_no_fetched_files_behind` shows it.
+- An attempt that has no majority waits for all its downloads before it tries any again. With one node's disk hung and a single `EIO` on another, a restore had not ended after 35 s, and it ended once the hang did.
+  `test_a_restore_tries_a_failed_download_again_while_another_nodes_disk_hangs` shows it. When the third node's downloads fail instead of hanging, the second is asked again at once.

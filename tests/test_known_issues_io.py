@@ -6,7 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import eventually, readings, trefoil, wait_until
+from harness.fsync import Power
+from harness.readings import grid
 from test_failing_calls import fsyncs, pytestmark
 from test_failing_log import one_partition
 
@@ -23,3 +25,63 @@ def test_queries_go_on_while_flushes_hang_after_a_write_that_outgrows_the_buffer
         with contextlib.suppress(psycopg.OperationalError):
             count = cluster.value("SELECT count(*) FROM t")
     assert count == 65_000
+
+
+def one_partition_backed_up_and_dropped(cluster, place):
+    cluster.sql(readings.create(shards=1))
+    eventually(lambda: readings.copy(cluster, grid(2)))
+    cluster.settle()
+    trefoil("backup", place, "--url", cluster.url)
+    eventually(lambda: cluster.sql("DROP TABLE IF EXISTS readings"))
+
+
+def restore(cluster, place):
+    """Its failure is no `AssertionError`, which would pass for the bug."""
+    done = trefoil("restore", place, "--url", cluster.url, check=False)
+    if done.returncode != 0:
+        pytest.fail(done.stdout + done.stderr)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their removal is not synced, and no start repeats it")
+def test_a_power_cut_just_after_a_restore_leaves_no_fetched_files_behind(unstarted, fsyncs, tmp_path):
+    cluster = unstarted(nodes=1)
+    node, power = cluster.node(1), Power(cluster.node(1))
+    fetched = lambda: list(node.data.glob("replicas/*/from-backup"))
+    one_partition_backed_up_and_dropped(cluster.start(fsyncs.env), tmp_path / "backups")
+    with ThreadPoolExecutor(1) as thread, contextlib.ExitStack() as until_the_cut:
+        with fsyncs.hanging("*/from-backup", calls="unlink") as removing:
+            restoring = thread.submit(restore, cluster, tmp_path / "backups")
+            wait_until(removing, "the files are installed, and their folder is being removed")
+            # A flush or a merge would make the removal durable by the way.
+            until_the_cut.enter_context(fsyncs.hanging("*/replicas/*/manifest.next"))
+        restoring.result()
+        wait_until(lambda: not fetched(), "the folder is gone")
+        power.cut()
+    node.start()
+    wait_until(lambda: readings.read(cluster) == sorted(grid(2)), "the restored rows are served")
+    eventually(lambda: cluster.sql("CHECKPOINT"))
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not fetched(), "the folder is gone again", timeout=3)
+    assert not fetched()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a majority, an attempt waits for all its downloads")
+def test_a_restore_tries_a_failed_download_again_while_another_nodes_disk_hangs(unstarted, fsyncs, tmp_path):
+    cluster = unstarted().start(fsyncs.env)
+    one_partition_backed_up_and_dropped(cluster, tmp_path / "backups")
+    with ThreadPoolExecutor(1) as thread:
+        with (
+            fsyncs.hanging("*/node-3/*/from-backup.part/*.segment") as hung,
+            fsyncs.failing("*/node-2/*/from-backup", "rename") as failed,
+        ):
+            restoring = thread.submit(restore, cluster, tmp_path / "backups")
+            wait_until(hung, "the third node's download hangs")
+            # One download may be under way, so one more failure would show nothing.
+            before = len(failed())
+            is_tried_again = lambda: len(failed()) > before + 2
+            # This is longer than a restore waits before it calls a node stalled.
+            with contextlib.suppress(TimeoutError):
+                wait_until(is_tried_again, "the second node is asked again and again", timeout=13)
+            was_tried_again = is_tried_again()
+        restoring.result()
+    assert was_tried_again
