@@ -31,7 +31,11 @@ The tests are `test_a_value_of_one_of_the_catalogs_types_is_described_as_that_ty
 **A fourth fix.** The catalog's own evaluator cut a literal only beside a constant name, and cut no cast. PostgreSQL cuts a table's name when it creates it, and we keep 255 bytes, so a plain cut would hide such tables from tools.
 But `max_identifier_length` is 63, and the docs say that a cast cuts. So a text is now cut where it becomes a name, unless a relation or a column is called so. A parameter that was declared as a text is compared whole, as in PostgreSQL.
 The tests are `test_a_text_is_cut_where_it_becomes_a_name` and `test_a_table_or_column_whose_name_is_longer_than_postgres_keeps_is_found` in `tests/test_catalog.py`.
-An independent review of the earlier fixes made this one, and held 40 expressions against PostgreSQL, each with seven kinds of literal and parameter. Nobody else has reviewed it.
+An independent review of the earlier fixes made this one, and held 40 expressions against PostgreSQL, each with seven kinds of literal and parameter.
 
 **Still open.** The planner takes the catalog's names for texts, so a query that is left to it does not cut a literal beside one (`test_the_planner_cuts_a_literal_beside_a_name_of_the_catalog`). Its cut to `name` knows no catalog, and would hide the tables with long names. No fix was built.
 A parameter that is declared as `varchar` reaches the evaluator as a `text` does, so it is not cut before a name in `coalesce` or the like (`test_a_varchar_parameter_before_a_name_is_cut`).
+
+**Review.** An independent review of the fourth fix gave tables, columns and layouts names of 58 to 255 bytes, in ASCII and beyond, and users names of up to 63. It looked them up through psql, SQLAlchemy, asyncpg, ADBC and JDBC, and with 17 queries
+that had literals and four kinds of parameter. The tools found all of them. As before the fix, a parameter that is declared as `name`, or a cast in a query that is left to the planner, does not find a table with a longer name than 63 bytes.
+That is open, and no fix was tried (`test_a_table_with_a_long_name_is_found_by_a_value_of_type_name`).

@@ -30,3 +30,6 @@ It costs one more call of a worker at `Parse`, `system.queries` shows the casts,
 **Review.** An independent review sent about 85 statements with each of four such parameters, and ten with arrays, to PostgreSQL and to builds with and without the fourth fix. They had `$1` in strings, comments and dollar quotes and beside `$10`, in `INSERT`, `DELETE` and `PREPARE`. The casts were never misplaced.
 But they made `site = ANY ($1)`, `set_config`, `current_setting` and `ESCAPE $1` fail, which had worked. Nothing can take a parameter's type there, so those get no cast (`test_a_name_or_char_parameter_is_a_text_where_nothing_could_take_its_type`).
 A `"char"` parameter is still newly refused as a column of a subquery or of `INSERT ... SELECT`, and so is `ILIKE $1` with a `name` if a value is beyond ASCII.
+
+**Review.** Another independent review held 13 statements with such parameters against PostgreSQL, most of them in the places that now get no cast. It found no wrong answer. A subscript of a `name[]` gets `42804` and not `0A000`, as it did before.
+That is open, and no fix was tried (`test_an_element_of_a_parameter_of_names_is_answered_or_refused_as_unsupported`).

@@ -11,3 +11,5 @@ An independent review found it, in [the fix for a hung disk](bug-hung-disk-holds
 **The test.** `test_a_restore_goes_back_to_a_stalled_node_when_another_has_no_room` fails without the fix.
 
 **The cost.** Such a restore waits for the stalled node for as long as that hangs.
+
+**Review.** Another independent review read the change, and saw that only a partition's first attempt can skip the pause and the count of failures, so the loop cannot spin. It ran the test three times, and tried no other faults.

@@ -21,3 +21,6 @@ A CR in the middle of a field is still data without quotes, and a header with a 
 
 **Review.** A second independent review sent ordinary files with CRLF, quoted line ends and a last end mark, whole and a byte at a time. None was refused. But a last field that ended in a backslash still got the CR of CR CR LF, since the backslash
 passed for an escape in CSV, and when it was itself escaped. That now gets `22P04` too, as `test_a_key_that_ends_in_a_backslash_gets_no_cr_added` shows, which fails without the change.
+
+**Review.** A third independent review held 176 files of text and CSV against PostgreSQL, with backslashes and CRs in the last field, with LF and CRLF, whole and a byte at a time. No row was stored otherwise. Only files with a raw CR after an escaping backslash,
+just before LF or the end of the data, were refused. A line like that was refused before the last change too. That is open, and no fix was tried (`test_a_line_of_text_may_end_in_an_escaped_cr`).

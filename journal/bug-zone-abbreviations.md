@@ -22,3 +22,5 @@
 **A later fix.** `SHOW` still called that zone `UTC`. It now spells it as PostgreSQL does, and as it did every other offset. Drivers are told the same text, as PostgreSQL tells them (`test_an_offset_of_zero_is_not_shown_as_utc`).
 
 **Review.** An independent review set 26 spellings of zones, most of them of zero. Wherever both servers took one, `SHOW` and what drivers are told were PostgreSQL's.
+
+**Review.** Another independent review ran `SET TIME ZONE 0` through JDBC, pgx, asyncpg, psycopg and psycopg2, and then read timestamps. Each driver gave what it gives with PostgreSQL.

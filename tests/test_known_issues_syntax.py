@@ -1,6 +1,7 @@
 """Rare forms that are known to go otherwise than in PostgreSQL. The README's known issues describe them."""
 
 import pytest
+from psycopg.errors import BadCopyFileFormat
 from psycopg.pq import DiagnosticField
 
 from differential.verdict import DIFFERENT, Failure, judge, reply
@@ -62,3 +63,39 @@ def test_a_statement_that_comes_too_late_in_a_transaction_is_refused(shared_clus
     if codes[1] != b"25001":
         raise ValueError(codes[1])
     assert codes[0] == codes[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner and a parameter's decoder cut a name without the catalog")
+@pytest.mark.parametrize("oid, test", [(19, "$1"), (25, "$1::name AND EXISTS (SELECT FROM system.nodes)")], ids=["parameter", "planner"])
+def test_a_table_with_a_long_name_is_found_by_a_value_of_type_name(shared_cluster, oid, test):
+    name = f"{'w' * 70}{oid}"
+    with shared_cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE {name} (time timestamptz PRIMARY KEY) WITH (shards = 1)")
+        found = connection.pgconn.exec_params(f"SELECT relname FROM pg_class WHERE relname = {test}".encode(), [name.encode()], [oid])
+    if found.error_message:
+        raise ValueError(found.error_message)
+    assert found.ntuples == 1
+
+
+@pytest.mark.xfail(strict=True, raises=BadCopyFileFormat, reason="the CR is taken for a part of the line's end")
+def test_a_line_of_text_may_end_in_an_escaped_cr(shared_cluster):
+    with shared_cluster.connect() as connection:
+        connection.execute("CREATE TABLE notes (time timestamptz PRIMARY KEY, note text) WITH (shards = 1)")
+        with connection.cursor().copy("COPY notes FROM STDIN") as copy:
+            copy.write(b"2026-10-07\ta\\\r\n")
+        assert connection.execute("SELECT note FROM notes").fetchone() == ("a\r",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for a keyword does not decode such a string")
+def test_a_keyword_with_a_unicode_escape_hides_the_strings_of_its_query(shared_cluster):
+    with shared_cluster.node(1).connect() as connection:
+        connection.execute(r"SELECT U&'Pass\0077ord' AS escaped_keyword, 'hunter2'")
+        [listed] = [sql for (sql,) in connection.execute("SELECT sql FROM system.queries") if "escaped_keyword" in sql]
+    assert "hunter2" not in listed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subscript is refused before the array's type is")
+def test_an_element_of_a_parameter_of_names_is_answered_or_refused_as_unsupported(shared_cluster):
+    with shared_cluster.connect() as connection:
+        result = connection.pgconn.exec_params(b"SELECT 'a'::text = $1[1]", [b"{a}"], [1003])
+    assert result.error_field(DiagnosticField.SQLSTATE) in (None, b"0A000")
