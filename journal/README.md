@@ -24,6 +24,7 @@ Why things are as they are, with what was tried and what failed.
 - [Exact sums](exact-sums.md)
 - [Replacing a leader in a third of a second](failover.md)
 - [The fault test](fault-tests.md)
+- [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
 - [The first and last rows](first-and-last-rows.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
 - [Fuzzing the parsers](fuzzing.md)
@@ -127,6 +128,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A leader that answered pings and nothing else stalled everyone](bug-half-dead-leader.md)
 - [Two tests failed on a busy host, because the harness did not wait](bug-harness-did-not-wait.md)
 - [Noting the rows that were sent took gigabytes](bug-hashing-copied-shared-texts.md)
+- [A held cursor outlived a rollback](bug-held-cursor-outlived-a-rollback.md)
 - [The task that hosts replicas gave up after one error, and waited for one replica](bug-hosting-gives-up-or-waits.md)
 - [A write by HTTP could be saved although its client had hung up](bug-http-write-outran-its-hang-up.md)
 - [One hung disk holds up a restore](bug-hung-disk-holds-up-a-restore.md)
@@ -193,6 +195,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [The only replica with the lost rows was outvoted, and a forked catalog crashed its node](bug-proof-of-a-loss-was-outvoted.md)
 - [A paused prune deleted the files of a later backup](bug-prune-deleted-files-of-a-later-backup.md)
 - [Fresh queries failed while all of a partition's flushes hung](bug-queries-fail-while-flushes-hang.md)
+- [A query that a forced recovery overtook was told that its snapshot was too old](bug-query-overtaken-by-a-recovery.md)
 - [Any user could hold up an admin's new password](bug-queue-for-new-passwords.md)
 - [A condition with random() was moved below groups, windows and joins](bug-random-condition-moved.md)
 - [One call of random() was drawn several times](bug-random-drawn-twice.md)
@@ -219,6 +222,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A restarted replica forgot that it had the last write](bug-restarted-replica-forgot-its-last-write.md)
 - [A restore brought users back without a word](bug-restore-brought-users-back-unannounced.md)
 - [A restore that may have finished could end as refused](bug-restore-ended-as-refused.md)
+- [A restore failed without asking a stalled node](bug-restore-failed-without-asking-a-stalled-node.md)
 - [A restore ignored the log of a damaged replica](bug-restore-ignored-a-damaged-replicas-log.md)
 - [A restore let a thief back in after the password was replaced](bug-restore-let-a-thief-back-in.md)
 - [A restore came back without rows that its copies held](bug-restore-loses-rows-that-copies-hold.md)
@@ -226,6 +230,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A restored table could not be queried after a `DELETE`](bug-restored-table-panicked-after-a-delete.md)
 - [A rolling restart failed long answers on the other nodes](bug-rolling-restart-failed-long-answers.md)
 - [A file whose lines end in CR was skipped as its own header](bug-rows-skipped-as-a-header.md)
+- [The cluster was called safe while an empty disk was about to displace a running node](bug-safe-while-a-join-was-on-its-way.md)
 - [Salvaging overwrote the last good copy of some rows](bug-salvage-overwrites-a-live-segment.md)
 - [A scan left out rows after it had passed 4 MiB of replaced or deleted text](bug-scan-ended-at-hidden-text.md)
 - [A second recovery overtook the first on one node](bug-second-recovery-overtook-the-first.md)
@@ -233,6 +238,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [SET LOCAL did nothing for the rest of its message](bug-set-local-in-one-message.md)
 - [EXCEPT and INTERSECT changed intervals and numerics, and a recursive UNION kept equal ones](bug-set-operations-respell-values.md)
 - [The shell changed a script, or skipped the rest of it](bug-shell-changed-or-skipped-statements.md)
+- [A node that was starting over could be killed by SIGPIPE](bug-sigpipe-while-starting-over.md)
 - [One address with thousands of silent sockets kept nodes and clients out](bug-silent-sockets.md)
 - [A sleeping partition left a returned node "catching up"](bug-sleeping-leader-left-a-member-behind.md)
 - [A slow backup became the latest](bug-slow-backup-became-the-latest.md)
@@ -254,6 +260,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Several forms of syntax were read otherwise than in PostgreSQL](bug-syntax-read-otherwise.md)
 - [A join over many different tags was refused memory that it did not need](bug-tags-counted-many-times-over.md)
 - [Two more tests failed by chance](bug-tests-met-by-chance.md)
+- [A process could crash when a thread with a large stack ended while it was being detached](bug-thread-ends-while-it-is-detached.md)
 - [The rules of time zones were out of date](bug-time-zone-rules.md)
 - [A short query that expanded to over 1,000 scans got 54000](bug-too-many-scans.md)
 - [Answers that nobody read added up](bug-unread-answers-added-up.md)
