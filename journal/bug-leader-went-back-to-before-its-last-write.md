@@ -65,3 +65,12 @@ bring the loss back. `two_sound_voters_elect_a_leader_although_the_third_has_a_l
 
 The log's storms ran with 6,000 new seeds each before that change, and 6,000 more after it. Seed 715608 fails two of the upheavals, with and without it, and the fault is the simulation's. It emptied the only disk that had an empty entry which a sole voter had committed.
 `may_lose_a_disk` took another member's entry at that index for a copy, since it does not compare terms. That guard was left as it is.
+
+**Review.** A further independent review attacked that review's own change, for stalls under ordinary faults, and changed no code. It simulated 6,400 restarts of a leader, after which another voter, as a rule the new leader, was lost for good:
+killed, stopped cleanly, after a handover, while the group slept, while its voters changed, after six more quick restarts, in a loop of crashes, or while the former leader needed a checkpoint. Each was also run with wariness switched off.
+A leader was always elected. Without a checkpoint to copy that took under 2 s, if barely: after the quick restarts it took up to 1.99 s, and one in ten took over 1.5 s, where one in ten takes over 0.7 s without wariness. With a checkpoint to copy it took up to about 4 s either way.
+
+On real processes, on a crowded machine, one node was killed or stopped just after another had restarted. Writes stalled for 2 to 3.1 s in 5 of 40 rounds, and in 8 of 40 on 9cf3e85. A build from between the two fixes had 4 in 20, one of 3.9 s. That fits the roll call, which waits for the dead node, but was not traced.
+Killed leaders, and restarts of all nodes, stalled writes for as long as on 9cf3e85, run side by side. A run of kills, stops and rolling restarts kept every promise, and stalled the other nodes for 0.9 s at most.
+
+It found no false `forked`, in those runs or in 3,000 storms with new seeds. The advice in `status` was only read, and no node was drained.
