@@ -35,5 +35,7 @@ A query of over 4 KiB is now searched up to three times. A string that stands on
 **Review.** One more independent review found that a keyword in pieces was still missed if the pieces had dollar quotes or escapes, or if a comment before them had an apostrophe. The strings are now also joined as the lexer reads them, which
 `a_query_loses_only_what_may_be_a_secret` shows. A query of 10 MB was searched in a fraction of a second. But a short one with hundreds of strings took 6 ms each time that it was listed, so the words of the hidden strings are now looked up in a set.
 
-**Review.** An independent review of that change sent 11 queries with dollar quotes, escapes, continued strings and malformed ends. None harmed the node. A keyword with a Unicode escape, as in `U&'Pass\0077ord'`, is still missed.
-That is open, and no fix was tried (`test_a_keyword_with_a_unicode_escape_hides_the_strings_of_its_query`).
+**Review.** An independent review of that change sent 11 queries with dollar quotes, escapes, continued strings and malformed ends. None harmed the node. A keyword with a Unicode escape, as in `U&'Pass\0077ord'`, was still missed.
+
+**The fourth fix.** A text with a `U&` string or name, and a backslash or `UESCAPE`, is now taken to have the keyword (`test_a_keyword_with_a_unicode_escape_hides_the_strings_of_its_query`).
+So a harmless query of that kind is also listed without its strings, and its errors quote nothing. Nobody else has reviewed this.

@@ -33,9 +33,14 @@ But `max_identifier_length` is 63, and the docs say that a cast cuts. So a text 
 The tests are `test_a_text_is_cut_where_it_becomes_a_name` and `test_a_table_or_column_whose_name_is_longer_than_postgres_keeps_is_found` in `tests/test_catalog.py`.
 An independent review of the earlier fixes made this one, and held 40 expressions against PostgreSQL, each with seven kinds of literal and parameter.
 
-**Still open.** The planner takes the catalog's names for texts, so a query that is left to it does not cut a literal beside one (`test_the_planner_cuts_a_literal_beside_a_name_of_the_catalog`). Its cut to `name` knows no catalog, and would hide the tables with long names. No fix was built.
+**A fifth fix.** The planner takes the catalog's names for texts, so it did not cut a literal beside one, and its cast to `name` hid the tables with long names. A plan that reads the catalog is now checked once it has its parameters.
+It gets `0A000` if a column is compared with a constant of over 63 bytes that is no name but whose cut is one, or if a constant that is such a long name is cast to `name`. The check does not know which column it is, and takes `'...'::text` for a literal, so it refuses a little more than it must.
+The test is `test_the_planner_refuses_a_long_text_only_where_it_would_miss_a_name`. Nobody else has reviewed it.
+
+**Still open.** That check sees only constants in plain comparisons and casts, and not a text in `coalesce` or the like (`test_the_planner_cuts_a_literal_that_shares_a_type_with_a_name_of_the_catalog`), nor one that is computed.
+A parameter that is declared as `name` is cut by its decoder, which has no catalog, and a worker cannot tell it from a name of 63 bytes. No fix was built for it (`test_a_table_with_a_long_name_is_found_by_a_parameter_of_type_name`), nor for the next.
 A parameter that is declared as `varchar` reaches the evaluator as a `text` does, so it is not cut before a name in `coalesce` or the like (`test_a_varchar_parameter_before_a_name_is_cut`).
 
 **Review.** An independent review of the fourth fix gave tables, columns and layouts names of 58 to 255 bytes, in ASCII and beyond, and users names of up to 63. It looked them up through psql, SQLAlchemy, asyncpg, ADBC and JDBC, and with 17 queries
 that had literals and four kinds of parameter. The tools found all of them. As before the fix, a parameter that is declared as `name`, or a cast in a query that is left to the planner, does not find a table with a longer name than 63 bytes.
-That is open, and no fix was tried (`test_a_table_with_a_long_name_is_found_by_a_value_of_type_name`).
+The fifth fix refuses that cast, and the parameter is still open.

@@ -141,6 +141,30 @@ def test_a_table_or_column_whose_name_is_longer_than_postgres_keeps_is_found(con
         connection.execute(f"DROP TABLE {name}")
 
 
+def test_the_planner_refuses_a_long_text_only_where_it_would_miss_a_name(connection):
+    def count(test, text, oid):
+        test = test.replace("@", f"'{text}'" if oid is None else "$1")
+        sql = f"SELECT count(*) FROM pg_class WHERE {test} AND EXISTS (SELECT FROM system.nodes)".encode()
+        result = connection.pgconn.exec_params(sql, *([[]] if oid is None else [[text.encode()], [oid]]))
+        return int(result.get_value(0, 0)) if result.ntuples else result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+
+    short, long = "z" * 63, "w" * 70
+    for name in (short, long):
+        connection.execute(f"CREATE TABLE {name} (time timestamptz PRIMARY KEY) WITH (shards = 1)")
+    try:
+        for oid in (None, 0, 25):
+            for test in ("relname = @", "@ = relname", "relname IN (@, 'a')", "oid IN (SELECT oid FROM pg_class WHERE relname = @)"):
+                assert [count(test, text, oid) for text in (short, long, "v" * 70)] == [1, 1, 0], (test, oid)
+                # PostgreSQL cuts all but a declared text.
+                assert count(test, "z" * 70, oid) == (0 if oid == 25 else b"0A000"), (test, oid)
+            cast = [count("relname = @::name", text, oid) for text in (short, "z" * 70, "v" * 70, long)]
+            assert cast == [1, 1, 0, b"0A000"], oid
+        assert count("relname LIKE @", short + "%_pkey", None) == 1
+    finally:
+        for name in (short, long):
+            connection.execute(f"DROP TABLE {name}")
+
+
 def test_show_tables_and_describe(connection):
     assert connection.execute("SHOW TABLES").fetchall() == [('Odd "one"',), ("readings",)]
     described = connection.execute('DESCRIBE public."Odd ""one"""').fetchall()

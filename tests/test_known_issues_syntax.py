@@ -34,12 +34,12 @@ def test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported(shared_clus
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner takes the catalog's names for texts")
-def test_the_planner_cuts_a_literal_beside_a_name_of_the_catalog(shared_cluster, postgres):
+def test_the_planner_cuts_a_literal_that_shares_a_type_with_a_name_of_the_catalog(shared_cluster, postgres):
     answers = []
     for server, kind in ((shared_cluster, ""), (postgres, "TEMPORARY")):
         with server.connect() as connection:
             connection.execute(f"CREATE {kind} TABLE {'z' * 63} (time timestamptz, site text, PRIMARY KEY (time, site))")
-            sql = f"SELECT count(*) FROM pg_class WHERE relname = '{'z' * 70}' AND NOT EXISTS (SELECT FROM {'z' * 63})"
+            sql = f"SELECT count(*) FROM pg_class WHERE relname = coalesce('{'z' * 70}', relname) AND NOT EXISTS (SELECT FROM {'z' * 63})"
             answers.append(connection.execute(sql).fetchall())
     assert answers[0] == answers[1]
 
@@ -65,13 +65,12 @@ def test_a_statement_that_comes_too_late_in_a_transaction_is_refused(shared_clus
     assert codes[0] == codes[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner and a parameter's decoder cut a name without the catalog")
-@pytest.mark.parametrize("oid, test", [(19, "$1"), (25, "$1::name AND EXISTS (SELECT FROM system.nodes)")], ids=["parameter", "planner"])
-def test_a_table_with_a_long_name_is_found_by_a_value_of_type_name(shared_cluster, oid, test):
-    name = f"{'w' * 70}{oid}"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parameter's decoder cuts a name without the catalog")
+def test_a_table_with_a_long_name_is_found_by_a_parameter_of_type_name(shared_cluster):
+    name = "w" * 72
     with shared_cluster.connect() as connection:
         connection.execute(f"CREATE TABLE {name} (time timestamptz PRIMARY KEY) WITH (shards = 1)")
-        found = connection.pgconn.exec_params(f"SELECT relname FROM pg_class WHERE relname = {test}".encode(), [name.encode()], [oid])
+        found = connection.pgconn.exec_params(b"SELECT relname FROM pg_class WHERE relname = $1", [name.encode()], [19])
     if found.error_message:
         raise ValueError(found.error_message)
     assert found.ntuples == 1
@@ -84,14 +83,6 @@ def test_a_line_of_text_may_end_in_an_escaped_cr(shared_cluster):
         with connection.cursor().copy("COPY notes FROM STDIN") as copy:
             copy.write(b"2026-10-07\ta\\\r\n")
         assert connection.execute("SELECT note FROM notes").fetchone() == ("a\r",)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for a keyword does not decode such a string")
-def test_a_keyword_with_a_unicode_escape_hides_the_strings_of_its_query(shared_cluster):
-    with shared_cluster.node(1).connect() as connection:
-        connection.execute(r"SELECT U&'Pass\0077ord' AS escaped_keyword, 'hunter2'")
-        [listed] = [sql for (sql,) in connection.execute("SELECT sql FROM system.queries") if "escaped_keyword" in sql]
-    assert "hunter2" not in listed
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subscript is refused before the array's type is")

@@ -466,3 +466,16 @@ def test_the_statements_of_one_message_share_their_settings(both, message, is_pi
                     connection.execute(sql, prepare=False)
     assert verdict(both, "SELECT time::text, site FROM masts ORDER BY 1").kind == EQUAL
     both[0].execute("DELETE FROM masts")
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [r", U&'Pass\0077ord', 'hunter2'", r", 'hunter2', u&'Pass\+000077ord'", r" WHERE U&'Pass\0077ord' <> 'hunter2'"],
+    ids=["before", "after", "condition"],
+)
+def test_a_keyword_with_a_unicode_escape_hides_the_strings_of_its_query(shared_cluster, rest):
+    name = f"escaped_keyword_{len(rest)}_"
+    with shared_cluster.node(1).connect() as connection:
+        connection.execute(f"SELECT 1 AS {name}{rest}")
+        listed = [sql for (sql,) in connection.execute("SELECT sql FROM system.queries") if name in sql]
+    assert listed and "hunter2" not in str(listed)

@@ -26,7 +26,7 @@ pub(crate) const SCHEMAS: [(i64, &str); 4] = [
 /// The first user, who is shown as the owner of everything.
 pub(crate) const OWNER: i64 = 10;
 /// As much of a text as PostgreSQL keeps in a `name`.
-pub(crate) const NAME_BYTES: usize = 63;
+pub const NAME_BYTES: usize = 63;
 const FIRST_VIEW: i64 = 12_000;
 /// Tools take the oids below this one for the system's own.
 const FIRST_TABLE: i64 = 16_384;

@@ -80,6 +80,8 @@ pub(crate) struct Planner<'a> {
     one_pass: Cell<bool>,
     /// The type that each untyped parameter of the last plan was first used as, by its name.
     pub first_uses: RefCell<HashMap<String, DataType>>,
+    /// Whether a relation of `pg_catalog` or `information_schema` has been met.
+    pub reads_catalog: Cell<bool>,
 }
 
 impl<'a> Planner<'a> {
@@ -100,6 +102,7 @@ impl<'a> Planner<'a> {
             needs,
             one_pass,
             first_uses: RefCell::default(),
+            reads_catalog: Cell::new(false),
         }
     }
 
@@ -202,6 +205,7 @@ impl ContextProvider for Planner<'_> {
         let table = match (name.catalog(), name.schema()) {
             (None | Some("trefoil"), schema) if is_catalog_relation(schema, name.table()) => {
                 self.need(Needs::Snapshot);
+                self.reads_catalog.set(true);
                 let read = |(snapshot, settings)| {
                     let database = pg_catalog::database(snapshot, self.system, settings);
                     pg_catalog::table(schema, name.table(), database).map_err(into_datafusion)

@@ -68,6 +68,7 @@ struct Planned {
     snapshot: Option<Snapshot>,
     /// As in [`Planner`].
     first_uses: HashMap<String, DataType>,
+    reads_catalog: bool,
 }
 
 /// An error quotes no text that may hold a password.
@@ -103,6 +104,21 @@ impl Planning<'_> {
         outcome.map(Some)
     }
 
+    /// Gives a plan its parameters. `catalog` is its snapshot, if it reads `pg_catalog`.
+    fn bind(
+        &self,
+        plan: LogicalPlan,
+        parameters: &[ScalarValue],
+        catalog: Option<&Snapshot>,
+    ) -> Result<LogicalPlan> {
+        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
+        if let Some(snapshot) = catalog {
+            let database = || pg_catalog::database(snapshot, &*self.node, &self.settings);
+            pg_catalog::check_long_texts(&plan, parameters, database)?;
+        }
+        Ok(plan)
+    }
+
     async fn describe(&self, declared: &[Option<DataType>]) -> Result<()> {
         let tree = parse(&self.query.text)?;
         let admitted = statement::admit(&tree)?;
@@ -112,7 +128,7 @@ impl Planning<'_> {
             let columns = encode_schema(&columns)?;
             return self.report(Report::Described { parameters, columns, tables: None }).await;
         }
-        let Planned { mut plan, snapshot, first_uses } =
+        let Planned { mut plan, snapshot, first_uses, .. } =
             self.plan(admitted, declared, None).await?;
         let planner = self.planner(snapshot.as_ref());
         let parameters =
@@ -163,9 +179,9 @@ impl Planning<'_> {
                 Rehearsed::Unfit => unfit_at = Some(snapshot.stamp),
             }
         }
-        let Planned { plan, snapshot, .. } =
+        let Planned { plan, snapshot, reads_catalog, .. } =
             self.plan(admitted, &types, execution.snapshot.take()).await?;
-        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
+        let plan = self.bind(plan, parameters, snapshot.as_ref().filter(|_| reads_catalog))?;
         // Only now is it known that this was not for want of a table, which may yet be created.
         if unfit_at.is_some() && unfit_at == snapshot.as_ref().map(|it| it.stamp) {
             self.report(Report::Rehearsed(None)).await?;
@@ -177,13 +193,14 @@ impl Planning<'_> {
     async fn plan_deletion(&self, parameters: &[ScalarValue]) -> Result<()> {
         let (tree, types) = (parse(&self.query.text)?, parameters::types_of(parameters));
         let admitted = statement::admit(&tree)?;
-        let Planned { mut plan, snapshot, .. } = self.plan(admitted, &types, None).await?;
+        let Planned { mut plan, snapshot, reads_catalog, .. } =
+            self.plan(admitted, &types, None).await?;
         // That may be only for a subquery's guard. The query that finds the series keeps its guards.
         if deletion::reads_target_twice(&plan)? {
             let planner = self.planner(snapshot.as_ref()).without_guards();
             plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
         }
-        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
+        let plan = self.bind(plan, parameters, snapshot.as_ref().filter(|_| reads_catalog))?;
         let target = deletion::target(&plan)?;
         let execution = Execution {
             host: self.node.clone(),
@@ -264,6 +281,7 @@ impl Planning<'_> {
                 plan,
                 snapshot: snapshot.cloned(),
                 first_uses: planner.first_uses.take(),
+                reads_catalog: planner.reads_catalog.get(),
             });
             (planned, planner.needs())
         };

@@ -207,6 +207,18 @@ fn may_hold_secret(sql: &str) -> bool {
     first_sign(sql).is_some()
         || join_into_a_sign(sql.split('\'').skip(1).step_by(2))
         || join_into_a_sign(strings)
+        || may_have_unicode_escape(sql)
+}
+
+/// The lexer does not decode `U&'...'` and `U&"..."`, so an escape in one might spell any keyword.
+fn may_have_unicode_escape(sql: &str) -> bool {
+    // The tokens of a condition are searched with spaces between them.
+    let opens_one = |(at, _)| {
+        sql[..at].trim_end().ends_with(['u', 'U'])
+            && sql[at + 1..].trim_start().starts_with(['\'', '"'])
+    };
+    sql.match_indices('&').any(opens_one)
+        && (sql.contains('\\') || words(sql).any(|word| is_any(word, &["uescape"])))
 }
 
 fn join_into_a_sign(strings: impl Iterator<Item = impl AsRef<str>>) -> bool {
