@@ -48,11 +48,17 @@ struct Write {
     sent: Instant,
     acknowledged: Option<Instant>,
     is_refused: bool,
+    /// The cells in which a forced recovery may have given it up, with that recovery's stamp.
+    given_up: BTreeMap<Cell, Stamp>,
 }
 
 impl Write {
     fn precedes(&self, moment: Instant) -> bool {
         self.acknowledged.is_some_and(|acknowledged| acknowledged < moment)
+    }
+
+    fn belongs_in(&self, cell: Cell, stamp: Stamp) -> bool {
+        self.cells.contains(&cell) && self.given_up.get(&cell).is_none_or(|&since| stamp <= since)
     }
 }
 
@@ -66,6 +72,8 @@ struct History {
     disaster: (i64, Duration),
     /// When those were acknowledged. They are set aside like the ones before them.
     late: Vec<(i64, Instant)>,
+    /// The last forced recovery before the disaster, and the writes that had been read in each cell by then.
+    read_before: (Stamp, BTreeSet<(i64, Cell)>),
     tally: Tally,
 }
 
@@ -87,7 +95,8 @@ impl Checker {
     pub fn sent(&self, cells: Vec<Cell>) -> i64 {
         let writes = &mut self.0.lock().writes;
         tracing::debug!("write {} goes to {cells:?}", writes.len());
-        writes.push(Write { cells, sent: Instant::now(), acknowledged: None, is_refused: false });
+        let (sent, given_up) = (Instant::now(), BTreeMap::new());
+        writes.push(Write { cells, sent, acknowledged: None, is_refused: false, given_up });
         writes.len() as i64 - 1
     }
 
@@ -134,7 +143,7 @@ impl Checker {
         for (number, write) in (0..).zip(&history.writes) {
             let is_owed = began.is_some_and(|began| write.precedes(began));
             assert!(
-                !is_owed || !write.cells.contains(&cell) || content.receipts.contains(&number),
+                !is_owed || !write.belongs_in(cell, stamp) || content.receipts.contains(&number),
                 "a read missed a saved write: {number} in {cell:?} at {stamp}, on node {node}"
             );
         }
@@ -206,6 +215,32 @@ impl Checker {
         late.clear();
     }
 
+    /// Remembers what had been read when a disaster struck, and the stamp of the last forced recovery before it.
+    pub fn note_reads(&self, past: &Past, recovered: Stamp) {
+        let read = past
+            .answers
+            .iter()
+            .flat_map(|answer| answer.content.receipts.iter().map(|&number| (number, answer.cell)));
+        self.0.lock().read_before = (recovered, read.collect());
+    }
+
+    /// Takes note of the stamp of the latest forced recovery.
+    ///
+    /// A statement is acknowledged with its slowest partition, however long ago the others saved their rows. If
+    /// those were read before the disaster, and it was acknowledged before the recovery, they are as old as any
+    /// that the recovery may give up.
+    pub fn note_recovery(&self, recovered: Stamp) {
+        let History { writes, read_before: (before, read), .. } = &mut *self.0.lock();
+        if recovered > *before {
+            for (number, cell) in std::mem::take(read) {
+                let write = &mut writes[number as usize];
+                if write.acknowledged.is_some() && write.cells.len() > 1 {
+                    write.given_up.insert(cell, recovered);
+                }
+            }
+        }
+    }
+
     /// Holds the cluster to what was set aside after all.
     pub fn take_up(&self, past: Past) {
         let History { writes, answers, late, .. } = &mut *self.0.lock();
@@ -214,6 +249,7 @@ impl Checker {
         }
         for (write, earlier) in writes.iter_mut().zip(past.acknowledged) {
             write.acknowledged = write.acknowledged.or(earlier);
+            write.given_up.clear();
         }
         answers.extend(past.answers);
     }
@@ -243,4 +279,69 @@ fn appeared((stamp, before): (Stamp, &Content), answer: &Answer, writes: &[Write
     };
     assert!(is_right, "a correction was undone: by {:?} in {}", content.register, place());
     new
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUICK: Cell = Cell::Partition((0, 0));
+    const SLOW: Cell = Cell::Partition((0, 1));
+    const RECOVERY: Stamp = Stamp(10);
+    const AFTERWARDS: Stamp = Stamp(11);
+
+    fn read(checker: &Checker, cell: Cell, stamp: Stamp, receipts: &[i64]) {
+        let began = Some(Instant::now() + Duration::from_secs(1));
+        let content = Content { receipts: receipts.iter().copied().collect(), register: None };
+        checker.answered(Answer { cell, stamp, began, node: NodeId(1), content });
+    }
+
+    /// Write 0 has been read in [`QUICK`] alone, and is still under way long after a disaster.
+    fn half_saved() -> Checker {
+        let checker = Checker::default();
+        checker.sent(vec![QUICK, SLOW]);
+        read(&checker, QUICK, Stamp(1), &[0]);
+        checker.note_reads(&checker.set_aside(1), Stamp::default());
+        checker
+    }
+
+    fn acknowledged_before(recovery: Stamp) -> Checker {
+        let checker = half_saved();
+        checker.ended(0, Ok(()));
+        checker.note_recovery(recovery);
+        checker
+    }
+
+    #[test]
+    fn a_recovery_may_give_up_the_part_of_a_slow_statement_that_was_saved_before_the_disaster() {
+        read(&acknowledged_before(RECOVERY), QUICK, AFTERWARDS, &[]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a read missed a saved write")]
+    fn the_other_parts_of_that_statement_are_still_owed() {
+        read(&acknowledged_before(RECOVERY), SLOW, AFTERWARDS, &[]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a read missed a saved write")]
+    fn that_part_is_owed_to_reads_from_before_the_recovery() {
+        read(&acknowledged_before(RECOVERY), QUICK, Stamp(9), &[]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a read missed a saved write")]
+    fn that_part_is_owed_if_no_recovery_is_forced() {
+        read(&acknowledged_before(Stamp::default()), QUICK, AFTERWARDS, &[]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a read missed a saved write")]
+    fn that_part_is_owed_if_the_statement_is_acknowledged_after_the_recovery() {
+        let checker = half_saved();
+        checker.note_recovery(RECOVERY);
+        checker.ended(0, Ok(()));
+        checker.note_recovery(RECOVERY);
+        read(&checker, QUICK, AFTERWARDS, &[]);
+    }
 }

@@ -182,9 +182,17 @@ impl Clients {
             let number = checker.sent(partitions.iter().map(|&at| Cell::Partition(at)).collect());
             let rows = rows(&entry.table, &partitions, number).expect("they fit the table");
             let rows = super::parts::gather(&entry.table, rows);
-            checker.ended(number, node.cluster.write(&snapshot, entry.id, rows).await)
+            let outcome = node.cluster.write(&snapshot, entry.id, rows).await;
+            self.look_for_a_recovery();
+            checker.ended(number, outcome)
         };
         self.on(self.0.any_machine().id, write).await
+    }
+
+    fn look_for_a_recovery(self) {
+        for node in self.0.machines.iter().filter_map(|machine| machine.node()) {
+            self.0.checker.note_recovery(node.cluster.catalog().recovered);
+        }
     }
 
     async fn create_another_table(self) -> Option<()> {
@@ -209,6 +217,7 @@ impl Clients {
                     node.cluster.cut().map(|cut| (cut.snapshot, Some(cut.asked)))?
                 }
             };
+            self.look_for_a_recovery();
             let answer = move |cell, node, content| Answer { cell, stamp, began, node, content };
             let tables = catalog.tables_at(stamp).filter_map(|entry| entry.table.name.parse().ok());
             let tables = Content { receipts: tables.collect(), register: None };

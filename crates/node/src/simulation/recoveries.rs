@@ -173,6 +173,7 @@ pub async fn tell(world: &'static World, clients: Clients, weather: Weather) {
         let first_write = world.checker.next_write();
         let history = world.checker.set_aside(first_write);
         world.checker.note_disaster(first_write);
+        world.checker.note_reads(&history, before.recovered);
 
         let (absent, owed) = story.disaster(round).await;
         story.recover(&absent).await;
