@@ -38,3 +38,10 @@ As before, the node must really have begun to remove it.
 **Review of that change.** An independent review traced the seed, with the node's system calls, and agrees that the check was wrong. Node 1 deleted the replica about half a second after the loss at most,
 and over seven seconds before the recovery. Three voters had it, and the operator named all three. It was by then the last copy, but no rule can keep every such copy, since the successors may as well be lost a moment after the removal.
 The new check went too far, though. It also excused a leaving replica that a recovery had overlooked, since the recovery then removes it too. It now excuses one only if its node began to remove it before any forced recovery.
+
+Seed 204640 was the simulation's own as well: "a read missed a saved write". Write 20 had rows in two partitions. In one, nodes 2 and 5 had saved it, and clients had read it there, 0.8 s before both nodes
+were lost. The third replica never had it. The other partition waited for an election, so the statement was acknowledged 2.09 s after the loss, and 3.1 s before the first partition was forced to carry on. The recovery gave up
+rows that only the named nodes held, as it may. The checker sets aside only the acknowledgements of the first two seconds, and a read that was still under way held the cluster to this one.
+That limit is unchanged. The checker now also excuses one partition's part of a statement, if it was read there before the disaster, the statement was acknowledged before any node knew of the recovery, and the read that lacks it has a
+stamp above the recovery's. Its tests show that each of these is needed, and that the statement's other parts are still owed. What the surviving disks held is demanded separately, as before.
+Tracing this seed did lead to [a bug](bug-write-succeeded-across-a-recovery.md).

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
 use trefoil_model::{
-    Attempt, EncodedRows, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result, Rows,
-    Stamp, TableId, TimeRange, WriteId, too_large_for_the_log,
+    Attempt, EncodedRows, Error, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result,
+    Rows, Stamp, TableId, TimeRange, WriteId, too_large_for_the_log,
 };
 use trefoil_resources::Share;
 
@@ -92,7 +92,15 @@ impl Writer {
             let _room = in_flight.acquire_many(write.rows.size().min(most) as u32).await;
             self.clone().save(write, attempt, abandoned).await
         };
-        futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE).collect().await
+        let saving = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
+        let outcomes: Vec<_> = saving.collect().await;
+        // While one partition kept the statement waiting, a recovery may have given up what another had saved.
+        let recovered = self.catalog.copy.get().recovered;
+        let still_saved = |(count, recovered_then)| match recovered_then == recovered {
+            true => Ok(count),
+            false => Err(Unconfirmed { maybe_done: true, error: saved_before_a_recovery() }),
+        };
+        outcomes.into_iter().map(|outcome| outcome.and_then(still_saved)).collect()
     }
 
     fn table(&self, table: TableId) -> Result<Arc<TableEntry>> {
@@ -148,13 +156,13 @@ impl Writer {
         }
     }
 
-    /// Returns the number of rows saved.
+    /// Returns the number of rows saved, and the stamp of the last forced recovery before that.
     async fn save(
         self: Arc<Self>,
         write: Write,
         attempt: Option<Attempt>,
         abandoned: &CancellationToken,
-    ) -> Result<usize, Unconfirmed> {
+    ) -> Result<(usize, Stamp), Unconfirmed> {
         let Write { partition, count, rows, may_be_repeats } = write;
         let (electorate, is_long) = (Electorate::from(&*partition), is_long(&rows));
         let own = self.ledger.lock().begin();
@@ -162,13 +170,14 @@ impl Writer {
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let save = Save { partition: partition.id, id, rows, may_be_repeats };
         let outcome = self.send(&electorate, &save, abandoned).await;
+        let recovered = self.catalog.copy.get().recovered;
         self.ledger.lock().settle(own);
         drop(save);
         if outcome.is_ok() && is_long {
             while let Ok(true) = self.leaders.ask(&electorate, &AwaitApplying(partition.id)).await {
             }
         }
-        outcome.map(|()| count)
+        outcome.map(|()| (count, recovered))
     }
 
     /// The writes of one large statement can fill a small node's log for a moment, and must not refuse one another.
@@ -212,6 +221,11 @@ impl Writer {
         self.ledger.lock().settle(id);
         outcome
     }
+}
+
+fn saved_before_a_recovery() -> Error {
+    ErrorKind::Unavailable
+        .error("a forced recovery may have given up rows that were saved before it")
 }
 
 /// Whether a write is confirmed only once its leader has applied it. Or else the writer's next query could give up
@@ -301,12 +315,12 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use tokio::runtime::Handle;
-    use trefoil_catalog::{Catalog, Phase};
+    use trefoil_catalog::{Catalog, Change, Phase};
     use trefoil_model::{Content, Deletion, MemberId, NodeId, PartitionId};
     use trefoil_query::Counted;
 
     use super::*;
-    use crate::catalog::copy::CatalogCopy;
+    use crate::catalog::copy::{CatalogCopy, Update};
     use crate::delete::LOGGED_AT_ONCE;
     use crate::net::call::Handlers;
     use crate::net::lane::ClusterId;
@@ -452,6 +466,27 @@ mod tests {
         let outcome = outcome_of_statement(outcomes.expect("a turn was kept"), 3, "saved");
         assert_eq!((outcome.unwrap_err().kind, *leader.calls.borrow()), (ErrorKind::DiskFull, 3));
         assert!(writer.ledger.lock().waiting.is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_statement_does_not_succeed_after_a_recovery_that_may_have_given_up_some_of_its_rows()
+    {
+        for (saved_before, expected) in [(0, None), (1, Some(ErrorKind::OutcomeUnknown))] {
+            let (leader, writer) = Leader::with_writer(Ok(()));
+            leader.replies.add_permits(saved_before);
+            let recover = async {
+                // One write is sent at a time, so those before this one are confirmed.
+                leader.has_had(saved_before + 1).await;
+                let changes = vec![(Stamp(1), Change::Recover)];
+                writer.catalog.copy.accept(Update::Changes { after: 0, base: None, changes });
+                leader.replies.add_permits(2);
+            };
+            let waiting = CancellationToken::new();
+            let saving = writer.save_all(some_writes(2), 1, None, &waiting);
+            let (outcomes, ()) = tokio::join!(saving, recover);
+            let outcome = outcome_of_statement(outcomes, 2, "saved");
+            assert_eq!(outcome.err().map(|error| error.kind), expected);
+        }
     }
 
     #[test]
