@@ -38,4 +38,7 @@ A query of over 4 KiB is now searched up to three times. A string that stands on
 **Review.** An independent review of that change sent 11 queries with dollar quotes, escapes, continued strings and malformed ends. None harmed the node. A keyword with a Unicode escape, as in `U&'Pass\0077ord'`, was still missed.
 
 **The fourth fix.** A text with a `U&` string or name, and a backslash or `UESCAPE`, is now taken to have the keyword (`test_a_keyword_with_a_unicode_escape_hides_the_strings_of_its_query`).
-So a harmless query of that kind is also listed without its strings, and its errors quote nothing. Nobody else has reviewed this.
+So a harmless query of that kind is also listed without its strings, and its errors quote nothing.
+
+**Review.** An independent review of the fourth fix sent 14 queries, with `U&` strings and names, `UESCAPE`, continued strings, `E'...'` escapes and malformed ends. No string beside a keyword was listed or quoted in an error.
+As with the plain keyword, the string of another condition in `WHERE` is still shown. A query with a backslash and no `U&` keeps its strings.

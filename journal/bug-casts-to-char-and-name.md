@@ -35,7 +35,7 @@ An independent review of the earlier fixes made this one, and held 40 expression
 
 **A fifth fix.** The planner takes the catalog's names for texts, so it did not cut a literal beside one, and its cast to `name` hid the tables with long names. A plan that reads the catalog is now checked once it has its parameters.
 It gets `0A000` if a column is compared with a constant of over 63 bytes that is no name but whose cut is one, or if a constant that is such a long name is cast to `name`. The check does not know which column it is, and takes `'...'::text` for a literal, so it refuses a little more than it must.
-The test is `test_the_planner_refuses_a_long_text_only_where_it_would_miss_a_name`. Nobody else has reviewed it.
+The test is `test_the_planner_refuses_a_long_text_only_where_it_would_miss_a_name`.
 
 **Still open.** That check sees only constants in plain comparisons and casts, and not a text in `coalesce` or the like (`test_the_planner_cuts_a_literal_that_shares_a_type_with_a_name_of_the_catalog`), nor one that is computed.
 A parameter that is declared as `name` is cut by its decoder, which has no catalog, and a worker cannot tell it from a name of 63 bytes. No fix was built for it (`test_a_table_with_a_long_name_is_found_by_a_parameter_of_type_name`), nor for the next.
@@ -44,3 +44,6 @@ A parameter that is declared as `varchar` reaches the evaluator as a `text` does
 **Review.** An independent review of the fourth fix gave tables, columns and layouts names of 58 to 255 bytes, in ASCII and beyond, and users names of up to 63. It looked them up through psql, SQLAlchemy, asyncpg, ADBC and JDBC, and with 17 queries
 that had literals and four kinds of parameter. The tools found all of them. As before the fix, a parameter that is declared as `name`, or a cast in a query that is left to the planner, does not find a table with a longer name than 63 bytes.
 The fifth fix refuses that cast, and the parameter is still open.
+
+**Review.** An independent review of the fifth fix sent 19 statements with long names and texts, as literals, parameters and arrays, also empty and null ones. The new check refused no ordinary one. It refused only one that was made for it,
+which joins the catalog to a table and compares that table's own column with a long text whose first 63 bytes are a table's name. That is the excess that is described above.

@@ -45,3 +45,7 @@ rows that only the named nodes held, as it may. The checker sets aside only the 
 That limit is unchanged. The checker now also excuses one partition's part of a statement, if it was read there before the disaster, the statement was acknowledged before any node knew of the recovery, and the read that lacks it has a
 stamp above the recovery's. Its tests show that each of these is needed, and that the statement's other parts are still owed. What the surviving disks held is demanded separately, as before.
 Tracing this seed did lead to [a bug](bug-write-succeeded-across-a-recovery.md).
+
+**Review.** An independent review ran seed 204640 on the old check, and agrees that the check was wrong. Only nodes 2 and 5 ever answered with that part of write 20, both were named as lost, and the acknowledgement
+came before any group was forced. Seven other writes went with it, and were already excused. The new check and its tests were read, not run. It does not excuse rows that a surviving disk had applied, since
+`take_stock` demands those without regard to acknowledgements. All that it excuses was in any case set aside once the recovery had ended, so it changes only how the reads before that moment are judged.

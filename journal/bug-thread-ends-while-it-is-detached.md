@@ -9,3 +9,6 @@ detached their threads just as they ended. That is the likely one here. A node a
 **The fix.** The thread of a template waits until it has been detached (`spawn_detached` in `query/src/bulk.rs`). An engine's runtimes are dropped on such a thread, which joins theirs. It cost one wake-up for each new template.
 
 **The test.** `no_thread_ends_while_it_is_being_detached` in `crates/query/tests/engine/threads.rs` preloads a library that widens that moment to 50 ms.
+
+**Review.** An independent review read this fix, and ran nothing. The handle is dropped before the sender that the thread waits for, so the thread cannot end first. If no thread can be started, a runtime is leaked, and not dropped
+inside a task. The other threads with large stacks belong to the runtimes of a node or a worker. It found no fault.
