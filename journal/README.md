@@ -270,6 +270,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A wait for a stamp was sometimes counted as planning](bug-wait-for-a-stamp-counted-as-planning.md)
 - [What connections kept was in no share, and a stalled one kept others out](bug-what-connections-keep.md)
 - [A write is sent again after its statement was cancelled](bug-write-is-sent-again-after-a-cancel.md)
+- [A write could succeed after a recovery had given up some of its rows](bug-write-succeeded-across-a-recovery.md)
 - [An acknowledged upload landed in another table](bug-write-to-a-renamed-table.md)
 - [An acknowledged write destroyed its partition, or ended its nodes](bug-writes-larger-than-they-were-sent.md)
 - [A write read a value otherwise than a query](bug-writes-read-values-otherwise.md)
