@@ -126,6 +126,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Guesses could be told from the right password by their delay, and were not counted](bug-guesses-told-by-their-delay.md)
 - [A stranger could test guesses at a password without any limit](bug-guessing-without-a-limit.md)
 - [A leader that answered pings and nothing else stalled everyone](bug-half-dead-leader.md)
+- [Quick hand-overs push stamps ahead of the clock](bug-hand-overs-push-stamps-ahead.md)
 - [Two tests failed on a busy host, because the harness did not wait](bug-harness-did-not-wait.md)
 - [Noting the rows that were sent took gigabytes](bug-hashing-copied-shared-texts.md)
 - [A held cursor outlived a rollback](bug-held-cursor-outlived-a-rollback.md)

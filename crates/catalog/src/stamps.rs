@@ -82,4 +82,18 @@ mod tests {
             assert_eq!(issuer.renewal(time, ceiling), None);
         }
     }
+
+    /// A known issue: each leader adds its room, however short its term was.
+    #[test]
+    #[should_panic(expected = "over 2 s ahead")]
+    fn stamps_stay_within_two_seconds_of_the_clock_however_often_the_leader_changes() {
+        let (mut time, mut ceiling) = (Stamp(0), Stamp(0));
+        for _ in 0..33 {
+            let mut issuer = StampIssuer::above(ceiling);
+            ceiling = issuer.renewal(time, ceiling).unwrap();
+            let stamp = issuer.issue(1, time, ceiling).unwrap();
+            assert!(stamp <= time.plus(Duration::from_secs(2)), "over 2 s ahead");
+            time = time.plus(Duration::from_millis(64));
+        }
+    }
 }
