@@ -132,6 +132,6 @@ After that, 1,701 new seeds of the plain storms, 1,701 of the operator's and 1,7
 
 ## A long run on 9cf3e85
 
-From seed 200,000, these ran 6,500 seeds each: the plain storms and the recoveries. The operator's storms and the errors that pass ran 6,250 each. The aim of 10,000 was not reached. Three seeds failed.
+From seed 200,000, these ran 6,500 seeds each: the plain storms and the recoveries. The operator's storms and the errors that pass ran 6,000 each. The aim of 10,000 was not reached. Three seeds failed.
 Seed 201110 of the operator's was [a bug](bug-safe-while-a-join-was-on-its-way.md). Seeds 202002 and 204640 of the recoveries were [errors of their checks](bug-restore-loses-rows-that-copies-hold.md), and tracing the second
 led to [another bug](bug-write-succeeded-across-a-recovery.md).
