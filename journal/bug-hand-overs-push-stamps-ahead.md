@@ -2,9 +2,11 @@
 
 **How it showed.** In a check of the promises, on four nodes that were drained in turn on a badly overloaded host, the catalog's lead changed hands 33 times in 2.1 s. Stamps got 2.2 s ahead of
 elapsed time, where 2 s are allowed after an election, and fell back within 4 s. Nothing was lost, and no answer was wrong.
+The check then reproduced it at will on five nodes. It hung all logs' fsyncs for up to a second, and froze the catalog's leader for 0.7 s just afterwards. That gave 43 to 66 leaders in about 2 s, and put stamps
+3.8 s ahead, or 8.8 s after four rounds. On 860ddf4 they got 5.2 s ahead, so no fix caused it.
 
-**The cause.** A new leader starts above the last ceiling, and gives itself 0.1 s of room beyond it. If terms are shorter than that, the rooms add up. Why the lead went back and forth was not traced.
-A leader whose disk has stalled hands over at once, and all the disks were stalling.
+**The cause.** A new leader starts above the last ceiling, and gives itself 0.1 s of room beyond it. If terms are shorter than that, the rooms add up. From reading, the lead goes round in a circle because
+a leader whose disk has stalled hands over at once, and a new leader takes its followers for sound until they have answered a heartbeat.
 
-**Still open.** No fix was tried. Less room would make a new leader renew its ceiling more often, with an fsync each time, just when clients are waiting.
+**Still open.** No fix was tried, since there was no time left to check a change to hand-overs. `heir` could pass over a follower that has not yet told its condition. Less room would make a new leader renew its ceiling more often, with an fsync each time, just when clients are waiting.
 `stamps_stay_within_two_seconds_of_the_clock_however_often_the_leader_changes` is expected to fail.
