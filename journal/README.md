@@ -107,6 +107,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Any local account could read a node's data folder](bug-data-folder-open-to-all.md)
 - [Decimals stopped rounding as a `numeric`](bug-decimals-lose-their-rounding.md)
 - [A DELETE that spanned a recovery ruined its partition](bug-delete-spans-a-recovery.md)
+- [The demo's second question could go to the wrong layout](bug-demo-met-a-tie.md)
 - [A disk that went back with its mark, and two bad disks, lost saved rows in silence](bug-disk-goes-back-with-its-mark.md)
 - [DISTINCT was dropped above a grouped join](bug-distinct-dropped.md)
 - [After a recovery on a drained node, no new window could be opened](bug-drained-survivor-opens-no-window.md)

@@ -112,11 +112,12 @@ impl Demo {
             "  AND time <= now() - interval '59 seconds'",
             "GROUP BY region ORDER BY region",
         ];
+        // Over a few minutes, `by_time` reads so few blocks more that the state of the merges can decide.
         let by_region = [
             "SELECT sensor, min(value) AS least, max(value) AS greatest",
             "FROM readings",
             &format!("WHERE region = '{region}' AND model = '{model}'"),
-            "  AND time > now() - interval '10 minutes'",
+            "  AND time > now() - interval '1 hour'",
             "GROUP BY sensor ORDER BY sensor",
         ];
         let by_sensor = [
@@ -127,7 +128,7 @@ impl Demo {
         ];
         [
             example("by_time", "Every sensor of the fleet, for one second a minute ago", &by_time),
-            example("by_region", "One model in one region, in the last ten minutes", &by_region),
+            example("by_region", "One model in one region, in the last hour", &by_region),
             example("by_sensor", "One sensor of the fleet, over all of its history", &by_sensor),
         ]
     }
