@@ -78,7 +78,7 @@ although a node that has yet to be admitted is documented not to serve HTTP. The
 
 ## What was not checked
 
-- Any commit after bb10f10. Checks of e6783ca, 18fcd35, 53d1606 and 9cf3e85 follow below.
+- Any commit after bb10f10. Checks of e6783ca, 18fcd35, 53d1606, 9cf3e85 and 2128ddf follow below.
 - Many faults. There were about 190 in all, where the check of 860ddf4 had 367.
 - Backups, upgrades, TLS, zones, and the limits on memory and access, under faults. Most of their promises were checked only by the cases of their former bugs.
 - Real power cuts and separate machines. In the record `kill -9` leaves the page cache, so it tests no fsync.
@@ -294,4 +294,53 @@ The README's known issues say which of these are still open.
 - Any commit after 9cf3e85.
 - The direct tests of the earlier checks were not repeated. Promises outside the record were checked only by the cases of their former bugs.
 - The faults of the known issues that lose rows, beyond the record's forms of them. After two bad disks the cluster refused, so not all of its rows could be read back.
+- Stalls on a quiet machine, real power cuts, separate machines, zones and large tables.
+
+## A sixth check, of 2128ddf
+
+Someone else again, who wrote none of the code, checked in the same way, with new seeds. **In 92 runs, with 2,005 faults, 934,097 saved writes and 866,219 checked answers,
+no saved write was found lost, no answer was wrong, and no node died.** Most of those faults were quick kills and cuts, and only 141 were in the record.
+Nine runs failed: one by a known issue, and the others by findings 1 to 3.
+
+The machine's load was between 170 and 805. It was over 500 for four minutes, because the checker had by mistake left the runs of an earlier commit going beside these.
+About 230 tasks were then waiting for the disk. The seven runs that failed in those minutes were each made once more with the same arguments, at a load of about 200 to 300, and passed. Both are counted.
+
+| test | faults | nodes | runs | number | writes saved | answers | failed seeds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the record | the mix | 3, 5, 7 | 7 | 89 | 25,270 | 52,051 | 4010 and 4011, by finding 2 |
+| the record | restores, forced recoveries, new addresses, damage, a wrong clock | 3, 5 | 4 | 18 | 5,648 | 12,760 | 4015, by finding 2; 4012, by finding 3 |
+| the record | old and emptied disks, crashes of all, several faults at once | 3, 5 | 2 | 25 | 9,396 | 18,363 | |
+| the record | each of the nine faults behind bugs of 860ddf4 | 3, 4, 5 | 9 | 9 | 7,038 | 17,248 | 4027, by finding 1; 4031, by the survivors' reboot, a known issue |
+| the fault test | `--all-faults`, twice with `--changes` | 3, 5, 7 | 5 | 197 | 254,726 | 242,831 | |
+| the fault test | `restore,recover,readdress` | 3, 4 | 6 | 32 | 43,772 | 42,096 | 4004, 4013 and 4014, by finding 2 |
+| the fault test | kills, cuts, reboots and lost replies | 3, 5, 7 | 43 | 1,286 | 588,247 | 480,870 | |
+| power cuts | at a random call on a file, dropping what was not synced | 3 | 16 | 349 | not counted | not counted | |
+
+The seeds were 4000 to 4032, 4100 to 4147, and 4200 to 4203. The checker caught all 29 lies that were planted in two records, and had no place for three others.
+
+Of the 172 cases of former bugs, 169 held at once. Two timed out in their set-up in those four minutes, and held when they were run again. The other is the power cut long after a node was lost, a known issue.
+The 27 direct tests of the fourth check were repeated, and all met their assertions. As then, the harness marked that of P67 as failed, since the log's library panics at a failed fsync.
+
+### What it found
+
+1. **Stamps got 2.2 s ahead of the time** (P42), while the catalog's lead changed hands 33 times in 2.1 s. A direct test then brought that about at will. On five nodes, all logs' fsyncs hung for 0.6 or 1 s,
+   and the catalog's leader was frozen for 0.7 s just after. Each time 43 to 66 leaders followed, and stamps were 3.8 s ahead after the first time and 8.8 s after the fourth. 860ddf4 reached 5.2 s.
+   From reading, a new leader takes its followers for prompt until their first reply to a heartbeat, so nodes whose disks have all stalled hand the lead on in a circle. It is [a known issue now](bug-hand-overs-push-stamps-ahead.md).
+2. **Six clusters missed the limits for recovering** (P47) at a load of 700 to 800. Three were not ready 150 s after a fault, and three opened no window in time after a recovery. The latter three were whole by the end of their runs.
+   All six failed in the same minutes, and this is put down to the host's disk.
+3. **The checker was wrong once** (P75). It expected two reads at a pin to be refused after `recover --lost 3,5`. But node 5 was still drained, since its `UNDRAIN` had failed with `57P03`. So no group had lost its majority, and no epoch began.
+4. **Stalls** (P54) prove little at such a load. The record timed 43 losses of a node, and one stalled the others for over 2 s: 5.9 s, at a load of 431. The fault test timed 577, and 44 did, for up to 110 s.
+   Of those, 39 were in the runs' first five minutes, as the load rose to its peak. Four more were for 2.5 to 9.6 s at a load of about 420, and one for 2.2 s. Each of these five began within 3 s of the end of another fault.
+
+### Two earlier commits
+
+- **8353325** had 24 runs with 537 faults, at a load of 117 to 405, and none failed. Five had `restore,recover,readdress` in the fault test, and no query got the `72000` of the fifth check. Three losses of a node in the record
+  stalled the others for 2.2 to 2.6 s, at a load of about 400. In the fault test seven did, for up to 6 s, each within 2 s of another node's return.
+- **ab5c178** had seven runs with 136 faults, which passed. Eight more were killed unfinished, and prove nothing. One of those histories has rows that no recorded write had sent, from its last two seconds on, which fits writes that were under way at the kill and so were never recorded.
+  Only 45 cases of former bugs were run. At the peak of the load two failed in their set-up and one timed out, and those three held on 2128ddf.
+
+### What was not checked
+
+- The faults of the known issues that lose rows, beyond the record's forms of them. After two bad disks the cluster refused, so not all of its rows could be read back.
+- The record had no run without faults. It had each of the nine faults behind former bugs only once.
 - Stalls on a quiet machine, real power cuts, separate machines, zones and large tables.
