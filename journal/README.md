@@ -265,6 +265,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [A process could crash when a thread with a large stack ended while it was being detached](bug-thread-ends-while-it-is-detached.md)
 - [The rules of time zones were out of date](bug-time-zone-rules.md)
 - [A short query that expanded to over 1,000 scans got 54000](bug-too-many-scans.md)
+- [Two rare numbers are spelled otherwise than in PostgreSQL](bug-two-numbers-spelled-otherwise.md)
 - [Answers that nobody read added up](bug-unread-answers-added-up.md)
 - [An earlier disk was deleted because it could not be read](bug-unread-disk-was-deleted.md)
 - [Five forms of valid query failed with an error other than 0A000](bug-valid-queries-failed.md)
