@@ -1,0 +1,99 @@
+"""A data folder and a backup of each earlier format that is still read open with every row."""
+
+import re
+import tarfile
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import listing, trefoil
+from old_data import contents
+
+ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("*.tar.xz"))
+IN_BACKUP = list(contents.before_backup())
+IN_FOLDER = IN_BACKUP + list(contents.after_backup())
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name.partition(".")[0])
+def old(request, unstarted):
+    """The saved cluster, not yet started. Only its ports have changed."""
+    cluster = unstarted()
+    with tarfile.open(request.param) as tar:
+        tar.extractall(cluster.dir, filter="tar")
+    for node in cluster.nodes:
+        config = node.dir / "config.toml"
+        config.write_text(re.sub(r"\b99(\d\d)\b", lambda it: str(cluster.base_port + int(it[1])), config.read_text()))
+    assert listing(cluster.dir, "node-*/data/replicas/*/*.rollup")
+    return cluster
+
+
+def spelled(rows):
+    """NaN equals itself here, and -0 is not 0."""
+    return sorted(repr((row[0].isoformat(), *row[1:])) for row in rows)
+
+
+def assert_holds(cluster, steps):
+    tables = contents.rows_after(steps)
+    for table, rows in tables.items():
+        layouts, expected = {replica.layout for replica in cluster.replicas(table)}, spelled(rows)
+        assert len(layouts) == 3
+        for layout in layouts:
+            assert spelled(cluster.sql(f"SELECT * FROM {table}", layout=layout)) == expected, (table, layout)
+
+    # This one is answered from summaries and rollups.
+    values = [row[-1] for row in tables["readings"] if row[-1] is not None]
+    for layout in ["by_time", "by_region", "by_sensor"]:
+        totals = cluster.sql("SELECT count(value), min(value), max(value) FROM readings", layout=layout)
+        assert totals == [(len(values), min(values), max(values))]
+    cluster.verify()
+
+
+def assert_has_users(cluster):
+    for name, (password, _) in contents.USERS.items():
+        with pytest.raises(psycopg.OperationalError, match="password"):
+            cluster.connect(user=name, password="another")
+        cluster.connect(user=name, password=password).close()
+    with cluster.connect(user="dashboards", password="dashboards-secret") as reader:
+        assert reader.execute("SHOW statement_timeout").fetchall() == [("30s",)]
+        assert reader.execute("SELECT 1 FROM events LIMIT 1").fetchall() == [(1,)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            reader.execute("DELETE FROM events WHERE unit = 1")
+
+
+def test_a_folder_that_was_killed_opens_with_every_row_and_user(old):
+    old.start()
+    trefoil("status", "--wait", "--url", old.url)
+    assert_holds(old, IN_FOLDER)
+    assert_has_users(old)
+    assert old.value("SELECT max(incarnation) FROM system.nodes") == 0
+    old.sql("RESTORE TABLE dropped")
+
+
+def test_its_rows_can_be_corrected_merged_and_opened_again(old):
+    old.start()
+    trefoil("status", "--wait", "--url", old.url)
+    correction = contents.readings(range(0, 4 * 3600 + 60, 10), range(2), offset=5000)
+    with old.connect() as connection, connection.cursor().copy("COPY readings FROM STDIN") as copy:
+        for row in correction.rows:
+            copy.write_row(row)
+    old.sql("CHECKPOINT")
+    old.kill(old.nodes)
+    old.stop()
+    old.start()
+    trefoil("status", "--wait", "--url", old.url)
+    assert_holds(old, [*IN_FOLDER, correction])
+
+
+def test_an_opened_folder_has_a_file_that_stops_the_old_program(old):
+    old.start()
+    version = old.value("SELECT min(format) FROM system.nodes")
+    for node in old.nodes:
+        assert (node.data / "format").read_bytes()[4:12] == b"trefoil" + bytes([version])
+
+
+def test_a_backup_restores_with_every_row_and_user(old, cluster):
+    trefoil("restore", old.dir / "backup", "--url", cluster.url)
+    trefoil("status", "--wait", "--url", cluster.url)
+    assert_holds(cluster, IN_BACKUP)
+    assert_has_users(cluster)
