@@ -5,12 +5,12 @@ import zlib
 
 import pytest
 
-from harness import eventually, readings, trefoil, wait_until
+from harness import eventually, listing, readings, trefoil, wait_until
 from harness.readings import grid
 from test_corruption import assert_repaired, file_of, until_copied
 from test_verify import ROWS, load
 
-NEXT_VERSION = 15
+NEXT_VERSION = 17
 
 
 def set_version(file, at, version=NEXT_VERSION):
@@ -39,7 +39,7 @@ def test_a_file_of_another_version_stops_the_node_before_it_changes_anything(clu
     cluster.sql("CHECKPOINT")
     node.kill()
     # A rollup has a segment's format, and it takes far more rows to bring one about.
-    segment = max(node.data.glob("replicas/*/*.segment"))
+    segment = max(listing(node.data, "replicas/*/*.segment"))
     shutil.copy(segment, segment.with_name("99999999.rollup"))
 
     versions_at = {"identity": 11, "disk": 11, "catalog": 11, "log/*.raftlog": 60, "log/format": 7}

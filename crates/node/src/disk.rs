@@ -116,6 +116,20 @@ impl Disk {
         write().map_err(|error| Error::from(error).context(path.display()))
     }
 
+    /// The version in which a small file was saved, if it ever was.
+    pub fn version_of(&self, name: &str) -> Result<Option<u8>> {
+        Ok(self.read(name)?.map(|(version, _)| version))
+    }
+
+    fn read(&self, name: &str) -> Result<Option<(u8, Vec<u8>)>> {
+        let path = self.root.join(name);
+        match fs::read(&path) {
+            Ok(bytes) => body_of(&path, &bytes).map(Some),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(Error::from(error).context(path.display())),
+        }
+    }
+
     /// Removes a small file, durably.
     pub fn forget(&self, name: &str) -> Result<()> {
         match fs::remove_file(self.root.join(name)) {
@@ -126,22 +140,18 @@ impl Disk {
 
     /// Reads what [`save`](Self::save) wrote, if it ever did.
     pub fn load<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        let path = self.root.join(name);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            outcome => outcome.map_err(|error| Error::from(error).context(path.display()))?,
-        };
-        postcard::from_bytes(&body_of(&path, &bytes)?).map(Some).map_err(|_| {
-            let path = path.display();
+        let Some((version, body)) = self.read(name)? else { return Ok(None) };
+        format::decode(version, &body).map(Some).map_err(|_| {
             ErrorKind::UnknownFormat.error(format!(
-                "{path} is from another version of Trefoil; run the one that wrote it"
+                "{} is from another version of Trefoil; run the one that wrote it",
+                self.root.join(name).display()
             ))
         })
     }
 }
 
-/// A small file is a checksum of the rest, the header, and its body.
-fn body_of(path: &Path, bytes: &[u8]) -> Result<Vec<u8>> {
+/// A small file is a checksum of the rest, the header, and its body. This returns its version too.
+fn body_of(path: &Path, bytes: &[u8]) -> Result<(u8, Vec<u8>)> {
     let damaged = || ErrorKind::Corrupt.error(format!("{} is damaged", path.display()));
     let (checksum, content) = bytes.split_first_chunk().ok_or_else(damaged)?;
     check_version(path.display(), content)?;
@@ -149,7 +159,7 @@ fn body_of(path: &Path, bytes: &[u8]) -> Result<Vec<u8>> {
     let (&[.., version], body) =
         content.split_first_chunk::<HEADER_LEN>().filter(|_| is_intact).ok_or_else(damaged)?;
     match format::readable_version(content) {
-        Some(version) => Ok(recode(version, body)),
+        Some(version) => Ok((version, recode(version, body))),
         None => Err(unknown_version(path.display(), version)),
     }
 }

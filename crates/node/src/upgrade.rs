@@ -68,7 +68,13 @@ pub(crate) fn check_peer(theirs: RangeInclusive<u8>) -> Result<(), String> {
 
 /// Reads what an earlier process has prepared for. It must come before any peer is spoken to.
 pub(crate) fn recall(disk: &Disk) -> Result<()> {
-    PREPARED.fetch_max(disk.load(FILE)?.unwrap_or(0), SeqCst);
+    let prepared = disk.load(FILE)?;
+    // The log is about to get entries that an older program would take for damage. This file stops that
+    // program before it reads them.
+    if prepared.is_none() && disk.version_of("identity")? == Some(format::OLDEST) {
+        disk.save_as(format::VERSION, FILE, &format::VERSION)?;
+    }
+    PREPARED.fetch_max(prepared.unwrap_or(0), SeqCst);
     Ok(())
 }
 

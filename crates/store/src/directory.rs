@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trefoil_model::format::{HEADER_LEN, check_version, header, readable_version};
+use trefoil_model::format::{self, HEADER_LEN, check_version, header, readable_version};
 use trefoil_model::{Error, ErrorKind, Result};
 
 use crate::wire::{Cursor, put_compressed};
@@ -231,9 +231,10 @@ pub fn corrupt(path: &Path, fault: &str) -> Error {
     ErrorKind::Corrupt.error(format!("{} {fault}", path.display()))
 }
 
-pub fn check_header(path: &Path, bytes: &[u8]) -> Result<()> {
-    if readable_version(bytes).is_some() {
-        return Ok(());
+/// The version of a file that begins with `bytes`.
+pub fn check_header(path: &Path, bytes: &[u8]) -> Result<u8> {
+    if let Some(version) = readable_version(bytes) {
+        return Ok(version);
     }
     // Either way the file cannot be read. The node looks again before it replaces one.
     check_version(path.display(), bytes).map_err(|it| Error { kind: ErrorKind::Corrupt, ..it })?;
@@ -251,13 +252,13 @@ pub fn seal(value: &impl Serialize) -> Vec<u8> {
 /// Reads what [`seal`] made.
 pub fn unseal<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = fs::read(path).map_err(unreadable(path))?;
-    check_header(path, &bytes)?;
+    let version = check_header(path, &bytes)?;
     let decode = || {
         let (body, checksum) = bytes.split_last_chunk()?;
         (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then_some(())?;
         let mut scratch = Vec::new();
         let value = Cursor(body.get(HEADER_LEN..)?).compressed()?.expand(&mut scratch)?;
-        postcard::from_bytes(value.0).ok()
+        format::decode(version, value.0).ok()
     };
     decode().ok_or_else(|| corrupt(path, "fails its checksum"))
 }

@@ -37,6 +37,8 @@ const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(super) enum Command {
     /// Lets the leader issue stamps up to here.
     Ceiling(Stamp),
+    /// A change as format 12 logged it.
+    Change12(Stamp, #[serde(deserialize_with = "trefoil_model::format::as_12")] Change),
     Change(Stamp, Change),
 }
 
@@ -74,7 +76,7 @@ impl State {
                 Ok(None)
             }
             // The leader tried it first. If it fails after all, it does so on every voter.
-            Command::Change(stamp, change) => {
+            Command::Change(stamp, change) | Command::Change12(stamp, change) => {
                 self.ceiling = self.ceiling.max(stamp);
                 let applied = Arc::make_mut(&mut self.catalog).apply(stamp, &change);
                 Ok(applied.ok().map(|()| (stamp, change)))

@@ -247,7 +247,7 @@ fn read_index(path: &Path, extent: Extent) -> Result<Index> {
     }
     let mut header = [0; HEADER_LEN];
     file.read_exact_at(&mut header, 0).map_err(unreadable(path))?;
-    check_header(path, &header)?;
-    postcard::from_bytes(&extent.read(&file, path)?)
+    let version = check_header(path, &header)?;
+    trefoil_model::format::decode(version, &extent.read(&file, path)?)
         .map_err(|_| corrupt(path, "has an index that does not decode"))
 }

@@ -4,25 +4,33 @@
 //! the *active* one, which the catalog names for the whole cluster. So a new program behaves like the old
 //! until every node runs it and an operator finishes the upgrade. Code that writes something new, to a file
 //! or to a peer, asks [`active`] first. Code that reads a file goes by the version in its header.
+//! Files of version 12 are [read](decode) too, but that version is neither written nor spoken.
 //!
-//! A file of an unknown version must be told from one with a damaged header. The two call for opposite things. A damaged file is replaced from the other replicas. A file of
+//! A file of an unknown version must be told from one with a damaged header. The two call for opposite
+//! things. A damaged file is replaced from the other replicas. A file of
 //! another version is sound, and is there because the wrong program was started: the node must stop and
 //! leave it alone. No checksum can decide between them, since another version may keep its checksums
 //! elsewhere. So any two version numbers differ in at least two bits, and one that is a single bit away
 //! from ours is damage. Worse damage that spares the name before it only stops a node needlessly.
 
+mod fields;
+
 use std::fmt::Display;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
+pub use self::fields::{Until15, as_12, decode, since_15};
 use crate::{ErrorKind, Result};
 
 /// This release's own version. It must have an even number of one bits, so the
-/// next are 15, 17 and 18.
-pub const VERSION: u8 = 12;
+/// next are 17, 18 and 20.
+pub const VERSION: u8 = 15;
 const _: () = assert!(VERSION.count_ones().is_multiple_of(2));
 
-/// The version of the release before this one. There has been none whose files can be read.
+/// The version of the release before this one. There has been none that can share a cluster with it.
 const PREVIOUS: u8 = VERSION;
+
+/// The oldest version whose files can be read.
+pub const OLDEST: u8 = 12;
 
 /// A version that no release will have. It lets tests upgrade a cluster before there are two releases.
 pub const REHEARSAL: u8 = u8::MAX;
@@ -72,8 +80,8 @@ pub fn readable_version(bytes: &[u8]) -> Option<u8> {
     readable().contains(&found).then_some(found)
 }
 
-fn readable() -> [u8; 3] {
-    [PREVIOUS, VERSION, newest()]
+fn readable() -> [u8; 4] {
+    [OLDEST, PREVIOUS, VERSION, newest()]
 }
 
 /// Fails if a file that begins with `bytes` is of a version that cannot be read. A damaged header passes.
@@ -106,7 +114,9 @@ mod tests {
             assert_eq!(check_version("file", &flipped), Ok(()));
         }
         assert_eq!(check_version("file", &NAME), Ok(()));
-        for version in (0..=u8::MAX).filter(|it| it.count_ones() % 2 == 0 && *it != VERSION) {
+        for version in
+            (0..=u8::MAX).filter(|it| it.count_ones() % 2 == 0 && !readable().contains(it))
+        {
             let refusal = check_version("file", &header_of(version)).unwrap_err();
             assert_eq!(refusal.kind, ErrorKind::UnknownFormat);
         }
