@@ -23,7 +23,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 
 use crate::history::Event;
-use crate::nemesis::{Cluster, Kind, Loss, Nemesis, Plan, build_fsync_library};
+use crate::nemesis::{Cluster, Kind, Loss, Nemesis, Plan, Ports, build_fsync_library};
 use crate::workload::Workload;
 
 const DEFAULT_FAULTS: &str =
@@ -84,9 +84,9 @@ struct Options {
     #[arg(long, env = "TREFOIL_BIN", default_value = "target/release/trefoil")]
     binary: PathBuf,
 
-    /// The first node's first port. Each node, and each replacement, takes four.
-    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u16).range(1..60_000))]
-    base_port: u16,
+    /// The first node's first port. Each node, and each replacement, takes four. By default, any that are free.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..60_000))]
+    base_port: Option<u16>,
 
     /// Lines for each config.toml. By default, absent nodes outrun the log and are soon replaced.
     #[arg(long, value_name = "LINE", default_values = DEFAULT_SETTINGS)]
@@ -138,7 +138,7 @@ async fn run(options: &Options) -> Result<bool> {
         let plan = Plan {
             binary: options.binary.clone(),
             dir: dir.clone(),
-            base_port: options.base_port,
+            ports: Ports::new(options.base_port),
             settings: options.set.clone(),
             small_disks,
             faketime: options.faults.iter().any(Kind::sets_clocks).then(faketime).transpose()?,

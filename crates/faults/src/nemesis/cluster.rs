@@ -20,17 +20,17 @@ use tokio::process::{Child, Command};
 
 use super::disk;
 use super::network::Network;
+use super::ports::{PORTS_OF_NODE, Ports};
 use crate::history::Event;
 use crate::workload::Workload;
 
-const PORTS_OF_NODE: u16 = 4;
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How to run nodes.
 pub struct Plan {
     pub binary: PathBuf,
     pub dir: PathBuf,
-    pub base_port: u16,
+    pub ports: Ports,
     /// Lines for every node's `config.toml`.
     pub settings: Vec<String>,
     pub small_disks: bool,
@@ -42,7 +42,7 @@ pub struct Plan {
 
 impl Plan {
     fn port(&self, id: usize) -> u16 {
-        self.base_port + PORTS_OF_NODE * (id as u16 - 1)
+        self.ports.of_node(id)
     }
 
     pub fn url(&self, id: usize) -> String {

@@ -14,6 +14,7 @@ mod disk;
 mod drill;
 mod maintenance;
 mod network;
+mod ports;
 mod recoveries;
 
 use std::ops::Range;
@@ -33,6 +34,7 @@ use self::disk::FileKind;
 pub use self::disk::{build_fsync_library, remove};
 pub use self::drill::Loss;
 use self::network::{Condition, Link};
+pub use self::ports::Ports;
 use crate::health;
 use crate::history::{Event, Fault, seconds};
 use crate::workload::{Workload, persist};
