@@ -24,7 +24,7 @@ from pathlib import Path
 
 import psycopg
 
-from harness import Cluster, Load, ports, readings, system, wait_until
+from harness import Cluster, Load, listing, ports, readings, system, wait_until
 from harness.fsync import Fsyncs
 from harness.waiting import is_passing
 
@@ -136,7 +136,7 @@ def replicas_rebuilt_slowly(cluster, fsyncs):
 @fault("TrefoilReplicaDamaged", scrub_interval="2s")
 def file_damaged(cluster, fsyncs):
     cluster.sql("CHECKPOINT")
-    for file in cluster.node(3).data.glob("replicas/*/*.segment"):
+    for file in listing(cluster.node(3).data, "replicas/*/*.segment"):
         with contextlib.suppress(FileNotFoundError):
             os.truncate(file, 10)
     yield

@@ -11,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import PATIENCE, Load, eventually, readings, trefoil, wait_until
+from harness import PATIENCE, Load, eventually, listing, readings, trefoil, wait_until
 from harness.command import spawn
 from harness.guide import run_guide
 
@@ -41,7 +41,7 @@ def tables(cluster):
 
 
 def held(node):
-    return list(node.data.glob("backups/*/*/manifest"))
+    return listing(node.data, "backups/*/*/manifest")
 
 
 def add_noise(cluster, rows):
@@ -60,7 +60,7 @@ def test_a_backup_under_load_outlives_its_sender_and_fills_a_cluster_of_another_
     with Load(source.nodes[:1]) as load:
         load.advance()
         running = spawn("backup", place, "--url", source.url, "--json", output=tmp_path / "report")
-        wait_until(lambda: list(place.glob("data/*/*/*")), "the first file has been sent")
+        wait_until(lambda: listing(place, "data/*/*/*"), "the first file has been sent")
         # Every file that was there at the snapshot is merged away, and then a sender dies.
         source.sql("INSERT INTO noise SELECT time, k, 'later' FROM noise")
         source.sql("CHECKPOINT")
@@ -112,7 +112,7 @@ def test_a_later_backup_sends_what_has_changed_and_each_can_be_restored(up, tmp_
     assert (digests(target), digests(target, "earlier")) == (digests(source), before)
     assert "already exists" in restore(target, place, check=False).stderr
 
-    stored = lambda: sum(file.stat().st_size for file in place.glob("data/*/*/*"))
+    stored = lambda: sum(file.stat().st_size for file in listing(place, "data/*/*/*"))
     source.sql("DROP TABLE readings")
     add_noise(source, 10)
     last = backup(source, place, "--keep", 1)
@@ -124,7 +124,7 @@ def test_a_damaged_or_interrupted_backup_restores_nothing(up, tmp_path):
     cluster, place = up(copy_rate="16KiB"), tmp_path / "place"
     add_noise(cluster, 3000)
     running = spawn("backup", place, "--url", cluster.url, output=tmp_path / "report")
-    wait_until(lambda: list(place.glob("data/*/*/*")), "the first file has been sent")
+    wait_until(lambda: listing(place, "data/*/*/*"), "the first file has been sent")
     running.kill()
     wait_until(lambda: not any(map(held, cluster.nodes)), "the nodes have let their files go")
     assert names(place) == []
@@ -135,7 +135,7 @@ def test_a_damaged_or_interrupted_backup_restores_nothing(up, tmp_path):
     cluster.sql("CREATE USER ada")
     backup(cluster, place)
     target = up(nodes=1)
-    index, largest = next(place.glob("backups/*")), max(place.glob("data/readings*/*/*"), key=lambda it: it.stat().st_size)
+    index, largest = next(place.glob("backups/*")), max(listing(place, "data/readings*/*/*"), key=lambda it: it.stat().st_size)
     flip = lambda data: data[:20] + bytes([data[20] ^ 1]) + data[21:]
     for file, harm in [(largest, flip), (largest, lambda data: data[:-1]), (largest, None), (index, flip)]:
         whole = file.read_bytes()
@@ -150,7 +150,7 @@ def test_a_damaged_or_interrupted_backup_restores_nothing(up, tmp_path):
     # The node that gives the orders dies in the middle of a restore, and the next restore takes over.
     cluster.sql("DROP TABLE noise, readings; PURGE TRASH")
     running = spawn("restore", place, "--url", cluster.node(1).url, output=tmp_path / "report")
-    wait_until(lambda: list(cluster.node(2).data.glob("replicas/*/from-backup*")), "a node is fetching")
+    wait_until(lambda: listing(cluster.node(2).data, "replicas/*/from-backup*"), "a node is fetching")
     cluster.node(1).kill()
     assert running.wait(PATIENCE) != 0 and eventually(lambda: tables(cluster)) == []
     largest.unlink()

@@ -15,7 +15,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import PATIENCE, eventually, trefoil, wait_until
+from harness import PATIENCE, eventually, listing, trefoil, wait_until
 from harness.bucket import bucket
 from harness.command import spawn
 from harness.fsync import Fsyncs, Power
@@ -98,7 +98,7 @@ def has_open(node, path):
 
 
 def damage_largest(place):
-    with open(max(place.glob("data/*/*/*"), key=lambda it: it.stat().st_size), "r+b") as file:
+    with open(max(listing(place, "data/*/*/*"), key=lambda it: it.stat().st_size), "r+b") as file:
         file.seek(200)
         file.write(b"rot")
 
@@ -117,7 +117,7 @@ def test_a_place_that_holds_other_things_is_refused_untouched(up, tmp_path):
     (tmp_path / "link").symlink_to(data / "scratch")
     for place in [data.parent, data, data / "backups", data / "replicas/new", tmp_path / "link/new", data / "x/../log/y"]:
         assert any(why in refusal(cluster, "backup", place, "--keep", 1) for why in ["overlaps", "is not empty"])
-    assert not list(data.rglob("trefoil-backups")) and len(rows(cluster)) == 100
+    assert not listing(data, "**/trefoil-backups") and len(rows(cluster)) == 100
 
     (tmp_path / "volume/lost+found").mkdir(parents=True)
     (tmp_path / "empty").mkdir(0o755)
@@ -204,7 +204,7 @@ def test_a_prune_deletes_only_its_own_files_and_follows_no_link(up, tmp_path):
     cluster, place, other = with_table(up(nodes=1)), tmp_path / "place", tmp_path / "other"
     first = backup(cluster, place)["backup"]
     backup(cluster, other)
-    file = next(place.glob("data/*/*/*")).relative_to(place)
+    file = listing(place, "data/*/*/*")[0].relative_to(place)
     lookalikes = [f"{file}.bak", file.with_name("0" * 32), file.parent.with_name("0-9") / file.name, f"backups/{first}.bak", file.parent.with_name("a\nb") / "c"]
     foreign = plant(place, *FOREIGN, *lookalikes) + plant(tmp_path, "elsewhere/precious")
     (place / file.parent.with_name("1-1")).symlink_to(tmp_path / "elsewhere")
@@ -230,7 +230,7 @@ def test_the_latest_backup_is_that_of_the_latest_snapshot(unstarted, tmp_path):
     backup(cluster, place)
     with fsyncs.hanging("*/place/data/slow-*/*/*"):
         slow = spawn("backup", place, "--url", cluster.url, "--full", "--keep", 1, output=tmp_path / "report")
-        wait_until(lambda: list(cluster.node(1).data.glob("backups/*/*/manifest")), "it has its snapshot")
+        wait_until(lambda: listing(cluster.node(1).data, "backups/*/*/manifest"), "it has its snapshot")
         cluster.sql("DROP TABLE slow")
         backup(cluster, place)
     assert slow.wait(PATIENCE) == 0
@@ -273,7 +273,7 @@ def test_no_file_has_its_name_before_it_is_durable(unstarted, tmp_path):
     fsyncs, place = Fsyncs(tmp_path), tmp_path / "place"
     cluster = with_table(unstarted(nodes=1).start(env=fsyncs.env))
     backup(cluster, place)
-    named = lambda: {it: it.stat().st_ino for it in place.glob("data/*/*/*") if ".draft-" not in it.name}
+    named = lambda: {it: it.stat().st_ino for it in listing(place, "data/*/*/*") if ".draft-" not in it.name}
     before = named()
     add(cluster, 100)
     with fsyncs.failing("*/place/data/*/*/*"):
@@ -350,7 +350,7 @@ def test_a_file_that_cannot_be_read_is_sent_again(unstarted, tmp_path):
     fsyncs, place = Fsyncs(tmp_path), tmp_path / "place"
     cluster = with_table(unstarted(nodes=1).start(env=fsyncs.env), 1000)
     first = backup(cluster, place)
-    largest = max(place.glob("data/*/*/*"), key=lambda it: it.stat().st_size)
+    largest = max(listing(place, "data/*/*/*"), key=lambda it: it.stat().st_size)
     with fsyncs.failing(f"*/{largest.name}", calls="read"):
         assert backup(cluster, place)["moved_bytes"] > 10_000
     damage_largest(place)

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import readings, trefoil, wait_until
+from harness import listing, readings, trefoil, wait_until
 from harness.readings import grid
 
 #: A segment in each of eight hours, each of which takes over a second to copy at the least rate.
@@ -18,7 +18,7 @@ def start_copies(cluster, shards):
     cluster.sql("CHECKPOINT")
     victim = cluster.node(3)
     victim.kill()
-    for manifest in victim.data.glob("replicas/*/manifest"):
+    for manifest in listing(victim.data, "replicas/*/manifest"):
         manifest.unlink()
     victim.start()
     return victim

@@ -8,7 +8,7 @@ import pytest
 
 from differential import beside, panels, rules, trial
 from differential.table import LAYOUTS
-from harness import eventually, wait_until
+from harness import eventually, listing, wait_until
 
 SECONDS_BEHIND = 3
 
@@ -94,7 +94,7 @@ def test_a_snapshot_has_one_answer_while_one_replica_is_seconds_behind_and_anoth
             problems.append(f"{problem}\n{query.sql}")
 
     def segments():
-        return set((merging.data / "replicas").glob("*/*.segment"))
+        return set(listing((merging.data / "replicas"), "*/*.segment"))
 
     def write_until_merged(until, seen):
         """How many flushes it takes to bring on a merge is the policy's business."""

@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import Load, eventually, readings, trefoil, wait_until
+from harness import Load, eventually, listing, readings, trefoil, wait_until
 from harness.fsync import CALLS, Fsyncs, Power
 from harness.readings import LAYOUTS, grid, row
 from test_corruption import flip
@@ -268,7 +268,7 @@ def test_an_earlier_disk_is_not_deleted_because_it_cannot_be_read(unstarted, fsy
         node.start(env=fsyncs.env)
         is_named = lambda: "kept_disk" in [it.kind for it in node.sql("SELECT kind FROM system.problems")]
         wait_until(lambda: not former.exists() or is_named(), "the node has decided")
-    assert list(former.glob("replicas/*/*.segment"))
+    assert listing(former, "replicas/*/*.segment")
 
 
 def test_a_node_that_starts_afresh_on_a_full_disk_waits_for_room(unstarted, fsyncs):

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import Load, eventually, readings, trefoil, wait_until
+from harness import Load, eventually, listing, readings, trefoil, wait_until
 from harness.fsync import Power
 from harness.readings import LAYOUTS, grid
 from harness.waiting import PATIENCE
@@ -183,7 +183,7 @@ def test_a_founder_that_can_read_none_of_its_old_files_finds_its_peers_and_keeps
             assert node.is_running()
         kinds = lambda: [it.kind for it in cluster.sql("SELECT kind FROM system.problems")]
         wait_until(lambda: "kept_disk" in kinds(), "it says that it keeps what it cannot read")
-    assert list(node.data.glob("former-*/replicas/*/manifest"))
+    assert listing(node.data, "former-*/replicas/*/manifest")
     assert eventually(lambda: readings.read(node)) == rows
 
 

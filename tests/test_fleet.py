@@ -5,7 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import trefoil, wait_until
+from harness import listing, trefoil, wait_until
 from harness.readings import LAYOUTS
 
 
@@ -63,7 +63,7 @@ def test_answers_stay_right_through_a_backfill_and_on_a_node_that_lags(cluster):
     assert report["valid"] and report["panels"]["checked"] > 0
     figures = {figure["name"]: figure["value"] for figure in report["trials"][0]["figures"]}
     assert figures["hours resent"] > 0
-    assert any("apply their logs 2s late" in log.read_text() for log in cluster.dir.glob("*/log"))
+    assert any("apply their logs 2s late" in log.read_text() for log in listing(cluster.dir, "*/log"))
     cluster.verify()
 
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import eventually, readings, trefoil, wait_until
+from harness import eventually, listing, readings, trefoil, wait_until
 from harness.fsync import Power
 from harness.readings import grid
 from test_failing_calls import fsyncs, pytestmark
@@ -46,7 +46,7 @@ def restore(cluster, place):
 def test_a_power_cut_just_after_a_restore_leaves_no_fetched_files_behind(unstarted, fsyncs, tmp_path):
     cluster = unstarted(nodes=1)
     node, power = cluster.node(1), Power(cluster.node(1))
-    fetched = lambda: list(node.data.glob("replicas/*/from-backup"))
+    fetched = lambda: listing(node.data, "replicas/*/from-backup")
     one_partition_backed_up_and_dropped(cluster.start(fsyncs.env), tmp_path / "backups")
     with ThreadPoolExecutor(1) as thread, contextlib.ExitStack() as until_the_cut:
         with fsyncs.hanging("*/from-backup", calls="unlink") as removing:

@@ -1,4 +1,4 @@
-"""Rare forms that are known to go otherwise than in PostgreSQL. The README's known issues describe them."""
+"""Rare forms that are known to go otherwise than in PostgreSQL. docs/known-issues.md describes them."""
 
 import pytest
 from psycopg.errors import BadCopyFileFormat

@@ -10,7 +10,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import eventually, faketime, readings, trefoil, wait_until
+from harness import eventually, faketime, listing, readings, trefoil, wait_until
 from harness.cluster import Node
 from harness.readings import LAYOUTS, grid
 
@@ -337,7 +337,7 @@ def test_what_a_founder_has_saved_alone_on_an_early_disk_is_kept_when_it_is_foun
     wait_until(lambda: "joined as node 1" in founder.log(), "it has started afresh")
     assert_all_there(cluster, grid(10))
     wait_until(lambda: "kept_disk" in [it.kind for it in problems(founder)], "it names the disk that it keeps", 30)
-    assert list(founder.data.glob("former-*/replicas/*"))
+    assert listing(founder.data, "former-*/replicas/*")
 
 
 def test_a_lone_node_comes_back_from_a_reboot_by_itself(up):
@@ -662,7 +662,7 @@ def test_an_old_replica_makes_room_as_soon_as_it_is_replaced(up):
     restart_with_a_damaged_log(victim)
 
     def only_the_large_is_kept():
-        return [old.name for old in victim.data.glob("former-*/replicas/*")] == [str(large)]
+        return [old.name for old in listing(victim.data, "former-*/replicas/*")] == [str(large)]
 
     wait_until(only_the_large_is_kept, "the small one has gone, while the large is still being copied")
 

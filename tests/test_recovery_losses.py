@@ -11,7 +11,7 @@ import time
 import psycopg
 import pytest
 
-from harness import eventually, faketime, readings, trefoil, wait_until
+from harness import eventually, faketime, listing, readings, trefoil, wait_until
 from harness.command import spawn
 from test_old_disks import back_up as take_snapshot
 from test_old_disks import lose_a_write_unnoticed
@@ -64,7 +64,7 @@ def damage_manifest(data, partition="*"):
 
 
 def damage_segments(data):
-    segments = list(data.glob("replicas/*/*.segment"))
+    segments = listing(data, "replicas/*/*.segment")
     assert segments
     for segment in segments:
         os.truncate(segment, 20)
@@ -394,7 +394,7 @@ def test_a_survivor_whose_manifest_is_damaged_holds_up_no_other_partition_and_is
     assert f"partition {damaged} has no replica left" in recover(survivor, *lost).stdout
     del rows[ago]
     assert eventually(lambda: readings.read(survivor)) == sorted(sum(rows.values(), []))
-    assert list(survivor.data.glob(f"former-*/replicas/{damaged}/*.segment"))
+    assert listing(survivor.data, f"former-*/replicas/{damaged}/*.segment")
     wait_until(lambda: problems(survivor, "kept_disk"), "the folder is named")
 
 
@@ -496,7 +496,7 @@ def test_a_restore_gives_up_the_later_writes_of_a_damaged_replica_only_when_its_
     done = trefoil("recover", "--lost-partitions", partition, "--url", cluster.url)
     assert f"node {late.number} sets aside a replica of partition {partition}" in done.stdout
     assert_everywhere(cluster, rows)
-    assert list(late.data.glob(f"former-*/replicas/{partition}/*.segment"))
+    assert listing(late.data, f"former-*/replicas/{partition}/*.segment")
 
 
 @pytest.mark.parametrize("damage", [damage_manifest, damage_segments])
@@ -621,7 +621,7 @@ def test_a_restore_goes_on_without_a_copy_that_cannot_be_used_only_when_it_is_na
     assert_refused(early[0], f"node {late.number} has a damaged copy")
     recover(early[0], late)
     assert_everywhere(cluster, rows)
-    assert list(late.data.glob("former-*/replicas/*"))
+    assert listing(late.data, "former-*/replicas/*")
 
 
 def test_every_statement_of_a_restored_cluster_has_a_snapshot_that_can_be_pinned(up):
@@ -777,4 +777,4 @@ def test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_wri
     cluster.kill([forgetful, added])
     recover(ignorant, forgetful, added)
     eventually(lambda: holder.value("SELECT trefoil_snapshot()"))
-    assert list(holder.data.glob(f"former-*/replicas/{folder.name}"))
+    assert listing(holder.data, f"former-*/replicas/{folder.name}")

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import Load, readings, trefoil, wait_until
+from harness import Load, listing, readings, trefoil, wait_until
 from harness.fsync import Fsyncs
 from test_repair import assert_sound
 
@@ -29,7 +29,7 @@ def restart(cluster, node, release):
 def segment_versions(cluster):
     cluster.sql("CHECKPOINT")
     versions = set()
-    for file in cluster.dir.glob("node-*/data/replicas/*/*.segment"):
+    for file in listing(cluster.dir, "node-*/data/replicas/*/*.segment"):
         try:
             versions |= set(file.read_bytes()[7:8])
         except FileNotFoundError:

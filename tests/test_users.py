@@ -9,7 +9,7 @@ import psycopg
 import pyarrow.flight
 import pytest
 
-from harness import PATIENCE, eventually, wait_until
+from harness import PATIENCE, eventually, listing, wait_until
 from harness.clients import PROTOCOLS, TABLE, WAYS_TO_WRITE, Refused, User
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 9000000000000) AS t(n) WHERE n % 7 = 9"
@@ -301,7 +301,7 @@ def test_no_password_reaches_an_error_a_system_table_a_log_or_a_disk(unstarted):
     shown = json.dumps([errors, tables], default=str).encode()
     for secret in [b"hunter2", cluster.password.encode(), b"SCRAM-SHA-256$", b"PRIVATE KEY"]:
         assert secret not in shown
-        files = [file for file in cluster.dir.glob("node-*/**/*") if file.is_file()]
+        files = [file for file in listing(cluster.dir, "node-*/**/*") if file.is_file()]
         assert [file for file in files if secret in file.read_bytes()] == []
 
 
