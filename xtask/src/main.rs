@@ -7,6 +7,7 @@
 //! `peers` is a benchmark and no test. It has packages of its own, since ClickHouse is large.
 
 mod debian;
+mod lint;
 
 use std::env;
 use std::fs;
@@ -20,7 +21,10 @@ use anyhow::{Context, Result, ensure};
 const USAGE: &str = "\
 usage: cargo xtask test             run every test
        cargo xtask test ARGS...     run only tests/, with these arguments for pytest (-k verify)
+       cargo xtask unit CRATE ARGS...
+                                    run one crate's unit tests, with these arguments for cargo test
        cargo xtask install          only install what the tests need, under target/
+       cargo xtask lint             lint Python and JavaScript, and check the links in Markdown
        cargo xtask faults ARGS...   run the fault test (--help lists its arguments)
        cargo xtask fuzz [SECONDS] [SEED]
                                     fuzz each parser for a minute, or that long, from a new seed
@@ -41,16 +45,16 @@ const PROFILE: &str = "checked";
 const TEST_PACKAGES: (&str, &str) = ("venv", "tests/requirements.txt");
 const PEERS_PACKAGES: (&str, &str) = ("peers-venv", "tests/peers/requirements.txt");
 
-/// Rounds of the faults that the default run leaves out. They run beside it, on ports of their own.
+/// Rounds of the faults that the default run leaves out. They run beside it.
 const OTHER_FAULT_RUNS: &[&str] = &[
-    "--seed 2 --base-port 20100 --duration 1s \
+    "--seed 2 --duration 1s \
     --faults wipe,roll-back,corrupt-segment,corrupt-manifest,corrupt-log,lose-replies",
-    "--seed 3 --base-port 20700 --duration 1s --faults jump-clocks,restart-with-wrong-clocks",
-    "--seed 5 --base-port 20500 --duration 1s \
+    "--seed 3 --duration 1s --faults jump-clocks,restart-with-wrong-clocks",
+    "--seed 5 --duration 1s \
      --faults replace-disks,misplace-disk,restart-container,restore-stopped",
-    "--seed 6 --base-port 20800 --duration 1s --changes --faults kill,isolate,wipe,lose-replies",
-    "--seed 7 --base-port 20900 --duration 1s --faults resume",
-    "--seed 4 --base-port 20600 --duration 1s --nodes 4 --faults restore,recover,readdress",
+    "--seed 6 --duration 1s --changes --faults kill,isolate,wipe,lose-replies",
+    "--seed 7 --duration 1s --faults resume",
+    "--seed 4 --duration 1s --nodes 4 --faults restore,recover,readdress",
 ];
 
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
@@ -61,7 +65,9 @@ fn main() -> ExitCode {
     let outcome = match arguments.split_first() {
         Some((task, [])) if task == "test" => test_everything(),
         Some((task, rest)) if task == "test" => pytest(rest),
+        Some((task, [name, rest @ ..])) if task == "unit" => unit_tests(name, rest),
         Some((task, [])) if task == "install" => install().map(drop),
+        Some((task, [])) if task == "lint" => lint::lint(),
         Some((task, rest)) if task == "faults" => faults(rest),
         Some((task, rest)) if task == "fuzz" => fuzz(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
@@ -112,6 +118,13 @@ fn timed(name: &str, work: impl FnOnce() -> Result<()>) -> (Result<()>, String) 
     let outcome = work();
     let verdict = if outcome.is_ok() { "ok" } else { "FAILED" };
     (outcome, format!("{verdict:<6} {:>5} s  {name}", start.elapsed().as_secs()))
+}
+
+/// Naming the program too, which has no library to test, resolves the workspace's features. A crate
+/// alone would resolve others, and have Arrow compiled again.
+fn unit_tests(name: &str, arguments: &[String]) -> Result<()> {
+    let package = format!("trefoil-{name}");
+    run(cargo("test").args(["-p", &package, "-p", "trefoil", "--lib"]).args(arguments))
 }
 
 fn pytest(arguments: &[String]) -> Result<()> {
