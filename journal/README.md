@@ -77,7 +77,7 @@ Why things are as they are, with what was tried and what failed.
 ## Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed and which test shows it. Where it has no paragraph on a review, nobody but its author
-has recorded an attempt to break the fix. The bugs that are still open are in the [README](../README.md#known-issues).
+has recorded an attempt to break the fix. The bugs that are still open are in the [README](../docs/known-issues.md).
 
 - [The word `password` hid a query from admins](bug-a-word-hid-a-query.md)
 - [Columns that were added after a write made it larger](bug-added-columns-grew-buffered-rows.md)

@@ -18,7 +18,7 @@ install its files has the same kind of limit. A replica that comes to the log's 
 With two nodes of three hung, the restore waited. The review found that [a stalled node was not asked when it was needed](bug-restore-failed-without-asking-a-stalled-node.md). It also gave the first test 200 sites, since its eight were not sure to fill more partitions
 than are restored at once, and saw the unit test fail with each of two of its rules switched off. After a power cut, some replicas kept the fetched files in `from-backup`, which costs only room.
 
-**Still open.** Two smaller bugs were then reproduced. No fix was tried for either, and both are in the [known issues](../README.md#known-issues).
+**Still open.** Two smaller bugs were then reproduced. No fix was tried for either, and both are in the [known issues](../docs/known-issues.md).
 
 - A replica removes `from-backup` once it has installed the files, but does not sync its folder then, and a start does not look for one that is left. So a power cut brings it back for good. `test_a_power_cut_just_after_a_restore_leaves_no_fetched_files_behind` shows it.
 - An attempt that has no majority waits for all its downloads before it tries any again. With one node's disk hung and a single `EIO` on another, a restore had not ended after 35 s, and it ended once the hang did.

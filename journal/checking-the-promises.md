@@ -1,6 +1,6 @@
 # Checking the promises
 
-An independent check, by someone who wrote none of the code, held commit bb10f10 against the [93 promises](../docs/promises.md).
+An independent check, by someone who wrote none of the code, held commit bb10f10 against the [93 promises](the-numbered-promises.md).
 The program was optimised and had its assertions. No run was repeated, and no limit, workload or seed was changed.
 The checker and its cases are not part of this repository.
 
@@ -73,7 +73,7 @@ Beside the known issues above, the check found these at bb10f10. The README's kn
 ## Direct tests
 
 Twelve promises had never been put to a test by anyone but their authors: P29, P34, P43 to P45, P49, P59, P68, P69, P84, P86 and P93. Each got one short test on real processes,
-and each held. [The list](../docs/promises.md) says what most of them covered. Two assertions were changed after a trial on 860ddf4. One took a `/health` that never answers for a failure,
+and each held. [The list](the-numbered-promises.md) says what most of them covered. Two assertions were changed after a trial on 860ddf4. One took a `/health` that never answers for a failure,
 although a node that has yet to be admitted is documented not to serve HTTP. The other became a test of its own, which is finding 4.
 
 ## What was not checked
@@ -208,7 +208,7 @@ A stop stalled them for 3.0 s, just over a second after a forced recovery that h
 ### Direct tests
 
 Each of the 26 promises that the third check had left out, or had checked only by the cases of their former bugs, got a short test on real processes.
-All held but P83, and [the list](../docs/promises.md) says what each covered. These were added for what had changed lately, and held:
+All held but P83, and [the list](the-numbered-promises.md) says what each covered. These were added for what had changed lately, and held:
 
 - **Forks.** A machine was resumed so that 30 saved rows were lost, as in the known issue. Their holder then returned: at once, after six restarts of the others, or without its mark.
   Each time the fork was reported, and the holder had all the rows after `recover --lost`.

@@ -98,7 +98,7 @@ These are CPU-ms, means of 15 refreshes, from two runs at different times. In th
 | `1 = 1`, `'All' = 'All' OR ...` | 2.8, 3.5 | 0.7, 0.8 | a cached plan |
 | `interval '1' hour`, `date_trunc('minute', now())`, `to_timestamp(ms / 1000)` | 3.6, 4.6, 3.9 | 0.9, 0.6, 1.0 | a cached plan |
 | `sensor LIKE 'active_power_0%'`, in which `_` is a wildcard, not grouped by sensor | 35 | 56 | nothing: it scans |
-| the same, grouped by sensor | a scan too; not timed | 7.0 | [checked on the groups](../crates/query/src/plan/native/residual.rs) |
+| the same, grouped by sensor | a scan too; not timed | 7.0 | checked on the groups |
 | `value IS NOT NULL` | 7.7 | 4.7 | the same; both are still planned in full |
 | `DISTINCT ON`, `count(DISTINCT turbine)`, a sum of averages, a pivot | 2.2, 1.4, 2.6, 2.3 | 1.4, 0.8, 1.7, 2.3 | [regrouped](../crates/query/src/template/steps/regroup.rs) without an operator |
 

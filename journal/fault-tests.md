@@ -461,7 +461,7 @@ snapshot, it gave 938 violations in one short run. No error was planted in a bac
 
 **Three nodes wait for ever if one is lost for good and the other two are rebooted before it has been replaced.** Seeds 9203 and 9300 both drew `lose` and, 0.8 s later,
 a `readdress` that also took the nodes' marks. Both survivors were then `in_doubt`, and waited to hear from the node that was gone, which is `NoRecovery`. The server did what
-[the price of old disks](../docs/guarantees.md#old-disks) says. But the promise that the cluster recovers without an operator does not list that limit, and the test takes `reboot` and
+[the price of old disks](../docs/recovery.md#old-disks) says. But the promise that the cluster recovers without an operator does not list that limit, and the test takes `reboot` and
 `readdress` for faults that may follow any other at once. Neither the rule nor the test's pairing is new. Both runs stand as failed, and neither could read its writes back at the end.
 
 No run gave a wrong answer or lost a write that was looked for, and no node panicked.

@@ -38,7 +38,7 @@ default stops at 65,536 however much memory there is. Going much further needs s
 | Refuse rows older than some age. | Loading history is a proper use, and a table without a retention promises to take it. |
 | **Tables claim what their retention needs, and the rest is shared out by purpose.** | A table that was accepted always has its room, and wrong dates are refused first. |
 
-[docs/time.md](../docs/time.md#room-for-replicas) has the thresholds. The trash counts against no claim, and is purged when its room is needed.
+[docs/sizing.md](../docs/sizing.md#room-for-replicas) has the thresholds. The trash counts against no claim, and is purged when its room is needed.
 
 Replicas that are not sealed do cost processor time, so at first the old number stayed as a limit on one table's unsealed replicas (447e7c2). That refused a month of hourly
 history that was loaded quickly, which is the very case to be allowed, and a late row could reopen any number of partitions anyway. Now a crowded node seals sooner instead.

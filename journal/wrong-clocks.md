@@ -27,7 +27,7 @@ Only the last was built. The others were rejected by reasoning.
 | **Stamps count running time, and the time of day is a stamp plus an offset in the catalog.** | `trefoil_snapshot()` no longer always equals `now()`, and the store needs the offset. |
 
 With the offset, setting the time is an ordinary stamped change of the catalog. Nothing about the order of writes, fences or the ledger changed.
-The horizon and the trash go by stamps, so no setting of the time can shorten them. [docs/time.md](../docs/time.md) has the rules, and
+The horizon and the trash go by stamps, so no setting of the time can shorten them. [docs/clocks.md](../docs/clocks.md) has the rules, and
 `Timekeeping::correction` is all of them as one pure function.
 
 ## Decisions within that

@@ -127,7 +127,7 @@ async fn look_after_one(
     let (node, place) = (me.node, dir.display().to_string());
     let message = format!(
         "node {node} keeps {place}, which may hold rows that the cluster lacks, since {why}; \
-         see docs/membership.md for how to read them, and delete the folder to free its room"
+         see docs/recovery.md for how to read them, and delete the folder to free its room"
     );
     tracing::warn!("{message}");
     notices.post(&place, Severity::Warning.problem("kept_disk", message));

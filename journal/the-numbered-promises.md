@@ -6,21 +6,21 @@ and a broken one is a bug even where a document admits it as a limit.
 
 The *aims* are what Trefoil was set out to do. The *rule* stands above them: "Killing, pausing, cutting off or restarting a node may cost time, but never a
 right answer. A node that comes back with an old or empty disk catches up before it votes or answers. Never lose data that was confirmed as saved."
-The other sources are files in this folder.
+The other sources are files in `docs/` at that commit.
 
-The results are those of an independent check of commit 2128ddf, whose runs are in [the journal](../journal/checking-the-promises.md#a-sixth-check-of-2128ddf), and of the known issues.
+The results are those of an independent check of commit 2128ddf, whose runs are in [the journal](checking-the-promises.md#a-sixth-check-of-2128ddf), and of the known issues.
 Only documents, tests and one query of the demo have changed since.
 **Of the 93 promises, 26 are broken and 67 held, some of them only in the part that the result names.** At 860ddf4, 64 were broken, 17 held and 12 had not been checked.
 
-- **Broken** names a bug that the check saw, or one of the [README's known issues](../README.md#known-issues). One bug breaks a promise, however rare it is.
+- **Broken** names a bug that the check saw, or one of the [README's known issues](../docs/known-issues.md). One bug breaks a promise, however rare it is.
   Most of these are known from their own tests and from reviews. The result says so if the check itself met one.
   The old disks under P1 can also break any promise that rests on saved rows, such as P9, P16, P17, P28, P38 and P39, which are not counted again.
 - **Held in the record**: every node ran as its own process and was made to fail under load, and all that clients sent and got back was checked against the promise.
-- **Held in the fault test**: the same, by [the project's own program](guarantees.md#the-fault-test), with new seeds.
+- **Held in the fault test**: the same, by [the project's own program](../docs/testing.md#the-fault-test), with new seeds.
 - **Held in a direct test**: one short test on real processes. It says what it covered.
 - **The cases of its former bugs**: the steps that broke the promise at 860ddf4 were repeated, and no longer do. By itself this is weak evidence.
 
-The project's other tests of each promise are named in [guarantees.md](guarantees.md), and are not counted here.
+The project's other tests of each promise are named in [guarantees.md](../docs/guarantees.md), and are not counted here.
 
 ## The aims, and the rule
 
