@@ -22,7 +22,7 @@ pub use fields::{Unit, in_seconds};
 pub(crate) use fields::{field_of_clock, field_of_interval, field_of_moment};
 pub(crate) use fields::{truncate, truncate_interval, unit_for};
 pub use interval::Interval;
-pub use parse::{Moment, parse_time};
+pub use parse::{DateOrder, Moment, parse_time};
 pub use parse_interval::parse_interval;
 pub(crate) use picture::{Subject, write_by_picture};
 pub(crate) use scan::read_by_picture;

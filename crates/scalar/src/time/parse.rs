@@ -1,4 +1,4 @@
-//! Reads dates, times and timestamps in the forms that PostgreSQL reads with `DateStyle` ISO, MDY.
+//! Reads dates, times and timestamps in the forms that PostgreSQL reads.
 //!
 //! The parts may come in almost any order. A number means whichever field the parts before it have
 //! left open, as the appendix "Date/Time Input Interpretation" of PostgreSQL's manual describes.
@@ -9,6 +9,18 @@ use super::tokens::*;
 use super::*;
 use crate::Type;
 use crate::number::split_sign;
+
+/// What a short number at the start of a date is, as `DateStyle` says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum DateOrder {
+    /// The month.
+    #[default]
+    Mdy,
+    /// The day.
+    Dmy,
+    /// The year.
+    Ymd,
+}
 
 /// What the text of a date or a timestamp says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +38,12 @@ pub enum Moment {
 impl Moment {
     /// Reads a text that is wanted as `ty`.
     pub fn parse(text: &str, ty: Type) -> Result<Self> {
-        Self::of_iso(text).map_or_else(|| Self::of_any_form(text, ty), Ok)
+        Self::parse_in(text, ty, DateOrder::default())
+    }
+
+    /// The same, with a date's numbers in the given order.
+    pub fn parse_in(text: &str, ty: Type, order: DateOrder) -> Result<Self> {
+        Self::of_iso(text).map_or_else(|| Self::of_any_form(text, ty, order), Ok)
     }
 
     /// Nearly all times that are saved are like `2027-01-04T10:00:00.5Z`, so that form is read quickly.
@@ -73,8 +90,8 @@ impl Moment {
         Some(Self::At(date, seconds * SECOND + micros, zone))
     }
 
-    fn of_any_form(text: &str, ty: Type) -> Result<Self> {
-        let fields = Fields::read(text, false);
+    fn of_any_form(text: &str, ty: Type, order: DateOrder) -> Result<Self> {
+        let fields = Fields::read(text, false, order);
         fields.and_then(|fields| fields.moment()).map_err(|flaw| flaw.explain(text, ty))
     }
 
@@ -114,7 +131,9 @@ pub fn parse_time(text: &str) -> Result<i64> {
         }
         _ => Err(Flaw::Syntax),
     };
-    Fields::read(text, true).and_then(read).map_err(|flaw| flaw.explain(text, Type::Time))
+    Fields::read(text, true, DateOrder::default())
+        .and_then(read)
+        .map_err(|flaw| flaw.explain(text, Type::Time))
 }
 
 #[derive(Default)]
@@ -133,6 +152,7 @@ struct Fields {
     is_julian: bool,
     /// Whether only a time of day is wanted, so that a number is not a date.
     wants_time: bool,
+    order: DateOrder,
 }
 
 /// Gives a field its value, unless it has one already.
@@ -163,8 +183,8 @@ fn offset(text: &str) -> Read<Zone> {
 }
 
 impl Fields {
-    fn read(text: &str, wants_time: bool) -> Read<Self> {
-        let mut fields = Self { wants_time, ..Self::default() };
+    fn read(text: &str, wants_time: bool, order: DateOrder) -> Read<Self> {
+        let mut fields = Self { wants_time, order, ..Self::default() };
         let all = split(text)?;
         let mut tokens = all.iter().map(|(shape, token)| (*shape, token.as_str()));
         while let Some(token) = tokens.next() {
@@ -297,13 +317,20 @@ impl Fields {
     /// A number that is the year, the month or the day, by what is known so far.
     fn date_part(&mut self, digits: &str) -> Read<()> {
         let (value, is_long) = (small_number(digits)?, digits.len() > 2);
+        let suits_year = is_long || self.order == DateOrder::Ymd;
         let field = match (self.year, self.month, self.day) {
             (Some(_), None, None) if digits.len() == 3 && (1..=366).contains(&value) => {
                 &mut self.day_of_year
             }
-            (None, None, None) if !is_long => &mut self.month,
-            (Some(_), None, None) => &mut self.month,
-            (None, Some(_), None) if !(is_long && self.has_month_name) => &mut self.day,
+            (None, None, None) if !suits_year && self.order == DateOrder::Dmy => &mut self.day,
+            (None, None, None) if !suits_year => &mut self.month,
+            (Some(_), None, None) | (None, None, Some(_)) => &mut self.month,
+            (None, Some(_), None) if !(suits_year && self.has_month_name) => &mut self.day,
+            // A number that was taken for the year turns out to be the day.
+            (Some(_), Some(_), None) if is_long && self.has_month_name && self.has_short_year => {
+                (self.day, self.has_short_year) = (self.year.take(), false);
+                &mut self.year
+            }
             (Some(_), Some(_), None) => &mut self.day,
             (None, ..) => {
                 self.has_short_year = !is_long;
@@ -375,6 +402,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_order_decides_only_what_a_date_leaves_open() {
+        for (text, meanings) in [
+            ("04.03.2026", "2026-04-03 2026-03-04 -"),
+            ("04/03/26", "2026-04-03 2026-03-04 2004-03-26"),
+            ("25-03-2026", "- 2026-03-25 -"),
+            ("4 Mar 2026", "2026-03-04 2026-03-04 2026-03-04"),
+            ("2026.03.04", "2026-03-04 2026-03-04 2026-03-04"),
+        ] {
+            let orders = [DateOrder::Mdy, DateOrder::Dmy, DateOrder::Ymd];
+            for (order, meaning) in orders.into_iter().zip(meanings.split(' ')) {
+                let read = Moment::parse_in(text, Type::Date, order).ok();
+                assert_eq!(read, Moment::parse(meaning, Type::Date).ok(), "{text} {order:?}");
+            }
+        }
+    }
+
+    #[test]
     fn the_quick_reader_agrees_with_the_general_one() {
         let (mut random, mut quick) = (rand::rngs::StdRng::seed_from_u64(1), 0);
         for _ in 0..200_000 {
@@ -398,7 +442,8 @@ mod tests {
             ]
             .concat();
             if let Some(moment) = Moment::of_iso(&text) {
-                assert_eq!(Moment::of_any_form(&text, Type::Timestamptz), Ok(moment), "{text}");
+                let general = Moment::of_any_form(&text, Type::Timestamptz, DateOrder::Mdy);
+                assert_eq!(general, Ok(moment), "{text}");
                 quick += 1;
             }
         }
