@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Error, ErrorKind, Result, Stamp, Table, TableId};
 
 use crate::stamps::LEASE;
-use crate::{Catalog, Partition, Window};
+use crate::{Catalog, ClusterId, Partition, Window};
 
 /// The first id of an epoch is a multiple of this, so ids that were given out and forgotten are not
 /// used again, and one can tell from an id whether it is older than a recovery.
@@ -86,6 +86,13 @@ impl Epoch {
     /// Tells it from every other epoch of its cluster.
     pub fn id(&self) -> u64 {
         self.0.last().copied().unwrap_or(0)
+    }
+
+    /// The id that a cluster has in this epoch, given the one that it was `founded` with.
+    pub fn cluster_id(&self, founded: ClusterId) -> ClusterId {
+        /// It is odd, so that different epochs give different ids, and large, so that they look different.
+        const SPREAD: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
+        ClusterId(founded.0 ^ u128::from(self.id()).wrapping_mul(SPREAD))
     }
 
     /// Whether one or more recoveries led from the `earlier` epoch to this one.

@@ -8,6 +8,7 @@ mod audit;
 mod balance;
 mod capacity;
 mod change;
+mod cluster_id;
 mod epoch;
 #[cfg(test)]
 mod example;
@@ -33,6 +34,7 @@ pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;
 pub use capacity::{Usage, is_current};
 pub use change::{Applicant, Change, table_was_dropped};
+pub use cluster_id::ClusterId;
 pub use epoch::{Basis, Epoch, ReadStamps};
 pub use ledger::{Excerpt, Ledger};
 pub use placement::{REPLICAS, ShardPlan, place};

@@ -305,6 +305,7 @@ async fn take_part(
     let suspension = recovery::prepare(&footing).await?;
     let Footing { disk, copy, peers, log, peers_files } = footing;
     let remainders = recovery::past_epochs::note(&peers_files, peers.cluster, &copy.get().epoch);
+    tracing::info!("this is node {} of cluster {}", peers.me.node, peers.cluster_id());
     let (me, leaders) = (peers.me, Leaders::new(peers.clone()));
     let mut handlers = Handlers::default();
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;

@@ -11,6 +11,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tonic::transport::{Channel, Endpoint};
 use trefoil_auth::{Stream, Tls};
+pub(crate) use trefoil_catalog::ClusterId;
 use trefoil_model::{MemberId, format};
 use trefoil_wire::Caller;
 
@@ -29,10 +30,6 @@ const PROBE_AFTER: Duration = Duration::from_secs(1);
 pub(crate) const STREAM_WINDOW: u32 = 4 << 20;
 pub(crate) const CONNECTION_WINDOW: u32 = 1 << 30;
 pub(crate) const FRAME_SIZE: u32 = 1 << 20;
-
-/// Drawn at random by the node that founds a cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ClusterId(pub u128);
 
 /// What a connection carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

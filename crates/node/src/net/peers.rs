@@ -120,6 +120,11 @@ impl Peers {
         self.own_handlers.get_or_init(|| Arc::new(handlers)).clone()
     }
 
+    /// The id by which configs, backups and clients name this cluster.
+    pub fn cluster_id(&self) -> ClusterId {
+        self.catalog.borrow().epoch.cluster_id(self.cluster)
+    }
+
     /// Makes a call, once.
     pub async fn call<C: Call>(
         self: &Arc<Self>,
