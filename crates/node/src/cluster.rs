@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
@@ -56,7 +55,6 @@ pub(crate) struct ClusterHandle {
     pub backups: crate::backup::Jobs,
 }
 
-#[async_trait]
 impl Cluster for ClusterHandle {
     fn node(&self) -> NodeId {
         self.leaders.peers.me.node
@@ -66,21 +64,25 @@ impl Cluster for ClusterHandle {
         self.catalog.copy.get()
     }
 
-    async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot> {
-        let fresh = self.catalog.stamp().await?;
-        let catalog = self.catalog();
-        pinned.map_or(Ok(()), |pinned| catalog.check_pin_is_of_this_epoch(pinned, fresh))?;
-        let stamp = stamp_to_read_at(pinned, fresh)?;
-        catalog.check_not_forgotten(stamp).map(|()| Snapshot { stamp, catalog })
+    fn snapshot(&self, pinned: Option<Stamp>) -> BoxFuture<'_, Result<Snapshot>> {
+        Box::pin(async move {
+            let fresh = self.catalog.stamp().await?;
+            let catalog = self.catalog();
+            pinned.map_or(Ok(()), |pinned| catalog.check_pin_is_of_this_epoch(pinned, fresh))?;
+            let stamp = stamp_to_read_at(pinned, fresh)?;
+            catalog.check_not_forgotten(stamp).map(|()| Snapshot { stamp, catalog })
+        })
     }
 
-    async fn snapshot_to_write(&self) -> Result<Snapshot> {
-        let refused = |_: &_| _ = metrics::WRITES.with(["refused"]).inc();
-        // A statement reads at it too, so it must be one that can be pinned.
-        let step = self.catalog().read_stamps().step;
-        let first = self.catalog.write_stamps(None, step as u32).await.inspect_err(refused)?;
-        let catalog = self.catalog();
-        Ok(Snapshot { stamp: catalog.read_stamps().from(first), catalog })
+    fn snapshot_to_write(&self) -> BoxFuture<'_, Result<Snapshot>> {
+        Box::pin(async move {
+            let refused = |_: &_| _ = metrics::WRITES.with(["refused"]).inc();
+            // A statement reads at it too, so it must be one that can be pinned.
+            let step = self.catalog().read_stamps().step;
+            let first = self.catalog.write_stamps(None, step as u32).await.inspect_err(refused)?;
+            let catalog = self.catalog();
+            Ok(Snapshot { stamp: catalog.read_stamps().from(first), catalog })
+        })
     }
 
     fn lease_cuts(&self) -> CutLease {
@@ -110,14 +112,22 @@ impl Cluster for ClusterHandle {
         partitions.iter().map(last).max().unwrap_or_default()
     }
 
-    async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
-        let replica = self.host.counted_replica(partition).await.map_err(as_missing)?;
-        self.host.show_added_columns(&replica).await;
-        self.host.workshop.leisure.note_query();
-        match threshold {
-            Some(threshold) => replica.view_at(threshold, &self.leaders, REPLICA_PATIENCE).await,
-            None => replica.view(None, REPLICA_PATIENCE).await,
-        }
+    fn view(
+        &self,
+        partition: PartitionId,
+        threshold: Option<Threshold>,
+    ) -> BoxFuture<'_, Result<View>> {
+        Box::pin(async move {
+            let replica = self.host.counted_replica(partition).await.map_err(as_missing)?;
+            self.host.show_added_columns(&replica).await;
+            self.host.workshop.leisure.note_query();
+            match threshold {
+                Some(threshold) => {
+                    replica.view_at(threshold, &self.leaders, REPLICA_PATIENCE).await
+                }
+                None => replica.view(None, REPLICA_PATIENCE).await,
+            }
+        })
     }
 
     fn lag(&self, partition: PartitionId) -> Duration {
@@ -138,133 +148,160 @@ impl Cluster for ClusterHandle {
         self.leaders.peers.is_suspect(node)
     }
 
-    async fn change(&self, change: Change) -> Result<()> {
-        self.catalog.change(change).await
+    fn change(&self, change: Change) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.catalog.change(change))
     }
 
-    async fn spread_catalog(&self) {
-        self.catalog.spread().await;
+    fn spread_catalog(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            self.catalog.spread().await;
+        })
     }
 
-    async fn create_table(&self, table: Table) -> Result<()> {
-        self.catalog
-            .change(Change::CreateTable { table: table.into(), request: rand::random() })
-            .await
+    fn create_table(&self, table: Table) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            self.catalog
+                .change(Change::CreateTable { table: table.into(), request: rand::random() })
+                .await
+        })
     }
 
-    async fn accept_clocks(&self) -> Result<()> {
-        self.catalog.accept_clocks().await
+    fn accept_clocks(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.catalog.accept_clocks())
     }
 
-    async fn finish_upgrade(&self) -> Result<()> {
-        let is_newer = |report: NodeReport| report.formats[1] > format::newest();
-        if self.reports().await.into_iter().any(|(_, report)| report.is_ok_and(is_newer)) {
-            return Err(upgrade::not_ready(self.node(), "it runs the old release"));
-        }
-        upgrade::finish(&self.catalog, &self.leaders).await
+    fn finish_upgrade(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let is_newer = |report: NodeReport| report.formats[1] > format::newest();
+            if self.reports().await.into_iter().any(|(_, report)| report.is_ok_and(is_newer)) {
+                return Err(upgrade::not_ready(self.node(), "it runs the old release"));
+            }
+            upgrade::finish(&self.catalog, &self.leaders).await
+        })
     }
 
-    async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Gathered) -> Result<()> {
-        let (count, abandoned) = (rows.rows(), tokio_util::sync::CancellationToken::new());
-        let _waiting = abandoned.clone().drop_guard();
-        let write = self.writer.clone().write(snapshot.stamp, table, rows, abandoned);
-        finish(tokio::spawn(counted(count, write))).await
+    fn write<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        table: TableId,
+        rows: Gathered,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let (count, abandoned) = (rows.rows(), tokio_util::sync::CancellationToken::new());
+            let _waiting = abandoned.clone().drop_guard();
+            let write = self.writer.clone().write(snapshot.stamp, table, rows, abandoned);
+            finish(tokio::spawn(counted(count, write))).await
+        })
     }
 
-    async fn count_to_delete(
-        &self,
-        snapshot: &Snapshot,
+    fn count_to_delete<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
         table: TableId,
         rows: trefoil_model::Deletion,
-    ) -> Result<trefoil_query::Counted> {
-        self.count_rows(snapshot, table, rows).await
+    ) -> BoxFuture<'a, Result<trefoil_query::Counted>> {
+        Box::pin(self.count_rows(snapshot, table, rows))
     }
 
-    async fn delete(&self, counted: trefoil_query::Counted) -> Result<()> {
-        crate::delete::delete_rows(self.writer.clone(), counted).await
+    fn delete(&self, counted: trefoil_query::Counted) -> BoxFuture<'_, Result<()>> {
+        Box::pin(crate::delete::delete_rows(self.writer.clone(), counted))
     }
 
-    async fn checkpoint(&self) -> Result<()> {
-        let Snapshot { stamp, catalog } = self.snapshot(None).await?;
-        let partitions: Vec<_> =
-            catalog.tables_at(stamp).flat_map(|entry| entry.partitions().cloned()).collect();
-        let mut work: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
-        let fences = fence_all(&self.leaders, &partitions, Firmness::Confirmed).await;
-        for (partition, fence) in partitions.iter().zip(fences) {
-            let Ok(fence) = fence else { continue };
-            for node in partition.nodes() {
-                work.entry(node).or_default().push((partition.id, fence));
+    fn checkpoint(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let Snapshot { stamp, catalog } = self.snapshot(None).await?;
+            let partitions: Vec<_> =
+                catalog.tables_at(stamp).flat_map(|entry| entry.partitions().cloned()).collect();
+            let mut work: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+            let fences = fence_all(&self.leaders, &partitions, Firmness::Confirmed).await;
+            for (partition, fence) in partitions.iter().zip(fences) {
+                let Ok(fence) = fence else { continue };
+                for node in partition.nodes() {
+                    work.entry(node).or_default().push((partition.id, fence));
+                }
             }
-        }
-        let tidy =
-            async |(node, partitions)| self.leaders.peers.call(node, &Tidy(partitions)).await;
-        join_all(work.into_iter().map(tidy)).await.into_iter().flatten().collect()
+            let tidy =
+                async |(node, partitions)| self.leaders.peers.call(node, &Tidy(partitions)).await;
+            join_all(work.into_iter().map(tidy)).await.into_iter().flatten().collect()
+        })
     }
 
-    async fn verify(&self, partitions: &[Arc<Partition>]) -> Vec<ReplicaAudit> {
-        let each: Vec<_> =
-            partitions.iter().map(|p| verify(self.leaders.clone(), p.clone())).collect();
-        futures::stream::iter(each).buffered(VERIFIED_AT_ONCE).concat().await
+    fn verify<'a>(&'a self, partitions: &'a [Arc<Partition>]) -> BoxFuture<'a, Vec<ReplicaAudit>> {
+        Box::pin(async move {
+            let each: Vec<_> =
+                partitions.iter().map(|p| verify(self.leaders.clone(), p.clone())).collect();
+            futures::stream::iter(each).buffered(VERIFIED_AT_ONCE).concat().await
+        })
     }
 
-    async fn run_backup(
+    fn run_backup(
         &self,
         request: trefoil_backup::Request,
         by: Arc<trefoil_model::Client>,
-    ) -> Result<trefoil_backup::Report> {
-        crate::backup::run(self, request, by).await
+    ) -> BoxFuture<'_, Result<trefoil_backup::Report>> {
+        Box::pin(crate::backup::run(self, request, by))
     }
 
     fn backup_progress(&self, job: u64) -> Option<trefoil_backup::JobProgress> {
         self.backups.progress(job)
     }
 
-    async fn drain(&self, node: NodeId, draining: bool) -> Result<()> {
-        self.catalog.change(Change::Drain { node, draining }).await
+    fn drain(&self, node: NodeId, draining: bool) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.catalog.change(Change::Drain { node, draining }))
     }
 
-    async fn recover(&self, lost: &[NodeId], emptied: &[PartitionId]) -> Result<Vec<String>> {
-        self.recovery.without(lost, emptied).await
+    fn recover<'a>(
+        &'a self,
+        lost: &'a [NodeId],
+        emptied: &'a [PartitionId],
+    ) -> BoxFuture<'a, Result<Vec<String>>> {
+        Box::pin(self.recovery.without(lost, emptied))
     }
 
-    async fn check_health(&self) -> Result<()> {
-        let catalog = self.snapshot(None).await?.catalog;
-        let shortcoming = own_shortcoming(&catalog, self.node(), &self.reporter.memberships());
-        shortcoming.map_or(Ok(()), |why| Err(ErrorKind::Unavailable.error(why)))
+    fn check_health(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let catalog = self.snapshot(None).await?.catalog;
+            let shortcoming = own_shortcoming(&catalog, self.node(), &self.reporter.memberships());
+            shortcoming.map_or(Ok(()), |why| Err(ErrorKind::Unavailable.error(why)))
+        })
     }
 
-    async fn ask_about_queries(
-        &self,
+    fn ask_about_queries<'a>(
+        &'a self,
         node: NodeId,
-        request: &QueriesRequest,
-    ) -> Result<Vec<QueryReport>> {
-        Ok(self.leaders.peers.call(node, request).await?)
+        request: &'a QueriesRequest,
+    ) -> BoxFuture<'a, Result<Vec<QueryReport>>> {
+        Box::pin(async move { Ok(self.leaders.peers.call(node, request).await?) })
     }
 
     fn status(&self) -> NodeStatus {
         self.reporter.status()
     }
 
-    async fn monitor(&self, node: NodeId, request: MonitorRequest) -> Result<Bytes> {
-        self.leaders.peers.call(node, &request).await?
+    fn monitor(&self, node: NodeId, request: MonitorRequest) -> BoxFuture<'_, Result<Bytes>> {
+        Box::pin(async move { self.leaders.peers.call(node, &request).await? })
     }
 
-    async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)> {
-        let nodes: Vec<NodeId> = self.catalog().nodes.keys().copied().collect();
-        let ask =
-            async |node| (node, self.leaders.peers.call(node, &Report).await.map_err(Into::into));
-        let reports: Vec<(_, Result<NodeReport>)> = join_all(nodes.into_iter().map(ask)).await;
-        let answered = reports.iter().filter_map(|(_, report)| report.as_ref().ok());
-        let newest = answered.map(|report| report.memberships.catalog_version).max().unwrap_or(0);
-        let mut changes = self.catalog.copy.watch();
-        let caught_up = changes.wait_for(|catalog| {
-            catalog.version >= newest || {
-                self.catalog.hurry();
-                false
-            }
-        });
-        drop(tokio::time::timeout(CATCH_UP_TIMEOUT, caught_up).await);
-        reports
+    fn reports(&self) -> BoxFuture<'_, Vec<(NodeId, Result<NodeReport>)>> {
+        Box::pin(async move {
+            let nodes: Vec<NodeId> = self.catalog().nodes.keys().copied().collect();
+            let ask = async |node| {
+                (node, self.leaders.peers.call(node, &Report).await.map_err(Into::into))
+            };
+            let reports: Vec<(_, Result<NodeReport>)> = join_all(nodes.into_iter().map(ask)).await;
+            let answered = reports.iter().filter_map(|(_, report)| report.as_ref().ok());
+            let newest =
+                answered.map(|report| report.memberships.catalog_version).max().unwrap_or(0);
+            let mut changes = self.catalog.copy.watch();
+            let caught_up = changes.wait_for(|catalog| {
+                catalog.version >= newest || {
+                    self.catalog.hurry();
+                    false
+                }
+            });
+            drop(tokio::time::timeout(CATCH_UP_TIMEOUT, caught_up).await);
+            reports
+        })
     }
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
@@ -100,7 +100,8 @@ pub struct NodeReport {
 /// The cluster, as seen from one node.
 ///
 /// Every method retries through elections by itself, and gives up within a bounded time.
-#[async_trait]
+// The futures are boxed by hand. Under the lifetime bounds that `#[async_trait]` adds, the compiler
+// proves `Send` afresh for each method, which takes seconds each (see journal/splitting-query.md).
 pub trait Cluster: Send + Sync + 'static {
     /// This node.
     fn node(&self) -> NodeId;
@@ -110,12 +111,12 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// A snapshot with every write that was acknowledged before this call, or the one at `pinned`.
     /// A pinned stamp is refused if it has not been issued yet, or is below the horizon.
-    async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot>;
+    fn snapshot(&self, pinned: Option<Stamp>) -> BoxFuture<'_, Result<Snapshot>>;
 
     /// A fresh snapshot to [write](Self::write) at, for which nothing waits on the query threads. No
     /// rows can be read at it.
-    async fn snapshot_to_write(&self) -> Result<Snapshot> {
-        self.snapshot(None).await
+    fn snapshot_to_write(&self) -> BoxFuture<'_, Result<Snapshot>> {
+        Box::pin(self.snapshot(None))
     }
 
     /// Says that a connection allows stale reads.
@@ -135,7 +136,11 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// This node's replica of a partition: once it has reached `threshold`, or as it is now.
     /// Fails with `Unavailable` if it is missing, or does not get there soon.
-    async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View>;
+    fn view(
+        &self,
+        partition: PartitionId,
+        threshold: Option<Threshold>,
+    ) -> BoxFuture<'_, Result<View>>;
 
     /// For how long that replica has held a committed write that it has yet to apply.
     fn lag(&self, partition: PartitionId) -> Duration;
@@ -156,47 +161,63 @@ pub trait Cluster: Send + Sync + 'static {
     fn is_suspect(&self, node: NodeId) -> bool;
 
     /// Makes a change to the catalog that needs no preparing, such as one to its users or its audit log.
-    async fn change(&self, change: Change) -> Result<()>;
+    fn change(&self, change: Change) -> BoxFuture<'_, Result<()>>;
 
     /// Waits until every node that answers has all that this node's copy of the catalog has.
-    async fn spread_catalog(&self) {}
+    fn spread_catalog(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
 
     /// Creates a table. Fails with `DuplicateTable` if the name is taken.
-    async fn create_table(&self, table: Table) -> Result<()>;
+    fn create_table(&self, table: Table) -> BoxFuture<'_, Result<()>>;
 
     /// Sets the cluster's time to what most of the catalog's voters' clocks say, on an operator's word.
-    async fn accept_clocks(&self) -> Result<()>;
+    fn accept_clocks(&self) -> BoxFuture<'_, Result<()>>;
 
     /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one.
     ///
     /// `Ok` means that a majority holds every row durably. `OutcomeUnknown` means that some may be
     /// saved. Any other error means that none is. Dropping the future stops only what has yet to be sent.
-    async fn write(&self, snapshot: &Snapshot, table: TableId, rows: Gathered) -> Result<()>;
+    fn write<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        table: TableId,
+        rows: Gathered,
+    ) -> BoxFuture<'a, Result<()>>;
 
     /// Counts the rows that a deletion would remove at a fresh snapshot. It changes nothing.
-    async fn count_to_delete(&self, _: &Snapshot, _: TableId, _: Deletion) -> Result<Counted> {
-        Err(trefoil_model::ErrorKind::Unsupported.error("this cluster deletes no rows"))
+    fn count_to_delete<'a>(
+        &'a self,
+        _: &'a Snapshot,
+        _: TableId,
+        _: Deletion,
+    ) -> BoxFuture<'a, Result<Counted>> {
+        Box::pin(async move {
+            Err(trefoil_model::ErrorKind::Unsupported.error("this cluster deletes no rows"))
+        })
     }
 
     /// Deletes them, and any that have joined them since. Its outcomes are those of a [write](Self::write).
-    async fn delete(&self, _: Counted) -> Result<()> {
-        Ok(())
+    fn delete(&self, _: Counted) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { Ok(()) })
     }
 
     /// Has every replica that can be reached flush its buffer, and finish the merging that is due.
-    async fn checkpoint(&self) -> Result<()>;
+    fn checkpoint(&self) -> BoxFuture<'_, Result<()>>;
 
     /// Has every replica of these partitions recompute its content, all at one log position for
     /// each partition. There is one result for each replica, including those that could not answer.
-    async fn verify(&self, partitions: &[Arc<Partition>]) -> Vec<ReplicaAudit>;
+    fn verify<'a>(&'a self, partitions: &'a [Arc<Partition>]) -> BoxFuture<'a, Vec<ReplicaAudit>>;
 
     /// Takes, checks or restores a backup, however long that takes. Dropping the future calls it off.
-    async fn run_backup(
+    fn run_backup(
         &self,
         _: trefoil_backup::Request,
         _by: Arc<trefoil_model::Client>,
-    ) -> Result<trefoil_backup::Report> {
-        Err(trefoil_model::ErrorKind::Unsupported.error("this cluster has no backups"))
+    ) -> BoxFuture<'_, Result<trefoil_backup::Report>> {
+        Box::pin(async move {
+            Err(trefoil_model::ErrorKind::Unsupported.error("this cluster has no backups"))
+        })
     }
 
     /// How far the request with this number has got, while this node is working on it.
@@ -205,26 +226,34 @@ pub trait Cluster: Send + Sync + 'static {
     }
 
     /// Starts moving every replica and vote off a node, or calls that off.
-    async fn drain(&self, node: NodeId, draining: bool) -> Result<()>;
+    fn drain(&self, node: NodeId, draining: bool) -> BoxFuture<'_, Result<()>>;
 
     /// Has the cluster write this release's formats, if every node knows them. There is no way back.
-    async fn finish_upgrade(&self) -> Result<()> {
-        Ok(())
+    fn finish_upgrade(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { Ok(()) })
     }
 
     /// Writes off the disks of nodes that are gone for good, and has every group that was waiting
     /// for them carry on from its most advanced survivor. Writes that only they held are lost.
     /// Returns what it did, a line for each group.
-    async fn recover(&self, lost: &[NodeId], emptied: &[PartitionId]) -> Result<Vec<String>>;
+    fn recover<'a>(
+        &'a self,
+        lost: &'a [NodeId],
+        emptied: &'a [PartitionId],
+    ) -> BoxFuture<'a, Result<Vec<String>>>;
 
     /// Fails, saying why, unless this node can take a snapshot and has all the votes that it should.
-    async fn check_health(&self) -> Result<()> {
-        self.snapshot(None).await.map(drop)
+    fn check_health(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.snapshot(None).await.map(drop) })
     }
 
     /// Has another node's engine [answer](crate::Engine::answer_about_queries) a request.
-    async fn ask_about_queries(&self, _: NodeId, _: &QueriesRequest) -> Result<Vec<QueryReport>> {
-        Ok(Vec::new())
+    fn ask_about_queries<'a>(
+        &'a self,
+        _: NodeId,
+        _: &'a QueriesRequest,
+    ) -> BoxFuture<'a, Result<Vec<QueryReport>>> {
+        Box::pin(async move { Ok(Vec::new()) })
     }
 
     /// This node's present state. It visits every replica, so it may block.
@@ -233,11 +262,13 @@ pub trait Cluster: Send + Sync + 'static {
     }
 
     /// Has a node's engine [answer](crate::Engine::answer_monitor) a request. It may be this node.
-    async fn monitor(&self, node: NodeId, _: MonitorRequest) -> Result<Bytes> {
-        Err(ErrorKind::Unsupported.error(format!("node {node} is not monitored")))
+    fn monitor(&self, node: NodeId, _: MonitorRequest) -> BoxFuture<'_, Result<Bytes>> {
+        Box::pin(async move {
+            Err(ErrorKind::Unsupported.error(format!("node {node} is not monitored")))
+        })
     }
 
     /// What each node of the catalog says about itself, or why it does not. If some have a later
     /// catalog than this node's, it waits a moment for that.
-    async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)>;
+    fn reports(&self) -> BoxFuture<'_, Vec<(NodeId, Result<NodeReport>)>>;
 }

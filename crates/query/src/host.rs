@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
+use futures::future::BoxFuture;
 use trefoil_catalog::TableEntry;
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp};
 use trefoil_router::{Class, Kind};
@@ -20,31 +20,30 @@ use crate::stages::Staging;
 use crate::system::{Running, SystemTables};
 use crate::{Engine, Settings, Snapshot};
 
-#[async_trait]
 pub(crate) trait Host: SystemTables {
     /// Routes a scan, of whose rows the replicas are to make a `grouping` if there is one. One that
     /// `is_explained` waits for every replica's quote.
-    async fn route(
-        &self,
-        entry: &Arc<TableEntry>,
-        filter: &Filter,
-        grouping: Option<&Arc<Grouping>>,
+    fn route<'a>(
+        &'a self,
+        entry: &'a Arc<TableEntry>,
+        filter: &'a Filter,
+        grouping: Option<&'a Arc<Grouping>>,
         stamp: Stamp,
         is_explained: bool,
-    ) -> Result<Arc<Route>>;
+    ) -> BoxFuture<'a, Result<Arc<Route>>>;
 
     /// Records a plan's scans, waits until a plan of this kind may run, and gives its class.
     /// A plan that will not be run has no kind.
-    async fn proceed(
-        &self,
+    fn proceed<'a>(
+        &'a self,
         stamp: Option<Stamp>,
-        routes: &[Arc<Route>],
+        routes: &'a [Arc<Route>],
         kind: Option<Kind>,
-    ) -> Result<Class>;
+    ) -> BoxFuture<'a, Result<Class>>;
 
     /// Brings the routes' tallies up to date.
-    async fn refresh(&self, _routes: &[Arc<Route>]) -> Result<()> {
-        Ok(())
+    fn refresh<'a>(&'a self, _routes: &'a [Arc<Route>]) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { Ok(()) })
     }
 
     /// See [`Cluster::last_write`](crate::Cluster::last_write). It gives none if the query is to use
@@ -59,13 +58,17 @@ pub(crate) trait Host: SystemTables {
     }
 
     /// The nodes that would run a plan's stages now.
-    async fn stage_nodes(&self) -> Result<Vec<NodeId>> {
-        Ok(Vec::new())
+    fn stage_nodes(&self) -> BoxFuture<'_, Result<Vec<NodeId>>> {
+        Box::pin(async move { Ok(Vec::new()) })
     }
 
     /// Prepares to run stages on these nodes.
-    async fn staging(&self, _nodes: Vec<NodeId>, _zone: &str) -> Result<Staging> {
-        Err(ErrorKind::Internal.error("only a worker runs stages"))
+    fn staging<'a>(
+        &'a self,
+        _nodes: Vec<NodeId>,
+        _zone: &'a str,
+    ) -> BoxFuture<'a, Result<Staging>> {
+        Box::pin(async move { Err(ErrorKind::Internal.error("only a worker runs stages")) })
     }
 }
 
@@ -128,42 +131,45 @@ impl SystemTables for Statement {
     }
 }
 
-#[async_trait]
 impl Host for Statement {
     fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Option<Stamp> {
         let is_usual = self.settings.shortcuts && self.settings.layout.is_none();
         is_usual.then(|| self.engine.cluster().last_write(partitions, stamp))
     }
 
-    async fn route(
-        &self,
-        entry: &Arc<TableEntry>,
-        filter: &Filter,
-        grouping: Option<&Arc<Grouping>>,
+    fn route<'a>(
+        &'a self,
+        entry: &'a Arc<TableEntry>,
+        filter: &'a Filter,
+        grouping: Option<&'a Arc<Grouping>>,
         stamp: Stamp,
         is_explained: bool,
-    ) -> Result<Arc<Route>> {
-        self.enter(Phase::Routing);
-        let is_explained = is_explained || self.run.is_none();
-        self.engine
-            .dispatcher
-            .route(entry, (filter, grouping), stamp, &self.settings, is_explained)
-            .await
+    ) -> BoxFuture<'a, Result<Arc<Route>>> {
+        Box::pin(async move {
+            self.enter(Phase::Routing);
+            let is_explained = is_explained || self.run.is_none();
+            self.engine
+                .dispatcher
+                .route(entry, (filter, grouping), stamp, &self.settings, is_explained)
+                .await
+        })
     }
 
-    async fn proceed(
-        &self,
+    fn proceed<'a>(
+        &'a self,
         stamp: Option<Stamp>,
-        routes: &[Arc<Route>],
+        routes: &'a [Arc<Route>],
         kind: Option<Kind>,
-    ) -> Result<Class> {
-        let Some((running, pass)) = &self.run else { return Ok(Class::Panel) };
-        running.note_plan(stamp, routes);
-        let class = match kind {
-            Some(kind) => pass.proceed(routes, kind).await,
-            None => Ok(Class::Panel),
-        };
-        running.enter(Phase::Running);
-        class
+    ) -> BoxFuture<'a, Result<Class>> {
+        Box::pin(async move {
+            let Some((running, pass)) = &self.run else { return Ok(Class::Panel) };
+            running.note_plan(stamp, routes);
+            let class = match kind {
+                Some(kind) => pass.proceed(routes, kind).await,
+                None => Ok(Class::Panel),
+            };
+            running.enter(Phase::Running);
+            class
+        })
     }
 }

@@ -15,6 +15,7 @@ use arrow_flight::{
 };
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
@@ -32,7 +33,24 @@ const CLOSE: &str = "ClosePreparedStatement";
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 type Reply<T> = Result<Response<T>, Status>;
 
-#[tonic::async_trait]
+/// Implements each of these methods of [`FlightService`] by the door's own method of that name.
+///
+/// `#[async_trait]` would box each future under the trait's lifetime bounds, where the compiler proves
+/// `Send` afresh every time, for seconds (see journal/splitting-query.md). `boxed` has no bounds.
+macro_rules! forward {
+    ($($call:ident($request:ty) -> $reply:ty;)*) => {$(
+        fn $call<'door: 'call, 'call>(
+            &'door self,
+            request: Request<$request>,
+        ) -> BoxFuture<'call, Reply<$reply>> {
+            fn boxed(door: &Door, request: Request<$request>) -> BoxFuture<'_, Reply<$reply>> {
+                Box::pin(door.$call(request))
+            }
+            boxed(self, request)
+        }
+    )*};
+}
+
 impl FlightService for Door {
     type HandshakeStream = Replies<HandshakeResponse>;
     type ListFlightsStream = Replies<FlightInfo>;
@@ -42,11 +60,26 @@ impl FlightService for Door {
     type DoActionStream = Replies<arrow_flight::Result>;
     type ListActionsStream = Replies<ActionType>;
 
+    forward! {
+        handshake(Streaming<HandshakeRequest>) -> Replies<HandshakeResponse>;
+        get_flight_info(FlightDescriptor) -> FlightInfo;
+        get_schema(FlightDescriptor) -> SchemaResult;
+        do_get(Ticket) -> Replies<FlightData>;
+        do_put(Streaming<FlightData>) -> Replies<PutResult>;
+        do_action(Action) -> Replies<arrow_flight::Result>;
+        list_actions(Empty) -> Replies<ActionType>;
+        list_flights(Criteria) -> Replies<FlightInfo>;
+        poll_flight_info(FlightDescriptor) -> PollInfo;
+        do_exchange(Streaming<FlightData>) -> Replies<FlightData>;
+    }
+}
+
+impl Door {
     /// The password has been checked, as for any call, and the answer's headers will hold a token.
     async fn handshake(
         &self,
         _: Request<Streaming<HandshakeRequest>>,
-    ) -> Reply<Self::HandshakeStream> {
+    ) -> Reply<Replies<HandshakeResponse>> {
         Ok(replies([HandshakeResponse::default()]))
     }
 
@@ -93,7 +126,7 @@ impl FlightService for Door {
         self.on_query_threads(caller.call(describe)).await.map(Response::new)
     }
 
-    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+    async fn do_get(&self, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
         let (caller, Ticket { ticket }) = (self.caller(&request)?, request.into_inner());
         let start = async move |session: &mut Session| match source(&ticket)? {
             Source::Statement(handle) => handle.query(session).await,
@@ -106,7 +139,7 @@ impl FlightService for Door {
         Ok(Response::new(self.relay(results::messages(answer))))
     }
 
-    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Replies<PutResult>> {
         let caller = self.caller(&request)?;
         let mut inflow = caller.inflow.clone().lock_owned().await;
         let first = match unless_silent(inflow.next()).await.flatten().map_err(|it| status(&it))? {
@@ -169,7 +202,7 @@ impl FlightService for Door {
         Ok(replies([PutResult { app_metadata: reply.into() }]))
     }
 
-    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+    async fn do_action(&self, request: Request<Action>) -> Reply<Replies<arrow_flight::Result>> {
         let (caller, action): (Caller, _) = (self.caller(&request)?, request.into_inner());
         match &*action.r#type {
             PREPARE => {}
@@ -192,14 +225,14 @@ impl FlightService for Door {
         Ok(replies([arrow_flight::Result::new(prepared.as_any().encode_to_vec())]))
     }
 
-    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
+    async fn list_actions(&self, _: Request<Empty>) -> Reply<Replies<ActionType>> {
         Ok(replies(
             [PREPARE, CLOSE]
                 .map(|name| ActionType { r#type: name.into(), description: String::new() }),
         ))
     }
 
-    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Replies<FlightInfo>> {
         Ok(replies([]))
     }
 
@@ -207,10 +240,7 @@ impl FlightService for Door {
         Err(status(&unsupported("PollFlightInfo")))
     }
 
-    async fn do_exchange(
-        &self,
-        _: Request<Streaming<FlightData>>,
-    ) -> Reply<Self::DoExchangeStream> {
+    async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> Reply<Replies<FlightData>> {
         Err(status(&unsupported("DoExchange")))
     }
 }

@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
-use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -17,6 +16,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::conjunction_opt;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExecBuilder;
+use futures::future::BoxFuture;
 use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Grouping, Stamp};
 
@@ -221,7 +221,22 @@ fn unrouted() -> datafusion::common::DataFusionError {
     internal_datafusion_err!("a scan has no route")
 }
 
-#[async_trait]
+/// Implements [`TableProvider::scan`] by the table's `exec`. With `#[async_trait]` the future would
+/// hold the predicates, and proving an `Expr` to be `Send` there takes the compiler seconds.
+macro_rules! scan_at_once {
+    () => {
+        fn scan<'table: 'scan, 'state: 'scan, 'projection: 'scan, 'predicates: 'scan, 'scan>(
+            &'table self,
+            state: &'state dyn Session,
+            projection: Option<&'projection Vec<usize>>,
+            _predicates: &'predicates [Expr],
+            _limit: Option<usize>,
+        ) -> BoxFuture<'scan, Result<Arc<dyn ExecutionPlan>>> {
+            Box::pin(std::future::ready(self.exec(state, projection)))
+        }
+    };
+}
+
 impl TableProvider for UserTable {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
@@ -256,12 +271,14 @@ impl TableProvider for UserTable {
         predicates.iter().map(support).collect()
     }
 
-    async fn scan(
+    scan_at_once!();
+}
+
+impl UserTable {
+    fn exec(
         &self,
         state: &dyn Session,
         projection: Option<&Vec<usize>>,
-        _predicates: &[Expr],
-        _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let (route, residual) =
             self.route.as_ref().zip(self.residual.as_ref()).ok_or_else(unrouted)?;
@@ -274,7 +291,6 @@ impl TableProvider for UserTable {
     }
 }
 
-#[async_trait]
 impl TableProvider for GroupedTable {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
@@ -284,12 +300,14 @@ impl TableProvider for GroupedTable {
         TableType::Base
     }
 
-    async fn scan(
+    scan_at_once!();
+}
+
+impl GroupedTable {
+    fn exec(
         &self,
         _: &dyn Session,
         projection: Option<&Vec<usize>>,
-        _predicates: &[Expr],
-        _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         assert!(projection.is_none(), "groups are put into a plan after it has been optimised");
         let route = self.rows.route.as_ref().ok_or_else(unrouted)?;

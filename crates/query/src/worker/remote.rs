@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::catalog::TableProvider;
 use datafusion::catalog::streaming::StreamingTable;
@@ -15,6 +14,7 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
@@ -131,76 +131,88 @@ fn ids_of(routes: &[Arc<Route>]) -> Vec<TallyId> {
     routes.iter().map(|route| id_of(route)).collect()
 }
 
-#[async_trait]
 impl Host for Remote {
-    async fn route(
-        &self,
-        entry: &Arc<TableEntry>,
-        filter: &Filter,
-        grouping: Option<&Arc<Grouping>>,
+    fn route<'a>(
+        &'a self,
+        entry: &'a Arc<TableEntry>,
+        filter: &'a Filter,
+        grouping: Option<&'a Arc<Grouping>>,
         stamp: Stamp,
         is_explained: bool,
-    ) -> Result<Arc<Route>> {
-        let (table, filter, grouping) = (entry.id, filter.clone(), grouping.cloned());
-        let (id, routing) =
-            self.ask(Question::Route { table, filter, grouping, stamp, is_explained }).await?;
-        let (tally, replicas) = (Tally::copy_of(Some(id)), Arc::new(self.clone()));
-        Ok(Arc::new(Route { entry: entry.clone(), routing, tally, replicas }))
+    ) -> BoxFuture<'a, Result<Arc<Route>>> {
+        Box::pin(async move {
+            let (table, filter, grouping) = (entry.id, filter.clone(), grouping.cloned());
+            let (id, routing) =
+                self.ask(Question::Route { table, filter, grouping, stamp, is_explained }).await?;
+            let (tally, replicas) = (Tally::copy_of(Some(id)), Arc::new(self.clone()));
+            Ok(Arc::new(Route { entry: entry.clone(), routing, tally, replicas }))
+        })
     }
 
-    async fn proceed(
-        &self,
+    fn proceed<'a>(
+        &'a self,
         stamp: Option<Stamp>,
-        routes: &[Arc<Route>],
+        routes: &'a [Arc<Route>],
         kind: Option<Kind>,
-    ) -> Result<Class> {
-        self.ask(Question::Proceed(stamp, ids_of(routes), kind)).await
+    ) -> BoxFuture<'a, Result<Class>> {
+        Box::pin(self.ask(Question::Proceed(stamp, ids_of(routes), kind)))
     }
 
-    async fn refresh(&self, routes: &[Arc<Route>]) -> Result<()> {
-        let readings: Vec<Reading> = self.ask(Question::Readings(ids_of(routes))).await?;
-        routes.iter().zip(readings).for_each(|(route, reading)| route.tally.set(reading));
-        Ok(())
+    fn refresh<'a>(&'a self, routes: &'a [Arc<Route>]) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let readings: Vec<Reading> = self.ask(Question::Readings(ids_of(routes))).await?;
+            routes.iter().zip(readings).for_each(|(route, reading)| route.tally.set(reading));
+            Ok(())
+        })
     }
 
     fn is_worker(&self) -> bool {
         true
     }
 
-    async fn stage_nodes(&self) -> Result<Vec<NodeId>> {
-        self.ask(Question::StageNodes).await
+    fn stage_nodes(&self) -> BoxFuture<'_, Result<Vec<NodeId>>> {
+        Box::pin(self.ask(Question::StageNodes))
     }
 
-    async fn staging(&self, nodes: Vec<NodeId>, zone: &str) -> Result<Staging> {
-        let call = self.about(Question::Stages(nodes.clone()));
-        let mut replies = self.worker.uplink.call(Class::Panel, &call);
-        let participant = self.join(next(&mut replies).await?)?;
-        let silence = async move {
-            let error = next::<()>(&mut replies).await.expect_err("only an error follows");
-            (error, Arc::new(replies) as _)
-        };
-        Staging::new(participant, nodes, zone, silence.boxed())
+    fn staging<'a>(&'a self, nodes: Vec<NodeId>, zone: &'a str) -> BoxFuture<'a, Result<Staging>> {
+        Box::pin(async move {
+            let call = self.about(Question::Stages(nodes.clone()));
+            let mut replies = self.worker.uplink.call(Class::Panel, &call);
+            let participant = self.join(next(&mut replies).await?)?;
+            let silence = async move {
+                let error = next::<()>(&mut replies).await.expect_err("only an error follows");
+                (error, Arc::new(replies) as _)
+            };
+            Staging::new(participant, nodes, zone, silence.boxed())
+        })
     }
 }
 
-#[async_trait]
 impl Replicas for Remote {
-    async fn estimate_rows(self: Arc<Self>, route: &Route, filter: &Filter) -> u64 {
-        self.ask(Question::EstimateRows(id_of(route), filter.clone())).await.unwrap_or(0)
+    fn estimate_rows<'a>(
+        self: Arc<Self>,
+        route: &'a Route,
+        filter: &'a Filter,
+    ) -> BoxFuture<'a, u64> {
+        Box::pin(async move {
+            self.ask(Question::EstimateRows(id_of(route), filter.clone())).await.unwrap_or(0)
+        })
     }
 
-    async fn groups(
+    fn groups<'a>(
         self: Arc<Self>,
-        route: &Route,
-        grouping: &Arc<Grouping>,
-    ) -> Result<Option<Groups>> {
-        let groups: Option<Bytes> =
-            self.ask(Question::Groups(id_of(route), grouping.clone())).await?;
-        let Some(groups) = groups else { return Ok(None) };
-        let pool = &self.worker.states.runtime.memory_pool;
-        let memory = MemoryConsumer::new("an aggregate's groups").register(pool);
-        memory.try_grow(groups.len()).map_err(from_datafusion)?;
-        Ok(Some(Groups::new(decode_batch(&groups)?, memory)))
+        route: &'a Route,
+        grouping: &'a Arc<Grouping>,
+    ) -> BoxFuture<'a, Result<Option<Groups>>> {
+        Box::pin(async move {
+            let groups: Option<Bytes> =
+                self.ask(Question::Groups(id_of(route), grouping.clone())).await?;
+            let Some(groups) = groups else { return Ok(None) };
+            let pool = &self.worker.states.runtime.memory_pool;
+            let memory = MemoryConsumer::new("an aggregate's groups").register(pool);
+            memory.try_grow(groups.len()).map_err(from_datafusion)?;
+            Ok(Some(Groups::new(decode_batch(&groups)?, memory)))
+        })
     }
 
     fn fetch(

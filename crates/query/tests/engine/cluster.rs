@@ -9,10 +9,10 @@ use arrow::array::{
     Float64Array, Int32Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
 };
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tonic::transport::Channel;
@@ -112,15 +112,16 @@ struct Node {
     dir: Arc<tempfile::TempDir>,
 }
 
-#[async_trait]
 impl Cluster for Node {
     /// It saves nothing, and only sees that its snapshot lasts.
-    async fn run_backup(&self, _: Request, _: Arc<Client>) -> Result<Report> {
-        let stamp = self.snapshot(None).await?.stamp;
-        if self.world.faults.lock().values().any(|it| matches!(it, Fault::AwaitRecovery)) {
-            self.world.recovery.call_once(|| self.world.change(Change::Recover).unwrap());
-        }
-        self.catalog().check_not_before_recovery(stamp).map(|()| Report::default())
+    fn run_backup(&self, _: Request, _: Arc<Client>) -> BoxFuture<'_, Result<Report>> {
+        Box::pin(async move {
+            let stamp = self.snapshot(None).await?.stamp;
+            if self.world.faults.lock().values().any(|it| matches!(it, Fault::AwaitRecovery)) {
+                self.world.recovery.call_once(|| self.world.change(Change::Recover).unwrap());
+            }
+            self.catalog().check_not_before_recovery(stamp).map(|()| Report::default())
+        })
     }
 
     fn node(&self) -> NodeId {
@@ -131,13 +132,15 @@ impl Cluster for Node {
         self.world.catalog.lock().clone()
     }
 
-    async fn snapshot(&self, pinned: Option<Stamp>) -> Result<Snapshot> {
-        if self.world.no_majority.load(SeqCst) {
-            return Err(ErrorKind::Unavailable.error("the catalog has no majority"));
-        }
-        Ok(Snapshot {
-            stamp: pinned.unwrap_or_else(|| self.world.stamp()),
-            catalog: self.catalog(),
+    fn snapshot(&self, pinned: Option<Stamp>) -> BoxFuture<'_, Result<Snapshot>> {
+        Box::pin(async move {
+            if self.world.no_majority.load(SeqCst) {
+                return Err(ErrorKind::Unavailable.error("the catalog has no majority"));
+            }
+            Ok(Snapshot {
+                stamp: pinned.unwrap_or_else(|| self.world.stamp()),
+                catalog: self.catalog(),
+            })
         })
     }
 
@@ -162,33 +165,39 @@ impl Cluster for Node {
             .map_or(stamp, |&it| it.min(stamp))
     }
 
-    async fn view(&self, partition: PartitionId, threshold: Option<Threshold>) -> Result<View> {
-        struct Hanging<'a>(&'a AtomicUsize);
-        impl Drop for Hanging<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, SeqCst);
+    fn view(
+        &self,
+        partition: PartitionId,
+        threshold: Option<Threshold>,
+    ) -> BoxFuture<'_, Result<View>> {
+        Box::pin(async move {
+            struct Hanging<'a>(&'a AtomicUsize);
+            impl Drop for Hanging<'_> {
+                fn drop(&mut self) {
+                    self.0.fetch_sub(1, SeqCst);
+                }
             }
-        }
-        let fault = self.world.faults.lock().get(&(partition, self.id)).cloned();
-        match fault.filter(|_| threshold.is_some()) {
-            None => Ok(self.world.replicas.lock()[&(partition, self.id)].view()),
-            Some(Fault::Fail(error)) => Err(error),
-            Some(Fault::AwaitRecovery) => {
-                self.world.recovery.call_once(|| self.world.change(Change::Recover).unwrap());
-                self.view(partition, None).await
+            let fault = self.world.faults.lock().get(&(partition, self.id)).cloned();
+            match fault.filter(|_| threshold.is_some()) {
+                None => Ok(self.world.replicas.lock()[&(partition, self.id)].view()),
+                Some(Fault::Fail(error)) => Err(error),
+                Some(Fault::AwaitRecovery) => {
+                    self.world.recovery.call_once(|| self.world.change(Change::Recover).unwrap());
+                    self.view(partition, None).await
+                }
+                Some(Fault::Panic) => panic!("a replica has a bug"),
+                Some(Fault::Freeze) => {
+                    self.world.link(self.id).freeze();
+                    std::future::pending().await
+                }
+                Some(Fault::Hang | Fault::Lag) => {
+                    *self.world.hangs.lock().entry((partition, self.id)).or_default() += 1;
+                    self.world.hanging.fetch_add(1, SeqCst);
+                    let _hanging = Hanging(&self.world.hanging);
+                    std::future::pending().await
+                }
             }
-            Some(Fault::Panic) => panic!("a replica has a bug"),
-            Some(Fault::Freeze) => {
-                self.world.link(self.id).freeze();
-                std::future::pending().await
-            }
-            Some(Fault::Hang | Fault::Lag) => {
-                *self.world.hangs.lock().entry((partition, self.id)).or_default() += 1;
-                self.world.hanging.fetch_add(1, SeqCst);
-                let _hanging = Hanging(&self.world.hanging);
-                std::future::pending().await
-            }
-        }
+        })
     }
 
     fn lag(&self, partition: PartitionId) -> Duration {
@@ -209,118 +218,139 @@ impl Cluster for Node {
         self.world.suspects.lock().contains(&node)
     }
 
-    async fn create_table(&self, table: Table) -> Result<()> {
-        self.world.change(Change::CreateTable { table: table.into(), request: rand::random() })
+    fn create_table(&self, table: Table) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            self.world.change(Change::CreateTable { table: table.into(), request: rand::random() })
+        })
     }
 
-    async fn change(&self, change: Change) -> Result<()> {
-        self.world.change(change)
+    fn change(&self, change: Change) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.world.change(change) })
     }
 
-    async fn accept_clocks(&self) -> Result<()> {
-        Err(ErrorKind::Unsupported.error("these nodes have no clocks"))
+    fn accept_clocks(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { Err(ErrorKind::Unsupported.error("these nodes have no clocks")) })
     }
 
-    async fn write(&self, _: &Snapshot, id: TableId, rows: Gathered) -> Result<()> {
-        assert!(rows.earlier.is_empty(), "these tests write little");
-        let rows = rows.last.unwrap();
-        let table = self.catalog().tables[&id].table.clone();
-        let map = Default::default();
-        for ((time, shard), rows) in rows.split(&table, |_| (table.shards, &map)) {
-            let catalog = self.catalog();
-            if !catalog.tables[&id].windows.contains_key(&time) {
-                let up: Vec<_> = catalog.nodes.values().map(|node| &**node).collect();
-                let placed = catalog.partitions_placed;
-                let shards = place(&up, &[], table.shards, table.layouts.len(), placed);
-                self.world.change(Change::OpenWindow {
-                    table: id,
-                    time,
-                    shards,
-                    map: Default::default(),
-                })?;
-            }
-            let window = self.catalog().tables[&id].windows[&time].clone();
-            let mut replicas = self.world.replicas.lock();
-            for partition in &window.partitions {
+    fn write<'a>(
+        &'a self,
+        _: &'a Snapshot,
+        id: TableId,
+        rows: Gathered,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            assert!(rows.earlier.is_empty(), "these tests write little");
+            let rows = rows.last.unwrap();
+            let table = self.catalog().tables[&id].table.clone();
+            let map = Default::default();
+            for ((time, shard), rows) in rows.split(&table, |_| (table.shards, &map)) {
+                let catalog = self.catalog();
+                if !catalog.tables[&id].windows.contains_key(&time) {
+                    let up: Vec<_> = catalog.nodes.values().map(|node| &**node).collect();
+                    let placed = catalog.partitions_placed;
+                    let shards = place(&up, &[], table.shards, table.layouts.len(), placed);
+                    self.world.change(Change::OpenWindow {
+                        table: id,
+                        time,
+                        shards,
+                        map: Default::default(),
+                    })?;
+                }
+                let window = self.catalog().tables[&id].windows[&time].clone();
+                let mut replicas = self.world.replicas.lock();
+                for partition in &window.partitions {
+                    for placement in &partition.replicas {
+                        let node = placement.member.node;
+                        replicas.entry((partition.id, node)).or_insert_with(|| {
+                            let dir = self.dir.path().join(format!("{}-{node}", partition.id));
+                            let layout = table.layouts[placement.layout].clone();
+                            let options = Options { block_rows: 64, ..Options::default() };
+                            Replica::open(&dir, table.clone(), layout, options).unwrap().into()
+                        });
+                    }
+                }
+                let (partition, stamp) = (&window.partitions[shard as usize], self.world.stamp());
+                self.world.last_writes.lock().insert(partition.id, stamp);
+                let id = WriteId { writer: 1, sequence: stamp.0 as u64, settled_below: 0 };
+                let write = Write { id, stamp, rows };
                 for placement in &partition.replicas {
-                    let node = placement.member.node;
-                    replicas.entry((partition.id, node)).or_insert_with(|| {
-                        let dir = self.dir.path().join(format!("{}-{node}", partition.id));
-                        let layout = table.layouts[placement.layout].clone();
-                        let options = Options { block_rows: 64, ..Options::default() };
-                        Replica::open(&dir, table.clone(), layout, options).unwrap().into()
-                    });
+                    let replica = &replicas[&(partition.id, placement.member.node)];
+                    let index = LogIndex(replica.applied().index.0 + 1);
+                    replica.apply(LogPosition { index, term: Term(1) }, Some(&write))?;
                 }
             }
-            let (partition, stamp) = (&window.partitions[shard as usize], self.world.stamp());
-            self.world.last_writes.lock().insert(partition.id, stamp);
-            let id = WriteId { writer: 1, sequence: stamp.0 as u64, settled_below: 0 };
-            let write = Write { id, stamp, rows };
-            for placement in &partition.replicas {
-                let replica = &replicas[&(partition.id, placement.member.node)];
-                let index = LogIndex(replica.applied().index.0 + 1);
-                replica.apply(LogPosition { index, term: Term(1) }, Some(&write))?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn checkpoint(&self) -> Result<()> {
-        self.world.replicas.lock().values().try_for_each(|replica| replica.flush().map(drop))
-    }
-
-    async fn drain(&self, _: NodeId, _: bool) -> Result<()> {
-        Err(ErrorKind::Unsupported.error("these nodes keep their replicas"))
-    }
-
-    async fn recover(&self, _: &[NodeId], _: &[PartitionId]) -> Result<Vec<String>> {
-        Err(ErrorKind::Unsupported.error("these nodes have no logs"))
-    }
-
-    async fn verify(&self, _: &[Arc<Partition>]) -> Vec<ReplicaAudit> {
-        let replicas = self.world.replicas.lock();
-        let up = replicas.iter().filter(|((_, node), _)| !self.is_suspect(*node));
-        up.map(|(&(partition, node), replica)| {
-            let (index, outcome) = (Some(replica.applied().index), replica.view().audit());
-            ReplicaAudit { partition, node, index, outcome }
+            Ok(())
         })
-        .collect()
     }
 
-    async fn reports(&self) -> Vec<(NodeId, Result<NodeReport>)> {
-        let report = |node| {
-            if self.is_suspect(node) {
-                return Err(ErrorKind::Unavailable.error("no answer"));
-            }
+    fn checkpoint(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            self.world.replicas.lock().values().try_for_each(|replica| replica.flush().map(drop))
+        })
+    }
+
+    fn drain(&self, _: NodeId, _: bool) -> BoxFuture<'_, Result<()>> {
+        Box::pin(
+            async move { Err(ErrorKind::Unsupported.error("these nodes keep their replicas")) },
+        )
+    }
+
+    fn recover<'a>(
+        &'a self,
+        _: &'a [NodeId],
+        _: &'a [PartitionId],
+    ) -> BoxFuture<'a, Result<Vec<String>>> {
+        Box::pin(async move { Err(ErrorKind::Unsupported.error("these nodes have no logs")) })
+    }
+
+    fn verify<'a>(&'a self, _: &'a [Arc<Partition>]) -> BoxFuture<'a, Vec<ReplicaAudit>> {
+        Box::pin(async move {
             let replicas = self.world.replicas.lock();
-            let own = replicas.iter().filter(|((_, holder), _)| *holder == node);
-            let replicas = own.map(|(&(partition, _), replica)| ReplicaReport {
-                partition,
-                state: ReplicaState::Ready,
-                leader: false,
-                first_index: LogIndex(1),
-                committed: replica.applied().index,
-                stats: replica.stats(),
-                progress: None,
-            });
-            Ok(NodeReport {
-                release: String::new(),
-                formats: [0; 2],
-                certificate: None,
-                catalog_voter: true,
-                catalog_leader: node == NodeId(1),
-                uptime_seconds: 1.0,
-                cpu_seconds: 1.0,
-                memory_bytes: 1,
-                peak_memory_bytes: 1,
-                clock: 0,
-                cluster_time: None,
-                replicas: replicas.collect(),
-                memberships: Default::default(),
-                problems: Vec::new(),
+            let up = replicas.iter().filter(|((_, node), _)| !self.is_suspect(*node));
+            up.map(|(&(partition, node), replica)| {
+                let (index, outcome) = (Some(replica.applied().index), replica.view().audit());
+                ReplicaAudit { partition, node, index, outcome }
             })
-        };
-        self.catalog().nodes.keys().map(|&node| (node, report(node))).collect()
+            .collect()
+        })
+    }
+
+    fn reports(&self) -> BoxFuture<'_, Vec<(NodeId, Result<NodeReport>)>> {
+        Box::pin(async move {
+            let report = |node| {
+                if self.is_suspect(node) {
+                    return Err(ErrorKind::Unavailable.error("no answer"));
+                }
+                let replicas = self.world.replicas.lock();
+                let own = replicas.iter().filter(|((_, holder), _)| *holder == node);
+                let replicas = own.map(|(&(partition, _), replica)| ReplicaReport {
+                    partition,
+                    state: ReplicaState::Ready,
+                    leader: false,
+                    first_index: LogIndex(1),
+                    committed: replica.applied().index,
+                    stats: replica.stats(),
+                    progress: None,
+                });
+                Ok(NodeReport {
+                    release: String::new(),
+                    formats: [0; 2],
+                    certificate: None,
+                    catalog_voter: true,
+                    catalog_leader: node == NodeId(1),
+                    uptime_seconds: 1.0,
+                    cpu_seconds: 1.0,
+                    memory_bytes: 1,
+                    peak_memory_bytes: 1,
+                    clock: 0,
+                    cluster_time: None,
+                    replicas: replicas.collect(),
+                    memberships: Default::default(),
+                    problems: Vec::new(),
+                })
+            };
+            self.catalog().nodes.keys().map(|&node| (node, report(node))).collect()
+        })
     }
 }
 
