@@ -4,7 +4,7 @@
 
 **The cause.** Changes of one's own password are paced, and all users shared one queue without a bound.
 
-**The fix.** Each user has one place in the [queue](../crates/query/src/audit.rs), and a second request is refused with `53000`. An admin does not queue.
+**The fix.** Each user has one place in the [queue](../crates/cluster/src/audit.rs), and a second request is refused with `53000`. An admin does not queue.
 
 **The test.** `test_a_user_cannot_fill_the_queue_for_new_passwords`.
 

@@ -14,8 +14,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
 use tokio::sync::Mutex;
+use trefoil_cluster::find_problems;
 use trefoil_model::Severity;
-use trefoil_query::{Engine, find_problems};
+use trefoil_query::Engine;
 
 type Reply = (StatusCode, String);
 

@@ -6,9 +6,10 @@ use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_query::Session;
 use trefoil_query::session::{Budget, Outcome, Statement};
-use trefoil_query::{Answer, Session};
 
 use crate::postgres::{parameter, types};
 use crate::{supervise, unsent};

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::StreamExt;
+use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::Answer;
 use trefoil_query::session::expanded_bytes;
 use trefoil_resources::{Budget, is_exhausted, is_short};
 

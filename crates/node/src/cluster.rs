@@ -10,15 +10,16 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
+use trefoil_cluster::{
+    Cluster, Cut, CutLease, MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport,
+    Snapshot,
+};
 use trefoil_model::{
     Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Stamp, Table, TableId,
     Threshold, format,
 };
-use trefoil_query::{
-    Class, Cluster, Cut, CutLease, MonitorRequest, NodeReport, NodeStatus, QueriesRequest,
-    QueryReport, Snapshot,
-};
 use trefoil_resources::metrics;
+use trefoil_router::Class;
 use trefoil_store::View;
 
 use crate::catalog::client::CatalogClient;
@@ -199,11 +200,11 @@ impl Cluster for ClusterHandle {
         snapshot: &'a Snapshot,
         table: TableId,
         rows: trefoil_model::Deletion,
-    ) -> BoxFuture<'a, Result<trefoil_query::Counted>> {
+    ) -> BoxFuture<'a, Result<trefoil_cluster::Counted>> {
         Box::pin(self.count_rows(snapshot, table, rows))
     }
 
-    fn delete(&self, counted: trefoil_query::Counted) -> BoxFuture<'_, Result<()>> {
+    fn delete(&self, counted: trefoil_cluster::Counted) -> BoxFuture<'_, Result<()>> {
         Box::pin(crate::delete::delete_rows(self.writer.clone(), counted))
     }
 

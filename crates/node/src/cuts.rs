@@ -13,8 +13,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use trefoil_catalog::Partition;
+use trefoil_cluster::{Cut, CutLease, Snapshot};
 use trefoil_model::{Fence, PartitionId, Result, Stamp};
-use trefoil_query::{Cut, CutLease, Snapshot};
 
 use crate::catalog::client::CatalogClient;
 use crate::fence::fence_all;

@@ -13,8 +13,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, table_was_dropped};
+use trefoil_cluster::{Cluster, Counted, Snapshot};
 use trefoil_model::{Content, Deletion, Error, ErrorKind, Result, Stamp, TableId, Threshold};
-use trefoil_query::{Cluster, Counted, Snapshot};
 
 use crate::cluster::ClusterHandle;
 use crate::net::leaders::PATIENCE;

@@ -1,14 +1,11 @@
 //! One node: writes, stamps, fences, catching up and calls between peers.
 //!
-//! This crate ties the catalog, the log, the store and the query engine together, and knows nothing
+//! This crate ties the catalog, the log and the store together, and knows nothing of SQL or
 //! of clients' protocols. [`Node::start`] only builds the parts and introduces them to each other.
 //!
 //! A write goes from `write` to `replica::lead` on its partition's leader, through the log, to
 //! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, and with it each
 //! partition's threshold, and its rows from `replica`.
-
-// To prove a future `Send`, the compiler walks from it through the engine into the SQL parser's syntax trees.
-#![recursion_limit = "256"]
 
 mod acquaintances;
 mod apart;
@@ -54,11 +51,10 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 pub use trefoil_catalog::Addresses;
 use trefoil_catalog::Applicant;
+use trefoil_cluster::{Cluster, EngineOptions, QueryService};
 use trefoil_log::Log;
 pub use trefoil_log::is_panic_foreseen;
 use trefoil_model::{Error, PartitionId, Result};
-pub use trefoil_query::run_worker;
-use trefoil_query::{Engine, EngineOptions, WorkerCommand};
 use trefoil_resources::Share;
 
 use crate::acquaintances::Acquaintances;
@@ -105,12 +101,16 @@ const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
 /// The log gives up on its peers well before this, so only a disk that hangs takes so long.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Builds the query engine of a node. It is called inside the runtime of the query threads.
+pub type NewEngine<'a> =
+    Box<dyn FnOnce(Arc<dyn Cluster>, EngineOptions) -> Result<Arc<dyn QueryService>> + 'a>;
+
 /// A running node. It has no data to save when it stops: its process can just end.
 ///
 /// If starting or running fails with `StaleDisk` or `Restart`, the process should start over, and after
 /// `DiskFull` it should do so a little later.
 pub struct Node {
-    engine: Arc<Engine>,
+    cluster: Arc<dyn Cluster>,
     log: Arc<Log>,
     disk: Arc<Disk>,
     door: Arc<Door>,
@@ -122,27 +122,22 @@ impl Node {
     /// Opens the data directory, joins the cluster if need be, and starts serving peers.
     ///
     /// Blocks, so it must be called outside any runtime. A node that has joined before does not
-    /// wait for any other. The program must call [`run_worker`] when it is started with the one
-    /// argument `worker`.
-    pub fn start(config: Config, peers: TcpListener) -> Result<Self> {
+    /// wait for any other.
+    pub fn start(config: Config, peers: TcpListener, engine: NewEngine<'_>) -> Result<Self> {
         let all_cores = || std::thread::available_parallelism().map_or(1, usize::from);
         let cores = config.threads.unwrap_or_else(all_cores).max(1);
         let threads = Threads::start(cores)?;
         let vitals = Vitals::default();
         let disk = Arc::new(Disk::open(&config.data_dir)?);
-        let assembly = assemble(config.clone(), peers, disk.clone(), &threads, cores, &vitals);
+        let assembly =
+            assemble(config.clone(), peers, disk.clone(), &threads, cores, &vitals, engine);
         match threads.control.block_on(assembly) {
-            Ok((engine, log, door)) => Ok(Self { engine, log, disk, door, vitals, threads }),
+            Ok((cluster, log, door)) => Ok(Self { cluster, log, disk, door, vitals, threads }),
             Err(error) => {
                 drop(threads);
                 Err(renew::retire_if_at_fault(&disk, bad_sector::look_into(&config, &disk, error)))
             }
         }
-    }
-
-    /// Its query engine.
-    pub fn engine(&self) -> Arc<Engine> {
-        self.engine.clone()
     }
 
     /// The runtime on which to serve clients.
@@ -167,11 +162,11 @@ impl Node {
     /// Hands every lead to another node, if they will take them, so that stopping stalls nobody. Then
     /// leaves a receipt with its peers, by which it can prove its disk current after a reboot.
     pub async fn step_down(&self) {
-        step_down(&self.log, &**self.engine.cluster()).await;
+        step_down(&self.log, &*self.cluster).await;
     }
 }
 
-async fn step_down(log: &Log, cluster: &dyn trefoil_query::Cluster) {
+async fn step_down(log: &Log, cluster: &dyn Cluster) {
     let _ = tokio::time::timeout(HANDOVER_PATIENCE, log.abdicate()).await;
     let voters = cluster.catalog().voters.clone();
     let _ = tokio::time::timeout(RECEIPT_TIMEOUT, log.leave_receipt(voters)).await;
@@ -184,7 +179,8 @@ async fn assemble(
     threads: &Threads,
     cores: usize,
     vitals: &Vitals,
-) -> Result<(Arc<Engine>, Arc<Log>, Arc<Door>)> {
+    new_engine: NewEngine<'_>,
+) -> Result<(Arc<dyn Cluster>, Arc<Log>, Arc<Door>)> {
     let recalled = upgrade::recall(&disk);
     let renewal = renew::renew_if_retired(&config, &disk).await?;
     // That file may be why the disk was retired, and a new member has prepared for nothing.
@@ -256,8 +252,6 @@ async fn assemble(
         estimate_grace: ESTIMATE_GRACE,
         tolerated_wait: config.tolerated_wait.unwrap_or(DEFAULT_TOLERATED_WAIT),
         slow_query: config.slow_query,
-        worker_command: WorkerCommand::this_program(&["worker"])?,
-        workers: cluster.reporter.workers.clone(),
     };
     if config.join.len() <= 1 {
         let notices = cluster.reporter.notices.clone();
@@ -266,9 +260,10 @@ async fn assemble(
         vitals.spawn("the disk", listening);
     }
     let leaders = cluster.leaders.clone();
+    let cluster = Arc::new(cluster);
     let engine = {
         let _on_query_threads = threads.queries.enter();
-        Engine::new(Arc::new(cluster), options)?
+        new_engine(cluster.clone(), options)?
     };
     late_engine.get_or_init(|| Arc::downgrade(&engine));
     door.serve(peers, log.clone(), handlers, engine.clone(), threads.queries.clone());
@@ -280,7 +275,7 @@ async fn assemble(
         }
     }
     tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
-    Ok((engine, log, door))
+    Ok((cluster, log, door))
 }
 
 /// What a node stands on, once it has a name. The simulation brings its own.
@@ -345,11 +340,13 @@ async fn take_part(
         partition => replicas.group(partition),
     };
     net::leaders::serve(peers.clone(), member_of, &mut handlers);
+    let engine = queries::serve(&mut handlers);
     let reporter = report::serve(
         peers.clone(),
         log.clone(),
         voter.clone(),
         (host.clone(), notices),
+        engine.clone(),
         &mut handlers,
     );
     let parts = Parts {
@@ -367,7 +364,6 @@ async fn take_part(
     vitals.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     renew::serve(&log, &mut handlers);
     bad_sector::serve(catalog.clone(), peers.clone(), &mut handlers);
-    let engine = queries::serve(&mut handlers);
     reinstate::serve(copy.clone(), log.clone(), &peers, &mut handlers);
     catalog::windows::serve(&log, &mut handlers);
     vitals.spawn("checking links", net::echo::serve(peers.clone(), log.clone(), &mut handlers));

@@ -6,14 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::LossCosts;
+use trefoil_cluster::{MonitorRequest, QueriesRequest, QueryReport, QueryService};
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::{Engine, MonitorRequest, QueriesRequest, QueryReport};
 
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 
 /// The node's engine, which is made only after its calls have been declared.
-pub(crate) type LateEngine = OnceLock<Weak<Engine>>;
+pub(crate) type LateEngine = OnceLock<Weak<dyn QueryService>>;
 
 impl Call for QueriesRequest {
     type Reply = Vec<QueryReport>;

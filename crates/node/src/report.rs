@@ -1,21 +1,22 @@
 //! What a node says about itself, for the `system` tables.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{MemberReport, Memberships};
+use trefoil_cluster::{NodeReport, NodeStatus};
 use trefoil_log::{Group, Log};
 use trefoil_model::{PartitionId, Problem, Severity};
-use trefoil_query::{NodeReport, NodeStatus, WorkerProcesses};
 use trefoil_resources::Budget;
 
 use crate::catalog::voter::Voter;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
+use crate::queries::LateEngine;
 use crate::replica::host::Host;
 
 /// Longer than it takes to plan a change of the catalog and to commit it.
@@ -50,7 +51,7 @@ pub(crate) struct Reporter {
     log: Arc<Log>,
     voter: Arc<Voter>,
     host: Arc<Host>,
-    pub workers: WorkerProcesses,
+    engine: Arc<LateEngine>,
     pub notices: Arc<Notices>,
     started: Instant,
 }
@@ -60,10 +61,11 @@ pub(crate) fn serve(
     log: Arc<Log>,
     voter: Arc<Voter>,
     (host, notices): (Arc<Host>, Arc<Notices>),
+    engine: Arc<LateEngine>,
     handlers: &mut Handlers,
 ) -> Arc<Reporter> {
-    let (workers, started) = (WorkerProcesses::default(), Instant::now());
-    let reporter = Arc::new(Reporter { peers, log, voter, host, workers, notices, started });
+    let started = Instant::now();
+    let reporter = Arc::new(Reporter { peers, log, voter, host, engine, notices, started });
     handlers.serve(&reporter, |reporter, Report| async move { reporter.report() });
     reporter
 }
@@ -102,7 +104,7 @@ impl Reporter {
 
     /// For the metrics and the console. Blocks.
     pub fn status(&self) -> NodeStatus {
-        let Usage { cpu_seconds, memory_bytes, worker_bytes, .. } = Usage::of(&self.workers);
+        let Usage { cpu_seconds, memory_bytes, worker_bytes, .. } = Usage::of(&self.engine);
         let mut status = NodeStatus {
             catalog_leader: self.voter.role().1,
             uptime_seconds: self.started.elapsed().as_secs_f64(),
@@ -149,7 +151,7 @@ impl Reporter {
     fn report(&self) -> NodeReport {
         let (catalog_voter, catalog_leader) = self.voter.role();
         let (clock, cluster_time) = self.voter.times();
-        let usage = Usage::of(&self.workers);
+        let usage = Usage::of(&self.engine);
         // Before the catalog's version is read, so that one which takes effect meanwhile shows in either.
         let replacements = self.voter.pending_replacements();
         NodeReport {
@@ -185,8 +187,10 @@ struct Usage {
 }
 
 impl Usage {
-    fn of(workers: &WorkerProcesses) -> Self {
-        let (cpu, workers) = (clock_gettime(ClockId::ProcessCPUTime), workers.usage());
+    fn of(engine: &LateEngine) -> Self {
+        let (cpu, engine) =
+            (clock_gettime(ClockId::ProcessCPUTime), engine.get().and_then(Weak::upgrade));
+        let workers = engine.map(|engine| engine.worker_usage()).unwrap_or_default();
         // Only Linux has this file. Elsewhere memory reads as zero.
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let bytes = |field: &str| {

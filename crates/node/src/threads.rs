@@ -8,7 +8,7 @@ use std::io;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
-use trefoil_query::STACK_BYTES;
+use trefoil_cluster::STACK_BYTES;
 
 use crate::crew::Crew;
 

@@ -316,8 +316,8 @@ impl Ledger {
 mod tests {
     use tokio::runtime::Handle;
     use trefoil_catalog::{Catalog, Change, Phase};
+    use trefoil_cluster::Counted;
     use trefoil_model::{Content, Deletion, MemberId, NodeId, PartitionId};
-    use trefoil_query::Counted;
 
     use super::*;
     use crate::catalog::copy::{CatalogCopy, Update};

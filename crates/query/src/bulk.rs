@@ -54,7 +54,10 @@ impl Bulk {
     pub fn handle(&self, class: Class) -> &Handle {
         let start = || {
             let mut builder = Builder::new_multi_thread();
-            builder.enable_all().worker_threads(self.threads).thread_stack_size(crate::STACK_BYTES);
+            builder
+                .enable_all()
+                .worker_threads(self.threads)
+                .thread_stack_size(trefoil_cluster::STACK_BYTES);
             builder.thread_name(["bulk", "analyst"][class as usize]);
             builder.on_thread_start(move || serve(class)).build().expect("threads can be started")
         };

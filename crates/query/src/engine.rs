@@ -5,19 +5,22 @@
 //! `worker` process. Either way it takes one snapshot, and its scans are routed and sent to replicas
 //! (`leaf`). What is left above them may run in `stages` across nodes.
 
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::task::Poll;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::MemoryPool;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Handle;
+use trefoil_cluster::{
+    Answer, Audit, Cluster, Distribute, EngineOptions, MonitorRequest, Phase, QueriesRequest,
+    QueryReport, QueryService, STACK_BYTES, Settings, Snapshot, WorkerUsage, recency,
+};
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::Share;
 use trefoil_router::{Class, Form};
@@ -30,7 +33,7 @@ use crate::failure::contain;
 use crate::host::Statement;
 use crate::leaf::{Buckets, Dispatcher, Scanner};
 use crate::memory::QueryMemory;
-use crate::monitor::{Monitor, Phase};
+use crate::monitor::Monitor;
 use crate::plan::joins::Rewrites;
 use crate::plan::logical::Planner;
 use crate::plan::statement::Wanted;
@@ -41,34 +44,10 @@ use crate::template::{
     Arguments, Declaration, Declined, Key, PlanCache, Rehearsal, Run, Shape, Slot, Template,
 };
 use crate::worker::{self, Job, Order, Pool, Report, Task};
-use crate::{
-    Audit, Cluster, Distribute, Query, STACK_BYTES, Settings, Snapshot, WorkerCommand,
-    WorkerProcesses, recency,
-};
+use crate::{Query, WorkerCommand};
 
 /// A query with more than this in its parameters is not bound to a template in the node.
 const MAX_BOUND_BYTES: usize = 256 << 10;
-
-/// What a node gives its queries.
-#[derive(Clone, Debug)]
-pub struct EngineOptions {
-    /// The memory that all queries together may use on this node.
-    pub memory_bytes: usize,
-    /// The threads that one query may keep busy on this node.
-    pub threads: usize,
-    /// Where queries spill.
-    pub spill_dir: PathBuf,
-    /// How long routing waits for the other replicas' estimates, once every partition has one.
-    pub estimate_grace: Duration,
-    /// How long a replica may always keep a panel waiting, before it is hedged or counts as late.
-    pub tolerated_wait: Duration,
-    /// How long a query takes to be logged as slow, if that is not to depend on its class.
-    pub slow_query: Option<Duration>,
-    /// How to start a worker.
-    pub worker_command: WorkerCommand,
-    /// Where to keep account of the workers.
-    pub workers: WorkerProcesses,
-}
 
 /// A node's query engine.
 pub struct Engine {
@@ -93,52 +72,13 @@ pub struct PreparedQuery {
     pub schema: SchemaRef,
 }
 
-/// The rows of a running query. Dropping them cancels it, on every node.
-pub struct Answer {
-    /// The columns.
-    pub schema: SchemaRef,
-    /// The rows.
-    pub batches: BoxStream<'static, Result<RecordBatch>>,
-}
-
-impl Answer {
-    /// The same rows, unless `stop` comes before their end. Its error is then the last item.
-    pub fn until(self, stop: impl Future<Output = Error> + Send + 'static) -> Self {
-        let mut running = Some((self.batches, Box::pin(stop)));
-        let batches = stream::poll_fn(move |context| {
-            let Some((batches, stop)) = &mut running else { return Poll::Ready(None) };
-            let Poll::Ready(error) = stop.as_mut().poll(context) else {
-                return batches.poll_next_unpin(context);
-            };
-            running = None;
-            Poll::Ready(Some(Err(error)))
-        });
-        Self { schema: self.schema, batches: batches.boxed() }
-    }
-
-    /// The same, but `stop` ends the query at once, even if nobody is reading its rows.
-    pub fn until_even_if_unread(self, stop: impl Future<Output = Error> + Send + 'static) -> Self {
-        let rows = Arc::new(parking_lot::Mutex::new(Some(self.batches)));
-        let doomed = Arc::downgrade(&rows);
-        let watcher = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(async move {
-            let error = stop.await;
-            // The lock is held while a batch is computed.
-            tokio::task::spawn_blocking(move || doomed.upgrade().map(|it| drop(it.lock().take())));
-            error
-        }));
-        // Rows that have been dropped must not pass for rows that ended. The error is on its way.
-        let batches = stream::poll_fn(move |context| {
-            rows.lock().as_mut().map_or(Poll::Pending, |rows| rows.poll_next_unpin(context))
-        });
-        let lost = |_| trefoil_model::ErrorKind::Cancelled.error("the node is stopping");
-        let stopped = async move { watcher.await.unwrap_or_else(lost) };
-        Self { schema: self.schema, batches: batches.boxed() }.until(stopped)
-    }
-}
-
 impl Engine {
     /// An engine for this node, whose queries run on the current runtime.
-    pub fn new(cluster: Arc<dyn Cluster>, options: EngineOptions) -> Result<Arc<Self>> {
+    pub fn new(
+        cluster: Arc<dyn Cluster>,
+        options: EngineOptions,
+        worker: WorkerCommand,
+    ) -> Result<Arc<Self>> {
         std::fs::create_dir_all(&options.spill_dir)?;
         let memory = Arc::new(QueryMemory::new(options.memory_bytes));
         Share::Queries.count(&memory, |memory| memory.reserved() as u64);
@@ -151,7 +91,8 @@ impl Engine {
         let cache = Cache::new(Share::Tiles.bytes() - Buckets::bytes());
         let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
-        let workers = Pool::new(cluster.node(), &options, memory, dispatcher.clone(), &analysts)?;
+        let workers =
+            Pool::new(cluster.node(), &options, worker, memory, dispatcher.clone(), &analysts)?;
         let relay = Relay::new(cluster.clone(), dispatcher.clone(), workers.clone(), analysts);
         let queries = Arc::new(Queries::new(cluster.node(), Monitor::new(options.slow_query)));
         let audit = Audit::new(cluster.clone());
@@ -178,29 +119,9 @@ impl Engine {
         &self.cluster
     }
 
-    /// What the loss of each layout would have cost this node's recent queries.
-    pub fn loss_costs(&self) -> trefoil_catalog::LossCosts {
-        self.dispatcher.savings.get()
-    }
-
     /// This node's way to the audit log.
     pub fn audit(&self) -> &Arc<Audit> {
         &self.audit
-    }
-
-    /// Answers other engines' [`Cluster::call`].
-    pub fn leaf_service(&self) -> Arc<dyn trefoil_wire::Service> {
-        self.dispatcher.clone()
-    }
-
-    /// Serves other engines' [`Cluster::channel`].
-    pub fn stage_routes(&self) -> tonic::service::Routes {
-        tonic::service::Routes::new(self.relay.clone())
-    }
-
-    /// The threads on which to open and serve the connections of [`Class::Analyst`].
-    pub fn analysts_runtime(&self) -> &tokio::runtime::Handle {
-        self.bulk.handle(Class::Analyst)
     }
 
     /// Fails if one of these queries does not parse.
@@ -458,6 +379,43 @@ impl Engine {
 
     async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {
         recency::snapshot(&*self.cluster, settings).await
+    }
+}
+
+impl QueryService for Engine {
+    fn leaf_service(&self) -> Arc<dyn trefoil_wire::Service> {
+        self.dispatcher.clone()
+    }
+
+    fn stage_routes(&self) -> tonic::service::Routes {
+        tonic::service::Routes::new(self.relay.clone())
+    }
+
+    fn analysts_runtime(&self) -> &tokio::runtime::Handle {
+        self.bulk.handle(Class::Analyst)
+    }
+
+    fn loss_costs(&self) -> trefoil_catalog::LossCosts {
+        self.dispatcher.savings.get()
+    }
+
+    fn answer_about_queries(&self, request: &QueriesRequest) -> Vec<QueryReport> {
+        self.system.queries.answer(request)
+    }
+
+    fn answer_monitor(
+        self: Arc<Self>,
+        request: MonitorRequest,
+    ) -> BoxFuture<'static, Result<Bytes>> {
+        Box::pin(self.monitor_reply(request))
+    }
+
+    fn worker_usage(&self) -> WorkerUsage {
+        self.workers.usage()
+    }
+
+    fn audit(&self) -> &Arc<Audit> {
+        &self.audit
     }
 }
 

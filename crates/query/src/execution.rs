@@ -20,6 +20,7 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use trefoil_cluster::{Answer, Distribute, Snapshot};
 use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp};
 use trefoil_router::{Class, Kind};
 
@@ -42,7 +43,7 @@ use crate::plan::table::UserTable;
 use crate::plan::{low_memory, native, subqueries, table, tag_lookup};
 use crate::sent::Sent;
 use crate::stages::{self, Staging};
-use crate::{Answer, Distribute, Snapshot, bounded, memory};
+use crate::{bounded, memory};
 
 /// How often a query is run without getting any further.
 const MAX_ATTEMPTS: usize = 3;

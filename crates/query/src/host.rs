@@ -10,15 +10,15 @@ use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use futures::future::BoxFuture;
 use trefoil_catalog::TableEntry;
+use trefoil_cluster::{Phase, Settings, Snapshot};
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp};
 use trefoil_router::{Class, Kind};
 
+use crate::Engine;
 use crate::admission::Pass;
 use crate::leaf::Route;
-use crate::monitor::Phase;
 use crate::stages::Staging;
 use crate::system::{Running, SystemTables};
-use crate::{Engine, Settings, Snapshot};
 
 pub(crate) trait Host: SystemTables {
     /// Routes a scan, of whose rows the replicas are to make a `grouping` if there is one. One that
@@ -46,7 +46,7 @@ pub(crate) trait Host: SystemTables {
         Box::pin(async move { Ok(()) })
     }
 
-    /// See [`Cluster::last_write`](crate::Cluster::last_write). It gives none if the query is to use
+    /// See [`Cluster::last_write`](trefoil_cluster::Cluster::last_write). It gives none if the query is to use
     /// no earlier results.
     fn last_write(&self, _partitions: &[PartitionId], _stamp: Stamp) -> Option<Stamp> {
         None

@@ -13,6 +13,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use futures::StreamExt;
+use trefoil_cluster::{Answer, Settings, Snapshot};
 use trefoil_model::{ErrorKind, FIRST_USER, Result};
 use trefoil_pgcatalog::{Database, NAME_BYTES, User};
 
@@ -20,7 +21,6 @@ use crate::dialect::called;
 use crate::failure::from_datafusion;
 use crate::plan::statement::{Admitted, Wanted};
 use crate::system::{self, SystemTables};
-use crate::{Answer, Settings, Snapshot};
 
 /// The query, if it reads only the catalog.
 pub(crate) fn query(admitted: Admitted<'_>) -> Option<&ast::Query> {

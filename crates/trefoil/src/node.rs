@@ -9,6 +9,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -16,7 +17,8 @@ use tokio::time::timeout;
 use tracing::{error, info, warn};
 use trefoil_gateway::{Listeners, Security};
 use trefoil_model::{Error, ErrorKind};
-use trefoil_node::{Config, Node, finish_retiring};
+use trefoil_node::{Config, NewEngine, Node, finish_retiring};
+use trefoil_query::{Engine, WorkerCommand};
 
 use crate::settings::{Ports, Service, Settings};
 use crate::signal::{StopRequests, block_broken_pipes};
@@ -92,9 +94,9 @@ pub async fn run(options: Options) -> Result<()> {
         signal = stop.next() => Ok((signal, None)),
         started = start(config, peers) => match started {
             Err(failure) => Err(failure),
-            Ok(node) => tokio::select! {
+            Ok((node, engine)) => tokio::select! {
                 signal = stop.next() => Ok((signal, Some(node))),
-                Err(failure) = serve(node, clients, security) => Err(failure),
+                Err(failure) = serve(node, engine, clients, security) => Err(failure),
             },
         },
     };
@@ -138,29 +140,43 @@ pub async fn run(options: Options) -> Result<()> {
 /// `trefoil worker`, which a node starts. What it prints, the node copies into its own log.
 pub fn work() -> Result<()> {
     logging::start_in_worker()?;
-    Err(trefoil_node::run_worker().into())
+    Err(trefoil_query::run_worker().into())
 }
 
 /// Starting blocks, for as long as it takes to find the cluster, and builds runtimes of its own.
-async fn start(config: Config, peers: std::net::TcpListener) -> Result<&'static Node> {
+async fn start(
+    config: Config,
+    peers: std::net::TcpListener,
+) -> Result<(&'static Node, Arc<Engine>)> {
     let (started, starting) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("start".into()).spawn(move || {
         let retired =
             std::env::var(STALE_DISK).map_or(Ok(()), |why| finish_retiring(&config, &why));
-        let node = retired.and_then(|()| Node::start(config, peers));
-        let _ = started.send(node.map(|node| &*Box::leak(Box::new(node))));
+        let _ = started.send(retired.and_then(|()| start_with_engine(config, peers)));
     })?;
     Ok(starting.await.context("starting panicked")??)
+}
+
+fn start_with_engine(
+    config: Config,
+    peers: std::net::TcpListener,
+) -> trefoil_model::Result<(&'static Node, Arc<Engine>)> {
+    let (worker, mut engine) = (WorkerCommand::this_program(&["worker"])?, None);
+    let new_engine: NewEngine<'_> = Box::new(|cluster, options| {
+        Ok(engine.insert(Engine::new(cluster, options, worker)?).clone())
+    });
+    let node = Box::leak(Box::new(Node::start(config, peers, new_engine)?));
+    Ok((node, engine.expect("a node that has started has an engine")))
 }
 
 /// Serves the node's clients until either fails.
 async fn serve(
     node: &Node,
+    engine: Arc<Engine>,
     clients: Listeners,
     security: Security,
 ) -> Result<std::convert::Infallible> {
-    let gateway =
-        trefoil_gateway::serve(node.engine(), clients, security, node.intake_runtime().clone());
+    let gateway = trefoil_gateway::serve(engine, clients, security, node.intake_runtime().clone());
     let gateway = node.query_runtime().spawn(gateway);
     info!("serving clients");
     tokio::select! {

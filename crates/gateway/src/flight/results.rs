@@ -14,7 +14,7 @@ use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tonic::Status;
-use trefoil_query::Answer;
+use trefoil_cluster::Answer;
 
 use super::status;
 use crate::unsent;

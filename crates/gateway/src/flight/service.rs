@@ -19,8 +19,9 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
+use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::{Answer, Session};
+use trefoil_query::Session;
 
 use super::meter::{Arrival, Inflow};
 use super::statement::Handle;

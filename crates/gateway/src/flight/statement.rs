@@ -15,9 +15,10 @@ use datafusion::common::ScalarValue;
 use futures::{Stream, TryStreamExt, stream};
 use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
+use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_query::Session;
 use trefoil_query::session::{Budget, Reservation, Statement, expanded_bytes, number_placeholders};
-use trefoil_query::{Answer, Session};
 use trefoil_resources::Share;
 
 use super::ipc::{Decoded, Decoder};

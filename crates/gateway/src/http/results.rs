@@ -12,8 +12,8 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use pgwire::api::Type;
 use serde_json::json;
+use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::Answer;
 use trefoil_query::session::{Delimited, Quoting};
 
 use crate::postgres::encode::Column;

@@ -7,8 +7,8 @@ use arrow::array::ArrayRef;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use pgwire::api::Type;
+use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::Answer;
 use trefoil_query::session::{Arguments, Direction, Named, Statement};
 
 use super::connection::Connection;

@@ -9,9 +9,10 @@ use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
+use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_query::Session;
 use trefoil_query::session::{Declaration, Signature, Statement, off_the_reactor};
-use trefoil_query::{Answer, Session};
 use trefoil_resources::Budget;
 
 use super::inbox::protocol;

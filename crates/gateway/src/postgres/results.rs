@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt};
 use pgwire::api::Type;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, RowDescription};
+use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::Answer;
 use trefoil_query::session::{CopyFormat, Delimited};
 
 use super::encode::Column;

@@ -16,10 +16,10 @@ use trefoil_backup::{Backup, Part, Report, TableBackup, WindowBackup};
 use trefoil_catalog::{
     Change, Partition, RESTORE_LEASE, RestoreStep, TableEntry, restore_was_dropped,
 };
+use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{
     Client, Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId, format,
 };
-use trefoil_query::{Cluster, Snapshot};
 
 use super::downloads::patience;
 use super::{Cleanup, Job, RETRY_AFTER, Retries, call_node, report, while_renewing};

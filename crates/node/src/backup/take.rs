@@ -20,8 +20,8 @@ use trefoil_backup::{
     WindowBackup,
 };
 use trefoil_catalog::{Partition, TableEntry};
+use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{Content, ErrorKind, NodeId, Result, Stamp, Table, Threshold, format};
-use trefoil_query::{Cluster, Snapshot};
 
 use super::{Cleanup, Job, REQUESTS_AT_ONCE, Retries, report, while_renewing};
 use crate::net::peers::Peers;

@@ -16,9 +16,9 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::transport::Server;
 use trefoil_auth::{Limits, Listener, Slot, Stream, Tls};
+use trefoil_cluster::QueryService;
 use trefoil_log::Log;
 use trefoil_model::Protocol;
-use trefoil_query::Engine;
 use trefoil_wire::Service;
 
 use super::call::Handlers;
@@ -51,7 +51,7 @@ struct Lanes {
     peers: Arc<Peers>,
     calls: Arc<Handlers>,
     packets: Arc<Inbox>,
-    engine: Arc<Engine>,
+    engine: Arc<dyn QueryService>,
     panel_threads: Handle,
     stages: mpsc::Sender<Stream>,
 }
@@ -99,7 +99,7 @@ impl Door {
         peers: Arc<Peers>,
         log: Arc<Log>,
         calls: Arc<Handlers>,
-        engine: Arc<Engine>,
+        engine: Arc<dyn QueryService>,
         panel_threads: Handle,
     ) {
         peers.drive_analysts_on(engine.analysts_runtime());

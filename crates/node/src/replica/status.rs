@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use trefoil_cluster::{NodeStatus, ReplicaStatus};
 use trefoil_model::{ReplicaState, Task};
-use trefoil_query::{NodeStatus, ReplicaStatus};
 
 use super::host::Host;
 use crate::room::REPLICA_BYTES;

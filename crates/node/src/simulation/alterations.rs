@@ -10,8 +10,8 @@ use arrow::compute::cast;
 use arrow::datatypes::Int64Type;
 use tokio::time::{sleep, timeout};
 use trefoil_catalog::Change;
+use trefoil_cluster::Cluster;
 use trefoil_model::{Column, ColumnType, Deletion, Filter, NodeId, Rows, TableChanges, TimeRange};
-use trefoil_query::Cluster;
 
 use super::clients::{self, Clients};
 use super::machine::RunningNode;

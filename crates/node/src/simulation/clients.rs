@@ -16,11 +16,11 @@ use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{
     Column, ColumnType, ErrorKind, Filter, NodeId, Result, Rows, Stamp, Table, TableDefinition,
     Tag, Threshold,
 };
-use trefoil_query::{Cluster, Snapshot};
 use trefoil_store::View;
 
 use super::ambient;

@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_catalog::Catalog;
+use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{Stamp, Table, TableChanges};
-use trefoil_query::{Cluster, Snapshot};
 
 use super::checker::{Answer, Cell};
 use super::clients::{self, Clients};

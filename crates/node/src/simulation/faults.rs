@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
+use trefoil_cluster::Cluster;
 use trefoil_model::PartitionId;
-use trefoil_query::Cluster;
 
 use super::machine::{Condition, Machine};
 use super::network::Traffic;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_catalog::Change;
+use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::TableChanges;
-use trefoil_query::{Cluster, Snapshot};
 
 use super::clients::{Clients, table};
 use super::machine::RunningNode;

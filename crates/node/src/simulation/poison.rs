@@ -7,8 +7,8 @@ use arrow::array::{ArrayRef, Float64Array};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use trefoil_catalog::Change;
+use trefoil_cluster::{Cluster, find_problems};
 use trefoil_model::{NodeId, PartitionId, ReplicaState, Rows, Stamp, TagColumn};
-use trefoil_query::{Cluster, find_problems};
 
 use super::clients::{self, Clients};
 use super::endure_all;

@@ -24,9 +24,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_catalog::{Catalog, Epoch, Partition, REPLICAS};
+use trefoil_cluster::Cluster;
 use trefoil_log::SimulatedDisk;
 use trefoil_model::{Deletion, Error, ErrorKind, MemberId, NodeId, PartitionId, Stamp};
-use trefoil_query::Cluster;
 
 use super::checker::{Answer, Cell};
 use super::clients::{self, Clients};

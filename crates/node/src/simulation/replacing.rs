@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use trefoil_cluster::{Cluster, find_problems};
 use trefoil_model::Severity;
-use trefoil_query::{Cluster, find_problems};
 
 use super::clients::Clients;
 use super::machine::Machine;

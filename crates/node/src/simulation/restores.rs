@@ -13,8 +13,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use trefoil_catalog::{Change, RestoreStep};
+use trefoil_cluster::Cluster;
 use trefoil_model::{Content, Table};
-use trefoil_query::Cluster;
 
 use super::clients::Clients;
 use super::machine::RunningNode;

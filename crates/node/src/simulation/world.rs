@@ -11,8 +11,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::{JoinHandle, JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_catalog::Catalog;
+use trefoil_cluster::{Cluster, NodeReport};
 use trefoil_model::{NodeId, PartitionId, ReplicaState};
-use trefoil_query::{Cluster, NodeReport};
 
 use super::checker::{Checker, Tally};
 use super::clients::Clients;

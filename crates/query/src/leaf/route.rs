@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Partition, Placement, TableEntry};
+use trefoil_cluster::{Cluster, EngineOptions, Settings};
 use trefoil_model::{
     Error, ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp, Table, Threshold,
     TimeRange,
@@ -26,7 +27,6 @@ use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
 use super::tally::{Tallies, Tally};
 use super::weather::Weather;
 use super::wire;
-use crate::{Cluster, EngineOptions, Settings};
 
 const FIRST_WAIT: Duration = Duration::from_millis(300);
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);

@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use trefoil_cluster::EngineOptions;
 use trefoil_model::{NodeId, PartitionId};
 use trefoil_router::{Allowance, Candidate, Load, RecentWait, UsualWait, hedge_delay};
-
-use crate::EngineOptions;
 
 const LOAD_LIFE: Duration = Duration::from_millis(250);
 const FAILURE_LIFE: Duration = Duration::from_secs(2);

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use trefoil_cluster::Cluster;
 use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result};
 use trefoil_wire::Service;
 
@@ -19,8 +20,8 @@ use super::quotes::Estimates;
 use super::route::Dispatcher;
 use super::scanner::{Piece, Read};
 use super::tally::{Reading, TallyId};
+use crate::bulk;
 use crate::failure::{contain, from_arrow};
-use crate::{Cluster, bulk};
 
 #[derive(Serialize, Deserialize)]
 enum Call {

@@ -1,9 +1,8 @@
 //! A node's rows of `system.memory`: each share of its budget with what is in use of it, and each of its caches.
 
 use serde::{Deserialize, Serialize};
+use trefoil_cluster::NodeStatus;
 use trefoil_resources::{CacheReport, Share, cache_reports, usage};
-
-use super::NodeStatus;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MemoryRow {

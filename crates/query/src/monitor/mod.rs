@@ -1,6 +1,5 @@
 //! What operators see of a running cluster: the metrics, the slow queries, the totals, and the console's overview.
 //!
-//! - [`phase`] splits a query's time by what it was waiting for;
 //! - [`totals`] adds queries up by minute and by [`fingerprint`], and [`slow`] logs the slow and refused ones;
 //! - [`status`] is a node's present state in a few numbers, from which its gauges are set;
 //! - [`activity`] keeps the last minutes of a node's rates, and [`overview`] adds those up for the console.
@@ -11,7 +10,6 @@ mod activity;
 mod fingerprint;
 mod memory;
 mod overview;
-mod phase;
 mod slow;
 mod status;
 mod totals;
@@ -22,63 +20,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, NodeId, Result, UserId};
+use trefoil_cluster::{Cluster, MonitorRequest, QueryReport};
+use trefoil_model::{ErrorKind, NodeId, Result};
 
 pub(crate) use self::memory::MemoryRow;
 pub use self::overview::Overview;
-pub(crate) use self::phase::{Phase, PhaseTimes, Stopwatch};
 pub(crate) use self::slow::SlowQuery;
-pub use self::status::{NodeStatus, ReplicaStatus};
 pub(crate) use self::totals::{Ending, Outcome, TotalsRow, is_refusal};
-use crate::system::QueryReport;
-use crate::{Cluster, Engine};
+use crate::Engine;
 
 /// How many nodes are being asked at any moment.
 const ASKED_AT_ONCE: usize = 128;
-/// The most rows that all nodes together send for one `system` table.
-const MAX_ROWS: usize = 100_000;
-
-/// What one node asks another about itself.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum MonitorRequest {
-    /// Its status, and so many of the latest steps of its activity.
-    Status(usize),
-    /// Its rows of `system.memory`.
-    Memory,
-    /// Its rows of `system.query_totals`.
-    Totals(Selection),
-    /// Its rows of `system.slow_queries`.
-    Slow(Selection),
-}
-
-/// Which rows about queries are wanted.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Selection {
-    /// The user whose queries they must be, unless an admin is asking.
-    only: Option<UserId>,
-    /// How many at most. Those that took longest are sent.
-    limit: usize,
-}
-
-impl Selection {
-    pub(crate) fn new(cluster: &dyn Cluster, only: Option<UserId>) -> Self {
-        Self { only, limit: MAX_ROWS / cluster.catalog().nodes.len().max(1) }
-    }
-
-    fn apply<Row>(
-        self,
-        mut rows: Vec<Row>,
-        key: fn(&Row) -> (Option<UserId>, Duration),
-    ) -> Vec<Row> {
-        rows.retain(|row| self.only.is_none_or(|user| key(row).0 == Some(user)));
-        if rows.len() > self.limit {
-            rows.select_nth_unstable_by_key(self.limit, |row| std::cmp::Reverse(key(row).1));
-            rows.truncate(self.limit);
-        }
-        rows
-    }
-}
 
 /// What a node remembers for its operators.
 pub(crate) struct Monitor {
@@ -110,7 +62,7 @@ impl Monitor {
 
 impl Engine {
     /// Answers another node's [`Cluster::monitor`]. The reply may be large, so it is encoded off the caller's threads.
-    pub async fn answer_monitor(self: Arc<Self>, request: MonitorRequest) -> Result<Bytes> {
+    pub(crate) async fn monitor_reply(self: Arc<Self>, request: MonitorRequest) -> Result<Bytes> {
         off_thread(move || {
             let monitor = self.monitor();
             let reply = match request {

@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 use chrono::Utc;
 use serde::Serialize;
 use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement};
+use trefoil_cluster::{MonitorRequest, NodeStatus};
 use trefoil_model::{NodeId, Result, Stamp, Table, Task};
 
 use super::activity::{STEP_SECONDS, STEPS_KEPT, Step};
-use super::{MonitorRequest, NodeStatus, ask_all, off_thread};
+use super::{ask_all, off_thread};
 use crate::Engine;
 
 /// So many nodes are asked each second, at most.

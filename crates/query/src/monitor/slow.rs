@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use trefoil_cluster::{Phase, QueryReport, Selection};
 use trefoil_router::Class;
 
-use super::{Ending, Outcome, Phase, Selection};
-use crate::system::QueryReport;
+use super::{Ending, Outcome};
 
 /// How long a query of each class takes to be slow, unless the node is told otherwise.
 const SLOW_PANEL: Duration = Duration::from_millis(250);

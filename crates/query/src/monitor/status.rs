@@ -1,13 +1,12 @@
 //! A node's present state in a few numbers, and the gauges that are set from it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use chrono::Utc;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use trefoil_model::{PartitionId, Result, TaskProgress};
+use trefoil_cluster::NodeStatus;
+use trefoil_model::Result;
 use trefoil_resources::{Budget, metrics};
 use trefoil_router::Class;
 
@@ -20,66 +19,6 @@ const REUSE: u32 = 100;
 /// The states that an alert may name, and that must therefore be there while no replica is in them.
 const STATES: [&str; 8] =
     ["ready", "sorting", "catching_up", "copying", "rebuilding", "repairing", "in_doubt", "failed"];
-
-/// What a node says about itself to monitoring. Its size does not grow with the number of its replicas.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct NodeStatus {
-    /// Whether it leads the catalog.
-    pub catalog_leader: bool,
-    /// Seconds since its process started.
-    pub uptime_seconds: f64,
-    /// CPU-seconds that it and its workers have used.
-    pub cpu_seconds: f64,
-    /// Its resident memory, with that of its workers.
-    pub memory_bytes: u64,
-    /// The part of that which is its workers'.
-    pub worker_bytes: u64,
-    /// The part which is rows that have yet to be flushed.
-    pub buffer_bytes: u64,
-    /// About the part which its replicas take by merely existing.
-    pub replica_bytes: u64,
-    /// All the memory that it may use.
-    pub memory_budget: u64,
-    /// The free bytes on its data disk.
-    pub disk_free: u64,
-    /// The size of that disk.
-    pub disk_size: u64,
-    /// The size of its replicas' files.
-    pub stored_bytes: u64,
-    /// When its certificate expires, in seconds since 1970.
-    pub certificate_expires: Option<i64>,
-    /// How many nodes have lately failed to answer it.
-    pub suspects: u64,
-    /// How many partitions it leads.
-    pub leaders: u64,
-    /// How many of its Raft groups need a leader and have none that it knows of.
-    pub leaderless: u64,
-    /// How many of its replicas are in each state of `system.replicas`.
-    pub states: BTreeMap<String, u64>,
-    /// The greatest lag of any of them.
-    pub lag_seconds: f64,
-    /// The most segments that any of them is behind with merging.
-    pub merge_debt: u64,
-    /// The bytes that they have yet to copy from peers, and to sort.
-    pub rebuild_left: [u64; 2],
-    /// All the bytes of those tasks.
-    pub rebuild_bytes: u64,
-    /// Some of the replicas that are not ready, or that lag.
-    pub unsettled: Vec<ReplicaStatus>,
-}
-
-/// A replica that needs a closer look.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaStatus {
-    /// Its partition.
-    pub partition: PartitionId,
-    /// Its state in `system.replicas`.
-    pub state: String,
-    /// For how long it has held a committed write without applying it.
-    pub lag: Duration,
-    /// How far it has got with being rebuilt.
-    pub progress: Option<TaskProgress>,
-}
 
 /// The status, and until when it will do.
 #[derive(Default)]

@@ -16,12 +16,12 @@ use std::time::Duration;
 use chrono::Utc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use trefoil_cluster::{Phase, PhaseTimes, Selection};
 use trefoil_model::{Client, Error, ErrorKind, UserId};
 use trefoil_resources::metrics;
 use trefoil_router::Class;
 
 use super::fingerprint::fingerprint;
-use super::{Phase, PhaseTimes, Selection};
 
 const MINUTE_MICROS: i64 = 60_000_000;
 const MINUTES_KEPT: usize = 6 * 60;
@@ -250,8 +250,9 @@ fn condensed(mut rows: Vec<TotalsRow>) -> Vec<TotalsRow> {
 mod tests {
     use std::time::Instant;
 
+    use trefoil_cluster::Stopwatch;
+
     use super::*;
-    use crate::monitor::Stopwatch;
 
     fn add(totals: &Totals, minute: i64, sql: &str, millis: u64, outcome: Outcome) {
         let start = Instant::now();

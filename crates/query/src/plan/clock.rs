@@ -11,8 +11,7 @@ use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
-
-use crate::Snapshot;
+use trefoil_cluster::Snapshot;
 
 /// `now()`, in microseconds like the time column, and `trefoil_snapshot()`.
 pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 2] {

@@ -27,6 +27,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Statement;
+use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{ErrorKind, FIRST_USER};
 use trefoil_pgcatalog::is_catalog_relation;
 
@@ -35,8 +36,8 @@ use super::clock;
 use super::states::ZoneStates;
 use super::table::UserTable;
 use crate::failure::into_datafusion;
+use crate::pg_catalog;
 use crate::system::SystemTables;
-use crate::{Settings, Snapshot, pg_catalog};
 
 /// Functions that are called without brackets, which the parser takes for tables in `FROM`.
 const KEYWORD_FUNCTIONS: [&str; 12] = [

@@ -5,10 +5,11 @@
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, Sort, TableScan};
+use trefoil_cluster::Distribute;
 use trefoil_model::ColumnRole;
 
 use super::table::{GroupedTable, UserTable};
-use crate::{Distribute, bounded};
+use crate::bounded;
 
 /// From this many rows on, more threads repay the cost of repartitioning.
 const WIDE_ROWS: u64 = 1_000_000;

@@ -14,9 +14,6 @@ use super::bind::names;
 use crate::explain;
 use crate::failure::too_deep;
 
-/// The stack of each thread that plans or runs queries.
-pub const STACK_BYTES: usize = 16 << 20;
-
 /// How deeply expressions may nest, where a chain such as `a OR b OR c` counts one for each operator.
 /// A deeper one would harm nothing, but its client would wait for minutes of planning.
 const MAX_DEPTH: usize = 200;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, StringArray};
 use trefoil_backup::{Action, JobProgress, Report, Request};
+use trefoil_cluster::{Answer, recency};
 use trefoil_model::Result;
 
 use super::{Session, answer_of};
-use crate::{Answer, recency};
 
 impl Session {
     pub(super) async fn run_backup(&self, request: &Request) -> Result<Answer> {

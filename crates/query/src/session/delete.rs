@@ -11,13 +11,12 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
+use trefoil_cluster::{Counted, Phase, Settings, find_table};
 use trefoil_model::{Deletion, ErrorKind, Result, Table, Tag};
 
 use super::sql::Delete;
-use super::{Access, Outcome, Session, write};
-use crate::monitor::Phase;
+use super::{Access, Outcome, Session};
 use crate::system::Running;
-use crate::{Counted, Settings};
 
 /// They go into each partition's log.
 const MAX_COMBINATIONS: usize = 100_000;
@@ -57,7 +56,7 @@ impl Session {
         let cluster = self.engine.cluster();
         let snapshot = cluster.snapshot(None).await?;
         self.require(Access::Write, || super::sql::writing_to(&delete.table))?;
-        let (id, table) = write::find_table(&snapshot, &delete.table)?;
+        let (id, table) = find_table(&snapshot, &delete.table)?;
         let settings =
             Settings { snapshot: Some(snapshot.stamp), ..self.variables.settings.clone() };
 

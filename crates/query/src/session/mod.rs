@@ -23,28 +23,27 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
-use tokio::runtime::{Handle, RuntimeFlavor};
-use trefoil_catalog::{Change, EventKind};
-use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Table};
-
-pub use crate::bounded::expanded_bytes;
 use parameters::coerce;
+use parking_lot::Mutex;
 use rights::Access;
-pub(crate) use rights::require;
 pub use sql::{
     Arguments, CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement,
     number_placeholders,
 };
 use sql::{Command, Target, Values};
 pub(crate) use sql::{Lexer, Token, beginning, discreet, parse_query, redact, without_secrets};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
+use trefoil_catalog::{Change, EventKind};
+use trefoil_cluster::{Answer, CutLease, Snapshot, find_table, recency};
+use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Table};
 use variables::Variables;
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Reservation, convert};
 use write::{Batch, Load, Progress, insert};
 
-use crate::{Answer, CutLease, Engine, Query, Snapshot, recency};
+pub use crate::bounded::expanded_bytes;
+use crate::{Engine, Query};
 
 /// One client's connection.
 pub struct Session {
@@ -626,7 +625,7 @@ impl Session {
         if_not_exists: &[bool],
     ) -> Result<()> {
         let cluster = self.engine.cluster();
-        let (id, table) = write::find_table(&cluster.snapshot(None).await?, name)?;
+        let (id, table) = find_table(&cluster.snapshot(None).await?, name)?;
         for (column, &is_optional) in
             std::mem::take(&mut changes.added_columns).into_iter().zip(if_not_exists)
         {
@@ -656,7 +655,7 @@ impl Session {
         let snapshot = cluster.snapshot(None).await?;
         let mut drops = Vec::new();
         for name in names {
-            match write::find_table(&snapshot, name) {
+            match find_table(&snapshot, name) {
                 Ok((table, _)) => drops.push(Change::DropTable(table)),
                 Err(_) if if_exists => {}
                 Err(error) => return Err(error),

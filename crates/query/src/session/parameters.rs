@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
+use trefoil_cluster::Settings;
 use trefoil_model::Result;
 
 use super::literal;
-use crate::Settings;
 use crate::failure::from_datafusion;
 
 /// Converts each parameter as a cast in a query would. Arrow's own casts have other rules, and work in UTC.

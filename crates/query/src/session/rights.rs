@@ -3,7 +3,7 @@
 //! Every statement of every protocol passes [`Session::authorize`]. The user's roles are read from the
 //! node's copy of the catalog each time, so a `REVOKE` or a `DROP USER` reaches open connections.
 
-use trefoil_catalog::Catalog;
+use trefoil_cluster::require;
 use trefoil_model::{Client, ErrorKind, FIRST_USER, Result, Role};
 
 use super::Session;
@@ -56,21 +56,6 @@ impl Access {
             Self::Write => Some(Role::Writer),
             Self::Admin | Self::Rescue => Some(Role::Admin),
         }
-    }
-}
-
-/// Fails unless the client's user still exists, and has `role`.
-pub(crate) fn require(catalog: &Catalog, client: &Client, role: Option<Role>) -> Result<()> {
-    let name = &client.user;
-    let Some(user) = catalog.users.of(client) else {
-        let message = format!("user \"{name}\" has been dropped, locked or given a new password");
-        return Err(ErrorKind::LoginRefused.error(message));
-    };
-    match role.filter(|&role| !user.has(role)).map(Role::name) {
-        None => Ok(()),
-        Some(role) => Err(ErrorKind::Forbidden
-            .error(format!("permission denied: user \"{name}\" lacks the role {role}"))
-            .with_hint(format!("Ask an admin to GRANT {role} TO \"{name}\"."))),
     }
 }
 

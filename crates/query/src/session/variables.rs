@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use arrow::array::timezone::Tz;
 use trefoil_catalog::User;
+use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::{Error, ErrorKind, Result, Role, Stamp};
 use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
 use super::setting_functions::mentions;
-use crate::{Distribute, Settings};
 
 const MAX_VALUE_BYTES: usize = 1024;
 const MAX_CUSTOM: usize = 64;

@@ -24,9 +24,9 @@ use tonic::server::NamedService;
 use tonic::service::Routes;
 use tonic::transport::{Channel, Endpoint, Server};
 use tower::ServiceExt;
+use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, NodeId, Result};
 
-use crate::Cluster;
 use crate::leaf::{CancellationId, Dispatcher};
 use crate::worker::{Connections, Pool};
 

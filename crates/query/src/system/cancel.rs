@@ -11,9 +11,8 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
-
-use crate::Answer;
 
 /// Holds a query's rows on behalf of its client. So a cancel can drop them, and free all that the query
 /// has, even if the client has stopped reading.

@@ -18,15 +18,14 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use trefoil_catalog::{Catalog, TableEntry};
+use trefoil_cluster::{
+    Cluster, MonitorRequest, Selection, Settings, Snapshot, find_problems, require,
+};
 use trefoil_model::{Client, ErrorKind, Result, Role, Stamp, UserId};
 
 use self::computed::{computed, guarded};
-pub use self::problems::find_problems;
 pub(crate) use self::queries::{Queries, Running};
-pub use self::queries::{QueriesRequest, QueryReport};
-use crate::monitor::{MonitorRequest, Selection, rows_of_all};
-use crate::session::require;
-use crate::{Cluster, Settings, Snapshot};
+use crate::monitor::rows_of_all;
 
 /// The names of the tables, for `pg_catalog` to list.
 pub(crate) const TABLES: &[&str] = &[
@@ -47,7 +46,7 @@ pub(crate) const TABLES: &[&str] = &[
 pub(crate) struct System {
     pub cluster: Arc<dyn Cluster>,
     pub queries: Arc<Queries>,
-    pub audit: Arc<crate::audit::Audit>,
+    pub audit: Arc<trefoil_cluster::Audit>,
     /// Who is reading. Only admins see the audit log and the queries of others.
     pub viewer: Option<Arc<Client>>,
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use chrono::Utc;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use trefoil_cluster::{Answer, Cluster, Phase, PhaseTimes, QueriesRequest, QueryReport, Stopwatch};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Stamp, Table, UserId};
 use trefoil_resources::metrics;
 use trefoil_router::Class;
@@ -17,50 +17,15 @@ use trefoil_store::Reads;
 use super::cancel::Canceller;
 use super::computed::Columns;
 use super::monitoring::millis;
+use crate::Engine;
 use crate::leaf::{Route, Tally};
-use crate::monitor::{Ending, Monitor, Outcome, Phase, PhaseTimes, Stopwatch};
+use crate::monitor::{Ending, Monitor, Outcome};
 use crate::session::{beginning, discreet, redact, without_secrets};
-use crate::{Answer, Cluster, Engine};
 
 const MAX_RECENT: usize = 1000;
 const MAX_SQL_BYTES: usize = 4096;
 /// A query's id begins with the number of its node, so that it is unique in the cluster.
 const IDS_PER_NODE: u64 = 1_000_000_000_000;
-
-/// What one node asks another about its queries.
-#[derive(Serialize, Deserialize)]
-pub enum QueriesRequest {
-    /// The running ones: all, or those of one user.
-    Running(Option<UserId>),
-    /// Stops the one with this id. The reply lists it if it was running, and its state says
-    /// whether it was stopped.
-    Cancel(u64),
-}
-
-/// A row of `system.queries`.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct QueryReport {
-    pub(crate) id: u64,
-    node: NodeId,
-    pub(crate) client: Option<Arc<Client>>,
-    pub(crate) sql: String,
-    cached: bool,
-    class: Class,
-    state: String,
-    /// The phase that it is in, or if it has ended, the one that took longest.
-    phase: String,
-    snapshot: Option<Stamp>,
-    pub(crate) layouts: String,
-    pub(crate) blocks: u64,
-    pub(crate) rows: u64,
-    started: i64,
-    pub(crate) phases: PhaseTimes,
-    pub(crate) replica_cpu: Duration,
-    reads: Reads,
-    /// The request to a replica that took longest, and its node.
-    pub(crate) slowest: Option<(Duration, NodeId)>,
-    pub(crate) error: Option<String>,
-}
 
 /// One query. It has a lock of its own, so that noting its progress holds up no other.
 struct Record {
@@ -156,7 +121,7 @@ impl Queries {
         self.records.lock().running.len()
     }
 
-    fn answer(&self, request: &QueriesRequest) -> Vec<QueryReport> {
+    pub fn answer(&self, request: &QueriesRequest) -> Vec<QueryReport> {
         match *request {
             QueriesRequest::Running(only) => self.reports(|records| {
                 let running = records.running.values().filter(|record| record.is_of(only));
@@ -340,11 +305,6 @@ impl Record {
 }
 
 impl Engine {
-    /// Answers another node's [`Cluster::ask_about_queries`].
-    pub fn answer_about_queries(&self, request: &QueriesRequest) -> Vec<QueryReport> {
-        self.system.queries.answer(request)
-    }
-
     /// Stops a query, whichever node is running it.
     pub(crate) async fn cancel_query(&self, id: u64) -> Result<()> {
         let (cluster, request) = (self.cluster(), QueriesRequest::Cancel(id));

@@ -4,10 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement, TableEntry};
+use trefoil_cluster::{Cluster, NodeReport};
 use trefoil_model::{LogIndex, NodeId, PartitionId, ReplicaReport, ReplicaState, Table, Task};
 
 use super::computed::Columns;
-use crate::{Cluster, NodeReport};
 
 pub(super) struct NodeRow {
     entry: Arc<NodeEntry>,

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use trefoil_catalog::{Catalog, TrashItem};
+use trefoil_cluster::Cluster;
 
 use super::computed::Columns;
-use crate::Cluster;
 
 pub(super) struct TrashRow {
     item: TrashItem,

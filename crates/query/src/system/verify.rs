@@ -7,10 +7,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use trefoil_catalog::TableEntry;
+use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, ReplicaAudit};
 
 use super::computed::Columns;
-use crate::Cluster;
 
 pub(super) struct Row {
     table: String,

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::Table;
 use trefoil_resources::{Cache, Share};
 
 use super::{Rehearsal, Shape, Template};
-use crate::{PreparedQuery, Settings, Snapshot};
+use crate::PreparedQuery;
 
 /// About what an entry takes beside its text and its plan.
 pub(super) const ENTRY_BYTES: u64 = 512;

@@ -27,19 +27,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
+pub(crate) use cache::{Declaration, Key, PlanCache, Slot};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, lit};
-use serde::{Deserialize, Serialize};
-use trefoil_catalog::TableEntry;
-use trefoil_model::Table;
-
-pub(crate) use cache::{Declaration, Key, PlanCache, Slot};
 use fragment::Fragment;
 pub(crate) use run::{Arguments, Declined, Run, RunCaches};
+use serde::{Deserialize, Serialize};
 pub(crate) use shape::Shape;
+use trefoil_catalog::TableEntry;
+use trefoil_cluster::Snapshot;
+use trefoil_model::Table;
 
+use crate::meter;
 use crate::plan::fill::placeholder;
 use crate::plan::inputs::{self, Input, Purpose};
 use crate::plan::joins::{self, Rewrites, Sizes};
@@ -48,7 +49,6 @@ use crate::plan::statement::{self, Wanted};
 use crate::plan::table::{UserTable, scans_of};
 use crate::plan::{parameters, subqueries};
 use crate::session::parse_query;
-use crate::{Snapshot, meter};
 
 /// A node repeats no rehearsal that took more processor time than this.
 const MAX_REHEARSAL: Duration = Duration::from_millis(50);

@@ -10,6 +10,7 @@ use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::future::try_join_all;
 use trefoil_catalog::TableEntry;
+use trefoil_cluster::Answer;
 use trefoil_model::{Filter, Grouping, Result, TimeRange};
 use trefoil_router::Kind;
 
@@ -17,13 +18,13 @@ use super::Arguments;
 use super::fragment::Compiled;
 use super::small_tables::SmallTables;
 use super::steps::Leaf;
+use crate::bounded;
 use crate::execution::{Execution, needs_worker};
 use crate::leaf::{FEW_GROUPS, Groups, Route};
 use crate::plan::buckets::EndBuckets;
 use crate::plan::fill::{Filler, has_placeholder};
 use crate::plan::table::UserTable;
 use crate::plan::{inputs, native};
-use crate::{Answer, bounded};
 
 /// A fragment's scans, for one run.
 pub(super) struct Scans {

@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use trefoil_cluster::{Answer, Snapshot};
 use trefoil_model::{Error, ErrorKind, PartitionId, Stamp};
 use trefoil_resources::{Cache, Share};
 use trefoil_scalar::Zone;
@@ -19,6 +20,7 @@ use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
 use super::small_tables::SmallTables;
 use super::{Draft, Shape, Template, are_current, entry_of};
+use crate::bounded;
 use crate::dialect::typing::blanks;
 use crate::execution::{Execution, needs_worker};
 use crate::failure::from_datafusion;
@@ -28,7 +30,6 @@ use crate::plan::fill::Filler;
 use crate::plan::inputs::{self, Purpose};
 use crate::plan::joins::{Rewrites, Sizes};
 use crate::plan::{filter, low_memory, parameters, subqueries};
-use crate::{Answer, Snapshot, bounded};
 
 /// Why a template gives no answer.
 pub(crate) enum Declined {

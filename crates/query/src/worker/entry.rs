@@ -17,6 +17,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 use trefoil_catalog::Catalog;
+use trefoil_cluster::STACK_BYTES;
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_wire::Service;
 
@@ -24,7 +25,6 @@ use super::messages::{Order, Report, SETUP_VARIABLE, Setup, decode, encode};
 use super::remote::{Remote, Uplink};
 use super::watchdog::memory_limit;
 use super::{planning, sockets};
-use crate::STACK_BYTES;
 use crate::bulk::{self, Bulk};
 use crate::memory::QueryMemory;
 use crate::plan::states::States;

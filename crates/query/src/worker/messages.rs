@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use trefoil_cluster::Settings;
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TableId};
 use trefoil_router::Kind;
 
-use crate::Settings;
 use crate::leaf::{CancellationId, Scan, TallyId, Target};
 use crate::plan::joins::Rewrites;
 use crate::template::Rehearsal;

@@ -31,4 +31,3 @@ pub(crate) use messages::{Order, Report, Task};
 pub(crate) use pool::{Job, Pool};
 pub use process::WorkerCommand;
 pub(crate) use sockets::Connections;
-pub use watchdog::{WorkerProcesses, WorkerUsage};

@@ -9,6 +9,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use tokio::sync::mpsc;
+use trefoil_cluster::{Answer, Settings, Snapshot};
 use trefoil_model::{ErrorKind, Result};
 use trefoil_pgcatalog::Database;
 
@@ -24,7 +25,7 @@ use crate::plan::states::ZoneStates;
 use crate::plan::{deletion, parameters};
 use crate::session::{discreet, parse_query};
 use crate::template::{self, Arguments, Declined, Draft, Rehearsal, Run, Shape};
-use crate::{Answer, Query, Settings, Snapshot, pg_catalog};
+use crate::{Query, pg_catalog};
 
 struct Planning<'a> {
     node: Arc<Remote>,

@@ -17,21 +17,20 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use trefoil_cluster::{EngineOptions, Phase, WorkerUsage};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_resources::Share;
 use trefoil_wire::Replies;
 
 use super::entry::SETTLING;
 use super::messages::{Order, Report, Setup, decode, encode};
-use super::process::Process;
+use super::process::{Process, WorkerCommand};
 use super::service::NodeService;
 use super::sockets::Connections;
-use super::watchdog::{Watched, memory_limit};
-use crate::EngineOptions;
+use super::watchdog::{Watched, WorkerProcesses, memory_limit};
 use crate::host::Statement;
 use crate::leaf::Dispatcher;
 use crate::memory::QueryMemory;
-use crate::monitor::Phase;
 
 const SHORT_PLACES_PER_THREAD: usize = 4;
 /// There is a long place for each so many bytes of the workers' share, within these bounds.
@@ -53,6 +52,8 @@ const MAX_IDLE_BYTES: u64 = 96 << 20;
 pub(crate) struct Pool {
     node: NodeId,
     options: EngineOptions,
+    command: WorkerCommand,
+    processes: WorkerProcesses,
     memory: Arc<QueryMemory>,
     dispatcher: Arc<Dispatcher>,
     /// For each class, where its calls are answered.
@@ -85,15 +86,19 @@ impl Pool {
     pub fn new(
         node: NodeId,
         options: &EngineOptions,
+        command: WorkerCommand,
         memory: Arc<QueryMemory>,
         dispatcher: Arc<Dispatcher>,
         analysts: &Handle,
     ) -> Result<Arc<Self>> {
-        options.workers.supervise(memory_limit(options.memory_bytes))?;
+        let processes = WorkerProcesses::default();
+        processes.supervise(memory_limit(options.memory_bytes))?;
         let long = (Share::Workers.bytes() / LONG_PLACE_BYTES).clamp(LONG_PLACES.0, LONG_PLACES.1);
         let pool = Arc::new(Self {
             node,
             options: options.clone(),
+            command,
+            processes,
             memory,
             dispatcher,
             runtimes: [Handle::current(), analysts.clone()],
@@ -106,6 +111,10 @@ impl Pool {
         });
         tokio::spawn(keep_dismissing(Arc::downgrade(&pool)));
         Ok(pool)
+    }
+
+    pub fn usage(&self) -> WorkerUsage {
+        self.processes.usage()
     }
 
     /// Waits for a place, or refuses.
@@ -191,12 +200,12 @@ impl Pool {
     }
 
     fn start_process(&self) -> std::io::Result<Process> {
-        let EngineOptions { memory_bytes, threads, worker_command, workers, .. } = &self.options;
+        let EngineOptions { memory_bytes, threads, .. } = &self.options;
         let folder = format!("worker-{}", self.last_number.fetch_add(1, Relaxed));
         let spill_dir = self.options.spill_dir.join(folder);
         let setup =
             Setup { node: self.node, memory_bytes: *memory_bytes, threads: *threads, spill_dir };
-        Process::start(worker_command, setup, workers, &self.runtimes, |control, watched| {
+        Process::start(&self.command, setup, &self.processes, &self.runtimes, |control, watched| {
             NodeService::new(self.dispatcher.clone(), self.memory.clone(), control, watched)
         })
     }

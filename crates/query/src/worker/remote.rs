@@ -19,6 +19,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use trefoil_catalog::TableEntry;
+use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp};
 use trefoil_router::{Class, Kind};
 use trefoil_wire::{Caller, Replies};
@@ -27,6 +28,7 @@ use super::columns::{decode_batch, decode_schema, encode_scalars};
 use super::entry::Worker;
 use super::messages::{Call, Freshness, Question, SystemTable, decode, encode};
 use super::sockets::{self, Connections};
+use crate::bulk;
 use crate::failure::{from_arrow, from_datafusion, into_datafusion};
 use crate::host::Host;
 use crate::leaf::{
@@ -36,7 +38,6 @@ use crate::memory::Lender;
 use crate::operators::coded;
 use crate::stages::{Participant, Staging};
 use crate::system::SystemTables;
-use crate::{Snapshot, bulk};
 
 /// The worker's connections to its node, one for each class.
 pub(super) struct Uplink(pub [Caller; 2]);

@@ -16,6 +16,7 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::Serialize;
 use trefoil_catalog::{Catalog, TableEntry};
+use trefoil_cluster::{Phase, Snapshot, recency};
 use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
 use trefoil_wire::Service;
 
@@ -27,10 +28,8 @@ use crate::failure::{contain, from_arrow, from_datafusion};
 use crate::host::{Host, Statement};
 use crate::leaf::{CancellationId, Dispatcher, Replicas, Route, Tally, TallyId, batches};
 use crate::memory::QueryMemory;
-use crate::monitor::Phase;
 use crate::plan::statement::MAX_SCANS;
 use crate::system::SystemTables;
-use crate::{Snapshot, recency};
 
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);

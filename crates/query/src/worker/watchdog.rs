@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{Pid, setpriority_process};
+use trefoil_cluster::WorkerUsage;
 use trefoil_model::{Error, ErrorKind};
 use trefoil_resources::{Budget, Share, note_worker_bytes, page_bytes, resident_memory};
 use trefoil_router::Class;
@@ -43,17 +44,6 @@ struct Shared {
     /// Whether the watchdog is in its long sleep, and the means to wake it.
     alarm: Arc<(Mutex<bool>, Condvar)>,
     peak_bytes: AtomicU64,
-}
-
-/// What a node's workers add to its own figures.
-#[derive(Clone, Copy, Debug)]
-pub struct WorkerUsage {
-    /// The processor time of all of them, living and dead.
-    pub cpu: Duration,
-    /// The memory that is theirs alone. The program's code is shared with the node.
-    pub memory_bytes: u64,
-    /// The most that they and the node were seen to hold together.
-    pub peak_total_bytes: u64,
 }
 
 /// One worker, until it has been reaped.

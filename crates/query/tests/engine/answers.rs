@@ -5,8 +5,9 @@ use std::sync::Arc;
 use datafusion::datasource::MemTable;
 use datafusion::execution::SessionStateBuilder;
 use datafusion::prelude::{SessionConfig, SessionContext};
+use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::{ErrorKind, Stamp};
-use trefoil_query::{Distribute, Settings, dialect};
+use trefoil_query::dialect;
 use trefoil_router::Policy;
 
 use crate::cluster::{LAYOUTS, TestCluster, lines, on_layout};

@@ -18,15 +18,14 @@ use parking_lot::Mutex;
 use tonic::transport::Channel;
 use trefoil_backup::{Report, Request};
 use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
+use trefoil_cluster::{Cluster, Cut, CutLease, EngineOptions, NodeReport, Settings, Snapshot};
 use trefoil_model::{
     Client, Column, ColumnType, Error, ErrorKind, Gathered, LogIndex, LogPosition, NodeId,
     PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table,
     TableDefinition, TableId, Term, Threshold, WriteId,
 };
-use trefoil_query::{
-    Class, Cluster, Cut, CutLease, Engine, EngineOptions, NodeReport, Query, Settings, Snapshot,
-    WorkerCommand,
-};
+use trefoil_query::{Engine, Query, WorkerCommand};
+use trefoil_router::Class;
 use trefoil_store::{Options, Replica, View, Write};
 
 use crate::link::Link;
@@ -386,11 +385,9 @@ impl TestCluster {
                 estimate_grace,
                 tolerated_wait,
                 slow_query: None,
-                worker_command: WorkerCommand::this_program(&WORKER).unwrap(),
-                workers: Default::default(),
             };
-            let engine = Engine::new(node, options);
-            let engine = engine.unwrap();
+            let worker = WorkerCommand::this_program(&WORKER).unwrap();
+            let engine = Engine::new(node, options, worker).unwrap();
             links.push(Link::open(&engine).await);
             engines.push(engine);
         }

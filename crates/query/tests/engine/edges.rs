@@ -1,6 +1,6 @@
 //! Queries that want only the first or the last rows in time.
 
-use trefoil_query::{Distribute, Settings};
+use trefoil_cluster::{Distribute, Settings};
 
 use crate::cluster::{LAYOUTS, TestCluster, on_layout};
 

@@ -3,8 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::StreamExt;
+use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::{ErrorKind, NodeId};
-use trefoil_query::{Distribute, Query, Settings};
+use trefoil_query::Query;
 
 use crate::cluster::{Fault, TestCluster, on_layout, until};
 
@@ -64,7 +65,7 @@ async fn a_long_reply_that_breaks_off_restarts_the_query_unless_it_draws_below_i
     // The window keeps the aggregate out of the leaf, and holds the answer back until the end.
     let counted = format!("SELECT max(n) FROM (SELECT count(padding) OVER () n FROM ({wide}) a) b");
     // By price, these rows would come from a layout of which node 3 has too few to reach the cut.
-    let by_blocks = trefoil_query::Settings {
+    let by_blocks = trefoil_cluster::Settings {
         routing: trefoil_router::Policy::FewestBlocks,
         ..Default::default()
     };

@@ -7,8 +7,8 @@ use arrow::array::{
     ArrayRef, Float64Array, Int32Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
 };
 use trefoil_catalog::Change;
+use trefoil_cluster::Settings;
 use trefoil_model::{Column, ColumnType, Rows, Table, TableDefinition};
-use trefoil_query::Settings;
 
 use crate::cluster::{NOW, TestCluster};
 use crate::templates::{the_long_way, was_cached};

@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Endpoint, Server};
+use trefoil_cluster::QueryService;
 use trefoil_query::Engine;
 use trefoil_wire::{Caller, Pipe};
 

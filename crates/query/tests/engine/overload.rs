@@ -2,8 +2,9 @@
 
 use futures::FutureExt;
 use futures::future::join_all;
+use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::ErrorKind;
-use trefoil_query::{Distribute, Query, Settings};
+use trefoil_query::Query;
 
 use crate::cluster::TestCluster;
 

@@ -1,8 +1,8 @@
 //! What a `WHERE` clause becomes, and where it is sent.
 
 use datafusion::common::ScalarValue;
+use trefoil_cluster::Settings;
 use trefoil_model::ErrorKind;
-use trefoil_query::Settings;
 use trefoil_router::Policy;
 
 use crate::cluster::{NOW, TestCluster, lines, on_layout};

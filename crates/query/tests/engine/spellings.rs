@@ -1,7 +1,8 @@
 //! What PostgreSQL's users write, and DataFusion alone would refuse or answer otherwise.
 
+use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::ErrorKind;
-use trefoil_query::{Distribute, Query, Settings};
+use trefoil_query::Query;
 
 use crate::cluster::TestCluster;
 

@@ -3,8 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use arrow::datatypes::DataType;
+use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::{ColumnType, ErrorKind, NodeId};
-use trefoil_query::{Distribute, Query, Settings};
+use trefoil_query::Query;
 
 use crate::cluster::TestCluster;
 

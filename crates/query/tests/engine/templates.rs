@@ -2,8 +2,9 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use trefoil_cluster::Settings;
 use trefoil_model::{Column, ColumnType, Table, TableDefinition};
-use trefoil_query::{Query, Settings};
+use trefoil_query::Query;
 
 use crate::cluster::{NOW, TestCluster, lines};
 

@@ -22,16 +22,17 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, Operator, Projection,
 };
+pub(crate) use keys::with_distinct_keys;
 use serde::{Deserialize, Serialize};
+pub(crate) use sizes::Sizes;
+use trefoil_cluster::{Distribute, Settings};
 
 use super::inputs::{self, Bound, Input, Purpose, array_of, reference};
 use super::native::inline;
 use super::origin::{self, Origin};
 use super::table::scans_of;
+use crate::bounded;
 use crate::dialect::{ELEMENT, POSITION};
-use crate::{Distribute, Settings, bounded};
-pub(crate) use keys::with_distinct_keys;
-pub(crate) use sizes::Sizes;
 
 /// A query runs at most so many inputs, one after the other.
 const MAX_INPUTS: usize = 16;

@@ -166,7 +166,7 @@ impl Statement {
 
     /// Fails if the audit log could not show all that it does. A new table shows its own definition.
     pub(super) fn check_can_be_recorded(&self) -> Result<()> {
-        let most = crate::audit::MAX_STATEMENT_BYTES;
+        let most = trefoil_cluster::audit::MAX_STATEMENT_BYTES;
         if self.summary().len() <= most || matches!(*self.0, Command::CreateTable { .. }) {
             return Ok(());
         }

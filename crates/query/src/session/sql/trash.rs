@@ -1,12 +1,11 @@
 //! `RESTORE` and `PURGE`: the commands that take things out of the trash.
 
 use trefoil_catalog::{Change, TrashItem};
+use trefoil_cluster::{Snapshot, find_table};
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::lexer::Lexer;
 use super::table_name;
-use crate::Snapshot;
-use crate::session::write::find_table;
 
 #[derive(Debug)]
 pub(in crate::session) enum TrashCommand {

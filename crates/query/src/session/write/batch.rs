@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use trefoil_cluster::Settings;
 use trefoil_model::Result;
 
 use super::builder::RowsBuilder;
 use super::{Budget, Load, Tally, insert, target_columns};
+use crate::Engine;
 use crate::session::sql::{Target, Values};
-use crate::{Engine, Settings};
 
 /// A batch that has this many bytes of statements and parameters takes no more.
 const FULL_BYTES: usize = 8 << 20;

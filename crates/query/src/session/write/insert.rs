@@ -11,16 +11,17 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use foldhash::HashMap;
 use futures::TryStreamExt;
+use trefoil_cluster::{Settings, find_table};
 use trefoil_model::{ErrorKind, Result, Table};
 
 use super::builder::{Field, RowsBuilder, in_column};
 use super::conform::Fields;
 use super::ingest::{Ingest, batch_bytes};
-use super::{BATCH_BYTES, Load, find_table, target_columns};
+use super::{BATCH_BYTES, Load, target_columns};
 use crate::bounded::expanded_bytes;
 use crate::session::sql::{Cell, Plain, Target, Values};
 use crate::session::{coerce, off_the_reactor};
-use crate::{Engine, Query, Settings};
+use crate::{Engine, Query};
 
 /// Planning takes more than linear time in a query's columns, so expressions go in groups.
 const EXPRESSIONS_PER_QUERY: usize = 256;

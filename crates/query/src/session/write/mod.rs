@@ -26,24 +26,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::timezone::Tz;
-use chrono::DateTime;
-use parking_lot::Mutex;
-use trefoil_model::{
-    Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, PART_BYTES, Result, Role, Rows,
-    Table, TableId,
-};
-
 pub(super) use batch::Batch;
+use chrono::DateTime;
 pub use conform::convert;
 pub use copy::CopyIn;
 pub use ingest::Ingest;
 pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
+use parking_lot::Mutex;
+use trefoil_cluster::{Cluster, Recency, Snapshot, find_table, require};
+use trefoil_model::{
+    Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, PART_BYTES, Result, Role, Rows,
+    Table, TableId,
+};
 
-use super::off_the_reactor;
 use super::sql::Target;
-use super::{Session, require};
-use crate::{Cluster, Recency, Snapshot};
+use super::{Session, off_the_reactor};
 
 /// Input beyond this many bytes is saved in batches of this size.
 pub const BATCH_BYTES: usize = 64 << 20;
@@ -299,13 +297,6 @@ impl Load {
         let mut progress = self.progress.lock();
         progress.changed |= self.saved > 0;
         progress.unfinished = Some(Tally { saved: self.saved, in_doubt });
-    }
-}
-
-pub(super) fn find_table(snapshot: &Snapshot, name: &str) -> Result<(TableId, Arc<Table>)> {
-    match snapshot.catalog.table_at(name, snapshot.stamp) {
-        Some(entry) => Ok((entry.id, entry.table.clone())),
-        None => Err(ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"))),
     }
 }
 

@@ -20,7 +20,7 @@ use crate::Cluster;
 
 const MAX_TEXT_BYTES: usize = 2048;
 /// A statement that runs is recorded whole, or it could hide what it did behind padding.
-pub(crate) const MAX_STATEMENT_BYTES: usize = 32 << 10;
+pub const MAX_STATEMENT_BYTES: usize = 32 << 10;
 /// With this many events waiting, further refusals are counted by their address alone...
 const DETAILED_EVENTS: usize = 100;
 /// ...and with this many, only counted.
@@ -49,13 +49,14 @@ struct Queue {
 }
 
 /// A statement that is under way. If this is dropped, its outcome is recorded as unknown.
-pub(crate) struct Entry {
+pub struct Entry {
     audit: Arc<Audit>,
     event: Option<Event>,
 }
 
 impl Audit {
-    pub(crate) fn new(cluster: Arc<dyn Cluster>) -> Arc<Self> {
+    /// Its events go to the catalog of `cluster`.
+    pub fn new(cluster: Arc<dyn Cluster>) -> Arc<Self> {
         let ((queue, changing_passwords), next_password) =
             (Default::default(), Instant::now().into());
         Arc::new(Self { cluster, queue, next_password, changing_passwords })
@@ -74,13 +75,13 @@ impl Audit {
     }
 
     /// Records that a user lacked the role for something.
-    pub(crate) fn denied(self: &Arc<Self>, client: &Client, action: &str, error: &Error) {
+    pub fn denied(self: &Arc<Self>, client: &Client, action: &str, error: &Error) {
         let event = self.event_of(EventKind::Denied, client, action);
         self.enqueue(Event { outcome: Some(describe(error)), ..event });
     }
 
     /// Records durably that a statement is about to run. It must not run if this fails.
-    pub(crate) async fn begin(
+    pub async fn begin(
         self: &Arc<Self>,
         kind: EventKind,
         client: &Client,
@@ -123,7 +124,7 @@ impl Audit {
     }
 
     /// Notes a statement that must run even if the catalog cannot record anything until it has.
-    pub(crate) fn begin_unrecorded(self: &Arc<Self>, client: &Client, statement: &str) -> Entry {
+    pub fn begin_unrecorded(self: &Arc<Self>, client: &Client, statement: &str) -> Entry {
         let event = self.event_of(EventKind::Statement, client, statement);
         log(&event);
         Entry { audit: self.clone(), event: Some(event) }

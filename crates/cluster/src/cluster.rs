@@ -6,18 +6,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
-use trefoil_auth::CertificateReport;
-use trefoil_catalog::{Catalog, Change, Memberships, Partition};
+use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
-    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, Problem, ReplicaAudit,
-    ReplicaReport, Result, Stamp, Table, TableId, Threshold,
+    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Stamp,
+    Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
 
-use crate::{MonitorRequest, NodeStatus, QueriesRequest, QueryReport};
+use crate::{MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport};
 
 /// One consistent cut across all partitions.
 #[derive(Clone, Debug)]
@@ -32,6 +30,14 @@ impl Snapshot {
     /// Its time, in microseconds since 1970, which is what `now()` gives.
     pub fn now(&self) -> i64 {
         self.catalog.time.at(self.stamp)
+    }
+}
+
+/// The table that has this name at a snapshot.
+pub fn find_table(snapshot: &Snapshot, name: &str) -> Result<(TableId, Arc<Table>)> {
+    match snapshot.catalog.table_at(name, snapshot.stamp) {
+        Some(entry) => Ok((entry.id, entry.table.clone())),
+        None => Err(ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"))),
     }
 }
 
@@ -63,39 +69,6 @@ impl Counted {
 
 /// Has the node keep its [`Cluster::cut`] recent, until this is dropped.
 pub type CutLease = Arc<()>;
-
-/// One node, as it sees itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeReport {
-    /// Whether it is a voter of the catalog.
-    pub catalog_voter: bool,
-    /// Whether it leads the catalog.
-    pub catalog_leader: bool,
-    /// Seconds since its process started.
-    pub uptime_seconds: f64,
-    /// CPU-seconds that it and its workers have used.
-    pub cpu_seconds: f64,
-    /// Its resident memory, with that of its workers.
-    pub memory_bytes: u64,
-    /// The most resident memory that it has had.
-    pub peak_memory_bytes: u64,
-    /// What its wall clock says, in microseconds since 1970.
-    pub clock: i64,
-    /// The cluster's time at that moment, if it is a voter of the catalog and knows it.
-    pub cluster_time: Option<i64>,
-    /// The release of Trefoil that it runs.
-    pub release: String,
-    /// The version of the formats that it writes, and the newest that it knows.
-    pub formats: [u8; 2],
-    /// Its certificates, if it uses TLS.
-    pub certificate: Option<CertificateReport>,
-    /// Its replicas.
-    pub replicas: Vec<ReplicaReport>,
-    /// Its members of Raft groups.
-    pub memberships: Memberships,
-    /// What it knows to be wrong with itself.
-    pub problems: Vec<Problem>,
-}
 
 /// The cluster, as seen from one node.
 ///
@@ -145,14 +118,14 @@ pub trait Cluster: Send + Sync + 'static {
     /// For how long that replica has held a committed write that it has yet to apply.
     fn lag(&self, partition: PartitionId) -> Duration;
 
-    /// Sends a request to the [`Engine::leaf_service`](crate::Engine::leaf_service) of a node. The
+    /// Sends a request to the [`QueryService::leaf_service`](trefoil_query::QueryService::leaf_service) of a node. The
     /// replies end in an error if it stops answering, and dropping them cancels the call.
     ///
     /// Each class has connections of its own. Both ends of an analyst's are to be driven by
-    /// [`Engine::analysts_runtime`](crate::Engine::analysts_runtime).
+    /// [`QueryService::analysts_runtime`](trefoil_query::QueryService::analysts_runtime).
     fn call(&self, node: NodeId, class: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>>;
 
-    /// A channel to the [`Engine::stage_routes`](crate::Engine::stage_routes) of a node, driven like
+    /// A channel to the [`QueryService::stage_routes`](trefoil_query::QueryService::stage_routes) of a node, driven like
     /// an analyst's. It connects when used, reconnects by itself, and fails its calls if the node
     /// stops answering.
     fn channel(&self, node: NodeId) -> Result<Channel>;
@@ -247,7 +220,7 @@ pub trait Cluster: Send + Sync + 'static {
         Box::pin(async move { self.snapshot(None).await.map(drop) })
     }
 
-    /// Has another node's engine [answer](crate::Engine::answer_about_queries) a request.
+    /// Has another node's engine [answer](trefoil_query::QueryService::answer_about_queries) a request.
     fn ask_about_queries<'a>(
         &'a self,
         _: NodeId,
@@ -261,7 +234,7 @@ pub trait Cluster: Send + Sync + 'static {
         NodeStatus::default()
     }
 
-    /// Has a node's engine [answer](crate::Engine::answer_monitor) a request. It may be this node.
+    /// Has a node's engine [answer](trefoil_query::QueryService::answer_monitor) a request. It may be this node.
     fn monitor(&self, node: NodeId, _: MonitorRequest) -> BoxFuture<'_, Result<Bytes>> {
         Box::pin(async move {
             Err(ErrorKind::Unsupported.error(format!("node {node} is not monitored")))

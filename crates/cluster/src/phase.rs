@@ -5,14 +5,16 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+/// What a query is doing, or waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Phase {
+pub enum Phase {
     /// Waiting for its turn among the queries of its class.
     Admission,
     /// Waiting for a worker process to be free, or to start.
     Worker,
     /// Waiting for a stamp from the catalog's leader.
     Snapshot,
+    /// Being parsed, bound and optimised.
     Planning,
     /// Choosing replicas, which may mean waiting for their estimates.
     Routing,
@@ -23,11 +25,13 @@ pub(crate) enum Phase {
 }
 
 impl Phase {
+    /// In the order in which a query meets them.
     pub const ALL: [Self; 7] = {
         use Phase::*;
         [Admission, Worker, Snapshot, Planning, Routing, Running, Sending]
     };
 
+    /// Its name in the `system` tables.
     pub fn name(self) -> &'static str {
         ["admission", "worker", "snapshot", "planning", "routing", "running", "sending"]
             [self as usize]
@@ -36,9 +40,10 @@ impl Phase {
 
 /// The time spent in each phase.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PhaseTimes([Duration; Phase::ALL.len()]);
+pub struct PhaseTimes([Duration; Phase::ALL.len()]);
 
 impl PhaseTimes {
+    /// The time in all phases.
     pub fn total(&self) -> Duration {
         self.0.iter().sum()
     }
@@ -70,21 +75,25 @@ impl AddAssign for PhaseTimes {
 
 /// Times a query's phases.
 #[derive(Clone, Copy)]
-pub(crate) struct Stopwatch {
+pub struct Stopwatch {
+    /// The one that it is in.
     pub phase: Phase,
     since: Instant,
     earlier: PhaseTimes,
 }
 
 impl Stopwatch {
+    /// For a query that has just begun to wait for admission.
     pub fn start(now: Instant) -> Self {
         Self { phase: Phase::Admission, since: now, earlier: PhaseTimes::default() }
     }
 
+    /// Counts the time from `now` on as spent in `phase`.
     pub fn enter(&mut self, phase: Phase, now: Instant) {
         *self = Self { phase, since: now, earlier: self.read(now) };
     }
 
+    /// The times up to `now`.
     pub fn read(&self, now: Instant) -> PhaseTimes {
         let mut times = self.earlier;
         times.0[self.phase as usize] += now - self.since;

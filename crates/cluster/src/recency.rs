@@ -52,12 +52,12 @@ impl Eq for Recency {}
 
 impl Recency {
     /// To be called before each statement is run, with a moment at which the client had sent it.
-    pub(crate) fn note_arrival(&self, arrived: Instant) {
+    pub fn note_arrival(&self, arrived: Instant) {
         self.0.lock().arrived = Some(arrived);
     }
 
     /// To be called when a write or a change to the catalog has ended, whatever its outcome.
-    pub(crate) fn note_write(&self) {
+    pub fn note_write(&self) {
         self.0.lock().written = Some(Instant::now());
     }
 }
@@ -78,7 +78,7 @@ impl Floor {
 }
 
 /// The snapshot for a query: the pinned one, an old one if that is allowed, or else a fresh one.
-pub(crate) async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snapshot> {
+pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snapshot> {
     if settings.snapshot.is_none() {
         let cut = (!settings.max_staleness.is_zero()).then(|| cluster.cut()).flatten();
         let mut floor = settings.recency.0.lock();
@@ -97,7 +97,7 @@ pub(crate) async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Resu
 ///
 /// Replicas refuse a statement that a forced recovery has overtaken as they do an old pin. But this
 /// client has nothing to correct, and need only send it again, as after any other outage.
-pub(crate) fn for_unpinned(error: Error) -> Error {
+pub fn for_unpinned(error: Error) -> Error {
     if !Catalog::is_refusal_after_recovery(&error) {
         return error;
     }
@@ -107,10 +107,7 @@ pub(crate) fn for_unpinned(error: Error) -> Error {
 }
 
 /// The pinned snapshot, or else a fresh one.
-pub(crate) async fn current_snapshot(
-    cluster: &dyn Cluster,
-    settings: &Settings,
-) -> Result<Snapshot> {
+pub async fn current_snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snapshot> {
     let asked = Instant::now();
     let snapshot = cluster.snapshot(settings.snapshot).await?;
     let mut floor = settings.recency.0.lock();
