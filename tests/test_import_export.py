@@ -20,7 +20,7 @@ COLUMNS = """time timestamptz, "the key" text, n smallint, d double precision, r
              big bigint, note text, PRIMARY KEY (time, "the key", n)"""
 TIME = datetime(2026, 3, 4, 5, 6, 7, 89, timezone.utc)
 ROWS = [
-    (TIME, "plain", 1, 0.1, 0.5, True, -5, 2**63 - 1, "a"),
+    (TIME, " spaced", 1, 0.1, 0.5, True, -5, 2**63 - 1, "a "),
     (TIME, 'with "quotes", and\na line', 2, -0.0, math.inf, False, 2**31 - 1, -(2**63), ""),
     (datetime(1969, 1, 1, tzinfo=timezone.utc), "é", -3, 1e-310, None, None, None, None, None),
     (TIME, "\\.", 4, math.nan, 1.5, True, 0, 0, "\\."),
@@ -155,12 +155,14 @@ def test_no_line_of_csv_is_passed_over_unless_it_is_empty_or_a_header(shared_clu
     for text, flags, problem in [
         (b"time,the key,n\r2026-01-01,a,1\r2026-01-01,b,2\r", [], "line 1: a carriage return"),
         (b"2026-01-01,a,1\n", [], 'column "2026-01-01"'),
+        (b"", [], "the file is empty"),
+        (b"", ["--no-header"], "the file is empty"),
         (b"time\tthe key\tn\n\t\t\n", ["--delimiter", "\t"], "line 2"),
     ]:
         file.write_bytes(text)
         done = run(shared_cluster, "import", into, file, *flags, check=False)
         assert done.returncode != 0 and problem in done.stderr, done
-    for text, count in [(b"", 0), (b"time,the key,n\r\n", 0), (b'time,the key,n\r\n2026-01-01,"a\r\r\nb",1\r\n\r\n', 1)]:
+    for text, count in [(b"time,the key,n\r\n", 0), (b'time,the key,n\r\n2026-01-01,"a\r\r\nb",1\r\n\r\n', 1)]:
         file.write_bytes(text)
         assert f"saved {count} rows" in run(shared_cluster, "import", into, file).stdout
     assert shared_cluster.value(f'SELECT "the key" FROM {into}') == "a\r\r\nb"

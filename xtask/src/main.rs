@@ -8,6 +8,7 @@
 
 mod debian;
 mod lint;
+mod old_releases;
 
 use std::env;
 use std::fs;
@@ -34,6 +35,7 @@ usage: cargo xtask test             run every test
        cargo xtask hostile ARGS...  try SQL that is made to harm a node, with new seeds (--help)
        cargo xtask regress CHECKOUT compare answers on PostgreSQL's regression files (--help)
        cargo xtask scale --nodes N  measure N nodes on this host, and kill many of them (--help)
+       cargo xtask old-releases     build the releases of formats 3 and 10, and migrate from each
        cargo xtask peers ARGS...    measure Trefoil beside ClickHouse and DuckDB (--help)
 
 TREFOIL_BIN names a server for any of these to run, instead of building one.";
@@ -68,6 +70,7 @@ fn main() -> ExitCode {
         Some((task, [name, rest @ ..])) if task == "unit" => unit_tests(name, rest),
         Some((task, [])) if task == "install" => install().map(drop),
         Some((task, [])) if task == "lint" => lint::lint(),
+        Some((task, [])) if task == "old-releases" => old_releases::migrate_from_each(),
         Some((task, rest)) if task == "faults" => faults(rest),
         Some((task, rest)) if task == "fuzz" => fuzz(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),

@@ -50,7 +50,11 @@ pub struct Client(tokio_postgres::Client, MakeRustlsConnect);
 impl Client {
     /// Connects, as user `trefoil` unless the URL names another.
     pub async fn connect(url: &str) -> Result<Self> {
-        let login = Login::from_url(url)?;
+        Self::log_in(&Login::from_url(url)?).await
+    }
+
+    /// The same, with a URL that has been read already.
+    pub async fn log_in(login: &Login) -> Result<Self> {
         // The URL may hold a password, so errors name only the place.
         let place = login.address()?;
         let tls = MakeRustlsConnect::new((*login.tls).clone());
@@ -112,6 +116,12 @@ impl Client {
         Ok(answer)
     }
 
+    /// The value of one of the connection's settings.
+    pub async fn show(&self, setting: &str) -> Result<String> {
+        let rows = self.run(&format!("SHOW {setting}")).await?.rows;
+        rows.into_iter().flatten().flatten().next().context("the node's answer is empty")
+    }
+
     /// Runs a query, and gives each row as a JSON object with a field for each column.
     pub async fn records(&self, sql: &str) -> Result<Vec<Value>> {
         let described = self.0.prepare(sql).await.map_err(explain)?;
@@ -123,14 +133,33 @@ impl Client {
     }
 }
 
+/// Reads a URL, and adds the settings that psql takes from the environment.
+pub fn login_with_settings(url: &str) -> Result<Login> {
+    let mut login = Login::from_url(url)?;
+    let variable = |name| {
+        std::env::var(name).ok().filter(|it| !it.is_empty() && !it.eq_ignore_ascii_case("default"))
+    };
+    let options = login.postgres.get_options().map(String::from).or_else(|| variable("PGOPTIONS"));
+    let own = [("TimeZone", "PGTZ"), ("DateStyle", "PGDATESTYLE")].map(|(setting, name)| {
+        Some(format!("-c {setting}={}", variable(name)?.replace(' ', "\\ ")))
+    });
+    login.postgres.options(Vec::from_iter([options].into_iter().chain(own).flatten()).join(" "));
+    Ok(login)
+}
+
 /// A name, as SQL writes it.
 pub fn quoted_name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
-/// A table that is named on the command line, with or without its schema.
-pub fn quoted_table(name: &str) -> String {
-    quoted_name(name.strip_prefix("public.").unwrap_or(name))
+/// Several names, as SQL writes them.
+pub fn quoted_list(names: &[String]) -> String {
+    Vec::from_iter(names.iter().map(|name| quoted_name(name))).join(", ")
+}
+
+/// A table may be named on the command line with or without its schema.
+pub fn without_schema(table: &str) -> &str {
+    table.strip_prefix("public.").unwrap_or(table)
 }
 
 /// A text, as SQL writes it.

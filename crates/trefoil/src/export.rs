@@ -21,7 +21,8 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 
-use crate::client::{self, Client, explain, quoted_table};
+use crate::client::{self, Client, explain, quoted_name, without_schema};
+use crate::csv::with_spaces_quoted;
 use crate::display::{self, count};
 use crate::file_format::{COPY_HEADER, Format, array_of, arrow_type, is_gzip, is_standard_stream};
 
@@ -50,9 +51,10 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
     let format = Format::of(&file, format)?;
     let query = match source.trim().contains(char::is_whitespace) {
         true => source.trim().trim_end_matches(';').to_owned(),
-        false => format!("SELECT * FROM {}", quoted_table(&source)),
+        false => format!("SELECT * FROM {}", quoted_name(without_schema(&source))),
     };
-    let (client, started) = (Client::connect(&options.url).await?, Instant::now());
+    let login = client::login_with_settings(&options.url)?;
+    let (client, started) = (Client::log_in(&login).await?, Instant::now());
     client.run("SET TIME ZONE 'UTC'; SET statement_timeout = 0").await?;
     if is_standard_stream(&file) {
         return write(&client, &query, format, BufWriter::new(std::io::stdout())).await.map(drop);
@@ -140,7 +142,7 @@ async fn write_csv(
 ) -> Result<u64> {
     let (mut messages, mut rows) = (pin!(messages.enumerate()), 0);
     while let Some((number, message)) = messages.next().await {
-        out.write_all(&message?)?;
+        out.write_all(&with_spaces_quoted(&message?))?;
         rows = number as u64;
         if rows % (1 << 16) == 0 {
             report(rows);

@@ -71,18 +71,25 @@ pub fn arrow_type(column: &tokio_postgres::Column) -> Result<DataType> {
     })
 }
 
-/// Appends one field of a row of binary `COPY`, from an array of a table's column.
+/// Appends one field of a row of binary `COPY`.
+fn put_bytes(bytes: Option<&[u8]>, out: &mut Vec<u8>) {
+    out.extend(bytes.map_or(-1, |it| it.len() as i32).to_be_bytes());
+    out.extend(bytes.unwrap_or_default());
+}
+
+/// Appends a row's time.
+pub fn put_time(time: Option<i64>, out: &mut Vec<u8>) {
+    let bytes = time.map(|it| it.saturating_sub(EPOCH_MICROS).to_be_bytes());
+    put_bytes(bytes.as_ref().map(|it| &it[..]), out);
+}
+
+/// Appends any other field, from an array of a table's column.
 pub fn put_field(array: &dyn Array, row: usize, out: &mut Vec<u8>) {
-    let mut put = |bytes: &[u8]| {
-        out.extend((bytes.len() as i32).to_be_bytes());
-        out.extend(bytes);
-    };
+    if array.is_null(row) {
+        return put_bytes(None, out);
+    }
+    let mut put = |bytes: &[u8]| put_bytes(Some(bytes), out);
     match array.data_type() {
-        _ if array.is_null(row) => out.extend((-1i32).to_be_bytes()),
-        DataType::Timestamp(..) => {
-            let time = array.as_primitive::<TimestampMicrosecondType>().value(row);
-            put(&time.saturating_sub(EPOCH_MICROS).to_be_bytes())
-        }
         DataType::Int16 => put(&array.as_primitive::<Int16Type>().value(row).to_be_bytes()),
         DataType::Int32 => put(&array.as_primitive::<Int32Type>().value(row).to_be_bytes()),
         DataType::Int64 => put(&array.as_primitive::<Int64Type>().value(row).to_be_bytes()),

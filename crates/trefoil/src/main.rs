@@ -12,15 +12,19 @@ mod bench;
 mod certs;
 mod claim;
 mod client;
+mod csv;
+mod definition;
 mod demo;
 mod drain;
 mod export;
 mod file_format;
 mod import;
 mod inspect;
+mod loader;
 mod local;
 mod logging;
 mod memory;
+mod migrate;
 mod node;
 mod problems;
 mod recover;
@@ -80,6 +84,8 @@ enum Command {
     Import(import::Options),
     /// Write a table or a query's answer to a CSV or Parquet file, at one snapshot.
     Export(export::Options),
+    /// Copy tables from a running cluster, which may be of an earlier release, and verify them.
+    Migrate(migrate::Options),
     /// Load a cluster with a generated fleet and its dashboards, and check the answers.
     Bench(Box<trefoil_fleet::BenchOptions>),
     /// Show the order, blocks and rows of segments as they are stored.
@@ -121,6 +127,7 @@ fn run(command: Command) -> Result<()> {
         Command::Restore(options) => on_this_thread(backup::restore(options)),
         Command::Import(options) => on_all_cores(import::run(options)),
         Command::Export(options) => on_all_cores(export::run(options)),
+        Command::Migrate(options) => on_all_cores(migrate::run(options)),
         Command::Bench(options) => on_all_cores(bench::run(*options)),
         Command::Inspect(options) => inspect::run(options),
         Command::Completions { shell } => {

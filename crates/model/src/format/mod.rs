@@ -100,7 +100,9 @@ pub fn unknown_version(file: impl Display, found: u8) -> crate::Error {
         "{file} has format version {found}, which this version of Trefoil does not know; it has been \
          left as it is, so run the version that wrote it"
     );
-    ErrorKind::UnknownFormat.error(message)
+    let way_forward = ". To bring its tables here, start or restore it with that version, and copy them \
+                       to a new cluster with `trefoil migrate --from URL`";
+    ErrorKind::UnknownFormat.error(if found < OLDEST { message + way_forward } else { message })
 }
 
 #[cfg(test)]

@@ -235,4 +235,14 @@ pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
     columns.text("split_by", |TableRow { entry, .. }| {
         Some(names(&entry.table, &entry.table.split_by)).filter(|names| !names.is_empty())
     });
+    columns.text("grains", |TableRow { entry, .. }| {
+        let grains = entry.table.layouts.iter().filter_map(|layout| {
+            let name = trefoil_scalar::quote_name(&layout.name);
+            Some(format!("{name} = {} seconds", layout.grain?.as_secs_f64()))
+        });
+        grains.reduce(|some, next| format!("{some}, {next}"))
+    });
+    columns.integer("trash_retention_seconds", |TableRow { entry, .. }| {
+        Some(entry.table.trash_retention?.as_secs())
+    });
 }

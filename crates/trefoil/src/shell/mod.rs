@@ -63,7 +63,7 @@ pub async fn run(Options { command, file, csv, client: options }: Options) -> Re
         (_, true) => Format::Json,
         _ => Format::Table,
     };
-    let client = Client::connect(&options.url).await?;
+    let client = Client::log_in(&crate::client::login_with_settings(&options.url)?).await?;
     let is_interactive = file.is_none() && command.is_empty() && io::stdin().is_terminal();
     // The editor comes first, since it replaces any handler of SIGINT that is there already.
     let editor = is_interactive.then(DefaultEditor::new).transpose()?;
@@ -161,7 +161,7 @@ impl Shell {
     /// A statement is never sent over a new connection unannounced: its `SET`s would be missing.
     async fn serve_or_reconnect(&mut self, request: Request, url: &str) -> Result<ControlFlow<()>> {
         if matches!(request, Request::Sql(_)) && self.client.is_closed() {
-            self.client = Client::connect(url).await?;
+            self.client = Client::log_in(&crate::client::login_with_settings(url)?).await?;
             bail!(
                 "the connection was lost. There is a new one, with the default settings: try again"
             );

@@ -1,0 +1,120 @@
+//! Finds the rows and fields of CSV as `COPY` writes it.
+//!
+//! Libraries do not say whether a field was quoted, which is all that tells an empty text from a null.
+
+use std::borrow::Cow;
+use std::io::{BufRead, Read};
+
+use anyhow::{Result, bail, ensure};
+
+const MAX_ROW_BYTES: usize = 16 << 20;
+
+/// Finds where the rows of CSV end. A line break within quotes is data.
+pub struct Rows<R> {
+    source: R,
+    /// How many have been read.
+    lines: u64,
+}
+
+impl<R: BufRead> Rows<R> {
+    pub fn new(source: R) -> Self {
+        Self { source, lines: 0 }
+    }
+
+    /// Appends the next row to `out`, and returns the line that it begins on. Empty lines are passed over.
+    pub fn next(&mut self, out: &mut Vec<u8>) -> Result<Option<u64>> {
+        let (start, mut line, mut is_quoted) = (out.len(), self.lines + 1, false);
+        loop {
+            let (before, most) = (out.len(), MAX_ROW_BYTES as u64 + 1);
+            if (&mut self.source).take(most).read_until(b'\n', out)? == 0 {
+                ensure!(!is_quoted, "line {line}: a quotation is never closed");
+                return Ok(None);
+            }
+            self.lines += 1;
+            for &byte in without_line_end(&out[before..]) {
+                is_quoted ^= byte == b'"';
+                ensure!(
+                    byte != b'\r' || is_quoted,
+                    "line {}: a carriage return is outside quotes; lines must end in LF or CR LF",
+                    self.lines
+                );
+            }
+            match without_line_end(&out[start..]) {
+                _ if out.len() - start > MAX_ROW_BYTES => {
+                    bail!("line {line}: the row is too long; is a quotation never closed?")
+                }
+                _ if is_quoted => {}
+                b"" => {
+                    out.truncate(start);
+                    line += 1;
+                }
+                // `COPY` would take it for the end of its data, and drop the rest of the batch.
+                b"\\." => bail!("line {line}: \\. is not a row"),
+                _ => return Ok(Some(line)),
+            }
+        }
+    }
+}
+
+pub fn without_line_end(line: &[u8]) -> &[u8] {
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    line.strip_suffix(b"\r").unwrap_or(line)
+}
+
+/// A row's fields as they are written, with their quotes and spaces.
+pub fn fields(row: &[u8], delimiter: u8) -> impl Iterator<Item = &[u8]> {
+    let mut is_quoted = false;
+    without_line_end(row).split(move |&byte| {
+        is_quoted ^= byte == b'"';
+        byte == delimiter && !is_quoted
+    })
+}
+
+/// Whether a field has spaces around it, outside any quotes.
+pub fn is_padded(field: &[u8]) -> bool {
+    field.trim_ascii().len() != field.len()
+}
+
+/// The text that a field stands for.
+pub fn unquoted(field: &[u8]) -> Cow<'_, [u8]> {
+    if !field.contains(&b'"') {
+        return field.into();
+    }
+    let mut text = Vec::with_capacity(field.len());
+    let mut pieces = field.split(|&byte| byte == b'"').enumerate().peekable();
+    while let Some((at, piece)) = pieces.next() {
+        // A quotation that ends where the next begins stands for a quote.
+        let is_between = at % 2 == 0 && at > 0 && pieces.peek().is_some();
+        text.extend(if piece.is_empty() && is_between { b"\"" } else { piece });
+    }
+    text.into()
+}
+
+/// The same row, with quotes around each field whose spaces could be taken for padding.
+pub fn with_spaces_quoted(row: &[u8]) -> Cow<'_, [u8]> {
+    if !fields(row, b',').any(is_padded) {
+        return row.into();
+    }
+    let quoted = |it: &[u8]| if is_padded(it) { [b"\"", it, b"\""].concat() } else { it.into() };
+    let fields = Vec::from_iter(fields(row, b',').map(quoted));
+    [&fields.join(&b',')[..], b"\n"].concat().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_is_known_by_the_line_on_which_it_begins() {
+        let text = "a,b\r\n\n\"x\ny\"\"\n\",1\n\r\nlast,2";
+        let (mut rows, mut out) = (Rows::new(text.as_bytes()), Vec::new());
+        let lines = Vec::from_iter(std::iter::from_fn(|| rows.next(&mut out).unwrap()));
+        assert_eq!((lines, &out[..]), (vec![1, 3, 7], &b"a,b\r\n\"x\ny\"\"\n\",1\nlast,2"[..]));
+    }
+
+    #[test]
+    fn quotes_hide_delimiters_and_stand_for_themselves_when_doubled() {
+        let texts = fields(br#"a;"b;""";"";"""";x"y"z"#, b';').map(|it| unquoted(it).into_owned());
+        assert_eq!(Vec::from_iter(texts), ["a", "b;\"", "", "\"", "xyz"].map(Vec::from));
+    }
+}

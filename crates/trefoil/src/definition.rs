@@ -1,0 +1,138 @@
+//! A table's definition, as a client can learn it from any release.
+
+use anyhow::{Context, Result, bail};
+use serde::Deserialize;
+use tokio_postgres::types::Type;
+use trefoil_model::ColumnType;
+
+use crate::client::{Client, explain, quoted_list, quoted_name, quoted_text, typed};
+
+pub struct Definition {
+    pub name: String,
+    pub columns: Vec<String>,
+    pub types: Vec<ColumnType>,
+    pub time: String,
+    pub tags: Vec<String>,
+    pub options: Listed,
+}
+
+/// A row of `system.tables`. Earlier releases lack some of its columns.
+#[derive(Deserialize)]
+pub struct Listed {
+    time_column: String,
+    tags: String,
+    layouts: String,
+    shard_by: String,
+    split_by: Option<String>,
+    shards: u32,
+    pub time_window_seconds: u64,
+    pub retention_seconds: Option<u64>,
+    trash_retention_seconds: Option<u64>,
+    grains: Option<String>,
+}
+
+impl Definition {
+    pub async fn read(client: &Client, name: &str) -> Result<Self> {
+        let query = format!("SELECT * FROM {}", quoted_name(name));
+        let described = client.driver().prepare(&query).await.map_err(explain)?;
+        let columns = Vec::from_iter(described.columns().iter().map(|it| it.name().to_owned()));
+        let types = described.columns().iter().map(|it| column_type(it.type_()));
+        let query = format!(
+            "SELECT * FROM system.tables WHERE table_name IN ({}, {}) ORDER BY table_name",
+            quoted_text(name),
+            quoted_text(as_stored(name))
+        );
+        let options: Listed =
+            typed(&client.records(&query).await?)?.pop().context("the table has been dropped")?;
+        Ok(Self {
+            name: name.into(),
+            types: types.collect::<Result<_>>()?,
+            time: options.time_column.clone(),
+            tags: names_in(&options.tags, &columns).context("the table has just been replaced")?,
+            columns,
+            options,
+        })
+    }
+
+    pub fn is_key(&self, column: &String) -> bool {
+        *column == self.time || self.tags.contains(column)
+    }
+
+    /// The statement that makes such a table, unless there is one of its name.
+    pub fn create_statement(&self) -> Result<String> {
+        let names = |list: &str| {
+            let names = names_in(list, &self.columns);
+            names.map(|it| quoted_list(&it)).with_context(|| format!("cannot read {list:?}"))
+        };
+        let unless_empty = |list: &str| (!list.is_empty()).then(|| names(list)).transpose();
+        let (listed, seconds) = (&self.options, |count| format!("{count} seconds"));
+        let options = [
+            ("layouts", Some(self.layouts(&listed.layouts).context("cannot read its layouts")?)),
+            ("grains", listed.grains.clone()),
+            ("shard_by", unless_empty(&listed.shard_by)?),
+            ("split_by", unless_empty(listed.split_by.as_deref().unwrap_or_default())?),
+            ("shards", Some(listed.shards.to_string())),
+            ("time_window", Some(seconds(listed.time_window_seconds))),
+            ("retention", listed.retention_seconds.map(seconds)),
+            ("trash_retention", listed.trash_retention_seconds.map(seconds)),
+        ];
+        let option =
+            |(name, value): (_, Option<String>)| Some(format!("{name} = {}", quoted_text(&value?)));
+        let columns = self.columns.iter().zip(&self.types);
+        let columns = columns.map(|(name, ty)| format!("{} {}", quoted_name(name), ty.sql_name()));
+        Ok(format!(
+            "CREATE TABLE IF NOT EXISTS {} ({}, PRIMARY KEY ({})) WITH ({})",
+            quoted_name(&self.name),
+            Vec::from_iter(columns).join(", "),
+            quoted_list(&[std::slice::from_ref(&self.time), &self.tags].concat()),
+            Vec::from_iter(options.into_iter().filter_map(option)).join(", ")
+        ))
+    }
+
+    /// Quotes the names in `by_time (time, site), by_site (site, time)`.
+    fn layouts(&self, list: &str) -> Option<String> {
+        list.match_indices(" (").find_map(|(open, _)| {
+            let (name, rest) = (quoted_name(&list[..open]), &list[open + 2..]);
+            rest.match_indices(')').find_map(|(close, _)| {
+                let order = quoted_list(&names_in(&rest[..close], &self.columns)?);
+                Some(match &rest[close + 1..] {
+                    "" => format!("{name} ({order})"),
+                    more => {
+                        format!("{name} ({order}), {}", self.layouts(more.strip_prefix(", ")?)?)
+                    }
+                })
+            })
+        })
+    }
+}
+
+/// What is left of a name when a table or a column is made.
+pub fn as_stored(name: &str) -> &str {
+    &name[..name.floor_char_boundary(63)]
+}
+
+/// Splits a list of `system.tables`. Its names are not quoted, and may have commas in them.
+fn names_in(list: &str, columns: &[String]) -> Option<Vec<String>> {
+    if list.is_empty() {
+        return Some(Vec::new());
+    }
+    columns.iter().find_map(|name| {
+        let rest = list.strip_prefix(name.as_str())?;
+        let rest = if rest.is_empty() { rest } else { rest.strip_prefix(", ")? };
+        Some([vec![name.clone()], names_in(rest, columns)?].concat())
+    })
+}
+
+fn column_type(ty: &Type) -> Result<ColumnType> {
+    Ok(match *ty {
+        Type::TIMESTAMPTZ => ColumnType::Timestamp,
+        Type::TEXT => ColumnType::Text,
+        Type::INT2 => ColumnType::Int16,
+        Type::INT4 => ColumnType::Int32,
+        Type::INT8 => ColumnType::Int64,
+        Type::FLOAT4 => ColumnType::Float32,
+        Type::FLOAT8 => ColumnType::Float64,
+        Type::BOOL => ColumnType::Boolean,
+        _ => bail!("rows cannot be loaded into a column of type {ty}"),
+    })
+}

@@ -1,0 +1,167 @@
+//! Reads a file's times, and refuses any that it would have to guess.
+
+use anyhow::Context;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use trefoil_model::{ColumnType, ErrorKind, Result};
+use trefoil_scalar::text::excerpt;
+use trefoil_scalar::time::{DAY, DateOrder, Moment, Place, is_finite};
+use trefoil_scalar::{Type, Zone};
+
+use super::values::{Converted, convert};
+use crate::client::Client;
+
+const ORDERS: [(&str, DateOrder); 3] =
+    [("dmy", DateOrder::Dmy), ("mdy", DateOrder::Mdy), ("ymd", DateOrder::Ymd)];
+
+#[derive(clap::Args)]
+pub struct TimeOptions {
+    /// The zone of times that name none: a place such as Europe/Paris, or an offset such as +01:00 for an
+    /// hour east of Greenwich [default: the connection's, as PGTZ or PGOPTIONS sets it, or else UTC]
+    #[arg(long, alias = "timezone", value_name = "ZONE", allow_hyphen_values = true)]
+    #[arg(value_parser = Zone::of_connection)]
+    time_zone: Option<Zone>,
+
+    /// The order of day, month and year in dates such as 04.03.2026: dmy, mdy or ymd
+    #[arg(long, value_name = "ORDER", value_parser = order_named)]
+    date_order: Option<DateOrder>,
+
+    /// What is meant by a local time that comes twice, as the clocks go back in autumn
+    #[arg(long, value_name = "WHICH")]
+    repeated_hour: Option<RepeatedHour>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RepeatedHour {
+    /// The earlier instant where a file first has it for a series, and the later one after that
+    InOrder,
+    /// The earlier instant, in summer time
+    Earlier,
+    /// The later instant, in winter time
+    Later,
+}
+
+fn order_named(name: &str) -> anyhow::Result<DateOrder> {
+    let found = ORDERS.iter().find(|(own, _)| own.eq_ignore_ascii_case(name));
+    found.map(|it| it.1).context("it must be dmy, mdy or ymd")
+}
+
+/// What a time means where a file first has it for a series, and what it means after that.
+pub type Instants = [i64; 2];
+
+pub struct Times {
+    zone: Zone,
+    order: Option<DateOrder>,
+    repeated_hour: Option<RepeatedHour>,
+}
+
+impl Times {
+    /// What the flags leave open comes from the connection, which was made with `settings`.
+    pub async fn new(flags: TimeOptions, client: &Client, settings: &str) -> anyhow::Result<Self> {
+        let (zone, style) = (client.show("TimeZone").await?, client.show("DateStyle").await?);
+        let zone =
+            Place::named(&zone).map_or_else(|| Zone::named(&zone), |it| Ok(Zone::Place(it)))?;
+        let order = order_named(style.rsplit(' ').next().unwrap_or_default())?;
+        let mut words = settings.split([' ', ',', '=', '\\']);
+        let was_given = order != DateOrder::Mdy || words.any(|it| it.eq_ignore_ascii_case("mdy"));
+        Ok(Self {
+            zone: flags.time_zone.unwrap_or(zone),
+            order: flags.date_order.or(was_given.then_some(order)),
+            repeated_hour: flags.repeated_hour,
+        })
+    }
+
+    pub fn read(&self, plain: &ArrayRef) -> Converted<Vec<Option<Instants>>> {
+        if plain.data_type().is_string() {
+            let texts = convert(plain, ColumnType::Text)?;
+            return each(texts.as_string_view(), |text| self.of_text(text));
+        }
+        let has_zone = matches!(plain.data_type(), DataType::Timestamp(_, Some(_)));
+        let times = convert(plain, ColumnType::Timestamp)?;
+        let read = |time| if has_zone { Ok([time; 2]) } else { self.of_clock(time, self.zone) };
+        each(times.as_primitive::<TimestampMicrosecondType>(), read)
+    }
+
+    fn of_text(&self, text: &str) -> Result<Instants> {
+        match self.moment(text)? {
+            moment @ Moment::At(_, _, own) => self.of_clock(
+                moment.value(Type::Timestamp, self.zone)?,
+                own.map_or(self.zone, |own| own.for_connection(self.zone)),
+            ),
+            _ => {
+                Err(ErrorKind::InvalidText.error(format!("\"{}\" is no fixed time", excerpt(text))))
+            }
+        }
+    }
+
+    fn moment(&self, text: &str) -> Result<Moment> {
+        let read = |order| Moment::parse_in(text, Type::Timestamptz, order);
+        let begins_with_year = text.bytes().take_while(u8::is_ascii_digit).count() == 4;
+        let moment = match self.order.or(begins_with_year.then_some(DateOrder::Ymd)) {
+            Some(order) => read(order),
+            None => {
+                let mut meanings = ORDERS.iter().filter_map(|&(_, order)| read(order).ok());
+                let first = meanings.next();
+                if meanings.any(|it| Some(it) != first) {
+                    return Err(ErrorKind::InvalidText.error(format!(
+                        "the order of day, month and year in \"{}\" is ambiguous; give \
+                         --date-order dmy, mdy or ymd",
+                        excerpt(text)
+                    )));
+                }
+                first.map_or_else(|| read(DateOrder::Mdy), Ok)
+            }
+        };
+        moment.map_err(|error| match error.kind {
+            ErrorKind::Unsupported => error,
+            _ => ErrorKind::InvalidText
+                .error(format!("\"{}\" is not a time", excerpt(text)))
+                .with_hint("Write times like 2027-01-31 23:59:59.5+00."),
+        })
+    }
+
+    /// When the clocks of `zone` showed `local`.
+    fn of_clock(&self, local: i64, zone: Zone) -> Result<Instants> {
+        // The table refuses a time that has overflowed.
+        if !is_finite(local) {
+            return Ok([local; 2]);
+        }
+        let instant = |around| local.saturating_sub(zone.offset_at(local.saturating_add(around)));
+        let (earlier, later) = (instant(-DAY), instant(DAY));
+        if earlier == later {
+            return Ok([later; 2]);
+        }
+        let refuse = |why: &str| {
+            let shown = chrono::DateTime::from_timestamp_micros(local).unwrap_or_default();
+            Err(ErrorKind::TimeOutOfRange.error(format!("{} {why}", shown.naive_utc())))
+        };
+        match ([earlier, later].map(|it| zone.to_local(it) == local), self.repeated_hour) {
+            ([false, false], _) => refuse(
+                "never came in this zone, since the clocks went forward over it; if the file's \
+                 clock keeps no summer time, give its offset, as in --time-zone +01:00",
+            ),
+            ([true, false], _) | ([true, true], Some(RepeatedHour::Earlier)) => Ok([earlier; 2]),
+            ([false, true], _) | ([true, true], Some(RepeatedHour::Later)) => Ok([later; 2]),
+            ([true, true], Some(RepeatedHour::InOrder)) => Ok([earlier, later]),
+            ([true, true], None) => refuse(
+                "is ambiguous, since the clocks went back and showed it twice; give \
+                 --repeated-hour in-order, earlier or later",
+            ),
+        }
+    }
+}
+
+/// Neighbouring rows mostly share their time, which is then read once.
+fn each<T: Copy + PartialEq>(
+    times: impl IntoIterator<Item = Option<T>>,
+    read: impl Fn(T) -> Result<Instants>,
+) -> Converted<Vec<Option<Instants>>> {
+    let mut last = (None, None);
+    let read = |(row, time): (usize, Option<T>)| {
+        if time != last.0 {
+            last = (time, time.map(&read).transpose().map_err(|error| (row, error))?);
+        }
+        Ok(last.1)
+    };
+    times.into_iter().enumerate().map(read).collect()
+}

@@ -1,0 +1,95 @@
+//! Sends rows to a table in batches of binary `COPY`, through elections and restarts.
+//!
+//! The cluster checks a batch whole before it saves any of it. A row that is sent again replaces itself, so
+//! a batch is simply sent again if its node or its leader fails. Each `COPY` is a numbered [`Attempt`], so
+//! that one which was given up cannot land after a later batch.
+
+use std::hash::{BuildHasher, RandomState};
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::SinkExt;
+use trefoil_auth::Login;
+use trefoil_model::Attempt;
+
+use crate::client::{Client, explain, quoted_list, quoted_name};
+use crate::file_format::{COPY_HEADER, COPY_TRAILER};
+
+/// Well below the 64 MiB that a `COPY` checks whole, even with the longest row at its end.
+pub const BATCH_BYTES: usize = 16 << 20;
+const MESSAGE_BYTES: usize = 256 << 10;
+/// Room for new series comes back only when earlier partitions have rested for over a minute.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(150);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub struct Loader {
+    pub client: Client,
+    login: Login,
+    attempt: Attempt,
+}
+
+/// A row that cannot be saved.
+#[derive(Debug)]
+pub struct BadRow {
+    /// Its position in its batch, from 0.
+    pub row: usize,
+    /// What is to follow its place in a message, such as `, column "kw": "calm" is not a number`.
+    pub fault: String,
+}
+
+impl BadRow {
+    /// The row that the cluster's error names, if it names one.
+    pub fn of(error: &anyhow::Error) -> Option<Self> {
+        let text = format!("{error:#}").replace("; 0 rows were saved", "");
+        let rest = text.strip_prefix("line ")?;
+        let (line, fault) = rest.split_at(rest.find([',', ':'])?);
+        Some(Self { row: line.parse::<usize>().ok()?.checked_sub(1)?, fault: fault.into() })
+    }
+}
+
+impl Loader {
+    pub async fn connect(login: Login) -> Result<Self> {
+        let attempt = Attempt { client: RandomState::new().hash_one(()), number: 0 };
+        Ok(Self { client: Client::log_in(&login).await?, login, attempt })
+    }
+
+    /// Saves some rows of binary `COPY`, which have these columns, and returns their number.
+    pub async fn send(&mut self, table: &str, columns: &[String], rows: &Bytes) -> Result<u64> {
+        let into = format!("{} ({})", quoted_name(table), quoted_list(columns));
+        let mut first_failure = None;
+        loop {
+            self.attempt.number += 1;
+            let error = match self.copy(&into, rows).await {
+                Ok(rows) => return Ok(rows),
+                Err(error) => error,
+            };
+            let may_pass = error.code().is_none_or(|code| {
+                ["57P01", "57P03", "53000", "53200", "40003"].contains(&code.code())
+            });
+            if !may_pass || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT
+            {
+                return Err(explain(error));
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+            if self.client.is_closed()
+                && let Ok(client) = Client::log_in(&self.login).await
+            {
+                self.client = client;
+            }
+        }
+    }
+
+    async fn copy(&self, into: &str, rows: &Bytes) -> Result<u64, tokio_postgres::Error> {
+        let statement =
+            format!("COPY {into} FROM STDIN (FORMAT binary, ATTEMPT '{}')", self.attempt);
+        let mut sink = pin!(self.client.driver().copy_in(&statement).await?);
+        sink.feed(Bytes::from_static(COPY_HEADER)).await?;
+        for piece in rows.chunks(MESSAGE_BYTES) {
+            sink.send(rows.slice_ref(piece)).await?;
+        }
+        sink.feed(Bytes::from_static(&COPY_TRAILER)).await?;
+        sink.finish().await
+    }
+}

@@ -1,0 +1,140 @@
+"""`trefoil migrate` copies tables from a running cluster, which is of TREFOIL_SOURCE_BIN if that is set."""
+
+import json
+import os
+import struct
+from datetime import UTC, datetime, timedelta
+from unittest.mock import patch
+
+import pytest
+
+from harness import PATIENCE, command, trefoil, wait_until
+
+SOURCE = os.environ.get("TREFOIL_SOURCE_BIN", command.BINARY)
+ODD = '"Odd, (table)"'
+DAY = timedelta(days=1)
+
+
+def start_as_source(cluster):
+    """The first release has no --memory."""
+    cluster.options.pop("memory", None)
+    with patch.object(command, "BINARY", SOURCE):
+        return cluster.start()
+
+
+def write(cluster, table, rows):
+    with cluster.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+        for row in rows:
+            copy.write_row(row)
+
+
+def fill(source):
+    source.sql(
+        f"""CREATE TABLE {ODD} ("a, b" text, "When" timestamptz, a smallint, d float8, r real, yes boolean,
+            big bigint, "no""te" text, PRIMARY KEY (a, "When", "a, b"))
+            WITH (layouts = '"By (a)" (a, "When"), other ("a, b")', shard_by = '"a, b"', shards = 3,
+                  time_window = '6 hours')"""
+    )
+    moment = datetime(2026, 3, 4, 5, 6, 7, 89, UTC)
+    rows = [
+        (" é\n", moment, 1, -0.0, float("inf"), True, -(2**63), ""),
+        ("", moment + DAY, 2, 1e-310, 0.1, False, 2**63 - 1, "\\."),
+        ("x", datetime(1969, 1, 1, tzinfo=UTC), -3, float("nan"), None, None, None, None),
+    ]
+    write(source, ODD, rows)
+    source.sql("CREATE TABLE untagged (time timestamptz PRIMARY KEY, n int) WITH (retention = '90 days')")
+    write(source, "untagged", [(datetime.now(UTC) - n * DAY, n) for n in range(3)])
+    source.sql("CREATE TABLE empty (time timestamptz, k text, PRIMARY KEY (time, k))")
+    return source
+
+
+def contents(cluster, tables=(ODD, "untagged", "empty")):
+    def exact(row):
+        return repr([struct.pack("d", it) if isinstance(it, float) else it for it in row])
+
+    return {table: sorted(map(exact, cluster.sql(f"SELECT * FROM {table}"))) for table in tables}
+
+
+def definitions(cluster):
+    passing = ["created", "partitions", "claimed_partitions"]
+    tables = cluster.sql("SELECT * FROM system.tables ORDER BY table_name")
+    return [{name: it for name, it in table._asdict().items() if name not in passing} for table in tables]
+
+
+def migrate(source, target, *arguments, **options):
+    return trefoil("migrate", "--from", source.url, "--url", target.url, *arguments, **options)
+
+
+@pytest.fixture
+def source(unstarted):
+    return start_as_source(unstarted(1))
+
+
+def test_tables_arrive_with_their_options_and_every_bit(source, cluster):
+    assert "verified 6 rows of 3 tables" in migrate(fill(source), cluster).stdout
+    assert contents(cluster) == contents(source)
+    for old, new in zip(definitions(source), definitions(cluster), strict=True):
+        assert old.items() <= new.items()
+    cluster.verify()
+
+
+def test_a_second_run_copies_only_what_has_changed_and_reports_what_differs(source, up):
+    migrate(fill(source), target := up(1), "untagged")
+    write(source, "untagged", [(source.value("SELECT time FROM untagged WHERE n = 1"), 7)])
+    [report] = json.loads(migrate(source, target, "untagged", "--json").stdout)["tables"].values()
+    assert (report["copied"], report["already_there"]) == (1, 2)
+    assert contents(target, ["untagged"]) == contents(source, ["untagged"]) and len(definitions(target)) == 1
+
+    write(target, "untagged", [(datetime.now(UTC), 99)])
+    target.sql("CREATE TABLE empty (time timestamptz PRIMARY KEY, k text)")
+    failed = migrate(source, target, check=False)
+    assert failed.returncode != 0 and "ok:" not in failed.stdout
+    assert "the 2 that are there differ" in failed.stderr and "another key" in failed.stderr
+    assert contents(target, [ODD]) == contents(source, [ODD]) and target.value("SELECT count(*) FROM untagged") == 4
+
+
+def test_a_run_that_is_killed_is_resumed_and_one_outlives_a_nodes_crash(source, cluster, tmp_path):
+    create = "CREATE TABLE t (time timestamptz, k int, note text, PRIMARY KEY (time, k))"
+    source.sql(create)
+    cluster.sql(create + " WITH (shards = 2)")
+    start = datetime(2026, 1, 1, tzinfo=UTC)
+    write(source, "t", ((start + max(0, k % 100 - 80) * DAY, k, "x" * 1000) for k in range(25_000)))
+
+    def begin():
+        before = cluster.value("SELECT count(*) FROM t")
+        flags = ["--from", source.url, "--url", cluster.node(2).url, "--jobs", 1]
+        cluster.processes.append(running := command.spawn("migrate", *flags, output=tmp_path / "output"))
+        wait_until(lambda: running.poll() == 0 or cluster.value("SELECT count(*) FROM t") > before, "rows arrive")
+        return running
+
+    begin().kill()
+    running = begin()
+    cluster.node(2).kill()
+    cluster.node(2).start()
+    assert running.wait(3 * PATIENCE) == 0, (tmp_path / "output").read_text()
+    assert contents(cluster, ["t"]) == contents(source, ["t"])
+
+
+def test_rows_past_the_targets_retention_are_named_and_come_once_it_is_raised(source, up):
+    (target := up(1)).sql("CREATE TABLE untagged (time timestamptz PRIMARY KEY, n int) WITH (retention = '36 hours')")
+    assert "not carried: 1 row of untagged" in migrate(fill(source), target).stdout
+    assert target.sql("SELECT n FROM untagged ORDER BY n") == [(0,), (1,)]
+    target.sql("ALTER TABLE untagged RESET (retention)")
+    assert "row of untagged" not in migrate(source, target).stdout
+    assert contents(target) == contents(source)
+
+
+def test_every_option_is_carried_and_users_and_the_trash_are_named(up):
+    source, target = up(1, secure=True, keep_free="0"), up(1)
+    source.sql(
+        """CREATE TABLE t (time timestamptz, a text, b text, PRIMARY KEY (time, a, b))
+           WITH (layouts = '"By a" (a)', grains = '"By a" = 1500 milliseconds', shard_by = 'a', split_by = 'b',
+                 trash_retention = '3 days');
+           CREATE TABLE gone (time timestamptz PRIMARY KEY); INSERT INTO gone VALUES (now());
+           CREATE USER anna PASSWORD 'only-for-this-test' IN ROLE writer"""
+    )
+    source.sql("DROP TABLE gone")
+    users, trash = json.loads(migrate(source, target, "--json").stdout)["not_carried"]
+    assert users.endswith(": anna (writer)") and trash.endswith(": gone")
+    [table] = definitions(target)
+    assert [table] == definitions(source) and None not in [table["grains"], table["trash_retention_seconds"]]
