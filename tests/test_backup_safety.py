@@ -196,7 +196,7 @@ def test_a_place_of_an_earlier_format_is_refused_untouched(shared_cluster, tmp_p
     before = contents(tmp_path)
     for command in [("backup", "--keep", 1), ("backup", "--list"), ("backup", "--verify"), ("restore",)]:
         said = refusal(shared_cluster, command[0], tmp_path, *command[1:])
-        assert "earlier format" in said and "another, empty place" in said
+        assert "another format" in said and "another, empty place" in said
     assert contents(tmp_path) == before
 
 

@@ -100,6 +100,18 @@ impl Folder {
         Ok(Draft { file, path, folder: self.clone(), name: name.into() })
     }
 
+    /// Writes a file unless there is one of that name: a link, unlike a rename, replaces nothing.
+    pub fn put_if_absent(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut draft = self.create(name)?;
+        draft.write(bytes)?;
+        draft.file.sync_all()?;
+        match fs::hard_link(&draft.path, self.locate(name, false)?) {
+            // Not every file system has links.
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => draft.finish(),
+            _ => self.sync_name(name),
+        }
+    }
+
     /// Makes a file's name durable, with those of the folders that lead to it.
     pub fn sync_name(&self, name: &str) -> io::Result<()> {
         let mut folders = Path::new(name).ancestors().skip(1);

@@ -19,6 +19,7 @@
 //! This crate knows nothing of nodes or of what is in a replica's files.
 
 mod activity;
+mod bucket;
 mod folder;
 mod index;
 mod location;
@@ -26,6 +27,7 @@ mod names;
 mod prune;
 mod repository;
 mod request;
+mod settings;
 #[cfg(test)]
 mod simulation;
 mod store;

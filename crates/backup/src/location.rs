@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result};
 
 use crate::folder::Folder;
+use crate::settings;
 use crate::store::Store;
 
 /// How long one request to an object store is tried again. Its callers try again too.
@@ -25,7 +26,7 @@ const REQUEST_TIMEOUT: &str = "5min";
 pub struct Location {
     /// An absolute path, or `s3://bucket/prefix`.
     pub place: String,
-    /// Settings for S3, named like its environment variables. Each overrides the process's own.
+    /// Settings for S3, named like its environment variables.
     pub options: Vec<(String, String)>,
 }
 
@@ -40,7 +41,7 @@ impl Location {
     /// Whether an option of this name is passed to an S3 store. Those that would have a node read one of
     /// its files, or ask somebody for credentials, can only be set in the node's own environment.
     pub fn is_option(name: &str) -> bool {
-        const NAMES: [&str; 9] = [
+        const NAMES: [&str; 10] = [
             "aws_access_key_id",
             "aws_secret_access_key",
             "aws_session_token",
@@ -48,6 +49,7 @@ impl Location {
             "aws_default_region",
             "aws_endpoint",
             "aws_endpoint_url",
+            "aws_endpoint_url_s3",
             "aws_allow_http",
             "aws_virtual_hosted_style_request",
         ];
@@ -93,17 +95,18 @@ impl Location {
             rest.ok_or_else(|| invalid(&"it is no absolute path, and no s3://bucket/prefix"))?;
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
-        let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-        builder = builder
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
-        for (name, value) in &self.options {
-            let key: AmazonS3ConfigKey = name.parse().map_err(|error| invalid(&error))?;
-            builder = builder.with_config(key, value);
-        }
-        let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
-        if let Some(endpoint) = endpoint {
-            let url =
-                url::Url::parse(&endpoint).ok().filter(|url| url.scheme().starts_with("http"));
+        let parse = |(name, value): &(String, String)| name.parse().map(|key| (key, value.clone()));
+        let given = self.options.iter().map(parse).collect::<Result<_, object_store::Error>>();
+        let given = given.map_err(|error| invalid(&error))?;
+        let settings = settings::combine(given, settings::of_environment());
+        let settings = settings.map_err(|why| invalid(&why))?;
+        let mut builder = (settings.iter())
+            .fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(*key, value))
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT)
+            .with_bucket_name(bucket)
+            .with_retry(retry);
+        if let Some(endpoint) = settings::endpoint(&settings) {
+            let url = url::Url::parse(endpoint).ok().filter(|url| url.scheme().starts_with("http"));
             let url = url.ok_or_else(|| invalid(&"its endpoint is no http:// or https:// URL"))?;
             // Whoever names such an endpoint means it.
             if url.scheme() == "http" {

@@ -116,12 +116,11 @@ impl Repository {
             self.delete(record).await?;
         }
         for folder in [BACKUPS, FINISHING] {
-            for record in self.list(folder).await?.objects {
-                let name = BackupName::parse(without_draft(leaf(&record.name)));
-                if name.is_some() && name <= retired {
-                    self.delete(&record.name).await?;
-                }
-            }
+            let is_retired = |record: &str| {
+                let name = BackupName::parse(without_draft(leaf(record)));
+                name.is_some() && name <= retired
+            };
+            self.delete_in(folder, is_retired).await?;
         }
         let mut sweeps = Vec::new();
         for table in self.list(DATA).await?.folders.iter().filter(|it| Part::is_tables_folder(it)) {
@@ -146,12 +145,10 @@ impl Repository {
             }
             needed.insert(part.list);
         }
-        for object in self.list(&folder).await?.objects {
-            let name = FileName::parse(without_draft(&object.name));
-            if name.is_some_and(|it| it.generation < generation) && !needed.contains(&object.name) {
-                self.delete(&object.name).await?;
-            }
-        }
-        Ok(())
+        let is_unused = |object: &str| {
+            let name = FileName::parse(without_draft(object));
+            name.is_some_and(|it| it.generation < generation) && !needed.contains(object)
+        };
+        self.delete_in(&folder, is_unused).await
     }
 }

@@ -31,13 +31,8 @@ pub struct Repository {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(untagged)]
-enum Identity {
-    Current {
-        id: String,
-    },
-    /// Of a place from before format 12, whose names follow other rules.
-    Earlier(String),
+struct Identity {
+    id: String,
 }
 
 impl Repository {
@@ -45,7 +40,7 @@ impl Repository {
     pub async fn open(location: &Location) -> Result<Self> {
         let unnamed = Self::unnamed(location)?;
         let identity = match unnamed.has(IDENTITY).await {
-            Ok(true) => unnamed.get(IDENTITY).await,
+            Ok(true) => unnamed.get_bytes(IDENTITY).await,
             Ok(false) => Err(location.not_found()),
             Err(error) => Err(error),
         };
@@ -55,11 +50,12 @@ impl Repository {
         {
             return Ok(unnamed);
         }
-        match identity? {
-            Identity::Current { id } => Ok(Self { id, ..unnamed }),
-            Identity::Earlier(_) => Err(ErrorKind::UnknownFormat
+        match serde_json::from_slice(&identity?) {
+            Ok(Identity { id }) => Ok(Self { id, ..unnamed }),
+            // It has passed its checksum.
+            Err(_) => Err(ErrorKind::UnknownFormat
                 .error(format!(
-                    "{} holds backups of an earlier format version, which this version of Trefoil \
+                    "{} holds backups of another format version, which this version of Trefoil \
                      cannot read or add to; it has been left as it is",
                     location.place
                 ))
@@ -107,7 +103,8 @@ impl Repository {
                 ));
         }
         let id = format!("{:032x}", rand::random::<u128>());
-        self.put(IDENTITY, &Identity::Current { id }).await
+        let bytes = encode(IDENTITY, &Identity { id });
+        self.store.put_if_absent(IDENTITY, bytes.into()).await.map_err(self.failed(IDENTITY))
     }
 
     fn unnamed(location: &Location) -> Result<Self> {
@@ -123,12 +120,8 @@ impl Repository {
 
     /// Writes a small object, as JSON.
     pub(crate) async fn put(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        let mut bytes = serde_json::to_vec(value).expect("plain data serialises");
-        let mut checksum = Checksum::of(name);
-        checksum.0.update(&bytes);
-        bytes.extend(checksum.trailer());
         let writer = self.store.create(name).await.map_err(self.failed(name))?;
-        self.finish(name, writer, bytes).await
+        self.finish(name, writer, encode(name, value)).await
     }
 
     async fn finish(&self, name: &str, writer: Writer, last: Vec<u8>) -> Result<()> {
@@ -162,10 +155,7 @@ impl Repository {
         let mut checksum = Checksum::of(name);
         loop {
             let mut piece = Vec::new();
-            if let Err(error) = (&mut file).take(PIECE_BYTES).read_to_end(&mut piece).await {
-                writer.abort().await;
-                return Err(at_source(error));
-            }
+            (&mut file).take(PIECE_BYTES).read_to_end(&mut piece).await.map_err(at_source)?;
             if piece.is_empty() {
                 return self.finish(name, writer, checksum.trailer()).await;
             }
@@ -225,10 +215,18 @@ impl Repository {
     }
 
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {
-        match self.store.delete(name).await {
-            Err(Failure::Missing) => Ok(()),
-            outcome => outcome.map_err(self.failed(name)),
-        }
+        self.store.delete(vec![name.into()]).await.map_err(self.failed(name))
+    }
+
+    /// Deletes the objects directly in a folder whose whole names are `doomed`.
+    pub(crate) async fn delete_in(
+        &self,
+        folder: &str,
+        doomed: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let names = self.list(folder).await?.objects.into_iter().map(|it| it.name);
+        let names = names.filter(|name| doomed(name)).collect();
+        self.store.delete(names).await.map_err(self.failed(folder))
     }
 
     pub(crate) async fn sync_name(&self, name: &str) -> Result<()> {
@@ -281,6 +279,15 @@ impl Repository {
     }
 }
 
+/// A small object as it is stored.
+fn encode(name: &str, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = serde_json::to_vec(value).expect("plain data serialises");
+    let mut checksum = Checksum::of(name);
+    checksum.0.update(&bytes);
+    bytes.extend(checksum.trailer());
+    bytes
+}
+
 struct Checksum(Xxh3);
 
 impl Checksum {
@@ -298,7 +305,18 @@ impl Checksum {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::UPLOAD_PART_BYTES;
+    use crate::bucket::UPLOAD_PART_BYTES;
+
+    #[tokio::test]
+    async fn a_folder_keeps_the_identity_of_whoever_claimed_it_first() {
+        let dir = tempfile::tempdir().unwrap();
+        let location = Location { place: dir.path().display().to_string(), options: Vec::new() };
+        let first = Repository::prepare(&location).await.unwrap();
+        let late = encode(IDENTITY, &Identity { id: "late".into() });
+        assert!(first.store.put_if_absent(IDENTITY, late.into()).await.is_ok());
+        assert_eq!(Repository::open(&location).await.unwrap().id, first.id);
+        assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
 
     #[tokio::test]
     async fn a_file_of_any_length_comes_back_and_no_other_does() {

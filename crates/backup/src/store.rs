@@ -7,17 +7,14 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::io::AsyncWriteExt;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
+use crate::bucket::{self, Upload};
 use crate::folder::{Draft, Folder};
 
 /// What is read from a file, or written to one, at a time.
 pub(crate) const PIECE_BYTES: u64 = 2 << 20;
-/// A larger file is sent in parts of this size. S3 allows none below 5 MiB.
-pub(crate) const UPLOAD_PART_BYTES: usize = 8 << 20;
 
 #[derive(Clone)]
 pub(crate) enum Store {
@@ -60,14 +57,14 @@ impl Listing {
 /// An object that is being written. It appears whole and durable, or not at all.
 pub(crate) enum Writer {
     Folder(Draft),
-    Bucket(Box<BufWriter>),
+    Bucket(Box<Upload>),
 }
 
 impl Store {
     pub async fn read(&self, name: &str) -> Outcome<BoxStream<'static, Outcome<Bytes>>> {
         let path = request(name).await?;
         let file = match self.clone() {
-            Self::Bucket(it) => return Ok(it.get(&path).await?.into_stream().err_into().boxed()),
+            Self::Bucket(it) => return Ok(bucket::download(it, path).await?.err_into().boxed()),
             Self::Folder(it) => blocking(move || it.open(path.as_ref())).await?,
         };
         let next = |file: std::fs::File| {
@@ -84,11 +81,29 @@ impl Store {
         let path = request(name).await?;
         Ok(match self.clone() {
             Self::Folder(it) => Writer::Folder(blocking(move || it.create(path.as_ref())).await?),
-            Self::Bucket(it) => {
-                let writer = BufWriter::with_capacity(it, path, UPLOAD_PART_BYTES);
-                Writer::Bucket(writer.with_max_concurrency(2).into())
-            }
+            Self::Bucket(it) => Writer::Bucket(Upload::new(it, path).into()),
         })
+    }
+
+    /// Writes a small object, unless there is one of that name. Of two that try at once, one does.
+    pub async fn put_if_absent(&self, name: &str, bytes: Bytes) -> Outcome<()> {
+        use object_store::Error::{AlreadyExists, NotImplemented};
+        let path = request(name).await?;
+        let bucket = match self.clone() {
+            Self::Folder(it) => {
+                return blocking(move || it.put_if_absent(path.as_ref(), &bytes)).await;
+            }
+            Self::Bucket(it) => it,
+        };
+        let lacks_conditions = |error: &object_store::Error| {
+            matches!(error, NotImplemented { .. }) || error.to_string().contains("NotImplemented")
+        };
+        match bucket.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
+            Ok(_) | Err(AlreadyExists { .. }) => {}
+            Err(error) if lacks_conditions(&error) => _ = bucket.put(&path, bytes.into()).await?,
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
     }
 
     /// Makes durable the name of an object that somebody else has written, who may have been stopped.
@@ -122,12 +137,28 @@ impl Store {
         }
     }
 
-    pub async fn delete(&self, name: &str) -> Outcome<()> {
-        let path = request(name).await?;
-        match self.clone() {
-            Self::Folder(it) => blocking(move || it.delete(path.as_ref())).await,
-            Self::Bucket(it) => Ok(it.delete(&path).await?),
+    /// Deletes those of the objects that exist. A bucket takes a thousand in each request.
+    pub async fn delete(&self, names: Vec<String>) -> Outcome<()> {
+        let paths = stream::iter(names).then(|name| async move { request(&name).await });
+        let mut outcomes = match self.clone() {
+            Self::Folder(it) => {
+                let delete = move |path: Path| {
+                    let folder = it.clone();
+                    blocking(move || folder.delete(path.as_ref()))
+                };
+                paths.and_then(delete).boxed()
+            }
+            Self::Bucket(it) => {
+                let paths = stream::iter(paths.try_collect::<Vec<_>>().await?).map(Ok).boxed();
+                it.delete_stream(paths).map_ok(drop).err_into().boxed()
+            }
+        };
+        while let Some(outcome) = outcomes.next().await {
+            if !matches!(outcome, Err(Failure::Missing)) {
+                outcome?;
+            }
         }
+        Ok(())
     }
 }
 
@@ -137,28 +168,14 @@ impl Writer {
             Self::Folder(mut it) => {
                 blocking(move || it.write(&piece).map(|()| Self::Folder(it))).await
             }
-            Self::Bucket(mut it) => match it.put(piece).await {
-                Ok(()) => Ok(Self::Bucket(it)),
-                Err(error) => {
-                    Self::Bucket(it).abort().await;
-                    Err(error.into())
-                }
-            },
-        }
-    }
-
-    pub async fn abort(self) {
-        if let Self::Bucket(mut it) = self {
-            let _ = it.abort().await;
+            Self::Bucket(mut it) => Ok(it.write(&piece).await.map(|()| Self::Bucket(it))?),
         }
     }
 
     pub async fn finish(self) -> Outcome<()> {
         match self {
             Self::Folder(it) => blocking(move || it.finish()).await,
-            Self::Bucket(mut it) => it.shutdown().await.map_err(|error| {
-                error.downcast::<object_store::Error>().map_or_else(Into::into, Into::into)
-            }),
+            Self::Bucket(it) => Ok(it.finish().await?),
         }
     }
 }
