@@ -426,19 +426,23 @@ def test_a_stores_error_is_repeated_without_the_request_that_it_quotes(unstarted
     assert "BadSignature" in str(failure.value) and "THETOKEN" not in shown and b"THETOKEN".hex(" ") not in shown
 
 
-def test_keys_in_a_url_are_refused_and_kept_nowhere(unstarted):
+def test_keys_in_a_url_are_refused_and_kept_nowhere(unstarted, tmp_path):
     cluster, errors = unstarted(nodes=1).start(env=DIRECT), []
     keys = "aws_access_key_id = 'key', aws_secret_access_key = 'very-secret'"
-    for place, endpoint in [
-        ("s3://key:hunter2@bucket/place", "http://127.0.0.1:1"),
-        ("s3://key:a/hunter2@bucket/place", "http://127.0.0.1:1"),
-        ("s3://bucket/place?AWS_SECRET_ACCESS_KEY=hunter2", "http://127.0.0.1:1"),
-        ("s3://bucket/place", "http://key:hunter2@127.0.0.1:1"),
-    ]:
-        with pytest.raises(psycopg.errors.InvalidParameterValue) as failure:
-            cluster.sql(f"BACKUP TO '{place}' WITH ({keys}, aws_endpoint = '{endpoint}')")
-        errors.append(str(failure.value))
-    errors.append(refusal(cluster, "backup", "s3://key:hunter2@bucket/place", "--list"))
+    with bucket(tmp_path / "s3/bucket", cluster.base_port + 40) as store:
+        url = store["AWS_ENDPOINT_URL"]
+        for place, endpoint in [
+            ("s3://key:hunter2@bucket/place", url),
+            ("s3://key:a/hunter2@bucket/place", url),
+            ("s3://bucket/place?AWS_SECRET_ACCESS_KEY=hunter2", url),
+            ("s3://bucket/place", url.replace("//", "//key:hunter2@")),
+        ]:
+            with pytest.raises(psycopg.errors.InvalidParameterValue) as failure:
+                cluster.sql(f"BACKUP TO '{place}' WITH ({keys}, aws_endpoint = '{endpoint}')")
+            errors.append(str(failure.value))
+        listed = trefoil("backup", "s3://key:hunter2@bucket/place", "--list", env=DIRECT | store, check=False)
+    assert listed.returncode != 0
+    errors.append(listed.stderr)
     assert "hunter2" not in f"{errors} {cluster.sql('SELECT * FROM system.audit')} {cluster.logs()}"
 
 

@@ -152,3 +152,17 @@ def test_an_upload_that_is_not_finished_leaves_no_parts(rig, tmp_path, ending):
             command.kill()
         assert command.wait() != 0
     wait_until(lambda: not unfinished_uploads(store.folder), "the upload has been aborted")
+
+
+def test_keep_counts_and_deletes_only_the_backups_of_its_own_cluster(rig, shared_cluster, tmp_path):
+    cluster, place = rig()[0], tmp_path / "place"
+
+    def take(taker, *flags):
+        return json.loads(trefoil("backup", place, *flags, "--json", "--url", taker.url).stdout)
+
+    only = take(cluster)["backup"]
+    _, last = (take(shared_cluster, "--keep", 1) for _ in range(2))
+    assert "deleted: 1" in last["notes"] and "left alone: 1" in last["notes"]
+    assert [it["backup"] for it in take(cluster, "--list")] == [only, last["backup"]]
+    trefoil("restore", place, "--backup", only, "--table", "t", "--as", "u", "--url", cluster.url)
+    assert cluster.value("SELECT v FROM u") == "a"

@@ -92,6 +92,13 @@ def test_an_opened_folder_has_a_file_that_stops_the_old_program(old):
         assert (node.data / "format").read_bytes()[4:12] == b"trefoil" + bytes([version])
 
 
+def test_keep_leaves_a_backup_that_names_no_cluster(old, cluster):
+    place = old.dir / "backup"
+    name = max(listing(place, "backups/*")).name
+    trefoil("backup", place, "--keep", 1, "--url", cluster.url)
+    trefoil("backup", place, f"--verify={name}", "--url", cluster.url)
+
+
 def test_a_backup_restores_with_every_row_and_user(old, cluster):
     trefoil("restore", old.dir / "backup", "--url", cluster.url)
     trefoil("status", "--wait", "--url", cluster.url)

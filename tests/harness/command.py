@@ -38,6 +38,6 @@ def spawn(*arguments, output, env=None):
 
 
 def environment(extra):
-    """Ours, without the developer's own Trefoil settings."""
-    ours = {name: value for name, value in os.environ.items() if not name.startswith("TREFOIL_")}
+    """Ours, without the developer's own Trefoil settings, stores and keys."""
+    ours = {name: value for name, value in os.environ.items() if not name.startswith(("TREFOIL_", "AWS_"))}
     return ours | {name: str(value) for name, value in (extra or {}).items()}

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Repository;
 use crate::names::{BackupName, leaf};
+use crate::prune::Prunes;
 
 pub(crate) const BACKUPS: &str = "backups";
 pub(crate) const DATA: &str = "data";
@@ -120,19 +121,19 @@ impl Part {
 impl Repository {
     /// The names of the backups that were finished and have not been retired, oldest snapshot first.
     pub async fn names(&self) -> Result<Vec<String>> {
-        let retired = self.prunes().await?.retired;
-        Ok(self.names_after(BACKUPS, &retired).await?.iter().map(ToString::to_string).collect())
+        let prunes = self.prunes().await?;
+        Ok(self.names_after(BACKUPS, &prunes).await?.iter().map(ToString::to_string).collect())
     }
 
-    /// The records in a folder that come after `retired`, in order.
+    /// The records in a folder that are left after some prunes, in order.
     pub(crate) async fn names_after(
         &self,
         folder: &str,
-        retired: &Option<BackupName>,
+        prunes: &Prunes,
     ) -> Result<Vec<BackupName>> {
         let found = self.list(folder).await?.objects;
         let names = found.iter().filter_map(|it| BackupName::parse(leaf(&it.name)));
-        let mut names = Vec::from_iter(names.filter(|name| Some(name) > retired.as_ref()));
+        let mut names = Vec::from_iter(names.filter(|name| !prunes.has_retired(name)));
         names.sort();
         Ok(names)
     }

@@ -7,7 +7,7 @@
 //! backups/NAME               one backup: its tables, its users, and a part for each partition
 //! data/TABLE/PARTITION/KEY   a file of a replica, or a list of such, named by its content and its generation
 //! finishing/NAME             a copy of a backup's record, while that is about to be written
-//! pruned/GENERATION-NAME     left by the last prune: this backup is retired, and so is every earlier one
+//! pruned/GENERATION-NAME     left by a cluster's last prune: this backup is retired, and so are its earlier ones
 //! damaged/ID                 names a file that has failed its checksum, until a backup has replaced it
 //! running/KIND-ID            present, and rewritten each minute, while a backup is being taken or pruned
 //! ```
@@ -36,6 +36,7 @@ mod take;
 pub use activity::{Activity, MARKER_RENEWAL};
 pub use index::{Backup, Part, PartFile, TableBackup, WindowBackup};
 pub use location::Location;
+pub use prune::Pruned;
 pub use repository::Repository;
 pub use request::{Action, JobProgress, Report, Request};
 pub use take::{Destination, Shelf, Start};

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const DRAFT: &str = ".draft-";
 
-/// A backup's name: `NUMBER-TIME-ID`. Names are in the order of their snapshots.
+/// A backup's name: `NUMBER-TIME-ID-CLUSTER`. Names are in the order of their snapshots.
 ///
 /// The number is one more than that of the latest backup at the moment of the snapshot, so it holds across
 /// clusters whatever their clocks say. Backups that overlap may have the same number. Then the id decides,
@@ -17,27 +17,36 @@ pub(crate) struct BackupName {
     pub number: u64,
     id: u128,
     time: String,
+    /// The id of the cluster that it was taken of. Those of format 12 have none.
+    pub cluster: Option<u128>,
 }
 
 impl BackupName {
-    pub fn new(number: u64, stamp: Stamp, time: &str) -> Self {
+    pub fn new(number: u64, stamp: Stamp, time: &str, cluster: u128) -> Self {
         let id = u128::from(stamp.0.unsigned_abs()) << 16 | u128::from(rand::random::<u16>());
-        Self { number, id, time: time.into() }
+        Self { number, id, time: time.into(), cluster: Some(cluster) }
     }
 
     pub fn parse(text: &str) -> Option<Self> {
+        let hexadecimal = |digits| u128::from_str_radix(digits, 16).ok();
         let (number, rest) = text.split_once('-')?;
+        let (rest, cluster) = match rest.rsplit_once('-')? {
+            (rest, cluster) if cluster.len() == 32 => (rest, hexadecimal(cluster)),
+            _ => (rest, None),
+        };
         let (time, id) = rest.rsplit_once('-')?;
-        let (number, id) = (number.parse().ok()?, u128::from_str_radix(id, 16).ok()?);
+        let (number, id) = (number.parse().ok()?, hexadecimal(id)?);
         let is_time =
             time.ends_with('Z') && time.bytes().all(|it| b"0123456789+-.TZ".contains(&it));
-        Some(Self { number, id, time: time.into() }).filter(|it| is_time && it.to_string() == text)
+        let name = Self { number, id, time: time.into(), cluster };
+        (is_time && name.to_string() == text).then_some(name)
     }
 }
 
 impl fmt::Display for BackupName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:04}-{}-{:018x}", self.number, self.time, self.id)
+        write!(f, "{:04}-{}-{:018x}", self.number, self.time, self.id)?;
+        self.cluster.map_or(Ok(()), |cluster| write!(f, "-{cluster:032x}"))
     }
 }
 
@@ -93,14 +102,15 @@ mod tests {
     #[test]
     fn backups_are_ordered_by_number_and_then_by_stamp_whatever_their_times() {
         let names = [(9, 500, "2030Z"), (10, 7, "2029Z"), (10, 16, "2028Z"), (10_000, 1, "2027Z")];
-        let names = names.map(|(number, stamp, time)| BackupName::new(number, Stamp(stamp), time));
+        let names =
+            names.map(|(number, stamp, time)| BackupName::new(number, Stamp(stamp), time, 7));
         assert!(names.is_sorted());
         assert!(names.iter().all(|it| BackupName::parse(&it.to_string()).as_ref() == Some(it)));
     }
 
     #[test]
     fn no_copy_and_no_strangers_file_passes_for_our_own() {
-        let backup = BackupName::new(1, Stamp(5), "2027Z").to_string();
+        let backup = BackupName::new(1, Stamp(5), "2027Z", 7).to_string();
         for name in
             ["0001-postgres.dump", "1-2027Z-5", &format!("{backup}.bak"), &draft_of(&backup)]
         {

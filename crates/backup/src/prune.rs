@@ -12,6 +12,8 @@
 //! files it shares only those of the latest backup, which this prune has kept. A backup that began before step 1
 //! puts its record in `finishing`, and then looks at the generation. Either step 2 sees that record, or the
 //! backup sees the new generation and fails. The store need only list what it has confirmed.
+//!
+//! Clusters may share a place, and files in it. Each counts and retires only the backups that bear its id.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -28,13 +30,35 @@ const PRUNED: &str = "pruned";
 const NONE: &str = "none";
 const FOLDERS_AT_ONCE: usize = 16;
 
-/// What the prunes so far have recorded. Neither the generation nor the retired backup ever goes back.
+/// What the prunes so far have recorded. Neither the generation nor a retired backup ever goes back.
 #[derive(Default)]
 pub(crate) struct Prunes {
     pub generation: u64,
-    /// No backup up to this one exists, even if its record is still there, or arrives late.
-    pub retired: Option<BackupName>,
-    records: Vec<String>,
+    /// For each cluster, the last of its backups that has been retired.
+    pub retired: BTreeMap<Option<u128>, BackupName>,
+    /// The records, each with the backup that it retires.
+    records: Vec<(String, Option<BackupName>)>,
+}
+
+impl Prunes {
+    /// Such a backup does not exist, even if its record is still there, or arrives late.
+    pub fn has_retired(&self, name: &BackupName) -> bool {
+        self.retired.get(&name.cluster).is_some_and(|last| name <= last)
+    }
+
+    fn retire(&mut self, name: &BackupName) {
+        if !self.has_retired(name) {
+            self.retired.insert(name.cluster, name.clone());
+        }
+    }
+}
+
+/// What a prune has done.
+pub struct Pruned {
+    /// The names of the backups that went.
+    pub gone: Vec<String>,
+    /// How many it left alone because they are not known to be its cluster's.
+    pub foreign: usize,
 }
 
 /// The parts that must stay, by their folders and lists, each with whether a finished backup has it.
@@ -66,20 +90,23 @@ impl Repository {
         for record in self.list(PRUNED).await?.objects {
             if let Some((generation, retired)) = parse(&record.name) {
                 prunes.generation = prunes.generation.max(generation);
-                prunes.retired = prunes.retired.max(retired);
-                prunes.records.push(record.name);
+                retired.iter().for_each(|name| prunes.retire(name));
+                prunes.records.push((record.name, retired));
             }
         }
         Ok(prunes)
     }
 
-    /// Retires all but the latest `keep` backups, and deletes every file that those do not need. Returns the
-    /// names of those that went. Nothing is retired if one that is to be kept cannot be read.
-    pub async fn prune(&self, keep: usize) -> Result<Vec<String>> {
-        let names = self.names_after(BACKUPS, &self.prunes().await?.retired).await?;
-        let (old, kept) = names.split_at(names.len().saturating_sub(keep.max(1)));
+    /// Retires all but the latest `keep` backups of a cluster, and deletes every file that no other backup needs.
+    /// Nothing is retired if one that is to stay cannot be read.
+    pub async fn prune(&self, cluster: u128, keep: usize) -> Result<Pruned> {
+        let is_own = |name: &BackupName| name.cluster == Some(cluster);
+        let names = self.names_after(BACKUPS, &self.prunes().await?).await?;
+        let (mut old, mut kept): (Vec<_>, Vec<_>) = names.into_iter().partition(is_own);
+        let foreign = kept.len();
+        kept.extend(old.split_off(old.len().saturating_sub(keep.max(1))));
         let mut needed = Needed::default();
-        for name in kept {
+        for name in &kept {
             let name = name.to_string();
             needed.add(&self.read(&name).await?, true);
             // Whoever wrote it may not have made it durable yet, and the others are about to go.
@@ -88,13 +115,13 @@ impl Repository {
 
         // This is read after the choice, which is thus older than the generation even if another prune
         // begins the same one.
-        let before = self.prunes().await?;
-        let (generation, retired) =
-            (before.generation + 1, before.retired.max(old.last().cloned()));
-        let last = retired.as_ref().map_or(NONE.into(), ToString::to_string);
+        let mut prunes = self.prunes().await?;
+        old.iter().for_each(|name| prunes.retire(name));
+        let generation = prunes.generation + 1;
+        let last = prunes.retired.get(&Some(cluster)).map_or(NONE.into(), ToString::to_string);
         self.put(&format!("{PRUNED}/{generation:020}-{last}"), &()).await?;
 
-        for name in self.names_after(FINISHING, &retired).await? {
+        for name in self.names_after(FINISHING, &prunes).await? {
             match self.read_in(FINISHING, &name.to_string()).await {
                 Ok(backup) => needed.add(&backup, false),
                 // It has been finished or given up.
@@ -102,23 +129,25 @@ impl Repository {
                 Err(error) => return Err(error),
             }
         }
-        for name in self.names_after(BACKUPS, &retired).await? {
+        for name in self.names_after(BACKUPS, &prunes).await? {
             if !kept.contains(&name) {
                 needed.add(&self.read(&name.to_string()).await?, true);
             }
         }
-        let gone = old.iter().map(ToString::to_string).collect();
+        let pruned = Pruned { gone: old.iter().map(ToString::to_string).collect(), foreign };
         if self.prunes().await?.generation > generation {
-            return Ok(gone);
+            return Ok(pruned);
         }
 
-        for record in &before.records {
-            self.delete(record).await?;
+        for (record, retired) in &prunes.records {
+            if retired.as_ref().is_none_or(is_own) {
+                self.delete(record).await?;
+            }
         }
         for folder in [BACKUPS, FINISHING] {
             let is_retired = |record: &str| {
-                let name = BackupName::parse(without_draft(leaf(record)));
-                name.is_some() && name <= retired
+                BackupName::parse(without_draft(leaf(record)))
+                    .is_some_and(|it| prunes.has_retired(&it))
             };
             self.delete_in(folder, is_retired).await?;
         }
@@ -131,7 +160,7 @@ impl Repository {
             }
         }
         stream::iter(sweeps).buffer_unordered(FOLDERS_AT_ONCE).try_collect::<()>().await?;
-        Ok(gone)
+        Ok(pruned)
     }
 
     async fn sweep(&self, folder: String, parts: Vec<(Part, bool)>, generation: u64) -> Result<()> {

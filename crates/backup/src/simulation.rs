@@ -17,11 +17,14 @@ use trefoil_model::{
     Column, ColumnType, Content, NodeId, Result, Stamp, Table, TableDefinition, format,
 };
 
+use crate::names::BackupName;
 use crate::store::Store;
 use crate::take::FINISHING;
 use crate::{Backup, Location, Part, PartFile, Repository, TableBackup, WindowBackup};
 
 const FILES: u128 = 5;
+/// The first cluster's id.
+const OWN: u128 = 0;
 
 tokio::task_local! {
     static REQUESTS: mpsc::UnboundedSender<oneshot::Sender<()>>;
@@ -100,7 +103,7 @@ impl World {
         Arc::new(Self { repository, sources, clock: clock.into(), confirmed: Mutex::default() })
     }
 
-    async fn take(&self, full: bool) -> Result<()> {
+    async fn take(&self, full: bool, cluster: u128) -> Result<()> {
         let (repository, at_once) = (&self.repository, |_| std::future::ready(()));
         let (start, earlier, stamp) = loop {
             let start = repository.start().await?;
@@ -130,12 +133,12 @@ impl World {
         let windows =
             vec![WindowBackup { first: 0, shards: vec![Some(part)], map: Arc::default() }];
         let tables = vec![TableBackup { table: table(), windows }];
-        let name = repository.commit(&start, &record(stamp, tables), "0Z").await?;
+        let name = repository.commit(&start, &record(stamp, tables), "0Z", cluster).await?;
         self.confirmed.lock().unwrap().insert(name, stamp);
         Ok(())
     }
 
-    /// Every backup that is listed is whole, and a confirmed one goes only once `keep` later ones are there.
+    /// Every backup that is listed is whole, and a confirmed one goes only once its cluster has `keep` later ones.
     async fn check(&self, keep: usize) -> Result<()> {
         let (names, mut stamps) = (self.repository.names().await?, Vec::new());
         for name in &names {
@@ -150,7 +153,9 @@ impl World {
         }
         assert!(stamps.is_sorted(), "{names:?}");
         for (name, stamp) in self.confirmed.lock().unwrap().iter() {
-            let later = stamps.iter().filter(|other| *other > stamp).count();
+            let cluster = |name| BackupName::parse(name).unwrap().cluster;
+            let own = names.iter().zip(&stamps).filter(|it| cluster(it.0) == cluster(name));
+            let later = own.filter(|it| it.1 > stamp).count();
             assert!(names.contains(name) || later >= keep, "{name} is not among {names:?}");
         }
         Ok(())
@@ -168,7 +173,7 @@ fn table() -> Arc<Table> {
 }
 
 /// Returns how many backups were confirmed.
-async fn simulate(seed: u64, repository: Repository) -> usize {
+async fn simulate(seed: u64, repository: Repository, clusters: u128) -> usize {
     let mut rng = StdRng::seed_from_u64(seed);
     let folder = Part::folder_for("t", 0, 0);
     let foreign = [
@@ -188,11 +193,12 @@ async fn simulate(seed: u64, repository: Repository) -> usize {
         let awake = Vec::from_iter((0..actors.len()).filter(|&at| actors[at].paused_until <= step));
         if awake.is_empty() || (awake.len() < 3 && rng.random_ratio(1, 30)) {
             let (world, prunes, full) = (world.clone(), rng.random_bool(0.4), rng.random_bool(0.2));
+            let cluster = step as u128 % clusters;
             actors.push(Actor::spawn(async move {
                 if prunes {
-                    world.repository.prune(keep).await.map(drop)
+                    world.repository.prune(cluster, keep).await.map(drop)
                 } else {
-                    world.take(full).await
+                    world.take(full, cluster).await
                 }
             }));
             continue;
@@ -212,15 +218,23 @@ async fn simulate(seed: u64, repository: Repository) -> usize {
     }
     actors.iter().for_each(|actor| actor.task.abort());
 
-    // In peace, a prune leaves nothing but the latest backup's files, and the strangers'. It takes two backups
+    // In peace, a prune leaves nothing but the latest backups' files, and the strangers'. It takes two backups
     // to retire the name of one that was killed as it finished.
-    world.take(false).await.unwrap();
-    world.take(false).await.unwrap();
-    world.repository.prune(1).await.unwrap();
+    for cluster in 0..clusters {
+        world.take(false, cluster).await.unwrap();
+        world.take(false, cluster).await.unwrap();
+        world.repository.prune(cluster, 1).await.unwrap();
+    }
     world.check(1).await.unwrap();
-    let (_, latest) = world.repository.find(None).await.unwrap();
+    let (names, mut needed) = (world.repository.names().await.unwrap(), BTreeSet::new());
+    assert_eq!(names.len() as u128, clusters, "seed {seed}");
+    for name in names {
+        let part = world.repository.read(&name).await.unwrap().parts().next().unwrap().clone();
+        let files = world.repository.files_of(&part).await.unwrap();
+        needed.extend(files.into_iter().map(|file| file.object).chain([part.list]));
+    }
     let left = world.repository.sizes(&folder).await.unwrap().len();
-    assert_eq!(left, keys_at(latest.stamp).len() + 2, "seed {seed}");
+    assert_eq!(left, needed.len() + 1, "seed {seed}");
     for name in foreign {
         assert!(world.repository.has(name).await.unwrap(), "seed {seed}: {name}");
     }
@@ -246,16 +260,25 @@ fn bucket() -> Repository {
 async fn every_listed_backup_in_a_bucket_stays_whole() {
     let mut confirmed = 0;
     for seed in seeds(100) {
-        confirmed += simulate(seed, bucket()).await;
+        confirmed += simulate(seed, bucket(), 1).await;
     }
     assert!(confirmed > 1000, "{confirmed}");
+}
+
+#[tokio::test]
+async fn clusters_that_share_a_place_retire_only_their_own_backups() {
+    let mut confirmed = 0;
+    for seed in seeds(50) {
+        confirmed += simulate(seed, bucket(), 3).await;
+    }
+    assert!(confirmed > 300, "{confirmed}");
 }
 
 #[tokio::test]
 async fn every_listed_backup_in_a_folder_stays_whole() {
     for seed in seeds(2) {
         let dir = tempfile::tempdir().unwrap();
-        simulate(seed, Repository::prepare(&location(dir.path())).await.unwrap()).await;
+        simulate(seed, Repository::prepare(&location(dir.path())).await.unwrap(), 1).await;
     }
 }
 
@@ -269,20 +292,21 @@ async fn a_prune_that_another_overtakes_spares_what_a_paused_backup_shares() {
         let (repository, pruner, taker) = (&world.repository, world.clone(), world.clone());
         // The first has no such partition, so the first prune misses none of the files that it keeps.
         let start = repository.start().await.unwrap();
-        repository.commit(&start, &record(Stamp(0), Vec::new()), "0Z").await.unwrap();
-        let mut prune = Actor::spawn(async move { pruner.repository.prune(1).await.map(drop) });
+        repository.commit(&start, &record(Stamp(0), Vec::new()), "0Z", OWN).await.unwrap();
+        let mut prune =
+            Actor::spawn(async move { pruner.repository.prune(OWN, 1).await.map(drop) });
         prune.steps(before).await;
-        world.take(false).await.unwrap();
+        world.take(false, OWN).await.unwrap();
         prune.steps(after).await;
 
         // This one is paused when it has looked at the generation for the last time.
-        let mut take = Actor::spawn(async move { taker.take(false).await });
+        let mut take = Actor::spawn(async move { taker.take(false, OWN).await });
         while repository.list(FINISHING).await.unwrap().objects.is_empty() {
             assert!(take.step().await);
         }
         take.step().await;
-        world.take(false).await.unwrap();
-        repository.prune(1).await.unwrap();
+        world.take(false, OWN).await.unwrap();
+        repository.prune(OWN, 1).await.unwrap();
 
         prune.finish().await;
         take.finish().await;

@@ -112,8 +112,9 @@ impl Repository {
     pub async fn start(&self) -> Result<Start> {
         // A backup removes the notes after it has become the latest, so they are read first.
         let (damage, prunes) = (self.damage().await?, self.prunes().await?);
-        let latest = self.names_after(BACKUPS, &prunes.retired).await?.pop();
-        let number = latest.as_ref().or(prunes.retired.as_ref()).map_or(0, |it| it.number) + 1;
+        let latest = self.names_after(BACKUPS, &prunes).await?.pop();
+        let number =
+            latest.as_ref().or(prunes.retired.values().max()).map_or(0, |it| it.number) + 1;
         let latest = latest.map(|name| name.to_string());
         Ok(Start { latest, generation: prunes.generation, number, damage })
     }
@@ -137,10 +138,16 @@ impl Repository {
         Ok(Shelf { repository: self, to, listed, sizes: self.sizes(&to.folder).await? })
     }
 
-    /// Adds a backup whose parts are all there, and returns its name, which shows `time`.
-    pub async fn commit(&self, start: &Start, backup: &Backup, time: &str) -> Result<String> {
+    /// Adds a backup whose parts are all there, and returns its name, which shows `time` and `cluster`.
+    pub async fn commit(
+        &self,
+        start: &Start,
+        backup: &Backup,
+        time: &str,
+        cluster: u128,
+    ) -> Result<String> {
         let mended = self.check_new_damage(start, backup).await?;
-        let name = BackupName::new(start.number, backup.stamp, time);
+        let name = BackupName::new(start.number, backup.stamp, time, cluster);
         let intent = format!("{FINISHING}/{name}");
         self.put(&intent, backup).await?;
         if let Err(error) = self.check_not_pruned(start).await {

@@ -27,7 +27,7 @@ pub struct BackupOptions {
     #[arg(long)]
     full: bool,
 
-    /// Afterwards, delete all but the latest N backups, and the files that only they needed
+    /// Afterwards, delete all but the latest N of this cluster's backups, and the files that only they needed
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     keep: Option<u64>,
 

@@ -16,8 +16,8 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trefoil_backup::{
-    Activity, Backup, Destination, MARKER_RENEWAL, Part, Report, Repository, Start, TableBackup,
-    WindowBackup,
+    Activity, Backup, Destination, MARKER_RENEWAL, Part, Pruned, Report, Repository, Start,
+    TableBackup, WindowBackup,
 };
 use trefoil_catalog::{Partition, TableEntry};
 use trefoil_cluster::{Cluster, Snapshot};
@@ -93,9 +93,11 @@ impl Job<'_> {
     /// Returns notes for whoever has just taken the backup `own`.
     async fn prune(&self, keep: usize, own: &str) -> Result<Vec<String>> {
         let mut retries = 0..PRUNE_RETRIES;
-        let gone = loop {
-            match self.during(Activity::Pruning(self.id), self.repository.prune(keep)).await {
-                Ok(gone) => break gone,
+        let cluster = self.cluster_id();
+        let Pruned { gone, foreign } = loop {
+            let prune = self.repository.prune(cluster, keep);
+            match self.during(Activity::Pruning(self.id), prune).await {
+                Ok(pruned) => break pruned,
                 // A backup is being taken, and it or the next will prune.
                 Err(error) if error.kind == ErrorKind::Overloaded => {
                     return Ok(vec![format!("older backups could not be deleted: {error}")]);
@@ -112,7 +114,16 @@ impl Job<'_> {
         if gone.iter().any(|name| name == own) {
             notes.push("later snapshots were backed up meanwhile, so this one is not kept".into());
         }
+        if foreign > 0 {
+            notes.push(format!(
+                "backups that do not bear this cluster's id, and were left alone: {foreign}"
+            ));
+        }
         Ok(notes)
+    }
+
+    fn cluster_id(&self) -> u128 {
+        self.cluster.leaders.peers.cluster_id().0
     }
 
     /// Does `work` under the marker of an activity.
@@ -184,7 +195,7 @@ impl Job<'_> {
         self.repository.check_not_pruned(&start).await.and(presence)?;
         let time = chrono::DateTime::from_timestamp_micros(backup.time).unwrap_or_default();
         let label = time.format("%Y%m%dT%H%M%S%.3fZ").to_string();
-        let name = self.repository.commit(&start, &backup, &label).await?;
+        let name = self.repository.commit(&start, &backup, &label, self.cluster_id()).await?;
         Ok(Report {
             moved_bytes: taking.sent_bytes.into_inner(),
             ..report(name, stamp.0, &backup.tables)
