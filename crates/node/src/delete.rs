@@ -91,13 +91,15 @@ pub(crate) async fn delete_rows(writer: Arc<Writer>, counted: Counted) -> Result
     let (total, abandoned) = (counted.total() as usize, CancellationToken::new());
     let _waiting = abandoned.clone().drop_guard();
     let Counted { rows, stamp, partitions } = counted;
+    // No leader logs it after a later one, since its rows were counted before.
+    let (recovered, sender) = (writer.last_recovery(), writer.clone());
     let log = move |(partition, content): (Arc<Partition>, Content)| {
-        let (writer, rows, abandoned) = (writer.clone(), Deletion::clone(&rows), abandoned.clone());
+        let (writer, rows, abandoned) = (sender.clone(), Deletion::clone(&rows), abandoned.clone());
         async move {
             let logged = writer.log_delete(&partition, rows, (stamp, content), Some(&abandoned));
-            logged.await.map(|()| content.rows as usize)
+            logged.await.map(|()| (content.rows as usize, recovered))
         }
     };
     let outcomes = stream::iter(partitions).map(log).buffer_unordered(LOGGED_AT_ONCE).collect();
-    outcome_of_statement(finish(tokio::spawn(outcomes)).await, total, "deleted")
+    outcome_of_statement(writer.still_done(finish(tokio::spawn(outcomes)).await), total, "deleted")
 }

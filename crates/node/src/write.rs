@@ -93,9 +93,21 @@ impl Writer {
             self.clone().save(write, attempt, abandoned).await
         };
         let saving = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
-        let outcomes: Vec<_> = saving.collect().await;
-        // While one partition kept the statement waiting, a recovery may have given up what another had saved.
-        let recovered = self.catalog.copy.get().recovered;
+        self.still_done(saving.collect().await)
+    }
+
+    /// The stamp of the last forced recovery that this node knows of.
+    pub fn last_recovery(&self) -> Stamp {
+        self.catalog.copy.get().recovered
+    }
+
+    /// The last step of a statement, given each partition's rows and the last recovery before it confirmed them.
+    /// While one partition kept the statement waiting, a recovery may have given up what another had done.
+    pub fn still_done(
+        &self,
+        outcomes: Vec<Result<(usize, Stamp), Unconfirmed>>,
+    ) -> Vec<Result<usize, Unconfirmed>> {
+        let recovered = self.last_recovery();
         let still_saved = |(count, recovered_then)| match recovered_then == recovered {
             true => Ok(count),
             false => Err(Unconfirmed { maybe_done: true, error: saved_before_a_recovery() }),
@@ -170,7 +182,7 @@ impl Writer {
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let save = Save { partition: partition.id, id, rows, may_be_repeats };
         let outcome = self.send(&electorate, &save, abandoned).await;
-        let recovered = self.catalog.copy.get().recovered;
+        let recovered = self.last_recovery();
         self.ledger.lock().settle(own);
         drop(save);
         if outcome.is_ok() && is_long {
@@ -224,8 +236,7 @@ impl Writer {
 }
 
 fn saved_before_a_recovery() -> Error {
-    ErrorKind::Unavailable
-        .error("a forced recovery may have given up rows that were saved before it")
+    ErrorKind::Unavailable.error("a forced recovery may have undone what was confirmed before it")
 }
 
 /// Whether a write is confirmed only once its leader has applied it. Or else the writer's next query could give up
@@ -485,6 +496,29 @@ mod tests {
             let saving = writer.save_all(some_writes(2), 1, None, &waiting);
             let (outcomes, ()) = tokio::join!(saving, recover);
             let outcome = outcome_of_statement(outcomes, 2, "saved");
+            assert_eq!(outcome.err().map(|error| error.kind), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_deletion_does_not_succeed_after_a_recovery_that_may_have_undone_part_of_it() {
+        for (recoveries, expected) in [(0, None), (1, Some(ErrorKind::OutcomeUnknown))] {
+            let (leader, writer) = Leader::with_writer(Ok(()));
+            leader.replies.add_permits(1);
+            let recover = async {
+                leader.has_had(2).await;
+                while writer.ledger.lock().waiting.len() > 1 {
+                    tokio::task::yield_now().await;
+                }
+                let changes = vec![(Stamp(1), Change::Recover); recoveries];
+                writer.catalog.copy.accept(Update::Changes { after: 0, base: None, changes });
+                leader.replies.add_permits(1);
+            };
+            let one_row = |shard| (partition(shard), Content { rows: 1, ..Content::default() });
+            let (rows, partitions) = (Deletion::of_nothing().into(), (0..2).map(one_row).collect());
+            let counted = Counted { rows, stamp: Stamp(0), partitions };
+            let deleting = crate::delete::delete_rows(writer.clone(), counted);
+            let (outcome, ()) = tokio::join!(deleting, recover);
             assert_eq!(outcome.err().map(|error| error.kind), expected);
         }
     }
