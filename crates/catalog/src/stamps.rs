@@ -4,6 +4,9 @@
 //! ahead of the present and issues stamps only up to it, and its successor starts above the last
 //! ceiling in the log. The `time` that it is given comes from its running clock, which decides how
 //! closely stamps measure elapsed time, and nothing else.
+//!
+//! No ceiling is more than a lease ahead of that clock. So neither is any stamp, however often the leader
+//! changes and however many are wanted: a leader that has used up its stamps waits for the clock.
 
 use std::time::Duration;
 
@@ -13,6 +16,8 @@ use trefoil_model::Stamp;
 pub(crate) const LEASE: Duration = Duration::from_millis(1500);
 /// A ceiling is renewed while this much of it is left, so that a slow fsync delays no stamp.
 const RENEW_WITHIN: Duration = Duration::from_millis(1000);
+/// It is renewed sooner if stamps that are ahead of the clock have come this close to it.
+const LEAST_ROOM: Duration = Duration::from_millis(50);
 
 /// Issues the stamps of one leader's term.
 #[derive(Debug)]
@@ -41,19 +46,21 @@ impl StampIssuer {
         })
     }
 
-    /// How far the stamps are further ahead of `time` than a change of leader can have put them.
-    pub fn excess(&self, time: Stamp) -> Duration {
-        let excess = self.last.0.saturating_sub(time.plus(LEASE).0);
-        Duration::from_micros(excess.max(0) as u64)
+    /// How long after `time` a ceiling can make room for `count` more stamps.
+    pub fn wait_for_room(&self, count: u32, time: Stamp) -> Duration {
+        let lacking = self.last.0 + i64::from(count) - time.plus(LEASE).0;
+        Duration::from_micros(lacking.max(0) as u64)
+    }
+
+    /// The ceiling to log for `count` stamps that did not fit, [once there is room](Self::wait_for_room).
+    pub fn ceiling_for(&self, count: u32, time: Stamp) -> Stamp {
+        time.plus(LEASE).max(Stamp(self.last.max(time).0 + i64::from(count)))
     }
 
     /// The ceiling to log next, if the committed one is running out.
     pub fn renewal(&self, time: Stamp, ceiling: Stamp) -> Option<Stamp> {
-        // Stamps that are ahead of the clocks advance one by one, and need little room. Giving them
-        // a whole lease would push `now()` further ahead with every change of leader.
-        let room = Duration::from_millis(100);
-        let is_low = ceiling < time.plus(RENEW_WITHIN) || ceiling < self.last.plus(room / 2);
-        is_low.then(|| time.plus(LEASE).max(self.last.plus(room)))
+        let is_low = ceiling < time.plus(RENEW_WITHIN).max(self.last.plus(LEAST_ROOM));
+        Some(time.plus(LEASE)).filter(|&next| is_low && next > ceiling)
     }
 }
 
@@ -75,7 +82,7 @@ mod tests {
 
     #[test]
     fn a_renewed_ceiling_makes_room_and_is_then_left_alone() {
-        for time in [Stamp(0), Stamp(60_000_000), Stamp(99_000_000)] {
+        for time in [Stamp(58_600_000), Stamp(60_000_000), Stamp(99_000_000)] {
             let mut issuer = StampIssuer::above(Stamp(60_000_000));
             let ceiling = issuer.renewal(time, Stamp(60_000_000)).unwrap();
             assert!(issuer.issue(1000, time, ceiling).is_some());
@@ -83,17 +90,21 @@ mod tests {
         }
     }
 
-    /// A known issue: each leader adds its room, however short its term was.
     #[test]
-    #[should_panic(expected = "over 2 s ahead")]
-    fn stamps_stay_within_two_seconds_of_the_clock_however_often_the_leader_changes() {
-        let (mut time, mut ceiling) = (Stamp(0), Stamp(0));
-        for _ in 0..33 {
-            let mut issuer = StampIssuer::above(ceiling);
-            ceiling = issuer.renewal(time, ceiling).unwrap();
-            let stamp = issuer.issue(1, time, ceiling).unwrap();
-            assert!(stamp <= time.plus(Duration::from_secs(2)), "over 2 s ahead");
-            time = time.plus(Duration::from_millis(64));
+    fn stamps_stay_within_a_lease_of_the_clock_however_often_the_leader_changes() {
+        for term in [0, 1, 64].map(Duration::from_millis) {
+            let (mut time, mut ceiling) = (Stamp(0), Stamp(0));
+            for _ in 0..1000 {
+                let mut issuer = StampIssuer::above(ceiling);
+                let wait = issuer.wait_for_room(500, time);
+                assert!(wait <= Duration::from_micros(500).saturating_sub(term));
+                time = time.plus(wait);
+                ceiling = issuer.ceiling_for(500, time);
+                issuer.issue(500, time, ceiling).unwrap();
+                ceiling = issuer.renewal(time, ceiling).unwrap_or(ceiling);
+                assert!(ceiling <= time.plus(LEASE));
+                time = time.plus(term);
+            }
         }
     }
 }

@@ -33,7 +33,6 @@ use crate::net::peers::Ping;
 /// Each node has only a few requests under way at a time.
 const QUEUE: usize = 4096;
 const CHORES_EVERY: Duration = Duration::from_millis(100);
-const TOLERATED_EXCESS: Duration = Duration::from_millis(200);
 const LONGEST_WATCH: Duration = Duration::from_secs(5);
 
 /// A request to the catalog's leader, from a node whose copy is at `version`.
@@ -406,11 +405,6 @@ impl Reign {
         let total = u32::try_from(for_reads.saturating_add(wanted.for_writes()));
         let too_many = |_| Rebuff::Refused(ErrorKind::Overloaded.error("too many stamps at once"));
         let total = total.map_err(too_many)?;
-        // Stamps must not outrun time, however many queries there are.
-        let excess = self.issuer.excess(self.timekeeper.running());
-        if excess > TOLERATED_EXCESS {
-            tokio::time::sleep(Duration::from_micros(total.into()).min(excess)).await;
-        }
         let first = self.issue(total, time).await?;
         let (first_read, first_write) = (reads.from(first), Stamp(first.0 + for_reads as i64));
         let writes =
@@ -436,8 +430,11 @@ impl Reign {
             if let Some(first) = self.issuer.issue(count, time, state.ceiling) {
                 return Ok(first);
             }
-            let needed = state.ceiling.plus(Duration::from_micros(count.into()));
-            let ceiling = self.issuer.renewal(time, state.ceiling).unwrap_or(needed);
+            let wait = self.issuer.wait_for_room(count, self.timekeeper.running());
+            if !wait.is_zero() {
+                tokio::time::sleep(wait).await;
+            }
+            let ceiling = self.issuer.ceiling_for(count, time.max(self.timekeeper.running()));
             // Losing the lead over a ceiling leaves the request itself undone.
             self.commit(Command::Ceiling(ceiling)).await.map_err(|_| Rebuff::NotLeader(None))?;
         }

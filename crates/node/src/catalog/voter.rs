@@ -214,7 +214,7 @@ impl Voter {
         state.applied
     }
 
-    async fn keep_applying(&self, group: &Group) -> Result<()> {
+    pub(super) async fn keep_applying(&self, group: &Group) -> Result<()> {
         let mut status = group.status();
         let mut saved = self.state.borrow().applied.index;
         loop {

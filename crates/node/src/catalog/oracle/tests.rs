@@ -58,6 +58,14 @@ impl Elected {
         });
     }
 
+    /// Does `work` while the voter applies its log.
+    async fn applying<T>(&self, work: impl Future<Output = T>) -> T {
+        tokio::select! {
+            outcome = work => outcome,
+            stopped = self.voter.keep_applying(&self.group) => panic!("{stopped:?}"),
+        }
+    }
+
     /// A term that has begun above [`CEILING`], and has room for a second of stamps.
     async fn reign(&self) -> Reign {
         self.apply(self.term, CEILING);
@@ -149,13 +157,20 @@ async fn a_leader_whose_catalog_is_older_than_its_askers_gives_no_stamp() {
 }
 
 #[tokio::test]
-async fn stamps_do_not_outrun_time_however_many_queries_there_are() {
-    let node = Elected::new().await;
-    let mut reign = node.reign().await;
-    node.apply(node.term, CEILING.plus(Duration::from_secs(3600)));
-    for _ in 0..10 {
-        let wish = Wish::Stamps(StampsWanted { reads: 50_000, ..StampsWanted::default() });
-        let last = reign.grant(wish, reign.timekeeper.running()).await.ok().unwrap().first_write;
-        assert!(last < reign.timekeeper.running().plus(Duration::from_secs(2)));
+async fn stamps_do_not_outrun_time_however_many_queries_or_leaders_there_are() {
+    for (leaders, batches, reads) in [(1, 10, 300_000), (60, 1, 1)] {
+        let node = Elected::new().await;
+        let issuing = async {
+            for _ in 0..leaders {
+                let mut reign = Reign::begin(&node.voter, &node.group, node.term).await.unwrap();
+                for _ in 0..batches {
+                    let wish = Wish::Stamps(StampsWanted { reads, ..StampsWanted::default() });
+                    let grant = reign.grant(wish, reign.timekeeper.running()).await.unwrap();
+                    let limit = reign.timekeeper.running().plus(Duration::from_secs(2));
+                    assert!(grant.first_write < limit);
+                }
+            }
+        };
+        node.applying(issuing).await;
     }
 }
