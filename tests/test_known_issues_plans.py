@@ -34,15 +34,3 @@ def test_an_operand_beside_a_constant_null_is_not_computed(shared_cluster):
 def test_a_decimal_parameter_whose_product_is_beyond_a_double_is_answered_or_refused(shared_cluster):
     with shared_cluster.connect() as connection, contextlib.suppress(psycopg.errors.FeatureNotSupported):
         connection.execute("SELECT %s * 1024.125", ["1e308"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text differs from PostgreSQL's in a digit or a sign")
-@pytest.mark.parametrize(
-    "sql, expected",
-    [
-        ("SELECT log10(22026.465794806717::numeric)::text", "4.3429448190325183"),
-        ("SELECT to_char('-0'::float4, '99.9EEEE')", "-0.0e+00"),
-    ],
-)
-def test_a_rare_number_is_spelled_as_in_postgresql(shared_cluster, sql, expected):
-    assert shared_cluster.sql(sql) == [(expected,)]

@@ -10,6 +10,7 @@ import pytest
 from psycopg import errors
 
 from harness import readings, wait_until
+from harness.conversation import converse
 from harness.wire import Wire, message, query
 
 _names = itertools.count()
@@ -106,16 +107,6 @@ CONVERSATIONS = {
         | SHOW app.site | RESET app.site | SHOW app.site | SELECT set_config('no_such', 'x', false)
         | SELECT current_setting('app.other', true), 'set_config(' AS text | UNLISTEN * | DISCARD TEMP""",
 }
-
-
-def converse(connection, statements, **how):
-    for sql in statements.split("|"):
-        try:
-            cursor = connection.execute(sql, **how)
-            answer = cursor.description and ([column.name for column in cursor.description], cursor.fetchall())
-            yield sql, cursor.statusmessage.replace("SHOW", "SELECT 1"), answer
-        except psycopg.Error as error:
-            yield sql, error.sqlstate
 
 
 @pytest.mark.parametrize("binary", [False, True], ids=["simple", "extended"])

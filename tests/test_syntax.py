@@ -91,6 +91,9 @@ CASES = {
         SELECT 1::text COLLATE "C", (CASE WHEN true THEN ARRAY[1] END)[1], ('{1}'::int[])[1]""",
     "a reserved word is an alias in quotes": 'SELECT "and".n FROM masts "and", (SELECT 1) AS "where" ORDER BY 1',
     "gmt is called so": "SET TIME ZONE 'gmt'; SELECT time, to_char(time, 'TZ OF') FROM masts ORDER BY 1",
+    "a logarithm near a power of ten has its digits": """
+        SELECT log10(x), ln(x), log(x, 2) FROM unnest('{22026.465794806717, 22027.1, 2.7183, 2.71829, 0.0000453999}'::numeric[]) x""",
+    "a negative zero keeps its sign": "SELECT to_char('-0'::float4, '99.9EEEE'), to_char('-1e-9'::float8, '9EEEE')",
     "a decimal that is cast to a double rounds as one": """
         SELECT a::int, b::int FROM (SELECT n * 0.5 a, (n * 0.5)::float8 b, n FROM masts) x ORDER BY n;
         SELECT max((n * 0.5)::float8)::int, max(n * 0.5)::int FROM masts;

@@ -92,10 +92,11 @@ def _frame(kind, flags, stream, body=b""):
     return len(body).to_bytes(3, "big") + struct.pack("!BBI", kind, flags, stream) + body
 
 
-def command(name, text, field=1):
-    """One of Flight SQL's commands, with one field of text or bytes."""
+def command(name, text, field=1, others=None):
+    """One of Flight SQL's commands, with one field of text or bytes, and perhaps `others` by their numbers."""
     kind = f"type.googleapis.com/arrow.flight.protocol.sql.Command{name}"
-    return _field(1, kind.encode()) + _field(2, _field(field, text.encode() if isinstance(text, str) else text))
+    more = b"".join(_field(*it) for it in (others or {}).items())
+    return _field(1, kind.encode()) + _field(2, _field(field, text.encode() if isinstance(text, str) else text) + more)
 
 
 def _command(table):

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Client, Stamp};
+use trefoil_model::{Client, Conventions, Stamp};
 use trefoil_router::Policy;
 
 use crate::Recency;
@@ -33,6 +33,8 @@ pub struct Settings {
     pub distribute: Distribute,
     /// `TimeZone`: a name or an offset, as Arrow spells them.
     pub time_zone: String,
+    /// `DateStyle` and `search_path`.
+    pub conventions: Conventions,
     /// Every setting as `SHOW` gives it, if the query may ask for them.
     pub variables: Vec<(String, String)>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
@@ -64,6 +66,7 @@ impl Default for Settings {
             plan_cache: true,
             distribute: Distribute::default(),
             time_zone: "+00:00".into(),
+            conventions: Conventions::default(),
             variables: Vec::new(),
             client: None,
         }

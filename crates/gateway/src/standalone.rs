@@ -195,7 +195,7 @@ async fn execute(
                 &types::postgres(ty),
                 Some(text.as_bytes()),
                 false,
-                session.zone(),
+                session.time_style(),
             );
             *value =
                 parsed.map_err(|error| error.context(format_args!("parameter ${}", at + 1)))?;

@@ -4,6 +4,7 @@
 
 mod columns;
 mod content;
+mod conventions;
 mod cost;
 mod deletion;
 mod error;
@@ -22,6 +23,7 @@ mod untrusted;
 mod user;
 
 pub use content::Content;
+pub use conventions::{Conventions, DateOrder, Namespace, SearchPath};
 pub use cost::Cost;
 pub use deletion::Deletion;
 pub use error::{Error, ErrorKind, Result};

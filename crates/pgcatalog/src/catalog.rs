@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use trefoil_model::{ErrorKind, FIRST_USER, Result, Role, Table, TableId};
+use trefoil_model::{ErrorKind, FIRST_USER, Namespace, Result, Role, Table, TableId};
 use trefoil_scalar::Type;
 
 use crate::Database;
@@ -108,11 +108,6 @@ impl Relation {
 
     pub fn schema_name(&self) -> &'static str {
         SCHEMAS.iter().find(|it| it.0 == self.schema).map_or("", |it| it.1)
-    }
-
-    /// Whether its name is found without its schema's.
-    pub fn is_visible(&self) -> bool {
-        matches!(self.schema, PG_CATALOG | PUBLIC)
     }
 
     /// The names of its columns, as they are written in SQL.
@@ -254,6 +249,18 @@ impl Catalog {
         }
     }
 
+    /// Whether a relation's name means it, without its schema's.
+    pub fn is_visible(&self, relation: &Relation) -> bool {
+        let has_one = |schema: &&str| {
+            *schema == relation.schema_name()
+                || self
+                    .relations()
+                    .any(|it| it.name == relation.name && it.schema_name() == *schema)
+        };
+        let mut searched = self.database.conventions.search_path.searched().map(Namespace::name);
+        searched.find(has_one) == Some(relation.schema_name())
+    }
+
     /// Each index, with its table.
     pub fn indexes(&self) -> impl Iterator<Item = (&Relation, &Arc<Table>)> {
         let indexes = self.own.iter().filter(|relation| relation.kind == Kind::Index);
@@ -279,7 +286,10 @@ impl Catalog {
             Object::Relation => {
                 let is_it = |it: &&Relation| {
                     it.name == name
-                        && schema.map_or(it.is_visible(), |schema| schema == it.schema_name())
+                        && schema.map_or_else(
+                            || self.is_visible(it),
+                            |schema| schema == it.schema_name(),
+                        )
                 };
                 // A table may have the name that another's index is shown with.
                 let first = self.relations().filter(is_it).min_by_key(|it| it.kind == Kind::Index);
@@ -307,7 +317,7 @@ impl Catalog {
     pub fn name_of(&self, object: Object, oid: i64) -> String {
         let name = match object {
             _ if oid == 0 => Some("-".into()),
-            Object::Relation => self.relation(oid).map(|it| match it.is_visible() {
+            Object::Relation => self.relation(oid).map(|it| match self.is_visible(it) {
                 true => quote(&it.name),
                 false => format!("{}.{}", it.schema_name(), quote(&it.name)),
             }),

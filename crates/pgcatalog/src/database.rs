@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use trefoil_model::{Role, Stamp, Table, TableId};
+use trefoil_model::{Conventions, Role, Stamp, Table, TableId};
 
 /// The cluster at one snapshot, as one connection sees it.
 #[derive(Clone, Debug)]
@@ -22,6 +22,8 @@ pub struct Database {
     pub settings: Vec<(String, String)>,
     /// The connection's time zone.
     pub zone: Arc<str>,
+    /// How it reads dates and names.
+    pub conventions: Conventions,
 }
 
 /// One who may log in.

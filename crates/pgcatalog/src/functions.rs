@@ -1,6 +1,6 @@
 //! The functions that describe the catalog's objects and the connection, such as `format_type`.
 
-use trefoil_model::{ErrorKind, Result, Role};
+use trefoil_model::{ErrorKind, Namespace, Result, Role};
 
 use crate::catalog::{Catalog, Kind, name_parts, quote};
 use crate::contents::procedures::{PROCEDURES, Procedure};
@@ -65,7 +65,8 @@ fn give(value: impl Into<Value>) -> Result<Value> {
 static OF_ANY_QUERY: &[Function] = functions! {
     "version" ("") -> "text" = |_, _| give(VERSION);
     "current_database current_catalog" ("") -> "name" = |_, _| give(DATABASE);
-    "current_schema" ("") -> "name" = |_, _| give("public");
+    "current_schema" ("") -> "name" =
+        |_, catalog| give(catalog.database.conventions.search_path.current().map(Namespace::name));
     "current_user session_user current_role user" ("") -> "name" =
         |_, catalog| give(&*catalog.database.current_user);
     "now current_timestamp transaction_timestamp statement_timestamp" ("") -> "timestamptz" =
@@ -75,9 +76,10 @@ static OF_ANY_QUERY: &[Function] = functions! {
 };
 
 static OF_THE_CATALOG: &[Function] = functions! {
-    "current_schemas" ("bool") -> "name[]" = |given, _| {
-        let implicit = given[0].bool().then_some("pg_catalog");
-        give(implicit.into_iter().chain(["public"]).map(Value::from).collect::<Vec<_>>())
+    "current_schemas" ("bool") -> "name[]" = |given, catalog| {
+        let path = catalog.database.conventions.search_path;
+        let shown = path.searched().filter(|&schema| given[0].bool() || path.listed().any(|it| it == schema));
+        give(Vec::from_iter(shown.map(|it| Value::from(it.name()))))
     };
     // The session has answered the calls whose argument is a constant.
     "current_setting" ("text") -> "text" = |given, catalog| {
@@ -108,7 +110,7 @@ static OF_THE_CATALOG: &[Function] = functions! {
         give(roles.find(|it| it.0 == oid).map_or_else(|| format!("unknown (OID={oid})"), |it| it.1.into()))
     };
     "pg_table_is_visible" ("oid") -> "bool" =
-        |given, catalog| give(catalog.relation(given[0].int()).map(|it| it.is_visible()));
+        |given, catalog| give(catalog.relation(given[0].int()).map(|it| catalog.is_visible(it)));
     // All objects of these kinds are in pg_catalog.
     "pg_type_is_visible pg_function_is_visible pg_collation_is_visible pg_operator_is_visible
      pg_opclass_is_visible pg_opfamily_is_visible pg_conversion_is_visible pg_statistics_obj_is_visible

@@ -2,11 +2,14 @@
 
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{Expr, Ident, ObjectName, Query, TableFactor, Visit, Visitor};
+use sqlparser::ast::{
+    Expr, Ident, ObjectName, Query, TableFactor, Visit, Visitor, visit_relations,
+};
+use trefoil_model::Namespace;
 
 use crate::catalog::{BUILT_IN, PG_CATALOG, Relation};
 use crate::types::{Alias, TypeName};
-use crate::{DATABASE, functions};
+use crate::{DATABASE, Database, functions};
 
 /// Whether a name in a `FROM` clause is that of a relation of `pg_catalog` or `information_schema`.
 pub fn is_catalog_relation(schema: Option<&str>, name: &str) -> bool {
@@ -23,6 +26,22 @@ pub(crate) fn built_in(schema: Option<&str>, name: &str) -> Option<&'static Rela
 pub fn reads_only_the_catalog(query: &Query) -> bool {
     let mut reach = Reach::default();
     query.visit(&mut reach).is_continue() && reach.uses_the_catalog
+}
+
+impl Database {
+    /// Whether a query has a name that would be the catalog's, if `search_path` did not lead to a
+    /// user's table first.
+    pub fn hides_the_catalog_from(&self, query: &Query) -> bool {
+        let searched = self.conventions.search_path.searched();
+        let mut earlier = searched.take_while(|&it| it != Namespace::PgCatalog);
+        let visit = |name: &ObjectName| match relation_name(name) {
+            (None, name) if self.tables.iter().any(|it| it.1.name == name) => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        };
+        earlier.any(|it| it == Namespace::Public) && visit_relations(query, visit).is_break()
+    }
 }
 
 /// What an identifier stands for: as written if it is quoted, and otherwise in lower case.

@@ -145,8 +145,7 @@ impl Engine {
     ) -> Result<PreparedQuery> {
         contain(async {
             let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
-            let zone = settings.time_zone.as_str().into();
-            let declaration = shape.map(|shape| Declaration::new(shape, &zone, declared));
+            let declaration = shape.map(|shape| Declaration::new(shape, settings, declared));
             if let Some(description) =
                 declaration.as_ref().and_then(|it| self.plans.description(it))
                 && let Some(prepared) = description.at(&self.snapshot(settings).await?)
@@ -285,7 +284,7 @@ impl Engine {
         };
         let Some(template) = template else { return Ok(None) };
         let states = self.states.in_zone(&settings.time_zone)?;
-        let arguments = Arguments::new(shape, parameters, &snapshot, &states.zone)?;
+        let arguments = Arguments::new(shape, parameters, &snapshot, settings)?;
         let mut execution = Execution {
             host: statement.clone(),
             bulk: self.bulk.clone(),
@@ -366,7 +365,8 @@ impl Engine {
         let (engine, (done, built)) = (self.clone(), tokio::sync::oneshot::channel());
         let build = move || {
             let states = engine.states.in_zone(&statement.settings.time_zone).ok()?;
-            let planner = Planner::new(&states, &*statement, Some(&snapshot)).generic();
+            let planner = Planner::new(&states, &*statement, Some(&snapshot))
+                .generic(statement.settings.conventions);
             let template = rehearsal.repeat(&shape, &parameters, &planner).map(Arc::new);
             engine.plans.insert(key, template.clone().map_or(Slot::Unfit, Slot::Ready));
             done.send(template?).ok()

@@ -54,6 +54,7 @@ pub(crate) fn database(
         current_user: settings.client.as_ref().map_or(FIRST_USER, |client| &client.user).into(),
         settings: settings.variables.clone(),
         zone: settings.time_zone.as_str().into(),
+        conventions: settings.conventions,
     }
 }
 

@@ -9,7 +9,7 @@ use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use trefoil_model::{Error, ErrorKind, Result};
 
-use crate::time::{DAY, EARLIEST, LATEST, micros_of_nanos};
+use crate::time::{DAY, DateOrder, EARLIEST, LATEST, micros_of_nanos};
 use crate::{Interval, Numeric, Type, Value};
 
 /// An argument of a function, for a batch of rows.
@@ -83,7 +83,12 @@ pub(crate) fn conform(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 }
 
 /// Values of any Arrow type as the Arrow type `to`, by PostgreSQL's casts for a connection in `zone`.
-pub fn convert(array: &ArrayRef, to: &DataType, zone: &Arc<str>) -> Result<ArrayRef> {
+pub fn convert(
+    array: &ArrayRef,
+    to: &DataType,
+    zone: &Arc<str>,
+    order: DateOrder,
+) -> Result<ArrayRef> {
     let type_of = |arrow| {
         let unsupported =
             || ErrorKind::Unsupported.error(format!("SQL lacks Arrow's type {arrow}"));
@@ -97,7 +102,7 @@ pub fn convert(array: &ArrayRef, to: &DataType, zone: &Arc<str>) -> Result<Array
         return conform(array, to);
     }
     let argument = Argument { values: array.clone(), is_constant: false };
-    conform(&crate::cast(from, ty).call(vec![argument], vec![from], array.len(), zone)?, to)
+    conform(&crate::cast(from, ty, order).call(vec![argument], vec![from], array.len(), zone)?, to)
 }
 
 /// Gives the value in a row of one array.
@@ -245,5 +250,5 @@ pub fn numerics_as_doubles(array: &ArrayRef) -> Result<ArrayRef> {
         _ => return Ok(array.clone()),
     };
     let argument = Argument { values: array.clone(), is_constant: false };
-    crate::cast(from, to).call(vec![argument], vec![from], array.len(), &zone)
+    crate::cast(from, to, DateOrder::default()).call(vec![argument], vec![from], array.len(), &zone)
 }

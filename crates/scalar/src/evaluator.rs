@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{DateOrder, ErrorKind, Result};
 
 use crate::function::{Body, Context};
 use crate::text::Letters;
@@ -26,11 +26,14 @@ impl Evaluator {
     }
 
     /// For a cast between two different types.
-    pub fn of_cast(from: Type, to: Type, zone: &Arc<str>) -> Result<Self> {
+    pub fn of_cast(from: Type, to: Type, zone: &Arc<str>, order: DateOrder) -> Result<Self> {
         let impossible =
             || ErrorKind::CannotCoerce.error(format!("cannot cast type {from} to {to}"));
         from.coercion(to).ok_or_else(impossible)?;
-        Self::new(&Call { function: cast(from, to), arguments: vec![from], result: to }, zone)
+        Self::new(
+            &Call { function: cast(from, to, order), arguments: vec![from], result: to },
+            zone,
+        )
     }
 
     /// The same call in the C collation, in which only ASCII has letters.

@@ -137,10 +137,10 @@ fn check_pattern(pattern: &Option<String>) -> Result<()> {
     Ok(())
 }
 
-/// Whether a catalog and a schema that a client has given, or left out, are ours.
+/// Whether a catalog and a schema that a client has given, or left out, are ours. An empty name asks
+/// for what is in none.
 pub(super) fn is_ours(catalog: &Option<String>, schema: &Option<String>) -> bool {
-    let fits =
-        |given: &Option<String>, ours| [None, Some(""), Some(ours)].contains(&given.as_deref());
+    let fits = |given: &Option<String>, ours| given.as_ref().is_none_or(|it| it == ours);
     fits(catalog, CATALOG) && fits(schema, SCHEMA)
 }
 

@@ -35,8 +35,6 @@ use trefoil_query::session::literal;
 
 use crate::{MAX_MESSAGE_BYTES, Shared, accept, stopped, supervise};
 
-/// Besides those that begin with `trefoil.`, the headers that are taken as settings.
-const SETTINGS: [&str; 3] = ["timezone", "statement_timeout", "application_name"];
 const MAX_CALLS_PER_CONNECTION: u32 = 256;
 /// What a call may send before it is read, at the least and at the most.
 const CALL_WINDOWS: (u64, u64) = (64 << 10, 512 << 10);
@@ -110,7 +108,7 @@ impl Door {
         let mut settings = Vec::new();
         for header in request.metadata().iter() {
             if let KeyAndValueRef::Ascii(name, value) = header
-                && (name.as_str().starts_with("trefoil.") || SETTINGS.contains(&name.as_str()))
+                && Session::is_setting(name.as_str())
             {
                 let value = literal::text(value.as_bytes()).map_err(|error| status(&error))?;
                 settings.push((name.to_string(), value.to_owned()));

@@ -150,6 +150,9 @@ impl Door {
         let command = command(first.flight_descriptor.as_ref().map_or(&[], |it| &it.cmd));
         let count = |rows| DoPutUpdateResult { record_count: rows as i64 }.encode_to_vec();
 
+        if command.is_err() {
+            drain(&mut inflow).await;
+        }
         let reply = match command.map_err(|error| status(&error))? {
             // Rows are taken in on these threads, so that they never wait behind a query.
             Command::CommandStatementIngest(command) => {
@@ -212,8 +215,9 @@ impl Door {
         }
         let prepare = async move |session: &mut Session| {
             let request = Any::decode(action.body).ok().and_then(|any| any.unpack().ok().flatten());
-            let ActionCreatePreparedStatementRequest { query, .. } =
+            let ActionCreatePreparedStatementRequest { query, transaction_id } =
                 request.ok_or_else(malformed)?;
+            check_no_transaction(&transaction_id)?;
             let handle = Handle::new(query);
             let (parameters, schema) = handle.describe(session).await?;
             Ok(ActionCreatePreparedStatementResult {
@@ -263,7 +267,21 @@ fn source(bytes: &[u8]) -> Result<Source> {
 }
 
 fn command(bytes: &[u8]) -> Result<Command> {
-    Any::decode(bytes).ok().and_then(|any| Command::try_from(any).ok()).ok_or_else(malformed)
+    let command = Any::decode(bytes).ok().and_then(|any| Command::try_from(any).ok());
+    match &command {
+        Some(Command::CommandStatementQuery(it)) => check_no_transaction(&it.transaction_id)?,
+        Some(Command::CommandStatementUpdate(it)) => check_no_transaction(&it.transaction_id)?,
+        Some(Command::CommandStatementIngest(it)) => check_no_transaction(&it.transaction_id)?,
+        _ => {}
+    }
+    command.ok_or_else(malformed)
+}
+
+fn check_no_transaction(id: &Option<Bytes>) -> Result<()> {
+    if id.as_ref().is_none_or(Bytes::is_empty) {
+        return Ok(());
+    }
+    Err(unsupported("a transaction in Flight SQL").with_hint("Turn autocommit on."))
 }
 
 fn ipc(schema: &Schema) -> Result<Bytes> {
@@ -299,6 +317,10 @@ fn check_appends(command: &CommandStatementIngest) -> Result<()> {
         return Err(ErrorKind::Unsupported
             .error("an ingest cannot create or replace a table")
             .with_hint("Use CREATE TABLE, and ingest with the mode \"append\"."));
+    }
+    if let Some(option) = command.options.keys().min() {
+        let option = trefoil_scalar::text::excerpt(option);
+        return Err(unsupported(&format!("the option \"{option}\" of an ingest")));
     }
     if !metadata::is_ours(&command.catalog, &command.schema) {
         return Err(ErrorKind::UndefinedObject.error("all tables are in the schema trefoil.public"));

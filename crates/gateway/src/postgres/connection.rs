@@ -158,7 +158,8 @@ impl<'a> Connection<'a> {
             }
             Request::Bind(bind) => {
                 let (name, prepared) = (bind.portal, self.statements.get(bind.statement)?.clone());
-                self.portals.insert(name, Portal::new(prepared, bind, self.session.zone())?)?;
+                self.portals
+                    .insert(name, Portal::new(prepared, bind, self.session.time_style())?)?;
                 self.outbox.send(BindComplete::new());
             }
             Request::Describe(subject) => self.describe(subject)?,

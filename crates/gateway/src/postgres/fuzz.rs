@@ -63,7 +63,10 @@ fn fuzz_parameters() {
     let texts = texts.map(|(ty, text)| ((ty, false), text.as_bytes()));
     let binaries = binaries.map(|(ty, bytes)| ((ty, true), bytes));
     let (forms, valid): (Vec<_>, Vec<_>) = texts.into_iter().chain(binaries).unzip();
-    let zone = "Europe/Berlin".parse().unwrap();
+    let style = trefoil_scalar::TimeStyle {
+        zone: trefoil_scalar::Zone::of_connection("Europe/Berlin").unwrap(),
+        ..trefoil_scalar::TimeStyle::UTC
+    };
     Fuzzer::new(200_000)
-        .run(&valid, |at, bytes| parameter::decode(&forms[at].0, Some(bytes), forms[at].1, zone));
+        .run(&valid, |at, bytes| parameter::decode(&forms[at].0, Some(bytes), forms[at].1, style));
 }

@@ -3,13 +3,12 @@
 use std::net::IpAddr;
 
 use arrow::array::AsArray;
-use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_query::session::literal::{self, POSTGRES_EPOCH, fixed};
-use trefoil_scalar::{Interval, Numeric, Zone, text, to_array};
+use trefoil_scalar::{Interval, Numeric, TimeStyle, text, to_array};
 
 use super::encode::DAY;
 use super::request::Reader;
@@ -57,7 +56,7 @@ pub(crate) fn decode(
     ty: &Type,
     bytes: Option<&[u8]>,
     binary: bool,
-    zone: Tz,
+    style: TimeStyle,
 ) -> Result<ScalarValue> {
     let Some(bytes) = bytes else {
         return Ok(ScalarValue::try_from(decoded_type(ty)).unwrap_or(ScalarValue::Null));
@@ -76,7 +75,7 @@ pub(crate) fn decode(
         return if binary {
             from_binary(ty, bytes)
         } else {
-            from_text(ty, literal::text(bytes)?, zone)
+            from_text(ty, literal::text(bytes)?, style)
         };
     };
     let (mut values, mut digits) = (Vec::new(), LongDigits::default());
@@ -86,7 +85,7 @@ pub(crate) fn decode(
                 ErrorKind::TooLarge.error(format!("an array has over {MAX_ELEMENTS} elements"))
             );
         }
-        digits.count(values.push_mut(decode(element, bytes, binary, zone)?))
+        digits.count(values.push_mut(decode(element, bytes, binary, style)?))
     };
     if binary {
         binary_elements(element, bytes, push)?
@@ -100,7 +99,7 @@ fn decoded_type(ty: &Type) -> DataType {
     types::arrow(ty).unwrap_or(DataType::Utf8)
 }
 
-fn from_text(ty: &Type, text: &str, zone: Tz) -> Result<ScalarValue> {
+fn from_text(ty: &Type, text: &str, style: TimeStyle) -> Result<ScalarValue> {
     let Some(arrow) = types::arrow(ty).filter(|_| *ty != Type::NAME) else {
         return Ok(ScalarValue::Utf8(Some(spelling::as_text(ty, text)?.into())));
     };
@@ -109,7 +108,7 @@ fn from_text(ty: &Type, text: &str, zone: Tz) -> Result<ScalarValue> {
         return Ok(text.into());
     }
     let ty = trefoil_scalar::Type::of(&arrow).unwrap_or(trefoil_scalar::Type::Text);
-    let array = to_array(&[text::parse(text, ty, Zone::of_arrow(zone))?], &arrow)?;
+    let array = to_array(&[text::parse(text, ty, style)?], &arrow)?;
     ScalarValue::try_from_array(&array, 0).map_err(|it| ErrorKind::Internal.error(it.to_string()))
 }
 
@@ -212,6 +211,7 @@ mod tests {
     #[test]
     fn a_value_survives_both_formats() {
         let zone = "America/New_York".parse().unwrap();
+        let style = TimeStyle { zone: trefoil_scalar::Zone::of_arrow(zone), ..TimeStyle::UTC };
         for (ty, text) in [
             (Type::BOOL, "t"),
             (Type::INT2, "-32768"),
@@ -231,8 +231,8 @@ mod tests {
                 let column = Column::new(&value.to_array().unwrap(), &ty, binary, zone).unwrap();
                 column.text(0, &mut BytesMut::new()).unwrap().to_vec()
             };
-            let binary = encode(decode(&ty, Some(text.as_bytes()), false, zone).unwrap(), true);
-            let again = encode(decode(&ty, Some(&binary), true, zone).unwrap(), false);
+            let binary = encode(decode(&ty, Some(text.as_bytes()), false, style).unwrap(), true);
+            let again = encode(decode(&ty, Some(&binary), true, style).unwrap(), false);
             assert_eq!(String::from_utf8(again).unwrap(), text);
         }
     }

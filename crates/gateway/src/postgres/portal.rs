@@ -14,6 +14,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_query::Session;
 use trefoil_query::session::{Declaration, Signature, Statement, off_the_reactor};
 use trefoil_resources::Budget;
+use trefoil_scalar::TimeStyle;
 
 use super::inbox::protocol;
 use super::request::{Bind, Formats};
@@ -86,13 +87,13 @@ impl Prepared {
         at: usize,
         bytes: Option<&[u8]>,
         binary: bool,
-        zone: Tz,
+        style: TimeStyle,
     ) -> Result<ScalarValue> {
-        let decoded = parameter::decode(&self.parameters[at], bytes, binary, zone);
+        let decoded = parameter::decode(&self.parameters[at], bytes, binary, style);
         // Text that does not fit its column is left for the INSERT, which knows its row and column.
         let may_be_long = || self.signature.parameters.get(at).is_some_and(parameter::may_be_long);
         if decoded.is_err() && !binary && self.is_for_a_column(at) && !may_be_long() {
-            return parameter::decode(&Type::TEXT, bytes, binary, zone);
+            return parameter::decode(&Type::TEXT, bytes, binary, style);
         }
         decoded
     }
@@ -206,7 +207,7 @@ impl Portal {
         self.hold
     }
 
-    pub fn new(prepared: Arc<Prepared>, bind: Bind, zone: Tz) -> Result<Self> {
+    pub fn new(prepared: Arc<Prepared>, bind: Bind, style: TimeStyle) -> Result<Self> {
         let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
         if given != wanted {
             return Err(protocol(&format!(
@@ -220,7 +221,7 @@ impl Portal {
                 at,
                 bind.parameters[at],
                 bind.parameter_formats.is_binary(at),
-                zone,
+                style,
             );
             let value = value.and_then(|value| digits.count(&value).map(|()| value));
             value.map_err(|error| error.context(format_args!("parameter ${}", at + 1)))

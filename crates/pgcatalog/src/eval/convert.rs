@@ -9,9 +9,9 @@ use trefoil_model::{ErrorKind, Result};
 use trefoil_scalar::{Evaluator, Type, common_type};
 
 use super::{Binder, Column, Origin, Plan, Row, Scalar};
-use crate::Value;
 use crate::catalog::Catalog;
 use crate::types::{self, Alias, Ty};
+use crate::{Database, Value};
 
 /// Converts a value that is not null.
 type Conversion = Rc<dyn Fn(Value, &Catalog) -> Result<Value>>;
@@ -90,7 +90,8 @@ impl Binder {
             }
             _ => {
                 let base = if from.is_unknown() { Type::Text } else { from.base };
-                let cast = Evaluator::of_cast(base, to.base, &self.catalog.database.zone)?;
+                let Database { zone, conventions, .. } = &self.catalog.database;
+                let cast = Evaluator::of_cast(base, to.base, zone, conventions.date_order)?;
                 Rc::new(move |value, _| cast.evaluate(&[value]))
             }
         })

@@ -16,7 +16,7 @@ use datafusion::physical_expr::expressions::{
     NotExpr, TryCastExpr,
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
-use trefoil_scalar::Numeric;
+use trefoil_scalar::{Numeric, cast_target};
 
 use super::expression::{Size, is_fixed, is_text};
 use super::text::is_small_pattern;
@@ -160,7 +160,7 @@ fn growth(name: &str, arguments: &[Argument], result: &DataType) -> Option<usize
     }
     let has_time = result.is_temporal() || arguments.iter().any(|it| it.ty.is_temporal());
     match (name, rest) {
-        _ if is_among(LINEAR, name) => Some(1),
+        _ if is_among(LINEAR, cast_target(name).map_or(name, |ty| ty.name())) => Some(1),
         // Beside a time, a short constant is a unit or a zone.
         _ if has_time && is_fixed(result) && arguments.iter().all(Argument::is_small) => Some(1),
         ("like_escape" | "similar_to_escape", _) => Some(FORMAT_GROWTH),

@@ -7,12 +7,8 @@ use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf}
 use trefoil_pgcatalog::{DATABASE, VERSION};
 
 pub(super) fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    let constants = [
-        ("version", VERSION),
-        ("current_database", DATABASE),
-        ("current_catalog", DATABASE),
-        ("current_schema", "public"),
-    ];
+    let constants =
+        [("version", VERSION), ("current_database", DATABASE), ("current_catalog", DATABASE)];
     let constants = constants.into_iter().map(|(name, value)| {
         let body = Arc::new(move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(value.into())));
         let function = create_udf(name, Vec::new(), DataType::Utf8, Volatility::Immutable, body);

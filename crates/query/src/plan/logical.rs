@@ -28,8 +28,8 @@ use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_cluster::{Settings, Snapshot};
-use trefoil_model::{ErrorKind, FIRST_USER};
-use trefoil_pgcatalog::is_catalog_relation;
+use trefoil_model::{Conventions, ErrorKind, FIRST_USER, Namespace};
+use trefoil_pgcatalog::{DATABASE, is_catalog_relation};
 
 use super::bind;
 use super::clock;
@@ -72,6 +72,8 @@ pub(crate) struct Planner<'a> {
     snapshot: Option<&'a Snapshot>,
     /// Those of the connection, without which `pg_catalog` cannot be read.
     settings: Option<&'a Settings>,
+    /// How dates and names are read.
+    pub conventions: Conventions,
     /// Whether the plan is for a template, and so must not depend on the snapshot's time.
     is_generic: bool,
     /// Whether the plan will be run, so that subqueries which can fail need guards.
@@ -97,6 +99,7 @@ impl<'a> Planner<'a> {
             system,
             snapshot,
             settings: None,
+            conventions: Conventions::default(),
             is_generic: false,
             is_to_run: true,
             aliases,
@@ -109,12 +112,12 @@ impl<'a> Planner<'a> {
 
     /// The same planner, for a plan that only one connection will use.
     pub fn for_connection(self, settings: &'a Settings) -> Self {
-        Self { settings: Some(settings), ..self }
+        Self { settings: Some(settings), conventions: settings.conventions, ..self }
     }
 
     /// The same planner, for a text with blanks, whose plan many queries will use.
-    pub fn generic(self) -> Self {
-        Self { is_generic: true, ..self }
+    pub fn generic(self, conventions: Conventions) -> Self {
+        Self { is_generic: true, conventions, ..self }
     }
 
     /// The same planner, for a plan that is only looked at.
@@ -163,6 +166,19 @@ impl<'a> Planner<'a> {
         self.needs.set(self.needs.get().max(needs));
     }
 
+    /// The schema that a name gives, or else the first in the search path that has such a table.
+    pub(super) fn schema_of(&self, name: &TableReference) -> Option<Namespace> {
+        if let Some(schema) = name.schema() {
+            return Namespace::named(schema)
+                .filter(|_| name.catalog().is_none_or(|it| it == DATABASE));
+        }
+        self.conventions.search_path.searched().find(|schema| match schema {
+            Namespace::Public => self.user_table(name.table()).is_some(),
+            Namespace::System => crate::system::TABLES.contains(&name.table()),
+            other => is_catalog_relation(Some(other.name()), name.table()),
+        })
+    }
+
     fn user_table(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
         self.need(Needs::Snapshot);
         let snapshot = self.snapshot?;
@@ -203,18 +219,19 @@ fn undefined(kind: ErrorKind, what: &str, name: impl std::fmt::Display) -> DataF
 
 impl ContextProvider for Planner<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let table = match (name.catalog(), name.schema()) {
-            (None | Some("trefoil"), schema) if is_catalog_relation(schema, name.table()) => {
+        let table = match self.schema_of(&name) {
+            Some(schema) if is_catalog_relation(Some(schema.name()), name.table()) => {
                 self.need(Needs::Snapshot);
                 self.reads_catalog.set(true);
                 let read = |(snapshot, settings)| {
                     let database = pg_catalog::database(snapshot, self.system, settings);
-                    pg_catalog::table(schema, name.table(), database).map_err(into_datafusion)
+                    pg_catalog::table(Some(schema.name()), name.table(), database)
+                        .map_err(into_datafusion)
                 };
                 self.snapshot.zip(self.settings).map(read).transpose()?
             }
-            (None | Some("trefoil"), None | Some("public")) => self.user_table(name.table()),
-            (None | Some("trefoil"), Some("system")) => {
+            Some(Namespace::Public) => self.user_table(name.table()),
+            Some(Namespace::System) => {
                 self.need(Needs::Catalog);
                 self.system.table(name.table(), self.snapshot)
             }

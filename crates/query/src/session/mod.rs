@@ -9,6 +9,7 @@ mod delete;
 pub mod literal;
 mod parameters;
 mod rights;
+mod search_path;
 mod setting_functions;
 mod sql;
 mod transaction;
@@ -30,7 +31,7 @@ pub use sql::{
     Arguments, CopyFormat, Declaration, Delimited, Direction, Named, Quoting, Statement,
     number_placeholders,
 };
-use sql::{Command, Target, Values};
+use sql::{Command, TableName, Target, Values};
 pub(crate) use sql::{Lexer, Token, beginning, discreet, parse_query, redact, without_secrets};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use transaction::Transaction;
@@ -38,6 +39,7 @@ pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind};
 use trefoil_cluster::{Answer, CutLease, Snapshot, find_table, recency};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Table};
+use trefoil_scalar::{TimeStyle, Zone};
 use variables::Variables;
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Reservation, convert};
 use write::{Batch, Load, Progress, insert};
@@ -103,9 +105,8 @@ pub enum Outcome {
 impl Session {
     /// A new connection of a client that has logged in. All those of one node share the memory for `loads`.
     pub fn new(engine: Arc<Engine>, loads: Budget, client: Arc<Client>) -> Self {
-        let mut variables =
-            Variables::of(engine.cluster().catalog().users.of(&client).map(|it| &**it));
-        variables.settings.client = Some(client.clone());
+        let variables =
+            Variables::of(&client, engine.cluster().catalog().users.of(&client).map(|it| &**it));
         let progress = Arc::default();
         // A clone, so that `RESET ALL` keeps the connection's recency.
         let initial = variables.clone();
@@ -184,14 +185,25 @@ impl Session {
         Ok(())
     }
 
+    /// Whether a name is meant as that of one of the server's settings.
+    pub fn is_setting(name: &str) -> bool {
+        name.starts_with("trefoil.") || variables::exists(name)
+    }
+
     /// A setting's value, as `SHOW` gives it.
     pub fn setting(&self, name: &str) -> Result<&str> {
         self.variables.get(name).map(|(_, value)| value)
     }
 
-    /// The zone in which times are shown, and read if they name none.
+    /// The zone in which times are shown.
     pub fn zone(&self) -> Tz {
         self.variables.zone()
+    }
+
+    /// How the text of a time is read.
+    pub fn time_style(&self) -> TimeStyle {
+        let order = self.variables.settings.conventions.date_order;
+        TimeStyle { zone: Zone::of_arrow(self.zone()), order }
     }
 
     /// Resolves when a statement that starts now has used up `statement_timeout`.
@@ -251,6 +263,7 @@ impl Session {
     ) -> Result<Signature> {
         self.check_transaction(statement)?;
         self.authorize(statement)?;
+        self.check_search_path(&statement.0)?;
         self.variables.settings.recency.note_arrival(Instant::now());
         let (engine, settings) = (&self.engine, &self.variables.settings);
         let zone = settings.time_zone.as_str().into();
@@ -301,6 +314,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
+        self.check_search_path(&statement.0)?;
         self.variables.settings.recency.note_arrival(arrived);
         self.has_queried |= statement.query().is_some();
         let outcome = match &*statement.0 {
@@ -451,7 +465,7 @@ impl Session {
                 let load = self.load(&target.table).await?;
                 Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format, *attempt)?))
             }
-            Command::CreateTable { table, if_not_exists } => {
+            Command::CreateTable { table, if_not_exists, .. } => {
                 let harmless = if_not_exists.then_some(ErrorKind::DuplicateTable);
                 self.define(engine.cluster().create_table(table.clone()), harmless).await?;
                 Outcome::Done("CREATE TABLE")
@@ -649,7 +663,7 @@ impl Session {
         self.define(change, None).await
     }
 
-    async fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {
+    async fn drop_tables(&self, names: &[TableName], if_exists: bool) -> Result<()> {
         let cluster = self.engine.cluster();
         self.check_writable()?;
         let snapshot = cluster.snapshot(None).await?;

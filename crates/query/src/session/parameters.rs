@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use trefoil_cluster::Settings;
-use trefoil_model::Result;
+use trefoil_model::{DateOrder, Result};
 
 use super::literal;
 use crate::failure::from_datafusion;
@@ -21,13 +21,18 @@ pub(super) fn coerce(
     }
     let zone = settings.time_zone.as_str().into();
     let convert = |(at, (value, ty)): (usize, (&ScalarValue, &DataType))| {
-        convert(value, &in_zone(ty, &zone), &zone)
+        convert(value, &in_zone(ty, &zone), &zone, settings.conventions.date_order)
             .map_err(|error| error.context(format_args!("parameter ${}", at + 1)))
     };
     parameters.iter().zip(types).enumerate().map(convert).collect()
 }
 
-fn convert(value: &ScalarValue, ty: &DataType, zone: &Arc<str>) -> Result<ScalarValue> {
+fn convert(
+    value: &ScalarValue,
+    ty: &DataType,
+    zone: &Arc<str>,
+    order: DateOrder,
+) -> Result<ScalarValue> {
     if let Some(Some(text)) = value.try_as_str() {
         literal::text(text.as_bytes())?;
     }
@@ -35,7 +40,7 @@ fn convert(value: &ScalarValue, ty: &DataType, zone: &Arc<str>) -> Result<Scalar
         && span.nanoseconds % 1000 != 0
     {
         let rounded = trefoil_scalar::Interval::from(span).try_into()?;
-        return convert(&ScalarValue::IntervalMonthDayNano(Some(rounded)), ty, zone);
+        return convert(&ScalarValue::IntervalMonthDayNano(Some(rounded)), ty, zone, order);
     }
     if value.data_type() == *ty {
         return Ok(value.clone());
@@ -43,7 +48,8 @@ fn convert(value: &ScalarValue, ty: &DataType, zone: &Arc<str>) -> Result<Scalar
     if value.is_null() {
         return ScalarValue::try_from(ty).map_err(from_datafusion);
     }
-    let array = trefoil_scalar::convert(&value.to_array().map_err(from_datafusion)?, ty, zone)?;
+    let array =
+        trefoil_scalar::convert(&value.to_array().map_err(from_datafusion)?, ty, zone, order)?;
     ScalarValue::try_from_array(&array, 0).map_err(from_datafusion)
 }
 

@@ -2,12 +2,13 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::timezone::Tz;
 use trefoil_catalog::User;
 use trefoil_cluster::{Distribute, Settings};
-use trefoil_model::{Error, ErrorKind, Result, Role, Stamp};
+use trefoil_model::{Client, DateOrder, Error, ErrorKind, Result, Role, Stamp};
 use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
@@ -45,16 +46,12 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("statement_timeout", "0", Rule::Applied(statement_timeout)),
     ("default_transaction_read_only", "off", Rule::Applied(read_only)),
     ("client_encoding", "UTF8", Rule::Only(|it| literal::names_utf8(it) || it == "sql_ascii")),
-    (
-        "DateStyle",
-        "ISO, MDY",
-        Rule::Only(|it| it.split([',', ' ']).all(|word| ["iso", "mdy", "us", ""].contains(&word))),
-    ),
+    ("DateStyle", "ISO, MDY", Rule::Applied(date_style)),
     ("IntervalStyle", "postgres", Rule::Only(|it| it == "postgres")),
     ("standard_conforming_strings", "on", Rule::Only(|it| literal::boolean(it) == Ok(true))),
     ("bytea_output", "hex", Rule::Only(|it| it == "hex")),
     ("application_name", "", Rule::Remembered),
-    ("search_path", "public", Rule::Remembered),
+    ("search_path", "public", Rule::Applied(search_path)),
     ("extra_float_digits", "1", Rule::Only(|it| ["1", "2", "3"].contains(&it))),
     ("client_min_messages", "notice", Rule::Remembered),
     ("default_transaction_isolation", "read committed", Rule::Remembered),
@@ -107,8 +104,9 @@ pub(super) struct Variables {
 
 impl Variables {
     /// What a session of this user begins with.
-    pub fn of(user: Option<&User>) -> Self {
+    pub fn of(client: &Arc<Client>, user: Option<&User>) -> Self {
         let mut variables = Self::default();
+        variables.settings.client = Some(client.clone());
         let is_reader = user.is_none_or(|user| !user.has(Role::Writer));
         let timeout = is_reader.then_some(("statement_timeout", READERS_TIMEOUT));
         let own = user.into_iter().flat_map(|user| &user.settings);
@@ -182,6 +180,10 @@ impl Variables {
     ) -> (&'static str, &str) {
         (name, self.shown.get(name).map_or(default, String::as_str))
     }
+}
+
+pub(super) fn exists(name: &str) -> bool {
+    VARIABLES.iter().any(|(known, ..)| known.eq_ignore_ascii_case(name))
 }
 
 fn find(name: &str) -> Result<&'static (&'static str, &'static str, Rule)> {
@@ -275,6 +277,34 @@ fn time_zone(variables: &mut Variables, value: &str) -> Result<String> {
         }
         Some(_) => value.to_uppercase(),
     })
+}
+
+/// Times are always shown in the style ISO, so only the order in which they are read can change.
+fn date_style(variables: &mut Variables, value: &str) -> Result<String> {
+    let (wrong, mut given) = (|| invalid(value, "ISO, with one of MDY, DMY and YMD"), None);
+    for word in value.to_lowercase().split([',', ' ']) {
+        let order = match word {
+            "iso" | "" => continue,
+            "mdy" | "us" | "noneuro" | "noneuropean" => DateOrder::Mdy,
+            "dmy" | "euro" | "european" => DateOrder::Dmy,
+            "ymd" => DateOrder::Ymd,
+            _ => return Err(wrong()),
+        };
+        if *given.get_or_insert(order) != order {
+            return Err(wrong());
+        }
+    }
+    let order = &mut variables.settings.conventions.date_order;
+    *order = given.unwrap_or(*order);
+    Ok(format!("ISO, {order:?}").to_uppercase())
+}
+
+fn search_path(variables: &mut Variables, value: &str) -> Result<String> {
+    let user = variables.settings.client.as_ref().map_or("", |client| &client.user);
+    let path = super::search_path::parse(value, user);
+    variables.settings.conventions.search_path =
+        path.ok_or_else(|| invalid(value, "names of schemas, with commas between them"))?;
+    Ok(value.into())
 }
 
 fn statement_timeout(variables: &mut Variables, value: &str) -> Result<String> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_cluster::{Settings, Snapshot};
-use trefoil_model::Table;
+use trefoil_model::{Conventions, Table};
 use trefoil_resources::{Cache, Share};
 
 use super::{Rehearsal, Shape, Template};
@@ -19,6 +19,7 @@ pub(super) const ENTRY_BYTES: u64 = 512;
 pub(crate) struct Key {
     text: Arc<str>,
     zone: Arc<str>,
+    conventions: Conventions,
     /// Without them, joins are not rewritten.
     shortcuts: bool,
     types: Vec<DataType>,
@@ -33,7 +34,14 @@ impl Key {
         let values = shape.parameters.iter().map(value).collect::<Option<_>>()?;
         let types = parameters.iter().map(ScalarValue::data_type).collect();
         let (zone, shortcuts) = (settings.time_zone.as_str().into(), settings.shortcuts);
-        Some(Self { text: shape.text.clone(), zone, shortcuts, types, values })
+        Some(Self {
+            text: shape.text.clone(),
+            zone,
+            conventions: settings.conventions,
+            shortcuts,
+            types,
+            values,
+        })
     }
 
     fn bytes(&self) -> u64 {
@@ -58,13 +66,19 @@ pub(crate) enum Slot {
 pub(crate) struct Declaration {
     text: Arc<str>,
     zone: Arc<str>,
+    conventions: Conventions,
     /// The types that the client gave its parameters.
     declared: Vec<Option<DataType>>,
 }
 
 impl Declaration {
-    pub fn new(shape: &Shape, zone: &Arc<str>, declared: &[Option<DataType>]) -> Self {
-        Self { text: shape.text.clone(), zone: zone.clone(), declared: declared.into() }
+    pub fn new(shape: &Shape, settings: &Settings, declared: &[Option<DataType>]) -> Self {
+        Self {
+            text: shape.text.clone(),
+            zone: settings.time_zone.as_str().into(),
+            conventions: settings.conventions,
+            declared: declared.into(),
+        }
     }
 }
 

@@ -10,10 +10,10 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use trefoil_cluster::{Answer, Snapshot};
+use trefoil_cluster::{Answer, Settings, Snapshot};
 use trefoil_model::{Error, ErrorKind, PartitionId, Stamp};
 use trefoil_resources::{Cache, Share};
-use trefoil_scalar::Zone;
+use trefoil_scalar::{TimeStyle, Zone};
 
 use super::cache::ENTRY_BYTES;
 use super::fragment::{Compiled, Fragment, Scan, Variant};
@@ -104,7 +104,8 @@ pub(crate) struct Arguments {
     literals: Arc<[Box<str>]>,
     parameters: Arc<[ScalarValue]>,
     pub(super) snapshot: Snapshot,
-    zone: (Arc<str>, Zone),
+    zone: Arc<str>,
+    style: TimeStyle,
     /// Those of the inputs that have run, by their numbers.
     outcomes: Vec<Outcome>,
 }
@@ -114,28 +115,32 @@ impl Arguments {
         shape: &Shape,
         parameters: &[ScalarValue],
         snapshot: &Snapshot,
-        zone: &Arc<str>,
+        settings: &Settings,
     ) -> trefoil_model::Result<Self> {
         Ok(Self {
             literals: shape.literals.clone(),
             parameters: parameters.into(),
             snapshot: snapshot.clone(),
-            zone: (zone.clone(), Zone::of_connection(zone)?),
+            zone: settings.time_zone.as_str().into(),
+            style: TimeStyle {
+                zone: Zone::of_connection(&settings.time_zone)?,
+                order: settings.conventions.date_order,
+            },
             outcomes: Vec::new(),
         })
     }
 
     /// A placeholder has none if its literal cannot be read. Planning in full then gives the error.
     pub(super) fn value(&self, placeholder: &Placeholder) -> Option<ScalarValue> {
-        let (snapshot, (zone_name, zone)) = (&self.snapshot, &self.zone);
+        let snapshot = &self.snapshot;
         match (placeholder.id.as_str(), parameters::position(placeholder)) {
             ("$now", _) => Some(ScalarValue::TimestampMicrosecond(
                 Some(snapshot.now()),
-                Some(zone_name.clone()),
+                Some(self.zone.clone()),
             )),
             ("$trefoil_snapshot", _) => Some(snapshot.stamp.0.into()),
             (_, Some(at)) => self.parameters.get(at).cloned(),
-            _ => blanks::read(placeholder, &self.literals, *zone)
+            _ => blanks::read(placeholder, &self.literals, self.style)
                 .or_else(|| inputs::value_of(placeholder, &self.outcomes).cloned()),
         }
     }
@@ -259,7 +264,7 @@ impl Run<'_> {
             plan: fragment.plan.clone(),
             scans: fragment.scans.clone(),
             purpose: purpose.clone(),
-            zone: self.arguments.zone.0.clone(),
+            zone: self.arguments.zone.clone(),
             values: values.collect::<Option<_>>()?,
             partitions,
         };
@@ -277,7 +282,7 @@ impl Run<'_> {
             let entry = table.and_then(|it| entry_of(it, snapshot)).ok_or(Declined::Outdated)?;
             let predicates = predicates.iter().map(|it| filler.expr(it.clone()).ok());
             let predicates: Vec<_> = predicates.collect::<Option<_>>().ok_or(Declined::Unsuited)?;
-            let (filter, residual) = filter::boxed(&entry.table, &zone.0, &predicates);
+            let (filter, residual) = filter::boxed(&entry.table, zone, &predicates);
             scans.entries.push(entry.as_of(snapshot.stamp));
             scans.filters.push(filter);
             scans.residuals.push(residual);

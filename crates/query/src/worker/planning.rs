@@ -97,7 +97,11 @@ impl Planning<'_> {
     ) -> Result<Option<T>> {
         let Some(query) = pg_catalog::query(admitted) else { return Ok(None) };
         let snapshot = self.node.snapshot(Freshness::AsSet).await?;
-        let outcome = evaluate(query, pg_catalog::database(&snapshot, &*self.node, &self.settings));
+        let database = pg_catalog::database(&snapshot, &*self.node, &self.settings);
+        if database.hides_the_catalog_from(query) {
+            return Ok(None);
+        }
+        let outcome = evaluate(query, database);
         let is_lacking = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unsupported);
         if is_lacking && self.planner(Some(&snapshot)).plan(admitted.query, types).is_ok() {
             return Ok(None);
@@ -228,11 +232,14 @@ impl Planning<'_> {
         snapshot: &Snapshot,
         execution: &mut Execution,
     ) -> Result<Rehearsed> {
-        let planner = || Planner::new(&self.states, &*self.node, Some(snapshot)).generic();
+        let planner = || {
+            Planner::new(&self.states, &*self.node, Some(snapshot))
+                .generic(self.settings.conventions)
+        };
         let Some(draft) = Draft::of(shape, parameters, &planner()) else {
             return Ok(Rehearsed::Unfit);
         };
-        let arguments = Arguments::new(shape, parameters, snapshot, &self.states.zone)?;
+        let arguments = Arguments::new(shape, parameters, snapshot, &self.settings)?;
         let mut run = Run { arguments, execution, caches: None };
         let sizes = run.sizes(&draft).await?;
         loop {

@@ -1,23 +1,41 @@
 //! Casts. Each is a function that is named for the type it gives, such as `int4` or `int4_array`.
-//! [`Type::coercion`] says which exist.
+//! [`Type::coercion`] says which exist. One that reads dates in another order than the usual has that at
+//! the end of its name, so that it means the same on any node.
 
 use trefoil_model::{ErrorKind, Result};
 
 use super::{Table, named};
+use crate::function::Context;
 use crate::number::{out_of_range, overflow, underflow};
-use crate::time::{self, DAY, Interval, Unit};
-use crate::{Function, Numeric, Rounding, Type, Value, Zone, text};
+use crate::time::{self, DAY, DateOrder, Interval, Unit};
+use crate::{Function, Numeric, Rounding, TimeStyle, Type, Value, text};
 
 /// 2000-01-01, from which PostgreSQL counts, and so away from which it rounds halves.
 const START_OF_2000: i64 = 10_957 * DAY;
 
-/// The function that casts between two different types.
-pub fn cast(from: Type, to: Type) -> &'static Function {
+/// The types whose text can have a date in it.
+const DATED: [Type; 4] = [Type::Date, Type::Time, Type::Timestamp, Type::Timestamptz];
+
+/// The function that casts between two different types, for a connection with this order of dates.
+pub fn cast(from: Type, to: Type, order: DateOrder) -> &'static Function {
     let name = if to.element().unwrap_or(to) == Type::Decimal { "float8" } else { to.name() };
+    let reads_dates =
+        from.element().unwrap_or(from).is_string() && DATED.contains(&to.element().unwrap_or(to));
+    let order = match order {
+        DateOrder::Dmy if reads_dates => "_dmy",
+        DateOrder::Ymd if reads_dates => "_ymd",
+        _ => "",
+    };
     let signatures =
-        named(&format!("{name}{}", if to.element().is_some() { "_array" } else { "" }));
+        named(&format!("{name}{}{order}", if to.element().is_some() { "_array" } else { "" }));
     let is_decimal = from.element().unwrap_or(from) == Type::Decimal;
     signatures.iter().find(|it| it.takes_decimal() == is_decimal).unwrap_or(&signatures[0])
+}
+
+/// The type that the function with this name casts to, if it is a cast.
+pub fn cast_target(name: &str) -> Option<Type> {
+    let name = name.trim_end_matches("_dmy").trim_end_matches("_ymd");
+    name.strip_suffix("_array").map_or(Type::named(name), |it| Some(Type::named(it)?.array()))
 }
 
 fn as_name(text: &str) -> &str {
@@ -27,11 +45,16 @@ fn as_name(text: &str) -> &str {
 pub(super) fn add_to(table: &mut Table) {
     for ty in Type::scalars().filter(|&ty| ty != Type::Decimal).map(Type::name) {
         let signatures = format!("{ty}(any) {ty}; {ty}_array(any) {ty}[]");
-        table.strict(&signatures, |a, cx| convert(&a[0], cx.types[0], cx.result, cx.zone));
+        table.strict(&signatures, |a, cx| convert_argument(a, cx, DateOrder::Mdy));
+    }
+    for ty in DATED.map(Type::name) {
+        let both = |order| format!("{ty}_{order}(any) {ty}; {ty}_array_{order}(any) {ty}[]");
+        table.strict(&both("dmy"), |a, cx| convert_argument(a, cx, DateOrder::Dmy));
+        table.strict(&both("ymd"), |a, cx| convert_argument(a, cx, DateOrder::Ymd));
     }
     for ty in ["int2", "int4", "int8", "numeric"] {
         let signatures = format!("{ty}(decimal) {ty}; {ty}_array(decimal[]) {ty}[]");
-        table.strict(&signatures, |a, cx| convert(&a[0], Type::Decimal, cx.result, cx.zone));
+        table.strict(&signatures, |a, cx| convert(&a[0], Type::Decimal, cx.result, TimeStyle::UTC));
     }
 
     table.strict("as_name(text) text", |a, _| Ok(as_name(a[0].text()).into()));
@@ -55,7 +78,7 @@ pub(super) fn add_to(table: &mut Table) {
         "as_timestamp(date) timestamp; as_timestamptz(date) timestamptz; as_timestamptz(timestamp) timestamptz",
         |a, cx| {
             let beyond = if a[0].int() < 0 { time::EARLIEST + 1 } else { time::LATEST - 1 };
-            Ok(convert(&a[0], cx.types[0], cx.result, cx.zone).unwrap_or(beyond.into()))
+            Ok(convert_argument(a, cx, DateOrder::Mdy).unwrap_or(beyond.into()))
         },
     );
 
@@ -99,17 +122,22 @@ fn numeric_of_decimal(float: f64) -> Numeric {
     Numeric::of_float(float, if is_exact { None } else { Some(15) })
 }
 
-fn convert(value: &Value, from: Type, to: Type, zone: Zone) -> Result<Value<'static>> {
+fn convert_argument(a: &[Value], cx: &Context, order: DateOrder) -> Result<Value<'static>> {
+    convert(&a[0], cx.types[0], cx.result, TimeStyle { zone: cx.zone, order })
+}
+
+fn convert(value: &Value, from: Type, to: Type, style: TimeStyle) -> Result<Value<'static>> {
     use Type::{
         Array, Bool, Date, Decimal, Float4, Float8, Int4, Oid, Time, Timestamp, Timestamptz,
     };
+    let zone = style.zone;
     Ok(match (value, from, to) {
         (Value::Null, ..) => Value::Null,
         (Value::Array(items), _, Array(to)) => {
-            let each = |item| convert(item, from.element().unwrap_or(from), *to, zone);
+            let each = |item| convert(item, from.element().unwrap_or(from), *to, style);
             Value::Array(items.iter().map(each).collect::<Result<_>>()?)
         }
-        (Value::Text(it), ..) => text::parse(it, to, zone)?,
+        (Value::Text(it), ..) => text::parse(it, to, style)?,
         (Value::Bool(it), ..) if to.is_string() => it.to_string().into(),
         _ if to.is_string() => text::shown(value, from, zone).into(),
         (&Value::Bool(it), _, Int4) => i64::from(it).into(),
@@ -134,7 +162,7 @@ fn convert(value: &Value, from: Type, to: Type, zone: Zone) -> Result<Value<'sta
             let fits = (i64::MIN as f64..i64::MAX as f64).contains(&whole);
             fits.then_some(whole as i64).ok_or_else(|| out_of_range(to))?.into()
         }
-        (Value::Numeric(it), _, Float4 | Float8) => text::parse(&it.to_string(), to, zone)?,
+        (Value::Numeric(it), _, Float4 | Float8) => text::parse(&it.to_string(), to, style)?,
         (Value::Numeric(it @ Numeric::Special(_)), ..) if to.is_integer() => {
             let error = ErrorKind::Unsupported.error(format!("cannot convert {it} to {to}"));
             return Err(error.with_hint("Leave such values out first."));
@@ -147,7 +175,7 @@ fn convert(value: &Value, from: Type, to: Type, zone: Zone) -> Result<Value<'sta
         (&Value::Int(it), Date, Timestamptz) => zone.to_instant(time::at_time(it, 0)?)?.into(),
         (&Value::Int(it), Timestamp, Timestamptz) => zone.to_instant(it)?.into(),
         (&Value::Int(it), Timestamptz, Date | Time | Timestamp) => {
-            convert(&zone.to_local(it).into(), Timestamp, to, zone)?
+            convert(&zone.to_local(it).into(), Timestamp, to, style)?
         }
         (&Value::Int(it), Timestamp, Date) => time::date_of(it).into(),
         (&Value::Int(it), Timestamp, Time) => {

@@ -156,8 +156,12 @@ pub(crate) fn write_by_picture(
     let fills = picture.has(&["FM"]);
     if picture.has(&["EEEE"]) {
         return match float.filter(|(float, _)| float.is_finite()) {
-            Some((float, _)) => picture
-                .scientific(&Numeric::parse(&format!("{float:.*e}", picture.fraction.min(400)))?),
+            // A numeric has no negative zero, so the sign is put in afterwards.
+            Some((float, _)) => {
+                let size = format!("{:.*e}", picture.fraction.min(400), float.abs());
+                let text = picture.scientific(&Numeric::parse(&size)?)?;
+                Ok(if float.is_sign_negative() { text.replacen(' ', "-", 1) } else { text })
+            }
             None => picture.scientific(number),
         };
     }

@@ -104,7 +104,11 @@ impl Numeric {
         let excess = self.minus(&1.into())?;
         Ok(match excess.abs().compare(&Self::Finite(1.into(), 1)).is_le() {
             true => excess.exponent(),
-            false => self.rough_ln().abs().log10() as i64,
+            // PostgreSQL looks only at the first two groups of four digits.
+            false => {
+                let start = self.round(4 * (1 - self.leading().0), Rounding::Truncate)?;
+                start.rough_ln().abs().log10() as i64
+            }
         })
     }
 

@@ -6,13 +6,13 @@ use trefoil_model::{ErrorKind, Result};
 
 use super::{excerpt, is_space, trim_space};
 use crate::function::check_size;
-use crate::{Type, Value, Zone};
+use crate::{TimeStyle, Type, Value, Zone};
 
-pub(super) fn parse(text: &str, element: Type, zone: Zone) -> Result<Vec<Value<'static>>> {
+pub(super) fn parse(text: &str, element: Type, style: TimeStyle) -> Result<Vec<Value<'static>>> {
     let mut values = Vec::new();
     for_each_element(text, |item| {
         check_size(values.len() * size_of::<Value>())?;
-        values.push(item.map_or(Ok(Value::Null), |item| super::parse(item, element, zone))?);
+        values.push(item.map_or(Ok(Value::Null), |item| super::parse(item, element, style))?);
         Ok(())
     })?;
     Ok(values)

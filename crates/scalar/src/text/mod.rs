@@ -11,7 +11,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 
 use crate::number::{parse_float, parse_integer, write_float};
 use crate::time::{self, Moment};
-use crate::{Numeric, Type, Value, Zone};
+use crate::{Numeric, TimeStyle, Type, Value, Zone};
 
 /// Case is changed a character at a time, so that `ß` stays as it is.
 fn upper(character: char) -> char {
@@ -66,8 +66,8 @@ fn is_space(character: char) -> bool {
     character.is_ascii_whitespace() || character == '\x0b'
 }
 
-/// Reads a value of any type, for a connection in `zone`.
-pub fn parse(text: &str, ty: Type, zone: Zone) -> Result<Value<'static>> {
+/// Reads a value of any type.
+pub fn parse(text: &str, ty: Type, style: TimeStyle) -> Result<Value<'static>> {
     Ok(match ty {
         Type::Unknown | Type::Text | Type::Varchar => text.into(),
         Type::Bool => parse_bool(text)?.into(),
@@ -77,11 +77,11 @@ pub fn parse(text: &str, ty: Type, zone: Zone) -> Result<Value<'static>> {
         Type::Float8 | Type::Decimal => parse_float::<f64>(text)?.into(),
         Type::Bytea => parse_bytes(text)?.into(),
         Type::Date | Type::Timestamp | Type::Timestamptz => {
-            Moment::parse(text, ty)?.value(ty, zone)?.into()
+            Moment::parse_in(text, ty, style.order)?.value(ty, style.zone)?.into()
         }
-        Type::Time => time::parse_time(text)?.into(),
+        Type::Time => time::parse_time(text, style.order)?.into(),
         Type::Interval => time::parse_interval(text, None)?.into(),
-        Type::Array(element) => array::parse(text, *element, zone)?.into(),
+        Type::Array(element) => array::parse(text, *element, style)?.into(),
     })
 }
 

@@ -10,16 +10,18 @@ use super::*;
 use crate::Type;
 use crate::number::split_sign;
 
-/// What a short number at the start of a date is, as `DateStyle` says.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum DateOrder {
-    /// The month.
-    #[default]
-    Mdy,
-    /// The day.
-    Dmy,
-    /// The year.
-    Ymd,
+/// How a connection's times are read, where their text leaves that open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeStyle {
+    /// The zone of a time that names none.
+    pub zone: Zone,
+    /// The order of a date's numbers.
+    pub order: DateOrder,
+}
+
+impl TimeStyle {
+    /// That of a connection which has set nothing.
+    pub const UTC: Self = Self { zone: Zone::UTC, order: DateOrder::Mdy };
 }
 
 /// What the text of a date or a timestamp says.
@@ -119,7 +121,7 @@ fn only_in_literals() -> trefoil_model::Error {
 }
 
 /// Reads a time of day.
-pub fn parse_time(text: &str) -> Result<i64> {
+pub fn parse_time(text: &str, order: DateOrder) -> Result<i64> {
     let read = |fields: Fields| match fields.special {
         Some(Moment::Now) => Err(only_in_literals().into()),
         None if fields.clock.is_some() => {
@@ -131,9 +133,7 @@ pub fn parse_time(text: &str) -> Result<i64> {
         }
         _ => Err(Flaw::Syntax),
     };
-    Fields::read(text, true, DateOrder::default())
-        .and_then(read)
-        .map_err(|flaw| flaw.explain(text, Type::Time))
+    Fields::read(text, true, order).and_then(read).map_err(|flaw| flaw.explain(text, Type::Time))
 }
 
 #[derive(Default)]

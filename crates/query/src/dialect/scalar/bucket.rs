@@ -14,9 +14,10 @@ use datafusion::logical_expr::sort_properties::{ExprProperties, SortProperties};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility,
 };
+use trefoil_model::DateOrder;
 use trefoil_model::ErrorKind;
 use trefoil_scalar::time::is_finite;
-use trefoil_scalar::{Type, Zone, text};
+use trefoil_scalar::{TimeStyle, Type, Zone, text};
 
 use crate::failure::into_datafusion;
 
@@ -131,8 +132,16 @@ fn micros(interval: IntervalMonthDayNano) -> Option<i64> {
 fn origin_of(origin: &ScalarValue, times: &DataType) -> Result<Option<i64>> {
     if let (Some(Some(text)), DataType::Timestamp(_, zone)) = (origin.try_as_str(), times) {
         let zone = zone.as_deref().map_or(Ok(Zone::UTC), Zone::of_connection);
-        let origin = zone.and_then(|zone| text::parse(text, Type::Timestamptz, zone));
-        return Ok(Some(origin.map_err(into_datafusion)?.int()));
+        let zone = zone.map_err(into_datafusion)?;
+        let read = |order| text::parse(text, Type::Timestamptz, TimeStyle { zone, order });
+        let origin = read(DateOrder::Mdy).map(|it| it.int());
+        // The connection's order of dates is not known here.
+        if [DateOrder::Dmy, DateOrder::Ymd].iter().any(|&it| read(it).map(|it| it.int()) != origin)
+        {
+            let error = ErrorKind::Unsupported.error("this origin of type text is ambiguous");
+            return Err(into_datafusion(error.with_hint("Cast it to timestamptz.")));
+        }
+        return origin.map(Some).map_err(into_datafusion);
     }
     Ok(match origin.cast_to(times)? {
         ScalarValue::TimestampMicrosecond(origin, _) => origin,

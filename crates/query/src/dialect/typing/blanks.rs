@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr::Placeholder;
-use trefoil_scalar::{Type, Zone, text};
+use trefoil_scalar::{TimeStyle, Type, text};
 
 use super::{Typed, Typer, refusal};
 use crate::plan::fill::placeholder;
@@ -58,13 +58,17 @@ pub(crate) fn is_parameter(expr: &Expr) -> bool {
 }
 
 /// The value of a placeholder, if it is a blank, and its literal can be read as its type.
-pub(crate) fn read(blank: &Placeholder, literals: &[Box<str>], zone: Zone) -> Option<ScalarValue> {
+pub(crate) fn read(
+    blank: &Placeholder,
+    literals: &[Box<str>],
+    style: TimeStyle,
+) -> Option<ScalarValue> {
     let literal = &**literals.get(Blank::named(&blank.id)?.1)?;
     match blank.field.as_ref()?.data_type() {
         DataType::Utf8 => Some(ScalarValue::Utf8(Some(literal.into()))),
         DataType::Utf8View => Some(ScalarValue::Utf8View(Some(literal.into()))),
         arrow => {
-            let value = text::parse(literal, Type::of(arrow)?, zone).ok()?;
+            let value = text::parse(literal, Type::of(arrow)?, style).ok()?;
             ScalarValue::try_from_array(&trefoil_scalar::to_array(&[value], arrow).ok()?, 0).ok()
         }
     }

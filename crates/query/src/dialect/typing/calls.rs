@@ -143,7 +143,11 @@ impl Typer<'_> {
                     .constant(self.user.ok_or_else(shared)?.into(), Type::Text)?
                     .labelled(Label::Name))
             }
-            ("current_database" | "current_catalog" | "current_schema", 0) => Ok(self
+            ("current_schema", 0) => {
+                let schema = self.conventions.search_path.current().map(|it| it.name());
+                Ok(self.constant(schema.into(), Type::Text)?.labelled(Label::Name))
+            }
+            ("current_database" | "current_catalog", 0) => Ok(self
                 .cast(self.of_connection(name, arguments)?, Type::Text)?
                 .labelled(Label::Name)),
             (ASSIGN | ASSIGN_TO_COLUMN, 2) => {
@@ -185,7 +189,9 @@ impl Typer<'_> {
                 .constant(arguments[0].type_name().into(), Type::Text)?
                 .labelled(Label::Regtype)),
             ("trefoil_functions", 0) => {
-                let signatures = trefoil_scalar::all().map(|it| Value::from(it.to_string()));
+                let is_variant = |name: &str| name.ends_with("_dmy") || name.ends_with("_ymd");
+                let signatures = trefoil_scalar::all().filter(|it| !is_variant(it.name));
+                let signatures = signatures.map(|it| Value::from(it.to_string()));
                 self.constant(Value::Array(signatures.collect()), Type::Text.array())
             }
             ("row", _) => Err(refusal("a row as a value", "Use its fields one by one.")),
@@ -197,7 +203,7 @@ impl Typer<'_> {
             }
             _ if trefoil_scalar::named(name).is_empty()
                 || UNNAMED.contains(&name)
-                || Type::named(name.trim_end_matches("_array")).is_some() =>
+                || trefoil_scalar::cast_target(name).is_some() =>
             {
                 self.of_connection(name, arguments)
             }

@@ -26,9 +26,9 @@ use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{Expr, cast, lit};
 use datafusion::sql::sqlparser::ast;
-use trefoil_model::ErrorKind;
+use trefoil_model::{Conventions, ErrorKind};
 use trefoil_scalar::time::Moment;
-use trefoil_scalar::{Call, Function, Interval, Type, Value, Zone, text};
+use trefoil_scalar::{Call, Function, Interval, TimeStyle, Type, Value, Zone, text};
 
 pub(crate) use calls::{ASSIGN, ASSIGN_TO_COLUMN};
 pub(crate) use labels::Label;
@@ -121,6 +121,7 @@ pub(crate) struct Typer<'a> {
     /// Who is connected, unless the plan is for every user.
     user: Option<&'a str>,
     zone: Arc<str>,
+    conventions: Conventions,
     pub collation: collation::Collation,
     copied_nodes: Cell<usize>,
     /// Counts the calls that ordinary values can make fail, such as a division by a column.
@@ -135,6 +136,7 @@ impl<'a> Typer<'a> {
         parameters: &'a [Option<DataType>],
         has_blanks: bool,
         user: Option<&'a str>,
+        conventions: Conventions,
     ) -> Self {
         let zone = functions.options().execution.time_zone.as_deref().unwrap_or("+00:00").into();
         Self {
@@ -147,6 +149,7 @@ impl<'a> Typer<'a> {
             has_blanks,
             user,
             zone,
+            conventions,
             collation: Default::default(),
             copied_nodes: Cell::new(0),
             hazards: Cell::new(0),
@@ -290,7 +293,7 @@ impl<'a> Typer<'a> {
                 let is_zoned = from.element().unwrap_or(from) == Type::Timestamptz;
                 let is_foreign = is_zoned && value.held_as.is_some_and(|it| it != own);
                 let expr = if is_foreign { cast(expr, own) } else { expr };
-                self.apply(trefoil_scalar::cast(from, to), vec![expr])?
+                self.apply(trefoil_scalar::cast(from, to, self.conventions.date_order), vec![expr])?
             }
         };
         Ok(Typed::new(expr, to))
@@ -299,12 +302,13 @@ impl<'a> Typer<'a> {
     /// A quoted literal as a value of a type.
     fn read(&self, text: &str, ty: Type) -> Result<Typed> {
         let zone = Zone::of_connection(&self.zone).map_err(into_datafusion)?;
-        let parsed = text::parse(text, ty, zone);
+        let order = self.conventions.date_order;
+        let parsed = text::parse(text, ty, TimeStyle { zone, order });
         // These words are refused everywhere else, because they read the clock.
         if parsed.is_err()
             && matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz)
         {
-            match Moment::parse(text, ty) {
+            match Moment::parse_in(text, ty, order) {
                 Ok(Moment::Now) => return self.cast(self.now()?, ty),
                 Ok(Moment::FromToday(days, micros, None)) if ty != Type::Time => {
                     let after = Interval { months: 0, days: days as i32, micros };

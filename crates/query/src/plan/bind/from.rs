@@ -8,7 +8,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast;
 use std::sync::Arc;
-use trefoil_model::ErrorKind;
+use trefoil_model::{ErrorKind, Namespace};
 use trefoil_scalar::Type;
 
 use super::decorrelate::correlation;
@@ -174,7 +174,9 @@ impl Binder<'_> {
         let cte = if reference.schema().is_none() { self.cte(&name)? } else { None };
         let (mut relation, mut key) = (cte, Vec::new());
         if relation.is_none() {
-            let is_of_catalog = trefoil_pgcatalog::is_catalog_relation(reference.schema(), &name);
+            let schema = self.planner.schema_of(&reference).map(Namespace::name);
+            let is_of_catalog =
+                schema.is_some() && trefoil_pgcatalog::is_catalog_relation(schema, &name);
             let table = self.planner.get_table_source(reference)?;
             let scan =
                 self.scan(&alias.map_or(name.clone(), |alias| folded(&alias.name)), table)?;

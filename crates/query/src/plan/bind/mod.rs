@@ -63,7 +63,13 @@ pub(super) fn bind(
 ) -> Result<LogicalPlan> {
     let mut binder = Binder {
         planner,
-        typer: Typer::new(planner, parameters, planner.is_generic(), planner.user()),
+        typer: Typer::new(
+            planner,
+            parameters,
+            planner.is_generic(),
+            planner.user(),
+            planner.conventions,
+        ),
         decimals: RefCell::default(),
         labels: RefCell::default(),
         types: Types::default(),

@@ -137,7 +137,8 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<Source> {
-        let is_scalar = !returns_set(name) && self.planner.get_function_meta(name).is_some();
+        let is_scalar = name == "current_schema"
+            || !returns_set(name) && self.planner.get_function_meta(name).is_some();
         let (plan, values, position) = if let Some(series) =
             self.streamed_series(name, &arguments)?
         {

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use trefoil_model::{ErrorKind, Result};
 use trefoil_scalar::time::{DAY, Moment, Place, SECOND, Unit, is_finite, parse_interval};
-use trefoil_scalar::{Interval, Type, Zone};
+use trefoil_scalar::{Interval, TimeStyle, Type, Zone};
 
 use super::{excerpt, invalid};
 
 /// 2000-01-01, from which the binary formats count, in microseconds since 1970.
 pub const POSTGRES_EPOCH: i64 = 946_684_800 * SECOND;
 
-/// Parses a time that is to be saved, as a query would. If it names no zone, it is in `zone`.
-pub fn timestamp(text: &str, zone: Zone) -> Result<i64> {
-    let moment = Moment::parse(text, Type::Timestamptz);
+/// Parses a time that is to be saved, as a query would.
+pub fn timestamp(text: &str, TimeStyle { zone, order }: TimeStyle) -> Result<i64> {
+    let moment = Moment::parse_in(text, Type::Timestamptz, order);
     match moment.and_then(|moment| moment.value(Type::Timestamptz, zone)) {
         Ok(time) if is_finite(time) => Ok(time),
         Ok(_) => Err(ErrorKind::TimeOutOfRange.error("a time cannot be infinite")),
@@ -67,7 +67,8 @@ mod tests {
 
     #[test]
     fn times_are_read_in_their_own_zone_or_else_the_connections() {
-        let berlin = Zone::of_connection("Europe/Berlin").unwrap();
+        let berlin =
+            TimeStyle { zone: Zone::of_connection("Europe/Berlin").unwrap(), ..TimeStyle::UTC };
         for (text, expected) in [
             ("2027-01-04 10:00:00+00", "2027-01-04T10:00:00Z"),
             ("2027-01-04T10:00:00.1234565Z", "2027-01-04T10:00:00.123456Z"),

@@ -49,7 +49,8 @@ pub(super) fn column_type(lexer: &mut Lexer) -> Option<ColumnType> {
 /// Parses what follows `CREATE TABLE`.
 pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
     let if_not_exists = lexer.keywords("if not exists");
-    let mut definition = TableDefinition { name: table_name(lexer)?, ..Default::default() };
+    let name = table_name(lexer)?;
+    let mut definition = TableDefinition { name: name.to_string(), ..Default::default() };
     if lexer.keywords("as") {
         return Err(ErrorKind::Unsupported
             .error("CREATE TABLE AS is not supported")
@@ -79,7 +80,7 @@ pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
         let name = &table.columns[value].name;
         return Err(unsupported(&format!("NOT NULL on \"{name}\", outside the primary key,")));
     }
-    Ok(Command::CreateTable { table, if_not_exists })
+    Ok(Command::CreateTable { name, table, if_not_exists })
 }
 
 /// Parses what follows `ALTER TABLE`.

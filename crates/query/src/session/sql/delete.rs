@@ -4,13 +4,13 @@ use trefoil_model::{ErrorKind, Result};
 
 use super::lexer::{Lexer, Token, is_reserved};
 use super::query::{Allowance, bare_keyword};
-use super::table_name;
+use super::{TableName, table_name};
 use crate::Query;
 
 /// A `DELETE`, or a `TRUNCATE`.
 #[derive(Debug)]
 pub(in crate::session) struct Delete {
-    pub table: String,
+    pub table: TableName,
     pub is_truncate: bool,
     /// A query with a row for each that is to be deleted, and no columns of the table.
     pub rows: Query,
@@ -60,7 +60,7 @@ pub(super) fn truncate(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<D
 }
 
 /// A table, with or without those that inherit from it, which are none.
-fn target(lexer: &mut Lexer) -> Result<String> {
+fn target(lexer: &mut Lexer) -> Result<TableName> {
     let is_only = lexer.keywords("only");
     let is_enclosed = is_only && lexer.symbol(b'(');
     let table = table_name(lexer)?;
@@ -113,7 +113,7 @@ fn check_clauses(mut lexer: Lexer) -> Result<()> {
 
 impl Delete {
     fn new(
-        table: String,
+        table: TableName,
         alias: Option<String>,
         rest: &str,
         allowance: &mut Allowance,
@@ -122,7 +122,7 @@ impl Delete {
             alias.as_ref().map(|alias| format!(" AS {}", quoted(alias))).unwrap_or_default();
         let clauses = format!("FROM public.{}{named}{rest}", quoted(&table));
         let rows = allowance.parse(&format!("SELECT 1 {clauses}"))?;
-        let alias = quoted(alias.as_ref().unwrap_or(&table));
+        let alias = quoted(alias.as_deref().unwrap_or(&table));
         Ok(Self { table, is_truncate: false, rows, alias, clauses })
     }
 

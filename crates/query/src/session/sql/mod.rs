@@ -12,6 +12,7 @@ mod named;
 mod placeholders;
 mod query;
 mod secrets;
+mod table_name;
 mod trash;
 mod users;
 mod values;
@@ -31,6 +32,8 @@ pub(super) use values::{Cell, Plain, Values};
 
 use self::backup::Verb;
 pub(super) use self::delete::Delete;
+use self::table_name::table_name;
+pub(super) use self::table_name::{TableName, only_read};
 pub(super) use self::trash::TrashCommand;
 use super::off_the_reactor;
 use crate::Query;
@@ -46,18 +49,19 @@ pub struct Statement(pub(super) Arc<Command>, Option<Arc<str>>, usize);
 pub(super) enum Command {
     Query(Query),
     CreateTable {
+        name: TableName,
         table: Table,
         if_not_exists: bool,
     },
     AlterTable {
-        name: String,
+        name: TableName,
         if_exists: bool,
         changes: TableChanges,
         /// For each added column, whether it is passed over if its name is taken.
         if_not_exists: Vec<bool>,
     },
     DropTables {
-        names: Vec<String>,
+        names: Vec<TableName>,
         if_exists: bool,
     },
     InsertValues(Target, Values),
@@ -107,10 +111,25 @@ pub(super) enum Command {
     Delete(Delete),
 }
 
+impl Command {
+    /// The tables that it defines or writes.
+    pub fn changed_tables(&self) -> &[TableName] {
+        std::slice::from_ref(match self {
+            Self::CreateTable { name, .. } | Self::AlterTable { name, .. } => name,
+            Self::InsertValues(to, _) | Self::InsertQuery(to, _) | Self::CopyIn(to, ..) => {
+                &to.table
+            }
+            Self::Delete(delete) => &delete.table,
+            Self::DropTables { names, .. } => return names,
+            _ => return &[],
+        })
+    }
+}
+
 /// Where rows are written.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Target {
-    pub table: String,
+    pub table: TableName,
     /// If empty, the table's own, in their order.
     pub columns: Vec<String>,
 }
@@ -434,26 +453,6 @@ fn target(lexer: &mut Lexer) -> Result<Target> {
     Ok(Target { table, columns })
 }
 
-/// The name of a table that can be defined or written: all of those are in the schema `public`.
-fn table_name(lexer: &mut Lexer) -> Result<String> {
-    let mut name = lexer.name()?;
-    if name == "trefoil" && lexer.symbol(b'.') {
-        name = lexer.name()?;
-    }
-    if !lexer.symbol(b'.') {
-        return Ok(name);
-    }
-    match name.as_str() {
-        "public" => lexer.name(),
-        "system" | "pg_catalog" | "information_schema" => {
-            Err(ErrorKind::Forbidden.error(format!("the schema \"{name}\" can only be read")))
-        }
-        _ => Err(ErrorKind::UndefinedObject
-            .error(format!("schema \"{name}\" does not exist"))
-            .with_hint("All tables are in the schema \"public\".")),
-    }
-}
-
 fn set(lexer: &mut Lexer) -> Result<Command> {
     if lexer.keywords("session authorization default") {
         return Ok(Command::ClearNothing("SET"));
@@ -481,11 +480,15 @@ fn set(lexer: &mut Lexer) -> Result<Command> {
     if !(lexer.symbol(b'=') || lexer.keywords("to") || needs_no_sign) {
         return Err(lexer.expected("\"=\" or TO"));
     }
-    let value = match lexer.any_of(&["default", "local"]) {
-        Some(_) => None,
-        None => Some(lexer.list(Lexer::value)?.join(", ")),
-    };
-    Ok(Command::Set { name, value, local })
+    let is = |setting| name.eq_ignore_ascii_case(setting);
+    if lexer.keywords("default") || is("timezone") && lexer.keywords("local") {
+        return Ok(Command::Set { name, value: None, local });
+    }
+    let mut items = lexer.list(Lexer::value)?;
+    if is("search_path") {
+        items.iter_mut().for_each(|item| *item = trefoil_scalar::quote_name(item));
+    }
+    Ok(Command::Set { name, value: Some(items.join(", ")), local })
 }
 
 fn setting_name(lexer: &mut Lexer) -> Result<String> {
@@ -585,7 +588,7 @@ mod tests {
             ("SET TIME ZONE LOCAL", "set timezone = default"),
             ("SET trefoil.layout = By_Time", "set trefoil.layout to 'by_time'"),
             ("START TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY", "begin read only"),
-            ("DROP TABLE trefoil.public.T CASCADE", "drop table \"t\""),
+            ("DROP TABLE trefoil.public.T CASCADE", "drop table public.\"t\""),
             ("END WORK", "commit"),
         ] {
             assert_eq!(parsed(one), parsed(other));

@@ -5,7 +5,6 @@ use trefoil_cluster::{Snapshot, find_table};
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::lexer::Lexer;
-use super::table_name;
 
 #[derive(Debug)]
 pub(in crate::session) enum TrashCommand {
@@ -15,6 +14,11 @@ pub(in crate::session) enum TrashCommand {
     RestoreWindows(String),
     /// `PURGE TRASH [OF name]`.
     Purge(Option<String>),
+}
+
+/// The trash has no schemas to search.
+fn table_name(lexer: &mut Lexer) -> Result<String> {
+    Ok(super::table_name(lexer)?.to_string())
 }
 
 /// Parses what follows `RESTORE`.

@@ -37,7 +37,7 @@ impl Batch {
     /// An empty batch, for statements like this one.
     pub fn new(load: Load, target: &Target, values: &Values) -> Result<Self> {
         let columns = target_columns(&load.table, &target.columns, values.width)?;
-        let builder = RowsBuilder::new(load.table.clone(), &columns, load.zone);
+        let builder = RowsBuilder::new(load.table.clone(), &columns, load.style);
         let (rows, statements, bytes) = Default::default();
         let target = target.clone();
         Ok(Self { load, target, columns, builder, rows, is_whole: true, statements, bytes })

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{
     ArrayRef, BooleanBuilder, Float32Builder, Float64Builder, Int16Builder, Int32Builder,
     Int64Builder, StringViewBuilder, TimestampMicrosecondBuilder,
@@ -16,7 +15,7 @@ use trefoil_model::{
     ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Nulls, Result, Rows, Table, Tag,
     TagColumn,
 };
-use trefoil_scalar::Zone;
+use trefoil_scalar::TimeStyle;
 
 use crate::session::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
 
@@ -48,10 +47,10 @@ impl<'a> Field<'a> {
         ErrorKind::BadData.error(format!("its type is {}, and this is {found}", ty.sql_name()))
     }
 
-    fn time(self, zone: Zone) -> Result<i64> {
+    fn time(self, style: TimeStyle) -> Result<i64> {
         match self {
             Self::Time(time) => Ok(time),
-            Self::Text(text) => literal::timestamp(literal::text(text)?, zone),
+            Self::Text(text) => literal::timestamp(literal::text(text)?, style),
             Self::Binary(bytes) => {
                 Ok(i64::from_be_bytes(fixed(bytes)?).saturating_add(POSTGRES_EPOCH))
             }
@@ -142,7 +141,7 @@ pub(super) fn null_key() -> Error {
 
 /// Builds an Arrow array of one column's type.
 pub(super) enum ArrayBuilder {
-    Timestamp(TimestampMicrosecondBuilder, Zone),
+    Timestamp(TimestampMicrosecondBuilder, TimeStyle),
     Text(StringViewBuilder),
     Int16(Int16Builder),
     Int32(Int32Builder),
@@ -153,11 +152,11 @@ pub(super) enum ArrayBuilder {
 }
 
 impl ArrayBuilder {
-    pub fn new(ty: ColumnType, zone: Tz) -> Self {
+    pub fn new(ty: ColumnType, style: TimeStyle) -> Self {
         match ty {
             ColumnType::Timestamp => Self::Timestamp(
                 TimestampMicrosecondBuilder::new().with_data_type(ty.arrow()),
-                Zone::of_arrow(zone),
+                style,
             ),
             ColumnType::Text => Self::Text(StringViewBuilder::new()),
             ColumnType::Int16 => Self::Int16(Int16Builder::new()),
@@ -172,8 +171,8 @@ impl ArrayBuilder {
     pub fn push(&mut self, field: Field) -> Result<()> {
         let integer = |ty| field.unless_null(|field| field.integer(ty));
         match self {
-            Self::Timestamp(array, zone) => {
-                array.append_option(field.unless_null(|field| field.time(*zone))?);
+            Self::Timestamp(array, style) => {
+                array.append_option(field.unless_null(|field| field.time(*style))?);
             }
             Self::Text(array) if matches!(field, Field::Null) => array.append_null(),
             Self::Text(array) => {
@@ -253,9 +252,7 @@ fn add(dictionary: &mut Vec<Tag>, tag: Tag) -> u32 {
 /// After an error its columns are of unequal length, and it must be dropped.
 pub(super) struct RowsBuilder {
     table: Arc<Table>,
-    zone: Tz,
-    /// The same zone, as times are read in it.
-    clocks: Zone,
+    style: TimeStyle,
     /// The table's column, and its role, for each position of the statement.
     targets: Vec<(usize, ColumnRole)>,
     row_bytes: usize,
@@ -269,7 +266,7 @@ pub(super) struct RowsBuilder {
 
 impl RowsBuilder {
     /// `columns` must include the whole primary key.
-    pub fn new(table: Arc<Table>, columns: &[usize], zone: Tz) -> Self {
+    pub fn new(table: Arc<Table>, columns: &[usize], style: TimeStyle) -> Self {
         let tag = |&column: &usize| TagBuilder {
             ty: table.columns[column].ty,
             column: TagColumn::default(),
@@ -277,11 +274,10 @@ impl RowsBuilder {
             integers: HashMap::default(),
         };
         let value = |column: &usize| {
-            columns.contains(column).then(|| ArrayBuilder::new(table.columns[*column].ty, zone))
+            columns.contains(column).then(|| ArrayBuilder::new(table.columns[*column].ty, style))
         };
         Self {
-            zone,
-            clocks: Zone::of_arrow(zone),
+            style,
             targets: columns.iter().map(|&column| (column, table.role(column))).collect(),
             row_bytes: table.row_bytes(),
             times: Vec::new(),
@@ -339,7 +335,7 @@ impl RowsBuilder {
     /// One for the same columns, with no rows.
     fn emptied(&self) -> Self {
         let columns: Vec<usize> = self.targets.iter().map(|&(column, _)| column).collect();
-        Self::new(self.table.clone(), &columns, self.zone)
+        Self::new(self.table.clone(), &columns, self.style)
     }
 
     /// Adds the field at `position` of a row. The caller says which row an error is in.
@@ -361,7 +357,7 @@ impl RowsBuilder {
             Some(&above) if !text.is_empty() && text == self.time_above => above,
             _ => {
                 text.clone_into(&mut self.time_above);
-                field.time(self.clocks)?
+                field.time(self.style)?
             }
         };
         self.times.push(time);
@@ -414,7 +410,7 @@ mod tests {
             (Text, Field::Text(b"a\0"), Some(BadData)),
             (Boolean, Field::Text(b"maybe"), Some(InvalidText)),
         ] {
-            let pushed = ArrayBuilder::new(ty, "UTC".parse().unwrap()).push(field);
+            let pushed = ArrayBuilder::new(ty, TimeStyle::UTC).push(field);
             assert_eq!(pushed.err().map(|error| error.kind), refusal, "{ty:?} {field:?}");
         }
     }

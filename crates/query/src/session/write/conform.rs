@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{
     Array, ArrayRef, AsArray, Int64Array, LargeBinaryArray, StringViewArray,
     TimestampMicrosecondArray,
@@ -13,8 +12,8 @@ use arrow::array::{
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use trefoil_model::{ColumnType, Error, ErrorKind, Result, Table};
-use trefoil_scalar::Zone;
 use trefoil_scalar::time::micros_of_nanos;
+use trefoil_scalar::{TimeStyle, Zone};
 
 use super::builder::{ArrayBuilder, Field, null_key};
 use super::slices::has_few_short_texts;
@@ -28,19 +27,19 @@ pub(super) struct Fields {
 }
 
 impl Fields {
-    /// Times without a zone are taken to be in `zone`.
-    pub fn new(array: &ArrayRef, zone: Tz) -> Result<Self> {
+    /// Times without a zone are taken to be in that of `style`.
+    pub fn new(array: &ArrayRef, style: TimeStyle) -> Result<Self> {
         use DataType::*;
         let convert = |to: &DataType| {
             cast(array, to).map_err(|error| ErrorKind::BadData.error(error.to_string()))
         };
         let (array, decimal) = match array.data_type() {
-            Dictionary(_, values) => return Self::new(&convert(values)?, zone),
+            Dictionary(_, values) => return Self::new(&convert(values)?, style),
             Date32 | Date64 => {
-                return Self::new(&convert(&Timestamp(TimeUnit::Second, None))?, zone);
+                return Self::new(&convert(&Timestamp(TimeUnit::Second, None))?, style);
             }
             Timestamp(unit, own_zone) => {
-                let zone = own_zone.is_none().then(|| Zone::of_arrow(zone));
+                let zone = own_zone.is_none().then_some(style.zone);
                 (micros(convert(&Int64)?.as_primitive(), *unit, zone), false)
             }
             Boolean => (array.clone(), false),
@@ -102,7 +101,7 @@ pub(super) fn conform(
     array: &ArrayRef,
     table: &Table,
     column: usize,
-    zone: Tz,
+    style: TimeStyle,
 ) -> Result<ArrayRef, (usize, Error)> {
     let is_key = !table.values.contains(&column);
     if is_key
@@ -123,16 +122,20 @@ pub(super) fn conform(
     if *array.data_type() == ty.arrow() || (is_key && is_text && ty == ColumnType::Text) {
         return Ok(array.clone());
     }
-    convert(array, ty, zone)
+    convert(array, ty, style)
 }
 
 /// `array` in the Arrow type of a column, or the first row that such a column cannot hold and why.
-pub fn convert(array: &ArrayRef, ty: ColumnType, zone: Tz) -> Result<ArrayRef, (usize, Error)> {
-    let fields = Fields::new(array, zone).map_err(|error| (0, error))?;
+pub fn convert(
+    array: &ArrayRef,
+    ty: ColumnType,
+    style: TimeStyle,
+) -> Result<ArrayRef, (usize, Error)> {
+    let fields = Fields::new(array, style).map_err(|error| (0, error))?;
     if *fields.array.data_type() == ty.arrow() {
         return Ok(fields.array);
     }
-    let mut builder = ArrayBuilder::new(ty, zone);
+    let mut builder = ArrayBuilder::new(ty, style);
     for row in 0..array.len() {
         builder.push(fields.get(row)).map_err(|error| (row, error))?;
     }
@@ -179,8 +182,13 @@ mod tests {
             "CREATE TABLE t (time timestamptz, k text, n int2, v float8, PRIMARY KEY (time, k))";
         let statements = Statement::parse_all(sql).unwrap();
         let Command::CreateTable { table, .. } = &*statements[0].0 else { unreachable!() };
-        conform(&(Arc::new(array) as ArrayRef), table, column, "+01:00".parse().unwrap())
-            .map_err(|(row, error)| (row, error.kind))
+        conform(
+            &(Arc::new(array) as ArrayRef),
+            table,
+            column,
+            TimeStyle { zone: Zone::Fixed(3600), ..TimeStyle::UTC },
+        )
+        .map_err(|(row, error)| (row, error.kind))
     }
 
     #[test]

@@ -118,7 +118,7 @@ impl CopyIn {
         attempt: Option<Attempt>,
     ) -> Result<Self> {
         let columns = copied_columns(&load.table, names)?;
-        let builder = RowsBuilder::new(load.table.clone(), &columns, load.zone);
+        let builder = RowsBuilder::new(load.table.clone(), &columns, load.style);
         let decoder = Decoder::new(format, builder)?;
         (load.numbering, load.attempt) = (decoder.numbering, attempt);
         Ok(Self { load, decoder, batch_bytes: 0, part_bytes: 0, chunk_bytes: 0 })
@@ -211,7 +211,8 @@ mod tests {
         else {
             unreachable!()
         };
-        let builder = RowsBuilder::new(Arc::new(table.clone()), &[0, 1, 2], "UTC".parse().unwrap());
+        let builder =
+            RowsBuilder::new(Arc::new(table.clone()), &[0, 1, 2], trefoil_scalar::TimeStyle::UTC);
         let mut decoder = Decoder::new(format, builder)?;
         for piece in data.chunks(piece) {
             decoder.pending.extend(piece);

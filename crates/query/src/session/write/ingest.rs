@@ -156,13 +156,13 @@ impl Ingest {
 
     /// A slice that begins at row `first`, with the table's columns, in its order and of its types.
     fn conform(&self, batch: &RecordBatch, first: usize, bytes: usize) -> Result<RecordBatch> {
-        let Load { table, zone, numbering, .. } = &self.load;
+        let Load { table, style, numbering, .. } = &self.load;
         let mut nulls = Nulls::new(batch.num_rows());
         let array = |column: usize| -> Result<(&str, ArrayRef)> {
             let name = &table.columns[column].name;
             let array = match self.columns.iter().position(|&target| target == column) {
                 None => nulls.of(&table.columns[column].ty.arrow()),
-                Some(position) => conform(batch.column(position), table, column, *zone).map_err(
+                Some(position) => conform(batch.column(position), table, column, *style).map_err(
                     |(row, error)| numbering.locate(in_column(error, name), first + row),
                 )?,
             };

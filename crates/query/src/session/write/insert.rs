@@ -154,7 +154,7 @@ pub(super) async fn build(
         let message = format!("there is no parameter ${}", values.parameters);
         return Err(ErrorKind::InvalidQuery.error(message));
     }
-    let (table, zone) = (&load.table.clone(), load.zone);
+    let (table, style) = (&load.table.clone(), load.style);
     let expressions =
         off_the_reactor(values.bytes(), || Expressions::find(values, table, columns))?;
     let (mut results, mut expansion) = (Vec::new(), Expansion { bytes: 0, reserved });
@@ -206,7 +206,7 @@ pub(super) async fn build(
         };
         let fields = array
             .map_err(|error| ErrorKind::BadData.error(error.to_string()))
-            .and_then(|array| Fields::new(&array, zone))
+            .and_then(|array| Fields::new(&array, style))
             .map_err(|error| in_column(error, &column.name))?;
         builder.push(cell.position, fields.get(0))
     };

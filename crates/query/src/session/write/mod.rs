@@ -25,7 +25,6 @@ mod slices;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::timezone::Tz;
 pub(super) use batch::Batch;
 use chrono::DateTime;
 pub use conform::convert;
@@ -39,6 +38,7 @@ use trefoil_model::{
     Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, PART_BYTES, Result, Role, Rows,
     Table, TableId,
 };
+use trefoil_scalar::TimeStyle;
 
 use super::sql::Target;
 use super::{Session, off_the_reactor};
@@ -128,7 +128,7 @@ pub(super) struct Load {
     name: String,
     id: TableId,
     table: Arc<Table>,
-    zone: Tz,
+    style: TimeStyle,
     numbering: Numbering,
     attempt: Option<Attempt>,
     memory: Reservation,
@@ -154,7 +154,7 @@ impl Load {
             name: name.into(),
             id,
             table,
-            zone: session.zone(),
+            style: session.time_style(),
             numbering,
             attempt: None,
             memory: session.loads.reservation(),

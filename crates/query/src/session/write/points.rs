@@ -94,7 +94,7 @@ impl Target {
     fn new(mut load: Load) -> Self {
         load.numbering = Numbering::Lines(0);
         let all = Vec::from_iter(0..load.table.columns.len());
-        let rows = RowsBuilder::new(load.table.clone(), &all, load.zone);
+        let rows = RowsBuilder::new(load.table.clone(), &all, load.style);
         Self { rows, columns: Vec::new(), filled: vec![false; all.len()], load }
     }
 
