@@ -36,7 +36,7 @@ each hashed them. The options were:
 
 1. *Make tags dictionaries in the table's schema.* Not tried. DataFusion has no quick path for grouping by a dictionary, and every
    function and coercion would meet a new type.
-2. *Operators of our own, put into the finished plan* ([operators](../crates/query/src/operators)). Each takes its original's
+2. *Operators of our own, put into the finished plan* ([operators](../crates/scan/src/operators)). Each takes its original's
    properties, so the planner never sees one, and falls back on the original rather than spill. The original is also its oracle.
 
 The second came in two steps. At first the operators took plain text, and numbered it by its 16-byte views. Making views and
@@ -70,7 +70,7 @@ CPU, so it is a million now. This was not measured by itself.
 Other questions about the same rows, as our CPU over DuckDB's, eight of each on 20 minutes of `shard`. These were asked one at a
 time, so the idle nodes' CPU is in them.
 
-| | before [frames](../crates/query/src/dialect/aggregate/framed.rs) were done a partition at a time | after |
+| | before [frames](../crates/dialect/src/aggregate/framed.rs) were done a partition at a time | after |
 | --- | --- | --- |
 | mean of the last 60 rows | 2.1 | 0.8 |
 | greatest of the last minute (`RANGE`) | 5.0 | 0.4 |
@@ -81,7 +81,7 @@ time, so the idle nodes' CPU is in them.
 
 Holding that against its original found a wrong answer, in the original. DataFusion takes a `RANGE` frame that ends before its row to
 need no later rows, but the frame of a null has all the nulls. It gave those that had come by the end of the batch. Such rows now
-get a [second frame](../crates/query/src/dialect/rewrite/windows.rs).
+get a [second frame](../crates/dialect/src/rewrite/windows.rs).
 
 **A plain scan of rows that summaries cannot answer still costs three to four times DuckDB's.** Its profile is flat. DuckDB keeps
 six bytes a row in each order where we keep under one, and we pay to decode them.

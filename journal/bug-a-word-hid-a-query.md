@@ -5,7 +5,7 @@ a name also hid it in `system.query_totals`.
 
 **The cause.** The coarse rule for statements that do not parse, where anything may be the password, was applied to every query.
 
-**The fix.** It now applies only to a query that has failed with a syntax error, and read nothing. Of any other, [only what may be a secret](../crates/query/src/session/sql/secrets.rs) is left out: the rest of a comment
+**The fix.** It now applies only to a query that has failed with a syntax error, and read nothing. Of any other, [only what may be a secret](../crates/sql/src/statement/secrets.rs) is left out: the rest of a comment
 or a string that has such a word, the string that the word is compared with, and the strings after `CREATE USER` or `ALTER USER`, which psql's users build with `format`.
 
 **The tests.** `test_no_word_hides_a_query_from_the_admins` and `a_query_loses_only_what_may_be_a_secret`.

@@ -8,7 +8,7 @@ A table that has been restored under another name is not dropped. The later stat
 Both also judged the user's rights by that old snapshot.
 
 **The fix.** Every write now finds its table and its user in a snapshot that was taken after its statement arrived. An upload always
-takes a fresh one. A [batch](../crates/query/src/session/write/batch.rs) of several statements takes another before it is saved, and is
+takes a fresh one. A [batch](../crates/session/src/write/batch.rs) of several statements takes another before it is saved, and is
 refused whole if the name now means another table or the user has lost the right. A long `COPY` checks the user too, whenever it
 renews its snapshot.
 

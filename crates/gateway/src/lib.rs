@@ -16,16 +16,15 @@ mod unsent;
 use std::sync::Arc;
 use std::time::Duration;
 
+use supervised::supervise;
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_auth::{Limits, Listener, Tls};
 use trefoil_model::{Client, Error, ErrorKind, Result};
-use trefoil_query::session::{BATCH_BYTES, Budget};
-use trefoil_query::{Engine, Session};
+use trefoil_query::Engine;
 use trefoil_resources::Share;
-
-use supervised::supervise;
+use trefoil_session::{BATCH_BYTES, Budget, Session};
 
 use crate::login::Logins;
 

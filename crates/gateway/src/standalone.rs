@@ -8,8 +8,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::Session;
-use trefoil_query::session::{Budget, Outcome, Statement};
+use trefoil_session::{Budget, Outcome, Session};
+use trefoil_sql::statement::Statement;
 
 use crate::postgres::{parameter, types};
 use crate::{supervise, unsent};

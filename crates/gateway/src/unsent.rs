@@ -11,8 +11,8 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::StreamExt;
 use trefoil_cluster::Answer;
+use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::expanded_bytes;
 use trefoil_resources::{Budget, is_exhausted, is_short};
 
 /// The part of the budget that waiting pieces may take even when memory is short.

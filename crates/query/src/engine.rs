@@ -22,29 +22,30 @@ use trefoil_cluster::{
     QueryReport, QueryService, STACK_BYTES, Settings, Snapshot, WorkerUsage, recency,
 };
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_plan::joins::Rewrites;
+use trefoil_plan::logical::Planner;
+use trefoil_plan::statement::Wanted;
 use trefoil_resources::Share;
 use trefoil_router::{Class, Form};
+use trefoil_scan::bulk::{self, Bulk};
+use trefoil_scan::leaf::{Buckets, Dispatcher, Scanner};
+use trefoil_scan::memory::QueryMemory;
+use trefoil_scan::states::States;
+use trefoil_sql::failure::contain;
+use trefoil_sql::{Query, Shape};
 use trefoil_store::Cache;
 
 use crate::admission::Admission;
-use crate::bulk::{self, Bulk};
 use crate::execution::Execution;
-use crate::failure::contain;
 use crate::host::Statement;
-use crate::leaf::{Buckets, Dispatcher, Scanner};
-use crate::memory::QueryMemory;
 use crate::monitor::Monitor;
-use crate::plan::joins::Rewrites;
-use crate::plan::logical::Planner;
-use crate::plan::statement::Wanted;
-use crate::plan::states::States;
 use crate::stages::Relay;
-use crate::system::{Queries, Running, System};
+use crate::system::{Queries, System};
 use crate::template::{
-    Arguments, Declaration, Declined, Key, PlanCache, Rehearsal, Run, Shape, Slot, Template,
+    Arguments, Declaration, Declined, Key, PlanCache, Rehearsal, Run, Slot, Template,
 };
 use crate::worker::{self, Job, Order, Pool, Report, Task};
-use crate::{Query, WorkerCommand};
+use crate::{Running, WorkerCommand};
 
 /// A query with more than this in its parameters is not bound to a template in the node.
 const MAX_BOUND_BYTES: usize = 256 << 10;
@@ -84,7 +85,8 @@ impl Engine {
         Share::Queries.count(&memory, |memory| memory.reserved() as u64);
         let disk = DiskManagerMode::Directories(vec![options.spill_dir.clone()]);
         let disk = DiskManagerBuilder::default().with_mode(disk);
-        let states = Arc::new(States::new(memory.clone(), disk, options.threads)?);
+        let states =
+            Arc::new(States::new(memory.clone(), disk, options.threads, trefoil_plan::configure)?);
         let bulk = Arc::new(Bulk::new(states.threads));
         // Threads inherit their priority, so both sets are started from here.
         let [_, analysts] = [Class::Panel, Class::Analyst].map(|class| bulk.handle(class).clone());
@@ -117,6 +119,11 @@ impl Engine {
     /// The cluster that it runs on.
     pub fn cluster(&self) -> &Arc<dyn Cluster> {
         &self.cluster
+    }
+
+    /// The record of the queries that it runs.
+    pub fn queries(&self) -> &Arc<Queries> {
+        &self.system.queries
     }
 
     /// This node's way to the audit log.
@@ -194,7 +201,7 @@ impl Engine {
     }
 
     /// The same, for a query that is listed already.
-    pub(crate) async fn run_as(
+    pub async fn run_as(
         self: &Arc<Self>,
         running: Arc<Running>,
         query: &Query,
@@ -234,8 +241,8 @@ impl Engine {
         running.unless_cancelled(answer).await.inspect_err(|error| running.finish(Some(error)))
     }
 
-    /// Says which rows of its first table a query gives. See [`deletion::of`](crate::plan::deletion::of).
-    pub(crate) async fn plan_deletion(
+    /// Says which rows of its first table a query gives. See [`deletion::of`](trefoil_plan::deletion::of).
+    pub async fn plan_deletion(
         self: &Arc<Self>,
         running: Arc<Running>,
         query: &Query,

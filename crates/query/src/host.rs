@@ -12,13 +12,13 @@ use futures::future::BoxFuture;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Phase, Settings, Snapshot};
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp};
+use trefoil_plan::system::SystemTables;
 use trefoil_router::{Class, Kind};
+use trefoil_scan::leaf::Route;
 
-use crate::Engine;
 use crate::admission::Pass;
-use crate::leaf::Route;
 use crate::stages::Staging;
-use crate::system::{Running, SystemTables};
+use crate::{Engine, Running};
 
 pub(crate) trait Host: SystemTables {
     /// Routes a scan, of whose rows the replicas are to make a `grouping` if there is one. One that

@@ -1,35 +1,20 @@
-//! SQL on DataFusion.
+//! A node's query engine: admits queries, and runs them from cached plans or in worker processes.
 //!
-//! A client's statements go to a [`Session`]. It answers settings itself, hands definitions and
-//! writes to the [`Cluster`](trefoil_cluster::Cluster), and hands queries to the node's one [`Engine`].
+//! Sessions hand their queries to the node's one [`Engine`]. It also keeps the record of them that
+//! operators see, and computes the `system` tables.
 
 mod admission;
-mod bounded;
-mod bulk;
-pub mod dialect;
 mod engine;
 mod execution;
-mod explain;
-mod failure;
 mod host;
-mod leaf;
-mod memory;
-mod meter;
 mod monitor;
-mod operators;
-mod pg_catalog;
-mod plan;
-mod query;
-mod scheduler;
 mod sent;
-pub mod session;
 mod stages;
 mod system;
 mod template;
 mod worker;
 
 pub use engine::{Engine, PreparedQuery};
-pub use monitor::Overview;
-pub use query::Query;
-pub use session::Session;
+pub use monitor::{Overview, is_refusal};
+pub use system::{Queries, Running};
 pub use worker::{WorkerCommand, run_worker};

@@ -22,11 +22,10 @@ use datafusion::execution::SpillFile;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
+use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_exact::Digest;
 use trefoil_model::{ErrorKind, Result};
-
-use crate::bounded::expanded_bytes;
-use crate::failure::{from_arrow, from_datafusion};
+use trefoil_sql::failure::{from_arrow, from_datafusion};
 
 /// An answer of up to this size is kept as it is, so that a panel pays for no hashes.
 const UNHASHED_BYTES: usize = 256 << 10;
@@ -334,9 +333,9 @@ mod tests {
     use arrow::datatypes::Int32Type;
     use datafusion::execution::runtime_env::RuntimeEnvBuilder;
     use rand::prelude::*;
+    use trefoil_scan::memory::QueryMemory;
 
     use super::*;
-    use crate::memory::QueryMemory;
 
     fn with_memory(bytes: usize) -> Sent {
         let pool = Arc::new(QueryMemory::new(bytes));

@@ -17,7 +17,7 @@ use arrow::ipc::{CompressionType, Message};
 use arrow_flight::FlightData;
 use flatbuffers::VerifierOptions;
 use trefoil_model::{Error, ErrorKind, Result, decode_untrusted};
-use trefoil_query::session::off_the_reactor;
+use trefoil_sql::off_the_reactor;
 
 use super::meter::Arrival;
 use crate::{MAX_MESSAGE_BYTES, message_too_large};
@@ -91,7 +91,7 @@ impl Decoder {
             let schema = message.header_as_schema().ok_or_else(|| malformed("it has no schema"))?;
             let schema = Arc::new(fb_to_schema(schema));
             if let Some(field) = schema.fields().iter().find(|it| !is_supported(it.data_type())) {
-                let name = trefoil_query::session::literal::excerpt(field.name().as_bytes());
+                let name = trefoil_sql::literal::excerpt(field.name().as_bytes());
                 let message = format!("column \"{name}\" is of a type that SQL lacks");
                 return Err(ErrorKind::Unsupported.error(message));
             }

@@ -13,7 +13,7 @@ use arrow_flight::sql::{
     XdbcDataType,
 };
 use trefoil_model::{ColumnType, ErrorKind, Result, Table};
-use trefoil_query::Session;
+use trefoil_session::Session;
 
 use super::results::portable_field;
 

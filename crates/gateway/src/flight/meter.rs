@@ -22,7 +22,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::Request;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::{Budget, Reservation};
+use trefoil_session::{Budget, Reservation};
 
 use super::status;
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, MESSAGE_STALL, message_too_large, unsent};

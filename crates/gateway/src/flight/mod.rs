@@ -29,9 +29,8 @@ use tonic::transport::Server;
 use tonic::{Code, Request, Status};
 use tower::ServiceExt;
 use trefoil_model::{Error, ErrorKind, Protocol, Result};
-use trefoil_query::Session;
-use trefoil_query::session::Budget;
-use trefoil_query::session::literal;
+use trefoil_session::{Budget, Session};
+use trefoil_sql::literal;
 
 use crate::{MAX_MESSAGE_BYTES, Shared, accept, stopped, supervise};
 

@@ -21,7 +21,7 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::Session;
+use trefoil_session::Session;
 
 use super::meter::{Arrival, Inflow};
 use super::statement::Handle;

@@ -16,10 +16,11 @@ use futures::{Stream, TryStreamExt, stream};
 use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 use trefoil_cluster::Answer;
+use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::Session;
-use trefoil_query::session::{Budget, Reservation, Statement, expanded_bytes, number_placeholders};
 use trefoil_resources::Share;
+use trefoil_session::{Budget, Reservation, Session};
+use trefoil_sql::statement::{Statement, number_placeholders};
 
 use super::ipc::{Decoded, Decoder};
 use super::meter::Arrival;

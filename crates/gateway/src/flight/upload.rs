@@ -4,8 +4,7 @@ use std::pin::pin;
 
 use futures::{Stream, TryStreamExt};
 use trefoil_model::Result;
-use trefoil_query::Session;
-use trefoil_query::session::Ingest;
+use trefoil_session::{Ingest, Session};
 
 use super::ipc::{Decoded, Decoder};
 use super::meter::Arrival;

@@ -8,7 +8,8 @@ use axum::http::request::Parts;
 use flate2::read::MultiGzDecoder;
 use futures::TryStreamExt;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::{Reservation, off_the_reactor};
+use trefoil_session::Reservation;
+use trefoil_sql::off_the_reactor;
 
 use crate::accept::{Descriptor, is_closed};
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_silent};

@@ -14,7 +14,7 @@ use pgwire::api::Type;
 use serde_json::json;
 use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::session::{Delimited, Quoting};
+use trefoil_sql::statement::{Delimited, Quoting};
 
 use crate::postgres::encode::Column;
 use crate::postgres::results::delimited_field;

@@ -17,8 +17,8 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use trefoil_model::{Client, ErrorKind, Result};
-use trefoil_query::Session;
-use trefoil_query::session::literal;
+use trefoil_session::Session;
+use trefoil_sql::literal;
 
 use super::results::{self, Format};
 use super::{Failure, body};

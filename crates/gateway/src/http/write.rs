@@ -10,7 +10,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::StatusCode;
 use serde::Deserialize;
 use trefoil_model::{Client, Error, ErrorKind};
-use trefoil_query::session::Precision;
+use trefoil_session::Precision;
 
 use super::{Failure, body};
 use crate::{Shared, supervise};

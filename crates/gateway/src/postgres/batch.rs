@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use trefoil_model::{Error, Result};
-use trefoil_query::session::Statement;
+use trefoil_sql::statement::Statement;
 
 use super::cancel::Registration;
 use super::connection::Connection;

@@ -14,8 +14,8 @@ use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::Session;
-use trefoil_query::session::{CopyIn, Named, Outcome, Statement, TransactionStatus};
+use trefoil_session::{CopyIn, Outcome, Session, TransactionStatus};
+use trefoil_sql::statement::{Named, Statement};
 
 use super::batch::Pipeline;
 use super::cancel::Registration;

@@ -17,9 +17,9 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::literal::POSTGRES_EPOCH;
 use trefoil_scalar::number::write_float;
 use trefoil_scalar::{Interval, Numeric, Zone, time};
+use trefoil_sql::literal::POSTGRES_EPOCH;
 
 use super::outbox::with_length;
 use super::{numeric, types};

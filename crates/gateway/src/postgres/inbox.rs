@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::AsyncReadExt;
 use trefoil_auth::ReadHalf;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::session::Reservation;
+use trefoil_session::Reservation;
 
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_silent};
 

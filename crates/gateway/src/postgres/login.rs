@@ -7,7 +7,7 @@ use tokio::io::AsyncReadExt;
 use trefoil_auth::scram::{self, Exchange};
 use trefoil_auth::{ReadHalf, Slot};
 use trefoil_model::{Client, ErrorKind, Protocol, Result};
-use trefoil_query::session::literal;
+use trefoil_sql::literal;
 
 use super::inbox::{hung_up, protocol};
 use super::outbox::Outbox;

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use pgwire::api::Type;
 use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::{Arguments, Direction, Named, Statement};
+use trefoil_sql::statement::{Arguments, Direction, Named, Statement};
 
 use super::connection::Connection;
 use super::portal::{Prepared, Stage};

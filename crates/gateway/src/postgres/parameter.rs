@@ -7,8 +7,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::literal::{self, POSTGRES_EPOCH, fixed};
 use trefoil_scalar::{Interval, Numeric, TimeStyle, text, to_array};
+use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed};
 
 use super::encode::DAY;
 use super::request::Reader;

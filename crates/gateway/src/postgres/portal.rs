@@ -11,10 +11,11 @@ use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_query::Session;
-use trefoil_query::session::{Declaration, Signature, Statement, off_the_reactor};
 use trefoil_resources::Budget;
 use trefoil_scalar::TimeStyle;
+use trefoil_session::{Session, Signature};
+use trefoil_sql::off_the_reactor;
+use trefoil_sql::statement::{Declaration, Statement};
 
 use super::inbox::protocol;
 use super::request::{Bind, Formats};

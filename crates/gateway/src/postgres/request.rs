@@ -1,7 +1,7 @@
 //! Decodes the body of a client's message.
 
 use trefoil_model::{Error, Result};
-use trefoil_query::session::literal;
+use trefoil_sql::literal;
 
 use super::inbox::protocol;
 

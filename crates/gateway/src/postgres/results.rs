@@ -11,7 +11,7 @@ use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_query::session::{CopyFormat, Delimited};
+use trefoil_sql::statement::{CopyFormat, Delimited};
 
 use super::encode::Column;
 use super::outbox::Outbox;

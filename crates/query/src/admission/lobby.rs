@@ -8,11 +8,11 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use trefoil_model::Result;
 use trefoil_router::{Budget, Class, Gate, Ticket, Verdict};
+use trefoil_scan::leaf::Dispatcher;
 
 use super::dashboards::Dashboards;
 use super::refusal;
-use crate::leaf::Dispatcher;
-use crate::system::Running;
+use crate::Running;
 
 const TICK: Duration = Duration::from_millis(5);
 /// Timers are good to a millisecond. A tick that is later than this had to wait for a thread.

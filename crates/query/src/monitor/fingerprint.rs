@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use crate::session::{Lexer, Token};
+use trefoil_sql::lexer::{Lexer, Token};
 
 /// Queries that agree for this long are of one kind.
 const MAX_BYTES: usize = 768;

@@ -26,14 +26,15 @@ use trefoil_model::{ErrorKind, NodeId, Result};
 pub(crate) use self::memory::MemoryRow;
 pub use self::overview::Overview;
 pub(crate) use self::slow::SlowQuery;
-pub(crate) use self::totals::{Ending, Outcome, TotalsRow, is_refusal};
+pub use self::totals::is_refusal;
+pub(crate) use self::totals::{Ending, Outcome, TotalsRow};
 use crate::Engine;
 
 /// How many nodes are being asked at any moment.
 const ASKED_AT_ONCE: usize = 128;
 
 /// What a node remembers for its operators.
-pub(crate) struct Monitor {
+pub struct Monitor {
     totals: totals::Totals,
     slow: slow::SlowLog,
     status: status::LatestStatus,

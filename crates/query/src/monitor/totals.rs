@@ -35,7 +35,7 @@ const KEPT: [(usize, Measure); 3] = [
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Outcome {
+pub enum Outcome {
     Finished,
     /// The cluster could not take it: it was overloaded, short of memory, or without a majority or a replica.
     Refused,
@@ -45,7 +45,8 @@ pub(crate) enum Outcome {
     Cancelled,
 }
 
-pub(crate) fn is_refusal(error: &Error) -> bool {
+/// Whether an error means that the cluster could not take a query, and not that the query is wrong.
+pub fn is_refusal(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Overloaded | ErrorKind::Unavailable | ErrorKind::OutOfMemory)
 }
 
@@ -64,7 +65,7 @@ impl Outcome {
 }
 
 /// What is known of a query when it ends.
-pub(crate) struct Ending<'a> {
+pub struct Ending<'a> {
     pub sql: &'a str,
     /// What may be shown of a text such as this.
     pub censor: fn(&str) -> Cow<'_, str>,
@@ -258,7 +259,7 @@ mod tests {
         let start = Instant::now();
         let phases = Stopwatch::start(start).read(start + Duration::from_millis(millis));
         let (client, class, replica_cpu, blocks, rows) = Default::default();
-        let censor = crate::session::redact;
+        let censor = trefoil_sql::statement::redact;
         let ending =
             Ending { sql, censor, client, class, outcome, phases, replica_cpu, blocks, rows };
         totals.add_at(minute * MINUTE_MICROS, &ending, false);

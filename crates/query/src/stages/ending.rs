@@ -160,9 +160,9 @@ mod tests {
     use futures::TryStreamExt;
     use tonic::service::Routes;
     use trefoil_model::NodeId;
+    use trefoil_sql::failure::from_datafusion;
 
     use super::*;
-    use crate::failure::from_datafusion;
     use crate::stages::channel::{ToNode, url_of};
     use crate::stages::relay;
 

@@ -33,15 +33,15 @@ use tonic::codegen::http::{HeaderMap, HeaderValue};
 use tonic::service::Routes;
 use tonic::transport::Channel;
 use trefoil_model::{Error, NodeId};
+use trefoil_scan::leaf::{CancellationId, LeafCodec, LeafExec, Replicas};
+use trefoil_scan::relay::RelayCodec;
+use trefoil_scan::states::States;
+use trefoil_sql::failure::from_datafusion;
 use url::Url;
 
 use self::channel::{Channels, url_of};
 use self::ending::Vouched;
 pub(crate) use self::relay::Relay;
-use crate::failure::from_datafusion;
-use crate::leaf::{CancellationId, LeafCodec, LeafExec, Replicas};
-use crate::plan::relay::RelayCodec;
-use crate::plan::states::{self, States};
 use crate::worker::Connections;
 
 const ZONE_HEADER: &str = "trefoil-time-zone";
@@ -109,7 +109,7 @@ impl Participant {
                 let zone = query.headers.get(ZONE_HEADER).and_then(|zone| zone.to_str().ok());
                 let zone =
                     zone.ok_or_else(|| internal_datafusion_err!("a stage has no time zone"))?;
-                Ok(states::configure(query.builder, zone, threads)
+                Ok(trefoil_plan::configure(query.builder, zone, threads)
                     .with_distributed_channel_resolver(channels)
                     .with_distributed_user_codec(LeafCodec(replicas))
                     .with_distributed_user_codec(RelayCodec)

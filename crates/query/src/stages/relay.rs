@@ -26,8 +26,8 @@ use tonic::transport::{Channel, Endpoint, Server};
 use tower::ServiceExt;
 use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, NodeId, Result};
+use trefoil_scan::leaf::{CancellationId, Dispatcher};
 
-use crate::leaf::{CancellationId, Dispatcher};
 use crate::worker::{Connections, Pool};
 
 const ADDRESS_HEADER: &str = "trefoil-stage";

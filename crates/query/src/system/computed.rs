@@ -14,8 +14,7 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use trefoil_model::Result;
-
-use crate::failure::into_datafusion;
+use trefoil_sql::failure::into_datafusion;
 
 /// Turns rows into columns. The same code, given no rows, gives the table's schema.
 pub(super) struct Columns<'a, Row> {

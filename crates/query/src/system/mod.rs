@@ -22,26 +22,12 @@ use trefoil_cluster::{
     Cluster, MonitorRequest, Selection, Settings, Snapshot, find_problems, require,
 };
 use trefoil_model::{Client, ErrorKind, Result, Role, Stamp, UserId};
+use trefoil_plan::system::SystemTables;
 
 use self::computed::{computed, guarded};
-pub(crate) use self::queries::{Queries, Running};
+pub use self::queries::Queries;
+pub use self::queries::Running;
 use crate::monitor::rows_of_all;
-
-/// The names of the tables, for `pg_catalog` to list.
-pub(crate) const TABLES: &[&str] = &[
-    "audit",
-    "clocks",
-    "memory",
-    "nodes",
-    "problems",
-    "queries",
-    "query_totals",
-    "replicas",
-    "slow_queries",
-    "tables",
-    "trash",
-    "users",
-];
 
 pub(crate) struct System {
     pub cluster: Arc<dyn Cluster>,
@@ -79,19 +65,6 @@ impl System {
         let (is_admin, viewer) = (self.admins_only(), self.viewer.clone());
         move || viewer.as_ref().filter(|_| is_admin().is_err()).map(|it| it.user_id)
     }
-}
-
-/// The tables that only a node can compute. A worker asks its node for them.
-pub(crate) trait SystemTables: Send + Sync {
-    /// The table `system.name`.
-    fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>>;
-
-    /// The table `trefoil_verify(arguments)`.
-    fn verify(
-        &self,
-        arguments: &[Expr],
-        snapshot: Option<&Snapshot>,
-    ) -> Result<Arc<dyn TableProvider>>;
 }
 
 impl SystemTables for System {

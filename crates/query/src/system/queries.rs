@@ -12,15 +12,15 @@ use trefoil_cluster::{Answer, Cluster, Phase, PhaseTimes, QueriesRequest, QueryR
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Stamp, Table, UserId};
 use trefoil_resources::metrics;
 use trefoil_router::Class;
+use trefoil_scan::leaf::{Route, Tally};
+use trefoil_sql::statement::{beginning, discreet, redact, without_secrets};
 use trefoil_store::Reads;
 
 use super::cancel::Canceller;
 use super::computed::Columns;
 use super::monitoring::millis;
 use crate::Engine;
-use crate::leaf::{Route, Tally};
 use crate::monitor::{Ending, Monitor, Outcome};
-use crate::session::{beginning, discreet, redact, without_secrets};
 
 const MAX_RECENT: usize = 1000;
 const MAX_SQL_BYTES: usize = 4096;
@@ -51,10 +51,11 @@ struct Progress {
     end: Option<(Outcome, PhaseTimes, Option<Error>)>,
 }
 
-pub(crate) struct Queries {
+/// A node's running queries, and its latest finished ones.
+pub struct Queries {
     node: NodeId,
     records: Mutex<Records>,
-    pub monitor: Monitor,
+    pub(crate) monitor: Monitor,
 }
 
 #[derive(Default)]
@@ -65,7 +66,7 @@ struct Records {
 }
 
 /// A query's place among the running ones. Dropped before it has an outcome, it was cancelled.
-pub(crate) struct Running {
+pub struct Running {
     queries: Arc<Queries>,
     record: Arc<Record>,
     /// Whether it is one step of a statement, whose end is not that of the record.
@@ -73,10 +74,11 @@ pub(crate) struct Running {
 }
 
 impl Queries {
-    pub fn new(node: NodeId, monitor: Monitor) -> Self {
+    pub(crate) fn new(node: NodeId, monitor: Monitor) -> Self {
         Self { node, records: Mutex::default(), monitor }
     }
 
+    /// Lists a query as running.
     pub fn begin(self: &Arc<Self>, sql: &Arc<str>, client: &Option<Arc<Client>>) -> Running {
         let is_short = sql.len() <= MAX_SQL_BYTES;
         let sql = if is_short { sql.clone() } else { beginning(sql, MAX_SQL_BYTES).into() };
@@ -121,7 +123,7 @@ impl Queries {
         self.records.lock().running.len()
     }
 
-    pub fn answer(&self, request: &QueriesRequest) -> Vec<QueryReport> {
+    pub(crate) fn answer(&self, request: &QueriesRequest) -> Vec<QueryReport> {
         match *request {
             QueriesRequest::Running(only) => self.reports(|records| {
                 let running = records.running.values().filter(|record| record.is_of(only));
@@ -213,20 +215,24 @@ impl Running {
         self.enter(Phase::Admission);
     }
 
+    /// Notes its snapshot, and the scans whose work is to be counted as its own.
     pub fn note_plan(&self, snapshot: Option<Stamp>, routes: &[Arc<Route>]) {
         let mut progress = self.record.progress.lock();
         progress.snapshot = snapshot;
         progress.scans.extend(routes.iter().map(|r| (r.entry.table.clone(), r.tally.clone())));
     }
 
+    /// Notes that its plan came from a template.
     pub fn note_cached(&self) {
         self.record.progress.lock().cached = true;
     }
 
+    /// Counts rows that are on their way to the client.
     pub fn note_rows(&self, rows: usize) {
         self.record.progress.lock().rows += rows as u64;
     }
 
+    /// Records how it ended.
     pub fn finish(&self, error: Option<&Error>) {
         if !self.is_part {
             self.queries.end(&self.record, error.map_or(Outcome::Finished, Outcome::of), error);
@@ -306,7 +312,7 @@ impl Record {
 
 impl Engine {
     /// Stops a query, whichever node is running it.
-    pub(crate) async fn cancel_query(&self, id: u64) -> Result<()> {
+    pub async fn cancel_query(&self, id: u64) -> Result<()> {
         let (cluster, request) = (self.cluster(), QueriesRequest::Cancel(id));
         let node = NodeId((id / IDS_PER_NODE).try_into().unwrap_or_default());
         let is_known = cluster.catalog().nodes.contains_key(&node);

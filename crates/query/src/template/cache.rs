@@ -7,8 +7,9 @@ use datafusion::common::ScalarValue;
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{Conventions, Table};
 use trefoil_resources::{Cache, Share};
+use trefoil_sql::Shape;
 
-use super::{Rehearsal, Shape, Template};
+use super::{Rehearsal, Template};
 use crate::PreparedQuery;
 
 /// About what an entry takes beside its text and its plan.

@@ -15,15 +15,15 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use trefoil_dialect::bounded;
+use trefoil_dialect::fill::{Filler, note_placeholders};
 use trefoil_model::{Table, TagTest};
+use trefoil_plan::buckets::EndBuckets;
+use trefoil_plan::table::UserTable;
+use trefoil_scan::leaf::tag_tests;
+use trefoil_scan::states::ZoneStates;
 
 use super::steps::Steps;
-use crate::bounded;
-use crate::leaf::tag_tests;
-use crate::plan::buckets::EndBuckets;
-use crate::plan::fill::{Filler, note_placeholders};
-use crate::plan::states::ZoneStates;
-use crate::plan::table::UserTable;
 
 const MAX_NODES: usize = 64;
 /// A short query can be folded into a constant of any length.

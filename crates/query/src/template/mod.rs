@@ -13,13 +13,12 @@
 //! Building a template means planning a client's text, which a node must not risk. So a worker
 //! *rehearses* it, and answers the first query from it. If building it was quick, the node does the
 //! very same thing when the next one comes. What the node runs is judged by its real values and
-//! rows, and must be [bounded](crate::bounded).
+//! rows, and must be [bounded](trefoil_dialect::bounded).
 
 mod cache;
 mod fragment;
 mod reader;
 mod run;
-mod shape;
 mod small_tables;
 mod steps;
 
@@ -35,20 +34,20 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, lit
 use fragment::Fragment;
 pub(crate) use run::{Arguments, Declined, Run, RunCaches};
 use serde::{Deserialize, Serialize};
-pub(crate) use shape::Shape;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::Snapshot;
+use trefoil_dialect::fill::placeholder;
+use trefoil_dialect::parameters;
 use trefoil_model::Table;
-
-use crate::meter;
-use crate::plan::fill::placeholder;
-use crate::plan::inputs::{self, Input, Purpose};
-use crate::plan::joins::{self, Rewrites, Sizes};
-use crate::plan::logical::Planner;
-use crate::plan::statement::{self, Wanted};
-use crate::plan::table::{UserTable, scans_of};
-use crate::plan::{parameters, subqueries};
-use crate::session::parse_query;
+use trefoil_plan::inputs::{self, Input, Purpose};
+use trefoil_plan::joins::{self, Rewrites, Sizes};
+use trefoil_plan::logical::Planner;
+use trefoil_plan::statement::{self, Wanted};
+use trefoil_plan::subqueries;
+use trefoil_plan::table::{UserTable, scans_of};
+use trefoil_scan::meter;
+use trefoil_sql::Shape;
+use trefoil_sql::statement::parse_query;
 
 /// A node repeats no rehearsal that took more processor time than this.
 const MAX_REHEARSAL: Duration = Duration::from_millis(50);

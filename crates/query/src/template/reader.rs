@@ -11,20 +11,20 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::future::try_join_all;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::Answer;
+use trefoil_dialect::bounded;
+use trefoil_dialect::fill::{Filler, has_placeholder};
 use trefoil_model::{Filter, Grouping, Result, TimeRange};
+use trefoil_plan::buckets::EndBuckets;
+use trefoil_plan::table::UserTable;
+use trefoil_plan::{inputs, native};
 use trefoil_router::Kind;
+use trefoil_scan::leaf::{FEW_GROUPS, Groups, Route};
 
 use super::Arguments;
 use super::fragment::Compiled;
 use super::small_tables::SmallTables;
 use super::steps::Leaf;
-use crate::bounded;
 use crate::execution::{Execution, needs_worker};
-use crate::leaf::{FEW_GROUPS, Groups, Route};
-use crate::plan::buckets::EndBuckets;
-use crate::plan::fill::{Filler, has_placeholder};
-use crate::plan::table::UserTable;
-use crate::plan::{inputs, native};
 
 /// A fragment's scans, for one run.
 pub(super) struct Scans {

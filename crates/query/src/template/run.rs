@@ -11,25 +11,26 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use trefoil_cluster::{Answer, Settings, Snapshot};
+use trefoil_dialect::fill::Filler;
+use trefoil_dialect::typing::blanks;
+use trefoil_dialect::{bounded, parameters};
 use trefoil_model::{Error, ErrorKind, PartitionId, Stamp};
+use trefoil_plan::bind::names;
+use trefoil_plan::inputs::{self, Purpose};
+use trefoil_plan::joins::{Rewrites, Sizes};
+use trefoil_plan::{filter, low_memory, subqueries};
 use trefoil_resources::{Cache, Share};
 use trefoil_scalar::{TimeStyle, Zone};
+use trefoil_scan::leaf::FEW_GROUPS;
+use trefoil_sql::Shape;
+use trefoil_sql::failure::from_datafusion;
 
 use super::cache::ENTRY_BYTES;
 use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
 use super::small_tables::SmallTables;
-use super::{Draft, Shape, Template, are_current, entry_of};
-use crate::bounded;
-use crate::dialect::typing::blanks;
+use super::{Draft, Template, are_current, entry_of};
 use crate::execution::{Execution, needs_worker};
-use crate::failure::from_datafusion;
-use crate::leaf::FEW_GROUPS;
-use crate::plan::bind::names;
-use crate::plan::fill::Filler;
-use crate::plan::inputs::{self, Purpose};
-use crate::plan::joins::{Rewrites, Sizes};
-use crate::plan::{filter, low_memory, parameters, subqueries};
 
 /// Why a template gives no answer.
 pub(crate) enum Declined {

@@ -11,15 +11,16 @@ use datafusion::logical_expr::TableScan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::{FilterExec, batch_filter};
 use futures::TryStreamExt;
+use trefoil_dialect::bounded::Footprint;
 use trefoil_model::{Filter, PartitionId, Result, Stamp};
+use trefoil_plan::inputs;
+use trefoil_plan::table::UserTable;
 use trefoil_resources::{Cache, Share};
+use trefoil_scan::footprint;
+use trefoil_scan::leaf::{LeafExec, Route, Source};
+use trefoil_sql::failure::{from_arrow, from_datafusion};
 
-use crate::bounded::{self, Footprint};
 use crate::execution::{Execution, needs_worker};
-use crate::failure::{from_arrow, from_datafusion};
-use crate::leaf::{LeafExec, Route, Source};
-use crate::plan::inputs;
-use crate::plan::table::UserTable;
 
 /// A table that has been written to within so many microseconds is likely to be again.
 const QUIET: i64 = 5_000_000;
@@ -54,7 +55,7 @@ impl Scanned {
         let table = UserTable::of(scan).filter(|_| scan.fetch.is_none())?;
         let (columns, fragment) =
             table.filtered(scan.projection.as_ref(), &scan.filters, |_, rows| rows).ok()?;
-        let footprint = bounded::operators(&fragment)?;
+        let footprint = footprint::of(&fragment)?;
         Some(Self { place: table.place, columns, fragment, footprint })
     }
 

@@ -9,10 +9,9 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
+use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{ErrorKind, Result};
-
-use crate::bounded::expanded_bytes;
-use crate::failure::{from_arrow, from_datafusion};
+use trefoil_sql::failure::{from_arrow, from_datafusion};
 
 /// An answer goes to the node in pieces of about this size.
 const PIECE_BYTES: usize = 1 << 20;

@@ -19,15 +19,15 @@ use tokio::sync::mpsc;
 use trefoil_catalog::Catalog;
 use trefoil_cluster::STACK_BYTES;
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
+use trefoil_scan::bulk::{self, Bulk};
+use trefoil_scan::memory::QueryMemory;
+use trefoil_scan::states::States;
 use trefoil_wire::Service;
 
 use super::messages::{Order, Report, SETUP_VARIABLE, Setup, decode, encode};
 use super::remote::{Remote, Uplink};
 use super::watchdog::memory_limit;
 use super::{planning, sockets};
-use crate::bulk::{self, Bulk};
-use crate::memory::QueryMemory;
-use crate::plan::states::States;
 
 /// How long a statement's tasks have to end after it has, if the worker is to be used again.
 pub(super) const SETTLING: Duration = Duration::from_millis(100);
@@ -83,6 +83,7 @@ fn serve() -> Result<std::convert::Infallible> {
             memory.clone(),
             DiskManagerBuilder::default(),
             setup.threads,
+            trefoil_plan::configure,
         )?),
         bulk: Arc::new(Bulk::new(setup.threads)),
         catalog: Mutex::default(),
@@ -147,8 +148,14 @@ async fn carry_out(
     match order {
         Order::Parse(texts) => texts.iter().try_for_each(|it| planning::parse(it).map(drop)),
         Order::Query(query, settings, task) => {
-            planning::answer(Arc::new(node), crate::Query::new(&query), *settings, task, &reports)
-                .await
+            planning::answer(
+                Arc::new(node),
+                trefoil_sql::Query::new(&query),
+                *settings,
+                task,
+                &reports,
+            )
+            .await
         }
         Order::Stages(id) => {
             node.join(id)?.until_closed().await;

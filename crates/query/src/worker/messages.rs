@@ -8,10 +8,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_cluster::Settings;
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TableId};
+use trefoil_plan::joins::Rewrites;
 use trefoil_router::Kind;
+use trefoil_scan::leaf::{CancellationId, Scan, TallyId, Target};
 
-use crate::leaf::{CancellationId, Scan, TallyId, Target};
-use crate::plan::joins::Rewrites;
 use crate::template::Rehearsal;
 
 /// The variable of a worker's environment that holds its [`Setup`], as JSON.
@@ -63,7 +63,7 @@ pub(crate) enum Report {
     Planned {
         columns: Bytes,
     },
-    /// See [`deletion::of`](crate::plan::deletion::of).
+    /// See [`deletion::of`](trefoil_plan::deletion::of).
     Deletion(trefoil_model::Deletion, bool),
     Batch(Bytes),
     End(Result<()>),
@@ -82,7 +82,7 @@ pub(super) enum Call {
     About(u64, Question),
 }
 
-/// See [`Host`](crate::host::Host) and [`Replicas`](crate::leaf::Replicas).
+/// See [`Host`](crate::host::Host) and [`Replicas`](trefoil_scan::leaf::Replicas).
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     Snapshot(Freshness),

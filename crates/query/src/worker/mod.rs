@@ -4,7 +4,7 @@
 //! inside libraries that cannot be interrupted. Nothing in a process can be protected from that, so a
 //! node does none of it. It starts copies of its own program as *workers*, and gives each one
 //! statement at a time. To cancel a statement is to kill its worker, which frees everything at once
-//! and touches no other statement. Only what is known to be [bounded](crate::bounded) runs in the node.
+//! and touches no other statement. Only what is known to be [bounded](trefoil_dialect::bounded) runs in the node.
 //!
 //! A worker has no data, no state worth keeping and no network. It asks its node for snapshots,
 //! routes and rows, over socket pairs.

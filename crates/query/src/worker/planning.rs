@@ -10,22 +10,23 @@ use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use trefoil_cluster::{Answer, Settings, Snapshot};
+use trefoil_dialect::parameters;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_pgcatalog::Database;
+use trefoil_plan::joins::Rewrites;
+use trefoil_plan::logical::{Needs, Planner};
+use trefoil_plan::statement::{self, Admitted};
+use trefoil_plan::{deletion, pg_catalog};
+use trefoil_scan::states::ZoneStates;
+use trefoil_sql::failure::from_datafusion;
+use trefoil_sql::statement::{discreet, parse_query};
+use trefoil_sql::{Query, Shape};
 
 use super::columns::{decode_scalars, decode_types, encode_schema, encode_types, next_piece};
 use super::messages::{Freshness, Report, Task};
 use super::remote::Remote;
 use crate::execution::Execution;
-use crate::failure::from_datafusion;
-use crate::plan::joins::Rewrites;
-use crate::plan::logical::{Needs, Planner};
-use crate::plan::statement::{self, Admitted};
-use crate::plan::states::ZoneStates;
-use crate::plan::{deletion, parameters};
-use crate::session::{discreet, parse_query};
-use crate::template::{self, Arguments, Declined, Draft, Rehearsal, Run, Shape};
-use crate::{Query, pg_catalog};
+use crate::template::{self, Arguments, Declined, Draft, Rehearsal, Run};
 
 struct Planning<'a> {
     node: Arc<Remote>,

@@ -13,13 +13,13 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_sql::failure::too_deep;
 use trefoil_wire::Caller;
 
 use super::messages::{SETUP_VARIABLE, Setup};
 use super::service::NodeService;
 use super::sockets;
 use super::watchdog::{Watched, WorkerProcesses, out_of_memory};
-use crate::failure::too_deep;
 
 /// A worker's output goes to the node's log, in lines of at most this length.
 const MAX_LINE_BYTES: u64 = 2000;

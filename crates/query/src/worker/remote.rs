@@ -21,23 +21,23 @@ use serde::de::DeserializeOwned;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp};
+use trefoil_plan::system::SystemTables;
 use trefoil_router::{Class, Kind};
+use trefoil_scan::bulk;
+use trefoil_scan::leaf::{
+    CancellationId, Groups, Reading, Replicas, Route, Scan, Tally, TallyId, Target, batches,
+};
+use trefoil_scan::memory::Lender;
+use trefoil_scan::operators::coded;
+use trefoil_sql::failure::{from_arrow, from_datafusion, into_datafusion};
 use trefoil_wire::{Caller, Replies};
 
 use super::columns::{decode_batch, decode_schema, encode_scalars};
 use super::entry::Worker;
 use super::messages::{Call, Freshness, Question, SystemTable, decode, encode};
 use super::sockets::{self, Connections};
-use crate::bulk;
-use crate::failure::{from_arrow, from_datafusion, into_datafusion};
 use crate::host::Host;
-use crate::leaf::{
-    CancellationId, Groups, Reading, Replicas, Route, Scan, Tally, TallyId, Target, batches,
-};
-use crate::memory::Lender;
-use crate::operators::coded;
 use crate::stages::{Participant, Staging};
-use crate::system::SystemTables;
 
 /// The worker's connections to its node, one for each class.
 pub(super) struct Uplink(pub [Caller; 2]);

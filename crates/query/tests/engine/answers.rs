@@ -7,7 +7,6 @@ use datafusion::execution::SessionStateBuilder;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::{ErrorKind, Stamp};
-use trefoil_query::dialect;
 use trefoil_router::Policy;
 
 use crate::cluster::{LAYOUTS, TestCluster, lines, on_layout};
@@ -71,8 +70,10 @@ async fn every_layout_policy_and_place_gives_what_one_table_in_memory_gives() {
         cluster.batches("SELECT * FROM readings", Vec::new(), &Settings::default()).await.unwrap();
     assert_eq!(all.iter().map(|batch| batch.num_rows()).sum::<usize>(), 70 * 240);
     let builder = SessionStateBuilder::new().with_default_features();
-    let oracle =
-        dialect::install(builder.with_config(SessionConfig::new().with_target_partitions(1)));
+    let oracle = trefoil_dialect::install(
+        builder.with_config(SessionConfig::new().with_target_partitions(1)),
+        |_, _| false,
+    );
     let oracle = SessionContext::new_with_state(oracle.build());
     let table = MemTable::try_new(all[0].schema(), vec![all]).unwrap();
     oracle.register_table("readings", Arc::new(table)).unwrap();

@@ -24,8 +24,9 @@ use trefoil_model::{
     PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table,
     TableDefinition, TableId, Term, Threshold, WriteId,
 };
-use trefoil_query::{Engine, Query, WorkerCommand};
+use trefoil_query::{Engine, WorkerCommand};
 use trefoil_router::Class;
+use trefoil_sql::Query;
 use trefoil_store::{Options, Replica, View, Write};
 
 use crate::link::Link;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use futures::StreamExt;
 use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::{ErrorKind, NodeId};
-use trefoil_query::Query;
+use trefoil_sql::Query;
 
 use crate::cluster::{Fault, TestCluster, on_layout, until};
 

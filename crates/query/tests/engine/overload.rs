@@ -4,7 +4,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::ErrorKind;
-use trefoil_query::Query;
+use trefoil_sql::Query;
 
 use crate::cluster::TestCluster;
 

@@ -6,8 +6,8 @@ use std::time::Instant;
 use futures::TryStreamExt;
 use trefoil_catalog::Change;
 use trefoil_model::{Client, ErrorKind, FIRST_USER, Protocol, Result};
-use trefoil_query::Session;
-use trefoil_query::session::{Budget, Outcome, Statement};
+use trefoil_session::{Budget, Outcome, Session};
+use trefoil_sql::statement::Statement;
 
 use crate::cluster::{Fault, TestCluster, lines};
 

@@ -2,7 +2,7 @@
 
 use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::ErrorKind;
-use trefoil_query::Query;
+use trefoil_sql::Query;
 
 use crate::cluster::TestCluster;
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use arrow::datatypes::DataType;
 use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::{ColumnType, ErrorKind, NodeId};
-use trefoil_query::Query;
+use trefoil_sql::Query;
 
 use crate::cluster::TestCluster;
 

@@ -4,7 +4,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_cluster::Settings;
 use trefoil_model::{Column, ColumnType, Table, TableDefinition};
-use trefoil_query::Query;
+use trefoil_sql::Query;
 
 use crate::cluster::{NOW, TestCluster, lines};
 

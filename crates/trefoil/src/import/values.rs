@@ -28,15 +28,13 @@ pub fn plain(array: &ArrayRef, to: ColumnType) -> Converted<ArrayRef> {
 
 /// Times without a zone are left as their clocks showed them.
 pub fn convert(plain: &ArrayRef, to: ColumnType) -> Converted<ArrayRef> {
-    trefoil_query::session::convert(plain, to, trefoil_scalar::TimeStyle::UTC).map_err(
-        |(row, error)| {
-            if plain.data_type().is_string() {
-                return (row, error);
-            }
-            let value = array_value_to_string(plain, row).unwrap_or_default();
-            (row, error.context(format_args!("{value} does not fit the table's column")))
-        },
-    )
+    trefoil_session::convert(plain, to, trefoil_scalar::TimeStyle::UTC).map_err(|(row, error)| {
+        if plain.data_type().is_string() {
+            return (row, error);
+        }
+        let value = array_value_to_string(plain, row).unwrap_or_default();
+        (row, error.context(format_args!("{value} does not fit the table's column")))
+    })
 }
 
 /// Unpacks a dictionary, drops nanoseconds, and makes text of what `COPY` would take only as text.

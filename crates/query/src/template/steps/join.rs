@@ -9,11 +9,11 @@ use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr;
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use trefoil_dialect::bounded::{self, Footprint};
+use trefoil_plan::nullable;
+use trefoil_scan::leaf::FEW_GROUPS;
 
 use super::{Formula, batch, evaluate, too_large};
-use crate::bounded::{self, Footprint};
-use crate::leaf::FEW_GROUPS;
-use crate::plan::nullable;
 
 /// A join may have so many times as many pairs as its sides have rows, or else only few.
 const MAX_GROWTH: usize = 2;

@@ -21,20 +21,20 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
 use datafusion::physical_expr::PhysicalExpr;
-
-use super::small_tables::Scanned;
-use crate::bounded::{self, Footprint};
-use crate::execution::needs_worker;
-use crate::failure::{from_datafusion, into_datafusion};
-use crate::leaf::FEW_GROUPS;
-use crate::plan::fill::{Filler, Values, has_placeholder};
-use crate::plan::inputs::MAX_ROWS;
-use crate::plan::states::ZoneStates;
-use crate::plan::table::{GroupedTable, UserTable};
-use crate::plan::{native, nullable};
 use join::Join;
 use regroup::Regroup;
+use trefoil_dialect::bounded::{self, Footprint};
+use trefoil_dialect::fill::{Filler, Values, has_placeholder};
+use trefoil_plan::inputs::MAX_ROWS;
+use trefoil_plan::table::{GroupedTable, UserTable};
+use trefoil_plan::{native, nullable};
+use trefoil_scan::leaf::FEW_GROUPS;
+use trefoil_scan::states::ZoneStates;
+use trefoil_sql::failure::{from_datafusion, into_datafusion};
 use window::Window;
+
+use super::small_tables::Scanned;
+use crate::execution::needs_worker;
 
 /// A node makes no more than this in all the steps of one fragment, and a quarter of it on the threads
 /// that take clients' requests. They cannot be interrupted, so slow calls [count too](Footprint::work_for).

@@ -15,9 +15,9 @@ use datafusion::physical_expr::create_physical_expr;
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::filter::batch_filter;
+use trefoil_plan::nullable;
 
 use super::{Formula, batch, evaluate};
-use crate::plan::nullable;
 
 pub(super) struct Regroup {
     keys: Vec<Formula>,

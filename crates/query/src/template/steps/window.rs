@@ -12,12 +12,12 @@ use datafusion::logical_expr::{self, Expr};
 use datafusion::physical_expr::window::StandardWindowExpr;
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_planner::create_window_expr;
+use trefoil_plan::inputs::MAX_ROWS;
+use trefoil_plan::nullable;
+use trefoil_scan::leaf::FEW_GROUPS;
+use trefoil_scan::operators;
 
 use super::{SortKeys, evaluate, sorted, too_large};
-use crate::leaf::FEW_GROUPS;
-use crate::operators;
-use crate::plan::inputs::MAX_ROWS;
-use crate::plan::nullable;
 
 pub(super) struct Window {
     calls: Vec<Arc<dyn WindowExpr>>,

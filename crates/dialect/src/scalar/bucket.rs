@@ -1,0 +1,275 @@
+//! `date_bin` and `time_bucket`: the start of the bucket that a time falls in.
+//!
+//! Neighbouring rows are nearly always in the same bucket, so the last bucket is remembered and a
+//! row costs one comparison instead of a division.
+
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, AsArray, TimestampMicrosecondArray};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalUnit, TimeUnit};
+use chrono::{DateTime, Datelike, Months, NaiveDateTime};
+use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::logical_expr::sort_properties::{ExprProperties, SortProperties};
+use datafusion::logical_expr::{
+    ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility,
+};
+use trefoil_model::DateOrder;
+use trefoil_model::ErrorKind;
+use trefoil_scalar::time::is_finite;
+use trefoil_scalar::{TimeStyle, Type, Zone, text};
+use trefoil_sql::failure::into_datafusion;
+
+const DAY: i64 = 86_400_000_000;
+const START_OF_2000: i64 = 10_957 * DAY;
+
+/// A stretch of time in which a function has one value.
+#[derive(Clone, Copy, Default)]
+pub struct Span<T> {
+    pub start: i64,
+    pub length: u64,
+    pub value: T,
+}
+
+/// The value at each time. `span_of` is asked only about a time outside the span that it last gave.
+pub fn map_spans<T: Copy + Default>(
+    times: &TimestampMicrosecondArray,
+    span_of: impl Fn(i64) -> Result<Span<T>>,
+) -> Result<Vec<T>> {
+    let mut values = vec![T::default(); times.len()];
+    let mut span = Span::default();
+    for (row, (value, &time)) in values.iter_mut().zip(times.values()).enumerate() {
+        if time.wrapping_sub(span.start) as u64 >= span.length && times.is_valid(row) {
+            span = span_of(time)?;
+        }
+        *value = span.value;
+    }
+    Ok(values)
+}
+
+/// `f(width, time)`, or `f(width, time, x)` where `x` is an origin, an offset or a time zone.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Bucket {
+    name: &'static str,
+    /// Where buckets start by default, if their width is fixed and if it is in months.
+    origins: (i64, i64),
+    signature: Signature,
+}
+
+impl Bucket {
+    /// Counts from the start of 1970.
+    pub fn date_bin() -> Self {
+        Self::new("date_bin", (0, 0))
+    }
+
+    /// Counts from the start of 2000, or from its first Monday so that weeks start on Mondays.
+    pub fn time_bucket() -> Self {
+        Self::new("time_bucket", (START_OF_2000 + 2 * DAY, START_OF_2000))
+    }
+
+    fn new(name: &'static str, origins: (i64, i64)) -> Self {
+        Self { name, origins, signature: Signature::user_defined(Volatility::Immutable) }
+    }
+
+    /// The width and origin of the buckets for these arguments, if all are equally wide.
+    pub fn even_grid(
+        &self,
+        width: &ScalarValue,
+        third: Option<&ScalarValue>,
+        times: &DataType,
+    ) -> Option<(i64, i64)> {
+        match self.grid(width, third, times).ok()?? {
+            Grid { width: Width::Micros(width), origin, zone: None } if is_finite(origin) => {
+                Some((width, origin))
+            }
+            _ => None,
+        }
+    }
+
+    /// The grid that the arguments describe, unless one of them is null.
+    fn grid(
+        &self,
+        width: &ScalarValue,
+        third: Option<&ScalarValue>,
+        times: &DataType,
+    ) -> Result<Option<Grid>> {
+        let &ScalarValue::IntervalMonthDayNano(Some(width)) = width else {
+            return Ok(None);
+        };
+        let (width, origin) = match (width.months, micros(width)) {
+            (0, Some(micros @ 1..)) => (Width::Micros(micros), self.origins.0),
+            (months @ 1.., Some(0)) => (Width::Months(months), self.origins.1),
+            _ => {
+                return plan_err!(
+                    "{} takes a positive width, of whole months or without any",
+                    self.name
+                );
+            }
+        };
+        let (origin, zone) = match third {
+            None => (Some(origin), None),
+            Some(&ScalarValue::IntervalMonthDayNano(Some(offset))) if offset.months == 0 => {
+                (micros(offset).and_then(|offset| origin.checked_add(offset)), None)
+            }
+            Some(null) if null.is_null() => return Ok(None),
+            Some(other) => match other.try_as_str().flatten().map(str::parse::<Tz>) {
+                Some(Ok(zone)) => (Some(origin), Some(Zone::of_arrow(zone))),
+                _ => (origin_of(other, times)?, None),
+            },
+        };
+        Ok(Some(Grid { width, origin: origin.ok_or_else(out_of_range)?, zone }))
+    }
+}
+
+/// The microseconds in an interval's days and time, if they are whole.
+fn micros(interval: IntervalMonthDayNano) -> Option<i64> {
+    let days = i64::from(interval.days).checked_mul(DAY)?;
+    days.checked_add(interval.nanoseconds / 1000).filter(|_| interval.nanoseconds % 1000 == 0)
+}
+
+/// An origin without a zone is in that of the times, which is the connection's.
+fn origin_of(origin: &ScalarValue, times: &DataType) -> Result<Option<i64>> {
+    if let (Some(Some(text)), DataType::Timestamp(_, zone)) = (origin.try_as_str(), times) {
+        let zone = zone.as_deref().map_or(Ok(Zone::UTC), Zone::of_connection);
+        let zone = zone.map_err(into_datafusion)?;
+        let read = |order| text::parse(text, Type::Timestamptz, TimeStyle { zone, order });
+        let origin = read(DateOrder::Mdy).map(|it| it.int());
+        // The connection's order of dates is not known here.
+        if [DateOrder::Dmy, DateOrder::Ymd].iter().any(|&it| read(it).map(|it| it.int()) != origin)
+        {
+            let error = ErrorKind::Unsupported.error("this origin of type text is ambiguous");
+            return Err(into_datafusion(error.with_hint("Cast it to timestamptz.")));
+        }
+        return origin.map(Some).map_err(into_datafusion);
+    }
+    Ok(match origin.cast_to(times)? {
+        ScalarValue::TimestampMicrosecond(origin, _) => origin,
+        _ => None,
+    })
+}
+
+fn out_of_range() -> datafusion::common::DataFusionError {
+    into_datafusion(ErrorKind::TimeOutOfRange.error("timestamp out of range"))
+}
+
+impl ScalarUDFImpl for Bucket {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        let interval = DataType::Interval(IntervalUnit::MonthDayNano);
+        let time = |zone| DataType::Timestamp(TimeUnit::Microsecond, zone);
+        let mut coerced = match types {
+            [_, DataType::Timestamp(_, zone), ..] => vec![interval.clone(), time(zone.clone())],
+            [_, _, ..] => vec![interval.clone(), time(Some("+00:00".into()))],
+            _ => Vec::new(),
+        };
+        coerced.extend(types.get(2).map(|third| match third {
+            DataType::Interval(_) | DataType::Duration(_) => interval,
+            DataType::Null => time(Some("+00:00".into())),
+            other => other.clone(),
+        }));
+        if coerced.is_empty() || coerced.len() != types.len() {
+            return plan_err!("{} takes a width, a time, and perhaps an origin", self.name);
+        }
+        Ok(coerced)
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(self.coerce_types(types)?.swap_remove(1))
+    }
+
+    fn output_ordering(&self, inputs: &[ExprProperties]) -> Result<SortProperties> {
+        // A third argument may be a time zone, whose clocks can go back.
+        Ok(if inputs.len() == 2 { inputs[1].sort_properties } else { SortProperties::Unordered })
+    }
+
+    fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let constant = |index: usize| match &args.args[index] {
+            ColumnarValue::Scalar(value) => Ok(value),
+            _ => not_impl_err!("argument {} of {} must be a constant", index + 1, self.name),
+        };
+        let third = (args.args.len() > 2).then(|| constant(2)).transpose()?;
+        let Some(grid) = self.grid(constant(0)?, third, args.return_type())? else {
+            return Ok(ScalarValue::try_from(args.return_type())?.into());
+        };
+        super::map(&args.args[1], |times| {
+            let starts =
+                map_spans(times.as_primitive(), |t| grid.span(t).ok_or_else(out_of_range))?;
+            let starts = TimestampMicrosecondArray::new(starts.into(), times.nulls().cloned());
+            Ok(Arc::new(starts.with_data_type(args.return_type().clone())))
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Width {
+    Micros(i64),
+    Months(i32),
+}
+
+/// Buckets of one width, one of which starts at `origin`, on the clocks of `zone` or else in UTC.
+struct Grid {
+    width: Width,
+    origin: i64,
+    zone: Option<Zone>,
+}
+
+impl Grid {
+    fn span(&self, time: i64) -> Option<Span<i64>> {
+        if !is_finite(time) {
+            return Some(Span { start: time, length: 1, value: time });
+        }
+        // As in PostgreSQL, only a time that needs the origin fails for it.
+        if !is_finite(self.origin) {
+            return None;
+        }
+        let Some(zone) = self.zone else {
+            let (start, end) = self.bounds(time)?;
+            return Some(Span { start, length: end.abs_diff(start), value: start });
+        };
+        let (start, _) = self.bounds(zone.to_local(time))?;
+        // If the clocks show the start twice, take the later one that has come. If they skip it,
+        // take it by the clocks of the day before.
+        let value = match zone.to_instant(start).ok()? {
+            later if later <= time => later,
+            _ => start.checked_sub(zone.offset_at(start.checked_sub(DAY)?))?,
+        };
+        Some(Span { start: time, length: 1, value })
+    }
+
+    /// The start of the bucket that holds `time`, and of the next.
+    fn bounds(&self, time: i64) -> Option<(i64, i64)> {
+        match self.width {
+            Width::Micros(width) => {
+                let start = time.checked_sub(time.checked_sub(self.origin)?.rem_euclid(width))?;
+                Some((start, start.checked_add(width)?))
+            }
+            Width::Months(width) => {
+                let (origin, date) = (calendar(self.origin)?, calendar(time)?);
+                let start_of = |bucket: i32| {
+                    let months = bucket.checked_mul(width)?;
+                    let step = Months::new(months.unsigned_abs());
+                    let start = match months {
+                        0.. => origin.checked_add_months(step),
+                        _ => origin.checked_sub_months(step),
+                    };
+                    Some(start?.and_utc().timestamp_micros())
+                };
+                let month = |date: NaiveDateTime| date.year() * 12 + date.month() as i32;
+                let bucket = (month(date) - month(origin)).div_euclid(width);
+                let bucket = bucket - i32::from(start_of(bucket)? > time);
+                Some((start_of(bucket)?, start_of(bucket + 1)?))
+            }
+        }
+    }
+}
+
+fn calendar(micros: i64) -> Option<NaiveDateTime> {
+    Some(DateTime::from_timestamp_micros(micros)?.naive_utc())
+}

@@ -1,0 +1,49 @@
+//! From a condition on a value to a [`Band`], which lets a replica pass over minutes and rows.
+//!
+//! A band may be wider than its condition, which is checked again. So it takes in its own ends, and
+//! both zeros.
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use trefoil_dialect::CANONICAL;
+use trefoil_exact::rank;
+use trefoil_model::{Band, ColumnRole, ColumnType, Table};
+
+/// The band of a predicate that compares a value with a constant.
+pub(super) fn of(table: &Table, predicate: &Expr) -> Option<Band> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = predicate else { return None };
+    let column = match &**left {
+        Expr::ScalarFunction(call) if call.func == *CANONICAL => &call.args[0],
+        other => other,
+    };
+    // A `real` is compared with most constants as a double.
+    let column = match column {
+        Expr::Cast(cast) if *cast.field.data_type() == arrow::datatypes::DataType::Float64 => {
+            cast.expr.try_as_col()?
+        }
+        other => other.try_as_col()?,
+    };
+    let column = table.column(&column.name)?;
+    let ColumnRole::Value(value) = table.role(column) else { return None };
+    let (least, greatest) = keys_equal_to(table.columns[column].ty, right.as_literal()?)?;
+    Some(match op {
+        Operator::Eq => Band { value, least, greatest },
+        Operator::Gt | Operator::GtEq => Band { value, least, greatest: i64::MAX },
+        Operator::Lt | Operator::LtEq => Band { value, least: i64::MIN, greatest },
+        _ => return None,
+    })
+}
+
+fn keys_equal_to(ty: ColumnType, constant: &ScalarValue) -> Option<(i64, i64)> {
+    let float = match (ty, constant) {
+        (ColumnType::Float32 | ColumnType::Float64, &ScalarValue::Float64(Some(float))) => float,
+        (ColumnType::Float32, &ScalarValue::Float32(Some(float))) => float.into(),
+        (ColumnType::Int64, &ScalarValue::Int64(Some(integer))) => return Some((integer, integer)),
+        (ColumnType::Int32, &ScalarValue::Int32(Some(it))) => return Some((it.into(), it.into())),
+        _ => return None,
+    };
+    match float {
+        0.0 => Some((rank(-0.0), rank(0.0))),
+        _ => (!float.is_nan()).then(|| (rank(float), rank(float))),
+    }
+}

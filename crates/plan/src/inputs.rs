@@ -1,0 +1,190 @@
+//! Small queries that run before a plan does, at its snapshot, and give values to its placeholders.
+//!
+//! They are scalar subqueries, and the small sides of [joins](super::joins). That one is small is only
+//! an estimate, and that its keys are unique only a guess. Both are checked on its rows.
+
+use std::pin::pin;
+
+use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::{
+    SortColumn, cast, concat_batches, filter_record_batch, is_not_null, lexsort_to_indices,
+    partition, take, take_record_batch,
+};
+use arrow::datatypes::{DataType, Schema};
+use datafusion::common::utils::SingleRowListArrayBuilder;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::expr::Placeholder;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use futures::{Stream, TryStreamExt};
+use trefoil_dialect::bounded::expanded_bytes;
+use trefoil_dialect::fill::placeholder;
+use trefoil_dialect::held_as;
+use trefoil_model::ErrorKind;
+use trefoil_sql::failure::{from_arrow, into_datafusion};
+
+use super::joins::Rewrites;
+
+/// The most rows that an input may have, and the most bytes that they may take.
+pub const MAX_ROWS: usize = 200_000;
+const MAX_BYTES: usize = 32 << 20;
+/// A lookup's arrays are sent to every replica.
+const MAX_LOOKUP_BYTES: usize = 3 << 19;
+/// More keys than this cost more to send than they are likely to prune.
+pub(crate) const MAX_PRUNING_KEYS: usize = 10_000;
+
+/// A query that is run first. Each of its columns gives the value of one placeholder.
+#[derive(Clone)]
+pub struct Input {
+    /// The query.
+    pub plan: LogicalPlan,
+    /// What is made of its rows.
+    pub purpose: Purpose,
+}
+
+/// How an input's rows become the values of its placeholders.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Purpose {
+    /// The values in its only row.
+    Value,
+    /// Each column as an array, in the order of the first `keys` of them. Rows with a null key are
+    /// left out. A key that is there twice counts once, unless it `must_be_unique`.
+    Lookup {
+        /// How many columns make the key.
+        keys: usize,
+        /// Whether the rewrite holds only if no key is there twice.
+        must_be_unique: bool,
+    },
+    /// For each column, a bound on the rows that can match it.
+    Bounds(Vec<Bound>),
+}
+
+/// What is taken from a column of a join's small side, to prune the large one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Bound {
+    /// Its distinct values as a sorted array, or null if they are many.
+    Values,
+    /// Its least value.
+    Least,
+    /// Its greatest value.
+    Greatest,
+}
+
+/// The values of an input's placeholders, or else the rewrites that its rows still allow.
+pub(crate) type Outcome = std::result::Result<Vec<ScalarValue>, Rewrites>;
+
+/// The placeholder for one column of the input with this number.
+pub fn reference(input: usize, column: usize, ty: DataType) -> Expr {
+    placeholder(format!("$q{input}.{column}"), ty, true)
+}
+
+/// The type of the array that a column of this type becomes.
+pub(crate) fn array_of(ty: &DataType) -> DataType {
+    DataType::new_list(held_as(ty), true)
+}
+
+/// A placeholder's value among the outcomes of the inputs, if it is a [`reference()`] to one.
+pub fn value_of<'a>(
+    placeholder: &Placeholder,
+    outcomes: &'a [impl AsRef<[ScalarValue]>],
+) -> Option<&'a ScalarValue> {
+    let (input, column) = placeholder.id.strip_prefix("$q")?.split_once('.')?;
+    outcomes.get(input.parse::<usize>().ok()?)?.as_ref().get(column.parse::<usize>().ok()?)
+}
+
+/// All the rows of an answer, unless they are too many for an input. It then stops reading.
+pub async fn collect(
+    schema: &Schema,
+    all: impl Stream<Item = trefoil_model::Result<RecordBatch>>,
+) -> trefoil_model::Result<Option<RecordBatch>> {
+    let mut all = pin!(all);
+    let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
+    while let Some(batch) = all.try_next().await? {
+        rows += batch.num_rows();
+        bytes += batch.columns().iter().map(expanded_bytes).sum::<usize>();
+        if rows > MAX_ROWS || bytes > MAX_BYTES {
+            return Ok(None);
+        }
+        batches.push(batch);
+    }
+    concat_batches(&super::nullable(schema), &batches).map(Some).map_err(from_arrow)
+}
+
+impl Purpose {
+    /// What comes of an input's rows.
+    pub fn outcome(&self, rows: &RecordBatch) -> Result<Outcome> {
+        Ok(match self {
+            Self::Value => Ok(rows.columns().iter().map(only_value).collect::<Result<_>>()?),
+            &Self::Lookup { keys, must_be_unique } => {
+                let (rows, has_repeats) = by_keys(rows, keys)?;
+                if must_be_unique && has_repeats {
+                    return Ok(Err(Rewrites::Filters));
+                }
+                if rows.columns().iter().map(compact_bytes).sum::<usize>() > MAX_LOOKUP_BYTES {
+                    return Ok(Err(Rewrites::Bounds));
+                }
+                Ok(rows.columns().iter().map(array).collect::<Result<_>>()?)
+            }
+            Self::Bounds(bounds) => {
+                let bound = |(at, bound): (usize, &Bound)| bound.of(&rows.project(&[at])?);
+                Ok(bounds.iter().enumerate().map(bound).collect::<Result<_>>()?)
+            }
+        })
+    }
+}
+
+impl Bound {
+    fn of(self, column: &RecordBatch) -> Result<ScalarValue> {
+        let values = by_keys(column, 1)?.0.column(0).clone();
+        let is_few =
+            || values.len() <= MAX_PRUNING_KEYS && compact_bytes(&values) <= MAX_LOOKUP_BYTES / 4;
+        match self {
+            Self::Values if is_few() => array(&values),
+            Self::Values => ScalarValue::try_new_null(&array_of(values.data_type())),
+            _ if values.is_empty() => ScalarValue::try_new_null(values.data_type()),
+            Self::Least => ScalarValue::try_from_array(&values, 0),
+            Self::Greatest => ScalarValue::try_from_array(&values, values.len() - 1),
+        }
+    }
+}
+
+fn only_value(values: &ArrayRef) -> Result<ScalarValue> {
+    match values.len() {
+        0 => ScalarValue::try_new_null(values.data_type()),
+        1 => ScalarValue::try_from_array(values, 0),
+        _ => Err(into_datafusion(too_many_rows())),
+    }
+}
+
+/// The error for an input that is too large.
+pub fn too_many_rows() -> trefoil_model::Error {
+    ErrorKind::Cardinality.error("a subquery that is used as a value returned more than one row")
+}
+
+/// One row for each key that is not null, in their order, and whether any key had several.
+fn by_keys(rows: &RecordBatch, keys: usize) -> Result<(RecordBatch, bool)> {
+    let mut rows = rows.clone();
+    for key in 0..keys {
+        if rows.column(key).logical_null_count() > 0 {
+            rows = filter_record_batch(&rows, &is_not_null(rows.column(key))?)?;
+        }
+    }
+    let key = |values: &ArrayRef| SortColumn { values: values.clone(), options: None };
+    let order = lexsort_to_indices(&Vec::from_iter(rows.columns()[..keys].iter().map(key)), None)?;
+    let sorted = rows.columns()[..keys].iter().map(|values| take(values, &order, None));
+    let runs = partition(&sorted.collect::<Result<Vec<_>, _>>()?)?.ranges();
+    let firsts = UInt32Array::from_iter_values(runs.iter().map(|run| order.value(run.start)));
+    Ok((take_record_batch(&rows, &firsts)?, runs.len() < rows.num_rows()))
+}
+
+/// About the bytes that a column takes as an array.
+fn compact_bytes(values: &ArrayRef) -> usize {
+    match values.as_any().downcast_ref::<arrow::array::StringViewArray>() {
+        Some(texts) => texts.lengths().map(|length| 4 + length as usize).sum(),
+        None => expanded_bytes(values),
+    }
+}
+
+fn array(values: &ArrayRef) -> Result<ScalarValue> {
+    let values = cast(values, &held_as(values.data_type()))?;
+    Ok(SingleRowListArrayBuilder::new(values).with_nullable(true).build_list_scalar())
+}

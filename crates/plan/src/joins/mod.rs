@@ -1,0 +1,351 @@
+//! Joins with a small side, which is run first as an [input](super::inputs).
+//!
+//! If the large side is joined by its tags, the join disappears. A test for a match (`IN`, `EXISTS`)
+//! becomes a filter on those tags. So does an inner join to a side whose keys are unique, and the
+//! columns of that side become lookups by the tags. What is left is a plan over one table, which the
+//! replicas filter on their dictionaries and aggregate in tiles like any other.
+//!
+//! Any other join stays, but its large side is pruned by the small one's keys and times. This is
+//! known as sideways information passing. A join to `max(time)` needs only the [`latest`] rows.
+//! Estimates only choose among these plans, which all give the same rows.
+
+mod keys;
+mod latest;
+mod sizes;
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, JoinType, NullEquality, Result};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, Operator, Projection,
+};
+pub use keys::with_distinct_keys;
+use serde::{Deserialize, Serialize};
+pub use sizes::Sizes;
+use trefoil_cluster::{Distribute, Settings};
+use trefoil_dialect::{ELEMENT, POSITION, bounded};
+
+use super::inputs::{self, Bound, Input, Purpose, array_of, reference};
+use super::native::inline;
+use super::origin::{self, Origin};
+use super::table::scans_of;
+
+/// A query runs at most so many inputs, one after the other.
+const MAX_INPUTS: usize = 16;
+/// A small side may be run again for each join above it, so it may have only so many scans.
+const MAX_SMALL_SCANS: usize = 4;
+/// The joins of a plan with more scans than this are left as they are.
+const MAX_SCANS: usize = 32;
+
+/// How far joins may be rewritten. Each level assumes more than the last, and includes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rewrites {
+    /// Joins stay as they were written.
+    None,
+    /// Pruning, which needs the small side to be small.
+    Bounds,
+    /// Tests for a match, which need its keys to be few enough to send.
+    Filters,
+    /// Inner and outer joins, which also need its keys to be unique.
+    Lookups,
+}
+
+impl Rewrites {
+    /// How far a connection's settings let its queries' joins be rewritten.
+    pub fn allowed_by(settings: &Settings) -> Self {
+        let is_plain = !settings.shortcuts || settings.distribute == Distribute::On;
+        if is_plain { Self::None } else { Self::Lookups }
+    }
+}
+
+/// Whether a plan has a join that might be rewritten, so that its scans' sizes are worth finding.
+pub fn has_any(plan: &LogicalPlan) -> bool {
+    let has = |test: fn(&LogicalPlan) -> bool| plan.exists(|it| Ok(test(it))).unwrap_or(false);
+    has(|node| matches!(node, LogicalPlan::Join(_)))
+        && !has(|node| matches!(node, LogicalPlan::RecursiveQuery(_)))
+        && scans_of(plan).len() <= MAX_SCANS
+}
+
+/// Rewrites the joins of an optimised plan, and adds what must run first to `inputs`. What has been
+/// changed or added needs to be optimised again.
+pub fn rewrite(
+    plan: LogicalPlan,
+    sizes: &Sizes,
+    allowed: Rewrites,
+    inputs: &mut Vec<Input>,
+) -> Result<Transformed<LogicalPlan>> {
+    if allowed == Rewrites::None || !has_any(&plan) {
+        return Ok(Transformed::no(plan));
+    }
+    let mut rewriter = Rewriter { sizes, allowed, inputs };
+    plan.transform_up(|node| match node {
+        LogicalPlan::Join(join) if rewriter.inputs.len() < MAX_INPUTS => rewriter.join(join),
+        other => Ok(Transformed::no(other)),
+    })
+}
+
+struct Rewriter<'a> {
+    sizes: &'a Sizes,
+    allowed: Rewrites,
+    inputs: &'a mut Vec<Input>,
+}
+
+/// A join as seen with one of its sides for the small one.
+struct Sides<'a> {
+    join: &'a Join,
+    small: &'a Arc<LogicalPlan>,
+    large: &'a Arc<LogicalPlan>,
+    /// Its equalities, each with the large side's key first.
+    keys: Vec<(&'a Expr, &'a Expr)>,
+    /// Its kind, were the large side the left one.
+    kind: JoinType,
+}
+
+impl<'a> Sides<'a> {
+    fn of(join: &'a Join, is_left_small: bool) -> Self {
+        let (left, right, pairs) = (&join.left, &join.right, join.on.iter());
+        let (small, large, keys, kind) = match is_left_small {
+            true => (left, right, pairs.map(|(a, b)| (b, a)).collect(), join.join_type.swap()),
+            false => (right, left, pairs.map(|(a, b)| (a, b)).collect(), join.join_type),
+        };
+        Self { join, small, large, keys, kind }
+    }
+
+    fn only_tests(&self) -> bool {
+        matches!(self.kind, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark)
+    }
+
+    /// Whether the large side's rows matter only if they match.
+    fn may_prune(&self) -> bool {
+        use JoinType::{Inner, LeftSemi, Right, RightAnti, RightMark, RightSemi};
+        matches!(self.kind, Inner | LeftSemi | Right | RightSemi | RightAnti | RightMark)
+    }
+}
+
+impl Rewriter<'_> {
+    fn join(&mut self, mut join: Join) -> Result<Transformed<LogicalPlan>> {
+        let mut is_changed = false;
+        if join.null_aware || !sizes::is_repeatable(&LogicalPlan::Join(join.clone())) {
+            return Ok(Transformed::no(LogicalPlan::Join(join)));
+        }
+        for is_left_small in [true, false] {
+            if let Some(rows) = latest::rows_to_join(&Sides::of(&join, is_left_small)) {
+                *(if is_left_small { &mut join.right } else { &mut join.left }) = rows.into();
+                return Ok(Transformed::yes(LogicalPlan::Join(join)));
+            }
+        }
+        for is_left_small in [false, true] {
+            if let Some(plan) = self.as_constants(&Sides::of(&join, is_left_small))? {
+                return Ok(Transformed::yes(plan));
+            }
+        }
+        // The left side comes first, since a subquery that it has pruned may still become a filter.
+        for is_left_small in [true, false] {
+            let sides = Sides::of(&join, is_left_small);
+            if scans_of(sides.small).len() > MAX_SMALL_SCANS {
+                continue;
+            }
+            let is_much_smaller = self.sizes.is_much_smaller(sides.small, sides.large);
+            if (is_much_smaller || sides.only_tests())
+                && let Some(plan) = self.as_lookup(&sides)?
+            {
+                return Ok(Transformed::yes(plan));
+            }
+            if is_much_smaller
+                && !is_changed
+                && let Some(pruned) = self.pruned(&sides, true)?
+            {
+                *(if is_left_small { &mut join.right } else { &mut join.left }) = pruned;
+                is_changed = true;
+            }
+        }
+        Ok(Transformed::new_transformed(LogicalPlan::Join(join), is_changed))
+    }
+
+    /// An inner join to just one row, such as a CTE of a dashboard's bounds, with constants for that row.
+    fn as_constants(&mut self, sides: &Sides) -> Result<Option<LogicalPlan>> {
+        let Sides { join, small, large, keys, kind } = sides;
+        let is_one_row = match inline::source(small) {
+            LogicalPlan::EmptyRelation(empty) => empty.produce_one_row,
+            LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
+            _ => false,
+        };
+        let is_plain = |ty: &DataType| bounded::is_fixed(ty) || ty.is_string();
+        let qualifies = is_one_row
+            && *kind == JoinType::Inner
+            && self.allowed >= Rewrites::Filters
+            && (keys.is_empty() || join.null_equality == NullEquality::NullEqualsNothing)
+            && small.schema().fields().iter().all(|field| is_plain(field.data_type()));
+        if !qualifies {
+            return Ok(None);
+        }
+        let input = self.add(Input { plan: LogicalPlan::clone(small), purpose: Purpose::Value });
+        let value = |column: Column| match small.schema().maybe_index_of_column(&column) {
+            Some(at) => {
+                let value = reference(input, at, small.schema().field(at).data_type().clone());
+                value.alias_qualified(column.relation, column.name)
+            }
+            None => column.into(),
+        };
+        let values = join.schema.columns().into_iter().map(value).collect();
+        let plan =
+            Arc::new(LogicalPlan::Projection(Projection::try_new(values, Arc::clone(large))?));
+        let equalities = keys.iter().map(|&(own, other)| own.clone().eq(other.clone()));
+        let condition = conjunction(equalities.chain(join.filter.clone()));
+        Ok(Some(Arc::unwrap_or_clone(condition.map_or(Ok(plan.clone()), |it| filter(&plan, it))?)))
+    }
+
+    /// The join as a filter and a projection of its large side, if it can be one.
+    fn as_lookup(&mut self, sides: &Sides) -> Result<Option<LogicalPlan>> {
+        let Sides { join, small, large, keys, kind } = sides;
+        let is_tag =
+            |key, plan| origin::of(key, plan) == Some(Origin::Tags) && is_plain_key(key, plan);
+        let adds_columns = matches!(kind, JoinType::Inner | JoinType::Left);
+        let qualifies = match adds_columns {
+            // Above an aggregate, the join is the cheaper way.
+            true => self.allowed >= Rewrites::Lookups && origin::is_rows_of_scan(large),
+            false => self.allowed >= Rewrites::Filters && sides.only_tests(),
+        } && !keys.is_empty()
+            && keys.iter().all(|(key, _)| is_tag(key, large))
+            && (join.filter.is_none() || *kind == JoinType::Inner)
+            && join.null_equality == NullEquality::NullEqualsNothing;
+        let mut columns: Vec<Expr> = keys.iter().map(|&(_, key)| key.clone()).collect();
+        let all = small.schema().columns().into_iter().map(Expr::Column).filter(|_| adds_columns);
+        columns.extend(all.filter(|it| keys.iter().all(|(_, key)| *key != it)));
+        let types =
+            columns.iter().map(|it| it.get_type(small.schema())).collect::<Result<Vec<_>>>()?;
+        if !qualifies || !types.iter().all(|ty| bounded::is_fixed(ty) || ty.is_string()) {
+            return Ok(None);
+        }
+        let mut plan = select(small, columns.clone())?;
+        if !adds_columns && self.sizes.rows(small) > inputs::MAX_PRUNING_KEYS as u64 {
+            let keys = plan.schema().columns().into_iter().map(Expr::Column).collect();
+            plan = LogicalPlan::Aggregate(Aggregate::try_new(plan.into(), keys, Vec::new())?);
+        }
+        let has_few_keys = !adds_columns && keys.iter().all(|(_, key)| is_tag(key, small));
+        if !has_few_keys && self.sizes.rows(small) > inputs::MAX_ROWS as u64 {
+            return Ok(None);
+        }
+        let purpose = Purpose::Lookup { keys: keys.len(), must_be_unique: adds_columns };
+        let input = self.add(Input { plan, purpose });
+
+        let large = &self.pruned(sides, false)?.unwrap_or_else(|| Arc::clone(large));
+        let array = |at: usize| reference(input, at, array_of(&types[at]));
+        let own_keys = keys.iter().map(|&(key, _)| key.clone());
+        let position = POSITION.call(own_keys.chain((0..keys.len()).map(array)).collect());
+        let rows = match kind {
+            JoinType::Inner | JoinType::LeftSemi => filter(large, position.clone().is_not_null())?,
+            JoinType::LeftAnti => filter(large, position.clone().is_null())?,
+            _ => Arc::clone(large),
+        };
+        let value = |column: Column| -> Result<Expr> {
+            if large.schema().has_column(&column) {
+                return Ok(column.into());
+            }
+            let value = match columns.iter().position(|it| it.try_as_col() == Some(&column)) {
+                Some(at) if at < keys.len() && *kind == JoinType::Inner => keys[at].0.clone(),
+                Some(at) => ELEMENT.call(vec![position.clone(), array(at)]),
+                // It is the mark.
+                None => position.clone().is_not_null(),
+            };
+            let ty = join.schema.qualified_field_from_column(&column)?.1.data_type();
+            Ok(value.cast_to(ty, large.schema())?.alias_qualified(column.relation, column.name))
+        };
+        let values = join.schema.columns().into_iter().map(value).collect::<Result<_>>()?;
+        let plan = LogicalPlan::Projection(Projection::try_new(values, rows)?);
+        Ok(Some(match &join.filter {
+            Some(condition) => {
+                LogicalPlan::Filter(Filter::try_new(condition.clone(), plan.into())?)
+            }
+            None => plan,
+        }))
+    }
+
+    /// The large side with only the rows that are within the small side's times, and perhaps its keys.
+    fn pruned(&mut self, sides: &Sides, by_keys: bool) -> Result<Option<Arc<LogicalPlan>>> {
+        let Sides { join, small, large, keys, .. } = sides;
+        let equalities = keys.iter().map(|&(own, other)| (own, Operator::Eq, other));
+        let conditions = join.filter.iter().flat_map(split_conjunction);
+        let comparisons = conditions.filter_map(|it| comparison(it, large, small));
+        // With all of a table for its small side, a join of so many keys would prune nothing.
+        let has_few =
+            self.sizes.rows(small) <= inputs::MAX_PRUNING_KEYS as u64 || is_filtered(small);
+        let (mut columns, mut bounds, mut tests) = (Vec::new(), Vec::new(), Vec::new());
+        for (own, op, other) in equalities.chain(comparisons) {
+            // A null matches a null there, and is within no bounds.
+            let may_be_null = own.nullable(large.schema())?;
+            if may_be_null && join.null_equality == NullEquality::NullEqualsNull {
+                continue;
+            }
+            let wanted: &[Bound] = match (origin::of(own, large), op) {
+                (Some(Origin::Tags), Operator::Eq)
+                    if by_keys && has_few && is_plain_key(own, large) =>
+                {
+                    &[Bound::Values]
+                }
+                (Some(Origin::Time), Operator::Eq) => &[Bound::Least, Bound::Greatest],
+                (Some(Origin::Time), Operator::Gt | Operator::GtEq) => &[Bound::Least],
+                (Some(Origin::Time), Operator::Lt | Operator::LtEq) => &[Bound::Greatest],
+                _ => &[],
+            };
+            let ty = other.get_type(small.schema())?;
+            for &bound in wanted {
+                let value = |ty| reference(self.inputs.len(), columns.len(), ty);
+                tests.push(match bound {
+                    Bound::Least => own.clone().gt_eq(value(ty.clone())),
+                    Bound::Greatest => own.clone().lt_eq(value(ty.clone())),
+                    Bound::Values => {
+                        let among = POSITION.call(vec![own.clone(), value(array_of(&ty))]);
+                        value(array_of(&ty)).is_null().or(among.is_not_null())
+                    }
+                });
+                columns.push(other.clone());
+                bounds.push(bound);
+            }
+        }
+        let Some(test) = conjunction(tests).filter(|_| sides.may_prune()) else { return Ok(None) };
+        self.add(Input { plan: select(small, columns)?, purpose: Purpose::Bounds(bounds) });
+        filter(large, test).map(Some)
+    }
+
+    fn add(&mut self, input: Input) -> usize {
+        self.inputs.push(input);
+        self.inputs.len() - 1
+    }
+}
+
+/// Whether two values of a key are equal just if they sort the same.
+fn is_plain_key(key: &Expr, plan: &LogicalPlan) -> bool {
+    key.get_type(plan.schema()).is_ok_and(|ty: DataType| ty.is_string() || ty.is_integer())
+}
+
+fn is_filtered(plan: &LogicalPlan) -> bool {
+    let is_whole_table = |scan: &datafusion::logical_expr::TableScan| scan.filters.is_empty();
+    !matches!(inline::source(plan), LogicalPlan::TableScan(scan) if is_whole_table(scan))
+}
+
+/// A condition as the comparison of an expression of one side with an expression of the other.
+fn comparison<'a>(
+    condition: &'a Expr,
+    own: &LogicalPlan,
+    other: &LogicalPlan,
+) -> Option<(&'a Expr, Operator, &'a Expr)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
+    let is_of = |expr: &Expr, plan: &LogicalPlan| {
+        expr.column_refs().iter().all(|column| plan.schema().has_column(column))
+    };
+    let both = [(&**left, *op, &**right), (&**right, op.swap()?, &**left)];
+    both.into_iter().find(|(left, _, right)| is_of(left, own) && is_of(right, other))
+}
+
+fn select(plan: &Arc<LogicalPlan>, columns: Vec<Expr>) -> Result<LogicalPlan> {
+    let named = columns.into_iter().enumerate().map(|(at, it)| it.alias(format!("input#{at}")));
+    Projection::try_new(named.collect(), plan.clone()).map(LogicalPlan::Projection)
+}
+
+fn filter(plan: &Arc<LogicalPlan>, test: Expr) -> Result<Arc<LogicalPlan>> {
+    Ok(Arc::new(LogicalPlan::Filter(Filter::try_new(test, plan.clone())?)))
+}

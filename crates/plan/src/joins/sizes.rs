@@ -1,0 +1,89 @@
+//! Which side of a join is the small one, judged from the replicas' estimates of its scans.
+
+use std::collections::BTreeMap;
+
+use datafusion::common::JoinType;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan};
+use serde::{Deserialize, Serialize};
+
+use crate::inputs::MAX_ROWS;
+use crate::table::UserTable;
+
+/// A side is run first only if the other is so many times as large. Otherwise both run at once.
+const RATIO: u64 = 4;
+/// A guess at the groups of an aggregate by tags and buckets, for want of statistics.
+const GROUPS: u64 = 10_000;
+
+/// About how many rows pass the filter of each scan, by the name that it has in the plan.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sizes(BTreeMap<String, u64>);
+
+impl Sizes {
+    /// Records the estimate for the scan with this name.
+    pub fn note(&mut self, scan: &str, rows: u64) {
+        let known = self.0.entry(scan.into()).or_default();
+        *known = rows.max(*known);
+    }
+
+    /// Whether a plan gives few rows, and either gives or reads far fewer than another.
+    pub(super) fn is_much_smaller(&self, small: &LogicalPlan, large: &LogicalPlan) -> bool {
+        let is_less = |small: u64, large: u64| small.saturating_mul(RATIO) <= large && large > 0;
+        self.rows(small) <= MAX_ROWS as u64
+            && (is_less(self.rows(small), self.rows(large))
+                || is_less(self.rows_read(small), self.rows_read(large)))
+    }
+
+    /// About how many rows a plan gives.
+    pub(super) fn rows(&self, plan: &LogicalPlan) -> u64 {
+        let inputs: Vec<_> = plan.inputs().into_iter().map(|input| self.rows(input)).collect();
+        let all = inputs.iter().copied().fold(0, u64::saturating_add);
+        match plan {
+            LogicalPlan::TableScan(_) => self.rows_read(plan),
+            LogicalPlan::Values(values) => values.values.len() as u64,
+            LogicalPlan::EmptyRelation(_) => 1,
+            LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => 1,
+            // A key that is the time itself, or a value, may leave a group for each row.
+            LogicalPlan::Aggregate(aggregate) => {
+                let is_fine = |key: &Expr| {
+                    use crate::origin::{Origin, of};
+                    key.try_as_col().is_some() && of(key, &aggregate.input) != Some(Origin::Tags)
+                };
+                if aggregate.group_expr.iter().any(is_fine) { all } else { all.min(GROUPS) }
+            }
+            LogicalPlan::Sort(sort) => sort.fetch.map_or(all, |fetch| all.min(fetch as u64)),
+            LogicalPlan::Limit(limit) => match limit.get_fetch_type() {
+                Ok(FetchType::Literal(Some(fetch))) => all.min(fetch as u64),
+                _ => all,
+            },
+            LogicalPlan::Join(join) => match join.join_type {
+                JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => inputs[0],
+                _ if join.on.is_empty() => inputs[0].saturating_mul(inputs[1]),
+                _ => inputs[0].max(inputs[1]),
+            },
+            LogicalPlan::Unnest(_) => all.saturating_mul(100),
+            _ => all,
+        }
+    }
+
+    fn rows_read(&self, plan: &LogicalPlan) -> u64 {
+        match plan {
+            LogicalPlan::TableScan(scan) => {
+                self.0.get(scan.table_name.table()).map_or(u64::MAX, |it| *it)
+            }
+            _ => {
+                plan.inputs().into_iter().map(|it| self.rows_read(it)).fold(0, u64::saturating_add)
+            }
+        }
+    }
+}
+
+/// Whether a plan gives the same rows each time that it is run at one snapshot.
+pub(super) fn is_repeatable(plan: &LogicalPlan) -> bool {
+    let varies = |node: &LogicalPlan| {
+        let is_foreign =
+            matches!(node, LogicalPlan::TableScan(scan) if UserTable::of(scan).is_none());
+        Ok(is_foreign || node.expressions().iter().any(Expr::is_volatile))
+    };
+    matches!(plan.exists(varies), Ok(false))
+}

@@ -1,0 +1,49 @@
+//! From a statement to a physical plan.
+//!
+//! 1. [`statement`] lets only read-only queries of bounded depth through.
+//! 2. [`logical`] has the query [bound](bind), fills in [`parameters`] and [`subqueries`], and
+//!    optimises. The small sides of its [`joins`] are run first, as [`inputs`], and [`fill`]ed in.
+//! 3. Each scan of a [`table`] turns its predicates into a [`filter`], and is routed. One that is
+//!    wanted only for its [`edge`] in time is cut short.
+//! 4. Aggregates that the store can work out by itself become [`native`] leaves.
+//! 5. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
+//!
+//! A [template](trefoil_query::template) keeps what steps 1 and 2 give, and for a panel all the rest.
+
+mod band;
+pub mod bind;
+pub mod buckets;
+mod clock;
+mod configuration;
+pub mod deletion;
+pub mod edge;
+pub mod explain;
+pub mod filter;
+mod identity;
+pub mod inputs;
+pub mod joins;
+pub mod logical;
+pub mod low_memory;
+mod monotone;
+pub mod native;
+pub(crate) mod origin;
+pub mod pg_catalog;
+mod rounds;
+pub mod size;
+pub mod statement;
+pub mod subqueries;
+pub mod system;
+pub mod table;
+pub mod tag_lookup;
+mod tag_set;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+pub use configuration::configure;
+
+/// The same columns, of which any can be null. The planner's opinion is not always that of the kernels.
+pub fn nullable(schema: &Schema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|it| (**it).clone().with_nullable(true));
+    Arc::new(Schema::new(fields.collect::<Vec<Field>>()))
+}

@@ -1,0 +1,359 @@
+//! Names to tables and functions, and the logical plan that comes of it.
+//!
+//! A name can only mean a table of the snapshot, a `system` table or a function that computes its
+//! rows. No file, URL or object store is known here, which is why SQL cannot reach one.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use chrono::{DateTime, Utc};
+use datafusion::catalog::{TableFunctionArgs, TableProvider};
+use datafusion::common::alias::AliasGenerator;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DFSchema, DataFusionError, Result, TableReference, internal_err};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::planner::{
+    ContextProvider, ExprPlanner, RelationPlanner, TypePlanner,
+};
+use datafusion::logical_expr::registry::FunctionRegistry;
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{
+    AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, Volatility, WindowUDF,
+};
+use datafusion::optimizer::OptimizerConfig;
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::sql::sqlparser::ast::Statement;
+use trefoil_cluster::{Settings, Snapshot};
+use trefoil_model::{Conventions, ErrorKind, FIRST_USER, Namespace};
+use trefoil_pgcatalog::{DATABASE, is_catalog_relation};
+use trefoil_scan::states::ZoneStates;
+use trefoil_sql::failure::into_datafusion;
+
+use super::bind;
+use super::clock;
+use super::table::UserTable;
+use crate::pg_catalog;
+use crate::system::SystemTables;
+
+/// Functions that are called without brackets, which the parser takes for tables in `FROM`.
+const KEYWORD_FUNCTIONS: [&str; 12] = [
+    "current_catalog",
+    "current_date",
+    "current_role",
+    "current_schema",
+    "current_time",
+    "current_timestamp",
+    "current_user",
+    "localtime",
+    "localtimestamp",
+    "session_user",
+    "system_user",
+    "user",
+];
+
+/// What a query needs from the catalog's leader, in ascending order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Needs {
+    /// It reads no table.
+    #[default]
+    Nothing,
+    /// It describes the cluster, which must be possible with an old catalog too.
+    Catalog,
+    /// It reads a user's table, or otherwise depends on the stamp.
+    Snapshot,
+}
+
+/// Plans one query, at one snapshot or at none.
+pub struct Planner<'a> {
+    states: &'a ZoneStates,
+    system: &'a dyn SystemTables,
+    snapshot: Option<&'a Snapshot>,
+    /// Those of the connection, without which `pg_catalog` cannot be read.
+    settings: Option<&'a Settings>,
+    /// How dates and names are read.
+    pub conventions: Conventions,
+    /// Whether the plan is for a template, and so must not depend on the snapshot's time.
+    is_generic: bool,
+    /// Whether the plan will be run, so that subqueries which can fail need guards.
+    pub is_to_run: bool,
+    aliases: Arc<AliasGenerator>,
+    needs: Cell<Needs>,
+    one_pass: Cell<bool>,
+    /// The type that each untyped parameter of the last plan was first used as, by its name.
+    pub first_uses: RefCell<HashMap<String, DataType>>,
+    /// Whether a relation of `pg_catalog` or `information_schema` has been met.
+    pub reads_catalog: Cell<bool>,
+}
+
+impl<'a> Planner<'a> {
+    /// A planner for one query, in the time zone of `states`.
+    pub fn new(
+        states: &'a ZoneStates,
+        system: &'a dyn SystemTables,
+        snapshot: Option<&'a Snapshot>,
+    ) -> Self {
+        let (aliases, needs, one_pass) = Default::default();
+        Self {
+            states,
+            system,
+            snapshot,
+            settings: None,
+            conventions: Conventions::default(),
+            is_generic: false,
+            is_to_run: true,
+            aliases,
+            needs,
+            one_pass,
+            first_uses: RefCell::default(),
+            reads_catalog: Cell::new(false),
+        }
+    }
+
+    /// The same planner, for a plan that only one connection will use.
+    pub fn for_connection(self, settings: &'a Settings) -> Self {
+        Self { settings: Some(settings), conventions: settings.conventions, ..self }
+    }
+
+    /// The same planner, for a text with blanks, whose plan many queries will use.
+    pub fn generic(self, conventions: Conventions) -> Self {
+        Self { is_generic: true, conventions, ..self }
+    }
+
+    /// The same planner, for a plan that is only looked at.
+    pub fn without_guards(self) -> Self {
+        Self { is_to_run: false, ..self }
+    }
+
+    /// Whether its plan is to be shared by many queries.
+    pub fn is_generic(&self) -> bool {
+        self.is_generic
+    }
+
+    /// Who is connected, if only that connection will use the plan.
+    pub fn user(&self) -> Option<&str> {
+        Some(self.settings?.client.as_ref().map_or(FIRST_USER, |client| &client.user))
+    }
+
+    /// What the names that were met so far call for, even if planning then failed.
+    pub fn needs(&self) -> Needs {
+        self.needs.get()
+    }
+
+    /// The plan as written, with parameters of these types still unbound.
+    pub fn plan(&self, query: &Statement, types: &[Option<DataType>]) -> Result<LogicalPlan> {
+        let Statement::Query(query) = query else {
+            return internal_err!("only a query is planned");
+        };
+        bind::bind(self, query, types)
+    }
+
+    /// Settles the plan's types.
+    pub fn analyze(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let state = &self.states.narrow;
+        state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})
+    }
+
+    /// Settles a bound plan's types, and optimises it.
+    pub fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        self.optimize_analyzed(self.analyze(plan)?)
+    }
+
+    /// Optimises a plan whose types are settled.
+    pub fn optimize_analyzed(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        self.one_pass.set(is_one_select(&plan)?);
+        self.states.narrow.optimizer().optimize(plan, self, |_, _| {})
+    }
+
+    fn need(&self, needs: Needs) {
+        self.needs.set(self.needs.get().max(needs));
+    }
+
+    /// The schema that a name gives, or else the first in the search path that has such a table.
+    pub(super) fn schema_of(&self, name: &TableReference) -> Option<Namespace> {
+        if let Some(schema) = name.schema() {
+            return Namespace::named(schema)
+                .filter(|_| name.catalog().is_none_or(|it| it == DATABASE));
+        }
+        self.conventions.search_path.searched().find(|schema| match schema {
+            Namespace::Public => self.user_table(name.table()).is_some(),
+            Namespace::System => crate::system::TABLES.contains(&name.table()),
+            other => is_catalog_relation(Some(other.name()), name.table()),
+        })
+    }
+
+    fn user_table(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
+        self.need(Needs::Snapshot);
+        let snapshot = self.snapshot?;
+        let entry = snapshot.catalog.table_at(name, snapshot.stamp)?.as_of(snapshot.stamp);
+        Some(Arc::new(UserTable::new(entry, snapshot.stamp, self.states.zone.clone())))
+    }
+
+    /// An expression without columns, worked out as far as it can be.
+    pub(super) fn constant(&self, argument: Expr) -> Result<Expr> {
+        let context = SimplifyContext::builder()
+            .with_config_options(self.states.narrow.config_options().clone())
+            .with_query_execution_start_time(self.query_execution_start_time())
+            .build();
+        let simplifier = ExprSimplifier::new(context);
+        let argument = simplifier.coerce(argument, &DFSchema::empty())?;
+        simplifier.simplify(argument)
+    }
+}
+
+/// Whether a plan is a plain `SELECT` from one table. The optimiser repeats its rules until a pass
+/// changes nothing, but on such a plan the first does all that matters.
+fn is_one_select(plan: &LogicalPlan) -> Result<bool> {
+    use LogicalPlan::{Aggregate, Filter, Limit, Projection, Sort, TableScan};
+    let walk = plan.apply_with_subqueries(|node| {
+        Ok(match node {
+            Aggregate(_) | Filter(_) | Limit(_) | Projection(_) | Sort(_) | TableScan(_) => {
+                TreeNodeRecursion::Continue
+            }
+            _ => TreeNodeRecursion::Stop,
+        })
+    })?;
+    Ok(walk == TreeNodeRecursion::Continue)
+}
+
+fn undefined(kind: ErrorKind, what: &str, name: impl std::fmt::Display) -> DataFusionError {
+    into_datafusion(kind.error(format!("{what} \"{name}\" does not exist")))
+}
+
+impl ContextProvider for Planner<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let table = match self.schema_of(&name) {
+            Some(schema) if is_catalog_relation(Some(schema.name()), name.table()) => {
+                self.need(Needs::Snapshot);
+                self.reads_catalog.set(true);
+                let read = |(snapshot, settings)| {
+                    let database = pg_catalog::database(snapshot, self.system, settings);
+                    pg_catalog::table(Some(schema.name()), name.table(), database)
+                        .map_err(into_datafusion)
+                };
+                self.snapshot.zip(self.settings).map(read).transpose()?
+            }
+            Some(Namespace::Public) => self.user_table(name.table()),
+            Some(Namespace::System) => {
+                self.need(Needs::Catalog);
+                self.system.table(name.table(), self.snapshot)
+            }
+            _ => None,
+        };
+        if table.is_none() && name.schema().is_none() && KEYWORD_FUNCTIONS.contains(&name.table()) {
+            let error = ErrorKind::Unsupported.error(format!("{name} in FROM is not supported"));
+            return Err(into_datafusion(error.with_hint("Call it in the select list.")));
+        }
+        let table = table.ok_or_else(|| undefined(ErrorKind::UndefinedTable, "table", &name))?;
+        Ok(provider_as_source(table))
+    }
+
+    fn get_table_function_source(
+        &self,
+        name: &str,
+        arguments: Vec<Expr>,
+    ) -> Result<Arc<dyn TableSource>> {
+        let arguments: Vec<Expr> =
+            arguments.into_iter().map(|argument| self.constant(argument)).collect::<Result<_>>()?;
+        let state = &self.states.narrow;
+        let table = if name == "trefoil_verify" {
+            self.need(Needs::Catalog);
+            self.system.verify(&arguments, self.snapshot).map_err(into_datafusion)?
+        } else if let Some(function) = state.table_functions().get(name) {
+            function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?
+        } else if trefoil_scalar::is_in_postgres(name) {
+            let error = ErrorKind::Unsupported.error(format!("function {name} is not supported"));
+            return Err(into_datafusion(
+                error.with_hint("docs/sql.md lists the functions that there are."),
+            ));
+        } else {
+            return Err(undefined(ErrorKind::UndefinedFunction, "table function", name));
+        };
+        Ok(provider_as_source(table))
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        self.states.narrow.expr_planners()
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        self.states.narrow.relation_planners()
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        self.states.type_planner.clone()
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
+        let function = self.states.narrow.scalar_functions().get(name)?;
+        // "Stable" is what a function is called that is constant within a query but not between
+        // queries: one that reads the time.
+        if function.signature().volatility == Volatility::Stable {
+            self.need(Needs::Snapshot);
+        }
+        Some(clock::at_snapshot(function, self.snapshot))
+    }
+
+    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
+        self.states.narrow.higher_order_functions().get(name).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        self.states.narrow.aggregate_functions().get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        self.states.narrow.window_functions().get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        self.states.narrow.config_options()
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        self.states.narrow.scalar_functions().keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        self.states.narrow.higher_order_functions().keys().cloned().collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        self.states.narrow.aggregate_functions().keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        self.states.narrow.window_functions().keys().cloned().collect()
+    }
+}
+
+impl OptimizerConfig for Planner<'_> {
+    fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
+        DateTime::from_timestamp_micros(self.snapshot.filter(|_| !self.is_generic)?.now())
+    }
+
+    fn alias_generator(&self) -> &Arc<AliasGenerator> {
+        &self.aliases
+    }
+
+    fn options(&self) -> Arc<ConfigOptions> {
+        let states = self.states;
+        if self.one_pass.get() { &states.one_pass } else { states.narrow.config_options() }.clone()
+    }
+
+    fn function_registry(&self) -> Option<&dyn FunctionRegistry> {
+        Some(&self.states.narrow)
+    }
+}

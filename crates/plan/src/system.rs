@@ -1,0 +1,37 @@
+//! What the planner knows of the `system` tables, which the engine computes.
+
+use std::sync::Arc;
+
+use datafusion::catalog::TableProvider;
+use datafusion::logical_expr::Expr;
+use trefoil_cluster::Snapshot;
+use trefoil_model::Result;
+
+/// The names of the tables, for `pg_catalog` to list.
+pub const TABLES: &[&str] = &[
+    "audit",
+    "clocks",
+    "memory",
+    "nodes",
+    "problems",
+    "queries",
+    "query_totals",
+    "replicas",
+    "slow_queries",
+    "tables",
+    "trash",
+    "users",
+];
+
+/// The tables that only a node can compute. A worker asks its node for them.
+pub trait SystemTables: Send + Sync {
+    /// The table `system.name`.
+    fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>>;
+
+    /// The table `trefoil_verify(arguments)`.
+    fn verify(
+        &self,
+        arguments: &[Expr],
+        snapshot: Option<&Snapshot>,
+    ) -> Result<Arc<dyn TableProvider>>;
+}

@@ -1,0 +1,111 @@
+//! Runs the store's aggregations for one request, and merges their totals.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{Mutex, MutexGuard};
+use trefoil_model::{Error, PartitionId};
+use trefoil_sql::failure::from_datafusion;
+use trefoil_store::{Aggregation, Totals, declined};
+
+use super::morsels::TURN;
+use super::scanner::Failure;
+use crate::scheduler::Request;
+
+/// Unrelated aggregations may share one, and then wait for nothing, but seldom.
+const TURNSTILES: usize = 1 << 12;
+/// The query ahead may be one that its client has stopped reading.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+const LARGE_BYTES: usize = 4 << 20;
+
+/// Lets aggregations that would fill the same tiles through one at a time.
+///
+/// A hundred dashboards may show one panel. When it is cold, on a new node or after another is lost,
+/// all that arrive before the first has ended would each do all the work. That slows the first, so
+/// that still more arrive, and a busy node never gets warm.
+pub(super) struct Turnstiles(Box<[Mutex<()>]>);
+
+impl Default for Turnstiles {
+    fn default() -> Self {
+        Self(std::iter::repeat_with(Mutex::default).take(TURNSTILES).collect())
+    }
+}
+
+impl Turnstiles {
+    async fn pass(&self, aggregation: &mut Aggregation) -> Option<MutexGuard<'_, ()>> {
+        let turnstile = &self.0[aggregation.kin()? as usize % TURNSTILES];
+        let held = tokio::time::timeout(MAX_WAIT, turnstile.lock()).await;
+        aggregation.reconsider();
+        aggregation.kin().and(held.ok())
+    }
+}
+
+/// The totals of all, and the blocks that were read. So many `lanes` of them run at once.
+pub(super) async fn run(
+    all: Vec<(PartitionId, Aggregation)>,
+    (turnstiles, pool): (&Arc<Turnstiles>, &Arc<dyn MemoryPool>),
+    (request, lanes): (&Request, usize),
+) -> Result<(Totals, u64), Failure> {
+    let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
+    let run = |(partition, aggregation): (_, Aggregation)| {
+        let (memory, turnstiles) = (memory.clone(), turnstiles.clone());
+        let job = Job { partition, aggregation, memory, turnstiles };
+        async { request.run(async { Ok(job.finish().await) }).await? }
+    };
+    let runs: Vec<_> = all.into_iter().map(run).collect();
+    let mut done = Vec::with_capacity(runs.len());
+    if lanes > 1 {
+        done = stream::iter(runs).buffer_unordered(lanes).try_collect().await?;
+    } else {
+        for run in runs {
+            done.push(run.await?);
+        }
+    }
+    let blocks = done.iter().map(|(_, blocks)| blocks).sum();
+    Ok((Totals::merge(done.into_iter().map(|(totals, _)| totals).collect()), blocks))
+}
+
+/// Takes more memory for an aggregate. A large one that cannot have it is declined, since a scan can
+/// spill. A small one fails, since a scan would only add to the shortage.
+pub(super) fn reserve(memory: &MemoryReservation, more: usize) -> Result<(), Error> {
+    memory.try_grow(more).map_err(|error| match memory.size() + more {
+        LARGE_BYTES.. => declined(error),
+        _ => from_datafusion(error),
+    })
+}
+
+/// One partition's aggregation.
+pub(super) struct Job {
+    pub partition: PartitionId,
+    pub aggregation: Aggregation,
+    pub memory: Arc<MemoryReservation>,
+    pub turnstiles: Arc<Turnstiles>,
+}
+
+impl Job {
+    /// Its totals, and the blocks that it read.
+    pub async fn finish(mut self) -> Result<(Totals, u64), Failure> {
+        let _turn = self.turnstiles.pass(&mut self.aggregation).await;
+        let (mut reserved, mut turn_began) = (self.aggregation.bytes(), Instant::now());
+        reserve(&self.memory, reserved)?;
+        loop {
+            let blame = |error: Error| Failure { partitions: vec![self.partition], ..error.into() };
+            let totals = self.aggregation.step().map_err(blame)?;
+            let blocks = self.aggregation.blocks_read();
+            if let Some(totals) = totals {
+                self.memory.shrink(reserved);
+                reserve(&self.memory, totals.bytes())?;
+                return Ok((totals, blocks));
+            }
+            if turn_began.elapsed() > TURN {
+                let more = self.aggregation.bytes().saturating_sub(reserved);
+                reserve(&self.memory, more)?;
+                reserved += more;
+                tokio::task::yield_now().await;
+                turn_began = Instant::now();
+            }
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! The leaf as one of DataFusion's operators.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, Statistics, internal_datafusion_err, resources_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::stream::{EmptyRecordBatchStream, RecordBatchStreamAdapter};
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
+};
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Filter, NodeId, Stamp};
+use trefoil_sql::failure::into_datafusion;
+
+use super::fragment;
+use super::morsels::{relabel, unordered};
+use super::replicas::Replicas;
+use super::route::{Route, Target};
+use super::scanner::{Fragment, Scan, Work};
+use super::tally::{Tally, TallyId};
+use crate::footprint;
+use crate::operators::coded;
+
+const MAX_FRAGMENT_BYTES: usize = 4 << 20;
+
+/// The rows and columns that a fragment reads.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Source {
+    /// The stamp to read at.
+    pub stamp: Stamp,
+    /// Which rows to read.
+    pub filter: Filter,
+    /// Which of the table's columns to read.
+    pub columns: Vec<usize>,
+    /// The session's time zone.
+    pub zone: Arc<str>,
+}
+
+/// Runs a fragment on one replica of each of some partitions, and yields all that they send.
+///
+/// What DataFusion calls an operator's partitions are *lanes* here, since that word is taken.
+#[derive(Clone, Debug)]
+pub struct LeafExec {
+    table: String,
+    source: Arc<Source>,
+    fragment: Arc<dyn ExecutionPlan>,
+    lanes: Vec<Vec<Target>>,
+    rows: u64,
+    properties: Arc<PlanProperties>,
+    replicas: Arc<dyn Replicas>,
+    tally: Arc<Tally>,
+}
+
+impl LeafExec {
+    /// A leaf that only reads these columns, until operators are pushed into it.
+    pub fn new(
+        source: Source,
+        fragment: Arc<dyn ExecutionPlan>,
+        route: &Route,
+        lanes: usize,
+    ) -> Self {
+        // All that go to one node share a lane, and so one request.
+        let mut targets = vec![Vec::new(); lanes];
+        for target in &route.targets {
+            targets[target.replicas[0].node.0 as usize % lanes].push(target.clone());
+        }
+        Self {
+            table: route.entry.table.name.clone(),
+            source: Arc::new(source),
+            properties: unordered(fragment.schema(), lanes),
+            fragment,
+            lanes: targets,
+            rows: route.rows,
+            replicas: route.replicas.clone(),
+            tally: route.tally.clone(),
+        }
+    }
+
+    pub(super) fn fragment(&self) -> &Arc<dyn ExecutionPlan> {
+        &self.fragment
+    }
+
+    pub(super) fn has_partitions(&self) -> bool {
+        self.lanes.iter().any(|lane| !lane.is_empty())
+    }
+
+    /// Of all that a fragment can do, only `ROLLUP` and its kin need a row made of none.
+    fn needs_empty_input(&self) -> bool {
+        let aggregate = self.fragment.downcast_ref::<AggregateExec>();
+        aggregate.is_some_and(|aggregate| aggregate.group_expr().has_grouping_set())
+    }
+
+    pub(super) fn with_fragment(&self, fragment: Arc<dyn ExecutionPlan>) -> Self {
+        let properties = unordered(fragment.schema(), self.lanes.len());
+        Self { fragment, properties, ..self.clone() }
+    }
+
+    /// One lane, in batches that may be [`coded`].
+    pub fn execute_coded(&self, lane: usize) -> Result<SendableRecordBatchStream> {
+        let (targets, schema) = (self.lanes[lane].clone(), self.schema());
+        if targets.is_empty() {
+            return Ok(Box::pin(EmptyRecordBatchStream::new(schema)));
+        }
+        let Source { stamp, filter, columns, zone } = &*self.source;
+        // Names are no part of a footprint, and a query can repeat a long one.
+        let operators = fragment::encode(&self.fragment)?;
+        if operators.len() > MAX_FRAGMENT_BYTES {
+            return resources_err!("the query's names are too long to be sent to the replicas");
+        }
+        let unbounded = || internal_datafusion_err!("a fragment is not bounded");
+        let work = Work::Fragment(Fragment {
+            operators,
+            columns: columns.clone(),
+            zone: zone.clone(),
+            needs_empty_input: self.needs_empty_input(),
+            footprint: footprint::of(&self.fragment).ok_or_else(unbounded)?,
+        });
+        let scan = Scan { stamp: *stamp, filter: filter.clone(), work };
+        let batches = self.replicas.clone().fetch(scan, targets, self.tally.clone());
+        let batches = batches.map(move |batch| relabel(&batch.map_err(into_datafusion)?, &schema));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+
+    /// Deals the partitions out to `tasks` leaves, each to the task that `task_of` its chosen node.
+    pub fn split(&self, tasks: usize, task_of: impl Fn(NodeId) -> usize) -> Vec<Self> {
+        let lanes = vec![Vec::new(); self.lanes.len()];
+        let mut parts = vec![Self { lanes, ..self.clone() }; tasks];
+        for target in self.lanes.iter().flatten() {
+            let lanes = &mut parts[task_of(target.replicas[0].node) % tasks].lanes;
+            let shortest = lanes.iter_mut().min_by_key(|lane| lane.len());
+            shortest.expect("a leaf has a lane").push(target.clone());
+        }
+        parts
+    }
+}
+
+impl DisplayAs for LeafExec {
+    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut nodes: Vec<_> = self.lanes.iter().flatten().map(|t| t.replicas[0].node.0).collect();
+        let partitions = nodes.len();
+        nodes.sort_unstable();
+        nodes.dedup();
+        write!(f, "LeafExec: table={}, partitions={partitions}, nodes={nodes:?}", self.table)?;
+        let mut operator = Some(&self.fragment);
+        while let Some(next) = operator {
+            f.write_str("\n  | ")?;
+            next.fmt_as(format, f)?;
+            operator = next.children().pop();
+        }
+        Ok(())
+    }
+}
+
+impl ExecutionPlan for LeafExec {
+    fn name(&self) -> &str {
+        "LeafExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn statistics_from_inputs(
+        &self,
+        _: &[Arc<Statistics>],
+        _: &StatisticsArgs,
+    ) -> Result<Arc<Statistics>> {
+        let rows = Precision::Inexact(self.rows as usize);
+        Ok(Arc::new(Statistics::new_unknown(&self.schema()).with_num_rows(rows)))
+    }
+
+    fn execute(&self, lane: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        self.execute_coded(lane).map(coded::all_plain)
+    }
+}
+
+/// Ships a leaf to another node, as part of a stage.
+#[derive(Debug)]
+pub struct LeafCodec(pub Arc<dyn Replicas>);
+
+#[derive(Serialize, Deserialize)]
+struct Shipped {
+    table: String,
+    source: Arc<Source>,
+    fragment: Bytes,
+    lanes: Vec<Vec<Target>>,
+    rows: u64,
+    tally: Option<TallyId>,
+}
+
+impl PhysicalExtensionCodec for LeafCodec {
+    fn try_encode(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        bytes: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        let not_a_leaf = || internal_datafusion_err!("{} cannot be shipped", plan.name());
+        let LeafExec { table, source, fragment, lanes, rows, tally, .. } =
+            plan.downcast_ref::<LeafExec>().ok_or_else(not_a_leaf)?.clone();
+        let (fragment, tally) = (fragment::encode(&fragment)?, tally.original);
+        postcard::to_io(&Shipped { table, source, fragment, lanes, rows, tally }, bytes)
+            .map(drop)
+            .map_err(|error| internal_datafusion_err!("a leaf does not encode: {error}"))
+    }
+
+    fn try_decode(
+        &self,
+        bytes: &[u8],
+        _: &[Arc<dyn ExecutionPlan>],
+        task: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let Shipped { table, source, fragment, lanes, rows, tally } =
+            postcard::from_bytes(bytes)
+                .map_err(|error| internal_datafusion_err!("a leaf does not decode: {error}"))?;
+        let fragment = fragment::decode(&fragment, task, None, 1)?;
+        Ok(Arc::new(LeafExec {
+            table,
+            source,
+            properties: unordered(fragment.schema(), lanes.len()),
+            fragment,
+            lanes,
+            rows,
+            replicas: self.0.clone(),
+            tally: Tally::copy_of(tally),
+        }))
+    }
+}

@@ -1,0 +1,71 @@
+//! A fragment as bytes: a chain of DataFusion's operators, with a [`ScanExec`] at its bottom.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion_proto::bytes::{
+    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
+};
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use datafusion_proto::protobuf;
+use prost::Message;
+
+use super::morsels::{Morsels, ScanExec};
+
+pub fn encode(fragment: &Arc<dyn ExecutionPlan>) -> Result<Bytes> {
+    physical_plan_to_bytes_with_extension_codec(fragment.clone(), &ScanCodec::default())
+}
+
+/// A fresh copy of a fragment, which reads `morsels` in `lanes` parallel streams.
+pub(super) fn decode(
+    bytes: &[u8],
+    task: &TaskContext,
+    morsels: Option<Arc<Morsels>>,
+    lanes: usize,
+) -> Result<Arc<dyn ExecutionPlan>> {
+    physical_plan_from_bytes_with_extension_codec(bytes, task, &ScanCodec { morsels, lanes })
+}
+
+#[derive(Default)]
+struct ScanCodec {
+    morsels: Option<Arc<Morsels>>,
+    lanes: usize,
+}
+
+impl std::fmt::Debug for ScanCodec {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("ScanCodec")
+    }
+}
+
+impl PhysicalExtensionCodec for ScanCodec {
+    fn try_encode(
+        &self,
+        scan: Arc<dyn ExecutionPlan>,
+        bytes: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        if !scan.is::<ScanExec>() {
+            return Err(internal_datafusion_err!("a replica cannot run {}", scan.name()));
+        }
+        bytes.extend(protobuf::Schema::try_from(&*scan.schema())?.encode_to_vec());
+        Ok(())
+    }
+
+    fn try_decode(
+        &self,
+        bytes: &[u8],
+        _: &[Arc<dyn ExecutionPlan>],
+        _: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let schema = protobuf::Schema::decode(bytes)
+            .map_err(|error| internal_datafusion_err!("a scan does not decode: {error}"))?;
+        let schema = Arc::new(Schema::try_from(&schema)?);
+        Ok(Arc::new(ScanExec::new(schema, self.morsels.clone(), self.lanes)))
+    }
+}

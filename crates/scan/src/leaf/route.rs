@@ -1,0 +1,412 @@
+//! Where a scan goes: for each partition a threshold, and its replicas in the order to ask them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::{Partition, Placement, TableEntry};
+use trefoil_cluster::{Cluster, EngineOptions, Settings};
+use trefoil_model::{
+    Error, ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp, Table, Threshold,
+    TimeRange,
+};
+use trefoil_router::{Candidate, Class, Quote, SMALL, Shape, is_displaced, rank, wait_in};
+
+use super::cancellation::Cancellations;
+use super::estimates::{Quoted, Remembered};
+use super::inquiry::{ByNode, Subject};
+use super::replicas::Replicas;
+use super::sample::Sample;
+use super::savings::Savings;
+use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
+use super::tally::{Tallies, Tally};
+use super::weather::Weather;
+use super::wire;
+
+const FIRST_WAIT: Duration = Duration::from_millis(300);
+const SUSPICION_CHECK: Duration = Duration::from_millis(50);
+const PROBE_PATIENCE: Duration = Duration::from_millis(500);
+/// On a saturated node, more work must save so many times as much waiting.
+const SATURATED_PRICE: u32 = 4;
+/// A dashboard is expected to refresh so many more times, which share the price of filling a cache.
+const REFRESHES_AHEAD: u32 = 32;
+
+/// One node's means of sending scans to replicas, its own included.
+pub struct Dispatcher {
+    pub(super) cluster: Arc<dyn Cluster>,
+    pub(super) scanner: Arc<Scanner>,
+    pub(super) remembered: Remembered,
+    pub(super) weather: Weather,
+    /// What each layout has been worth to this node's queries.
+    pub savings: Savings,
+    /// What this node's queries have read, for other nodes to add to.
+    pub tallies: Tallies,
+    /// The work that other nodes are doing for this one's queries.
+    pub cancellations: Cancellations,
+    pub(super) estimate_grace: Duration,
+    turns: AtomicU64,
+}
+
+/// One partition of a scan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Target {
+    /// The partition.
+    pub partition: PartitionId,
+    /// How far a replica must be to answer.
+    pub threshold: Threshold,
+    /// The replicas that may still be asked, best first. Never empty.
+    pub replicas: Vec<Choice>,
+    /// Whether it is in the far past of a long scan, and was left out of the [`Sample`].
+    pub is_long_ago: bool,
+}
+
+impl Target {
+    /// How long the first replica may take to reach the threshold, if another could be asked. It may be
+    /// cut off from its leader, or have no room for its log. When all are behind they take turns, since
+    /// nothing shows which will catch up.
+    ///
+    /// One that merely lags is allowed as much as its stand-in would take. If that lags about as much,
+    /// the write is slow to apply anywhere, and the first is waited for after all.
+    pub(super) fn patience(&self, weather: &Weather) -> Option<Patience> {
+        let lag = self.relief().and_then(|at| match self.replicas[at] {
+            Choice { lag: Some(lag), .. } => Some(lag / 2),
+            Choice { hedge_price, .. } => hedge_price.map(|price| weather.hedge_delay(price)),
+        });
+        let wait = FIRST_WAIT * (self.replicas[0].passes + 1);
+        (self.replicas.len() > 1).then_some(Patience { wait, lag })
+    }
+
+    /// Notes that the first replica lags, and has another asked.
+    pub(super) fn step_aside(&mut self, lag: Duration) {
+        let relief = self.relief().unwrap_or(0);
+        self.replicas[0].lag = Some(lag);
+        self.replicas.swap(0, relief);
+    }
+
+    /// Which replica to ask if the first says that it lags. None may say so twice.
+    fn relief(&self) -> Option<usize> {
+        let lagging = self.replicas.iter().position(|choice| choice.lag.is_some());
+        let stand_in = || Some(1 + self.replicas[1..].iter().position(Choice::may_stand_in)?);
+        lagging.or_else(stand_in).filter(|&at| at > 0)
+    }
+
+    /// The replica that a hedge would go to.
+    pub(super) fn stand_in(&self) -> Option<Choice> {
+        self.replicas[1..].iter().copied().find(Choice::may_stand_in)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Choice {
+    pub node: NodeId,
+    pub layout: usize,
+    /// How often it has been passed over for being behind, or for having just gone.
+    pub passes: u32,
+    /// Its price as a hedge, if it may be one.
+    pub hedge_price: Option<Duration>,
+    /// The lag that it has told this scan of.
+    pub lag: Option<Duration>,
+}
+
+impl Choice {
+    fn may_stand_in(&self) -> bool {
+        self.hedge_price.is_some() && self.passes == 0 && self.lag.is_none()
+    }
+}
+
+/// One scan, ready to be sent.
+#[derive(Debug)]
+pub struct Route {
+    /// In a worker, this has no windows.
+    pub entry: Arc<TableEntry>,
+    /// Where it goes, and why.
+    pub routing: Routing,
+    /// What it has read so far.
+    pub tally: Arc<Tally>,
+    /// The means of sending it.
+    pub replicas: Arc<dyn Replicas>,
+}
+
+/// What routing has found out about a scan, and decided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Routing {
+    pub stamp: Stamp,
+    pub filter: Filter,
+    /// The times that its filter and its partitions' windows leave room for.
+    pub times: TimeRange,
+    /// Whether summaries and caches may stand in for its rows.
+    pub shortcuts: bool,
+    /// Whether those include cached tiles.
+    pub tiles: bool,
+    pub targets: Vec<Target>,
+    /// For `EXPLAIN`: each layout's quotes, in each partition that has given one.
+    pub quotes: Vec<Vec<Quote>>,
+    /// What the chosen replicas are to take in all, given what they have cached.
+    pub price: Duration,
+    /// Whether some node's share of that is large enough to wait in its queue.
+    pub is_queued: bool,
+    /// Whether it is a dashboard's refresh.
+    pub is_refresh: bool,
+    /// Whether a replica that has failed would have been cheaper.
+    pub is_displaced: bool,
+    /// Under which its quotes are remembered, if they are.
+    shape: Option<Shape>,
+    /// About how many rows pass the filter.
+    pub rows: u64,
+    /// How many partitions the whole table has. They are counted only for `EXPLAIN`.
+    pub all_partitions: usize,
+}
+
+impl std::ops::Deref for Route {
+    type Target = Routing;
+
+    fn deref(&self) -> &Routing {
+        &self.routing
+    }
+}
+
+impl Route {
+    /// About how many of the table's rows would pass another filter.
+    pub async fn estimate_rows(&self, filter: &Filter) -> u64 {
+        self.replicas.clone().estimate_rows(self, filter).await
+    }
+}
+
+fn matching_rows(estimates: &[ByNode]) -> u64 {
+    let rows = |known: &ByNode| known.values().map(|quote| quote.rows).min();
+    estimates.iter().filter_map(rows).sum()
+}
+
+impl Dispatcher {
+    /// A dispatcher that reads this node's own replicas through `scanner`.
+    pub fn new(cluster: Arc<dyn Cluster>, scanner: Scanner, options: &EngineOptions) -> Self {
+        Self {
+            cluster,
+            remembered: Remembered::default(),
+            weather: Weather::new(options),
+            scanner: Arc::new(scanner),
+            savings: Savings::default(),
+            tallies: Tallies::default(),
+            cancellations: Cancellations::default(),
+            estimate_grace: options.estimate_grace,
+            turns: AtomicU64::new(0),
+        }
+    }
+
+    /// Whether a query of this class would find no processor to spare on this node.
+    pub fn is_saturated(&self, class: Class) -> bool {
+        self.scanner.is_saturated(class)
+    }
+
+    /// Whether this node's threads are waiting for cores.
+    pub fn is_starved(&self) -> bool {
+        self.scanner.is_starved()
+    }
+
+    pub(super) fn is_suspect(&self, node: NodeId) -> bool {
+        node != self.cluster.node() && self.cluster.is_suspect(node)
+    }
+
+    /// Ends when one of the nodes falls under suspicion, which is sooner than its channel gives up.
+    pub async fn suspicion(&self, nodes: &[NodeId]) -> Error {
+        loop {
+            tokio::time::sleep(SUSPICION_CHECK).await;
+            if let Some(&node) = nodes.iter().find(|&&node| self.is_suspect(node)) {
+                return wire::unreachable_node(node, "it has gone silent");
+            }
+        }
+    }
+
+    /// Routes a scan at `stamp`, of whose rows the replicas are to make `grouping` if there is one. One
+    /// that `is_explained` waits for every replica's quote.
+    pub async fn route(
+        self: &Arc<Self>,
+        entry: &Arc<TableEntry>,
+        (filter, grouping): (&Filter, Option<&Arc<Grouping>>),
+        stamp: Stamp,
+        settings: &Settings,
+        is_explained: bool,
+    ) -> Result<Arc<Route>> {
+        entry.check_readable(stamp)?;
+        let table = &entry.table;
+        let forced =
+            settings.layout.as_deref().map(|name| layout_named(table, name)).transpose()?;
+        let hopeless = filter.time.is_empty() || filter.tags.values().any(|set| set.0.is_empty());
+        let partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
+        let thresholds = self.cluster.thresholds(&partitions, stamp);
+        assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
+        let sample = Sample::of(&partitions);
+        let Settings { shortcuts, tiles, .. } = *settings;
+        let subject =
+            Subject { filter: filter.clone(), grouping: grouping.cloned(), shortcuts, tiles };
+        let time = self.cluster.catalog().time.at(stamp);
+        let Quoted { partitions: known, shape, is_refresh } =
+            self.quotes(&sample.asked, &subject, time, is_explained).await;
+        let estimates = sample.spread(known);
+
+        self.weather.note_loads(self.cluster.node(), self.scanner.load());
+        // With no processor to spare, another replica's cold cache is paid for in full, and by all.
+        let (runs, lateness_divisor) = match !is_explained && self.is_saturated(Class::Panel) {
+            true => (1, SATURATED_PRICE),
+            false => (if is_refresh { REFRESHES_AHEAD } else { 1 }, 1),
+        };
+        let mut quotes = vec![Vec::new(); if is_explained { table.layouts.len() } else { 0 }];
+        let mut candidates = Vec::with_capacity(partitions.len());
+        for ((partition, known), &threshold) in partitions.iter().zip(&estimates).zip(&thresholds) {
+            let mut all = self.candidates(partition, known, |node| {
+                self.probe(node, (partition.id, threshold), stamp);
+            });
+            all.iter_mut().for_each(|candidate| candidate.lateness /= lateness_divisor);
+            for (layout, quotes) in quotes.iter_mut().enumerate() {
+                let of_layout = all.iter().filter(|candidate| candidate.layout == layout);
+                quotes.extend(of_layout.filter_map(|it| it.quote).min_by_key(Quote::price));
+            }
+            candidates.push(all);
+        }
+        self.savings.note(entry.id, &candidates);
+        rank(settings.routing, self.turns.fetch_add(1, Relaxed), runs, &mut candidates);
+        let is_displaced = candidates.iter().any(|ranked| is_displaced(ranked));
+
+        let choice = |candidate: &Candidate| Choice {
+            node: candidate.node,
+            layout: candidate.layout,
+            passes: 0,
+            hedge_price: candidate.hedge_price,
+            lag: None,
+        };
+        let mut targets = Vec::with_capacity(partitions.len());
+        for ((partition, threshold), ranked) in partitions.iter().zip(thresholds).zip(candidates) {
+            let allowed = ranked.iter().filter(|it| forced.is_none_or(|only| it.layout == only));
+            let replicas: Vec<_> = allowed.map(choice).collect();
+            if replicas.is_empty() {
+                let message = format!("partition {} has no replica in that layout", partition.id);
+                return Err(ErrorKind::Unavailable
+                    .error(message)
+                    .with_hint("RESET trefoil.layout."));
+            }
+            let (partition, is_long_ago) = (partition.id, !sample.has(targets.len()));
+            targets.push(Target { partition, threshold, replicas, is_long_ago });
+        }
+        let mut prices = BTreeMap::<NodeId, Duration>::new();
+        for (target, known) in targets.iter().zip(&estimates) {
+            let node = target.replicas[0].node;
+            *prices.entry(node).or_default() +=
+                known.get(&node).map_or(Duration::ZERO, Quote::price);
+        }
+        let first = partitions.iter().map(|partition| partition.time.first).min().unwrap_or(0);
+        let last = partitions.iter().map(|partition| partition.time.last).max().unwrap_or(0);
+        let routing = Routing {
+            times: filter.time.intersect(TimeRange { first, last }),
+            stamp,
+            filter: filter.clone(),
+            shortcuts,
+            tiles,
+            targets,
+            quotes,
+            price: prices.values().sum(),
+            is_queued: prices.values().any(|&price| price > SMALL),
+            is_refresh,
+            is_displaced,
+            shape,
+            rows: matching_rows(&estimates),
+            all_partitions: if is_explained { entry.partitions().count() } else { 0 },
+        };
+        let (entry, replicas) = (entry.clone(), self.clone());
+        Ok(Arc::new(Route { entry, routing, tally: Arc::default(), replicas }))
+    }
+
+    /// Notes that the replicas which a route chose have worked out its aggregate, and so have its tiles.
+    /// If this node `has_buckets` of its own, the others are as good as warm too.
+    pub(super) fn note_cached(&self, route: &Route, has_buckets: bool) {
+        let Some(shape) = route.shape.filter(|_| route.shortcuts && route.tiles) else { return };
+        let count = if has_buckets { usize::MAX } else { 1 };
+        let warm = route.targets.iter().filter(|target| !target.is_long_ago).flat_map(|target| {
+            target.replicas.iter().take(count).map(|choice| (target.partition, choice.node))
+        });
+        self.remembered.note_cached((route.entry.id, shape), warm);
+    }
+
+    /// About how many of a table's rows would pass a filter.
+    pub(super) async fn count(self: &Arc<Self>, entry: &TableEntry, filter: &Filter) -> u64 {
+        let partitions = entry.partitions_matching(filter);
+        let sample = Sample::of(&partitions);
+        let subject =
+            Subject { filter: filter.clone(), grouping: None, shortcuts: false, tiles: false };
+        let known = self.inquire(&sample.asked, &subject).wait(Duration::ZERO).await;
+        matching_rows(&sample.spread(known))
+    }
+
+    fn candidates(
+        &self,
+        partition: &Partition,
+        estimates: &ByNode,
+        probe: impl Fn(NodeId),
+    ) -> Vec<Candidate> {
+        let now = Instant::now();
+        let candidate = |replica: &Placement| {
+            let node = replica.member.node;
+            let (known, needs_probe) = self.weather.candidate((node, partition.id), now);
+            let (quote, is_silent) = (estimates.get(&node).copied(), self.is_suspect(node));
+            if needs_probe && !is_silent {
+                probe(node);
+            }
+            Candidate {
+                layout: replica.layout,
+                quote,
+                suspect: known.suspect || is_silent,
+                ..known
+            }
+        };
+        partition.replicas.iter().map(candidate).collect()
+    }
+
+    /// Sends a request to a node, which may be this one.
+    pub(super) fn read(&self, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
+        match node == self.cluster.node() {
+            true => self.scanner.clone().read(read),
+            false => wire::read(&*self.cluster, node, read),
+        }
+    }
+
+    /// Finds out, on the side, how long a replica would keep a query at `stamp` waiting.
+    fn probe(
+        self: &Arc<Self>,
+        node: NodeId,
+        (partition, threshold): (PartitionId, Threshold),
+        stamp: Stamp,
+    ) {
+        let scan = Arc::new(Scan { stamp, filter: Filter::default(), work: Work::Probe });
+        let (dispatcher, began) = (self.clone(), Instant::now());
+        let patience = Some(Patience { wait: FIRST_WAIT, lag: None });
+        let pieces =
+            self.read(node, Read { scan, partitions: vec![(partition, threshold, patience)] });
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(PROBE_PATIENCE, pieces.count()).await;
+            dispatcher.weather.note_probe(
+                node,
+                partition,
+                wait_in(began.elapsed(), Duration::ZERO),
+            );
+        });
+    }
+}
+
+impl fmt::Debug for Dispatcher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the dispatcher of node {}", self.cluster.node())
+    }
+}
+
+fn layout_named(table: &Table, name: &str) -> Result<usize> {
+    table.layouts.iter().position(|layout| layout.name == name).ok_or_else(|| {
+        let names: Vec<_> = table.layouts.iter().map(|layout| layout.name.as_str()).collect();
+        ErrorKind::UndefinedObject
+            .error(format!("table \"{}\" has no layout \"{name}\"", table.name))
+            .with_hint(format!("Set trefoil.layout to auto, or one of: {}.", names.join(", ")))
+    })
+}

@@ -1,0 +1,405 @@
+//! The replicas' side of a leaf: runs scans.
+//!
+//! A scan is planned on the thread that received it, which gives it its price. A small scan for totals
+//! then runs there too, and a large one waits its turn in the [scheduler](crate::scheduler). A
+//! fragment's expressions may cost anything, so it moves to the *bulk* threads before it is planned.
+//! However many scans there are, the threads that serve panels and sockets stay free.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryPool;
+use datafusion::physical_plan::ExecutionPlan;
+use futures::future::{join_all, try_join_all};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use trefoil_cluster::Cluster;
+use trefoil_dialect::bounded::Footprint;
+use trefoil_model::{Error, ErrorKind, Filter, Grouping, PartitionId, Result, Stamp, Threshold};
+use trefoil_router::{Class, Load, SMALL, Starvation, price};
+use trefoil_sql::failure::{contain, from_datafusion};
+use trefoil_store::{Aggregate, Cache, Known, Reads, Totals, View};
+
+use super::aggregations::{self, Turnstiles};
+use super::buckets::Buckets;
+use super::formula::Formulas;
+use super::loans::Loans;
+use super::morsels::Morsels;
+use super::past::{self, Begun, Question};
+use super::{fragment, tag_tests};
+use crate::bulk::{self, Bulk};
+use crate::operators::{coded, with_bounded_filters, with_stand_ins};
+use crate::scheduler::{Request, Scheduler};
+use crate::states::States;
+
+/// A scan may wait in the queue for so many times its work before its replica counts as late.
+const FAIR_STRETCH: u32 = 4;
+
+/// Which rows to read, and what to make of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scan {
+    pub(super) stamp: Stamp,
+    pub(super) filter: Filter,
+    pub(super) work: Work,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Work {
+    /// Run DataFusion's operators over them, and send the batches that come out.
+    Fragment(Fragment),
+    /// Have the store aggregate them, and send the totals with the [`Summary`].
+    Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool, known: Option<Known> },
+    /// Nothing: only how soon they could be read is of interest.
+    Probe,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Fragment {
+    pub operators: Bytes,
+    pub columns: Vec<usize>,
+    /// The session's time zone, which its functions may depend on.
+    pub zone: Arc<str>,
+    /// Whether it must run even if there is no block to read.
+    pub needs_empty_input: bool,
+    pub footprint: Footprint,
+}
+
+/// A request to scan some of one node's replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Read {
+    pub scan: Arc<Scan>,
+    /// Each partition's threshold, and how long to wait for it if another replica could be asked.
+    pub partitions: Vec<(PartitionId, Threshold, Option<Patience>)>,
+}
+
+/// When a replica that has not reached its threshold is to say so.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Patience {
+    /// After waiting for so long.
+    pub wait: Duration,
+    /// Once its [lag](Cluster::lag) is more than this, which it may be already.
+    pub lag: Option<Duration>,
+}
+
+/// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Piece<Batch = RecordBatch> {
+    Batch(Batch),
+    End(Result<Summary, Failure>),
+}
+
+/// Says that a reply is complete.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub blocks: u64,
+    /// The processor time that it took.
+    pub work: Duration,
+    pub reads: Reads,
+    /// For how long it waited behind cheaper scans, as far as its own size explains that. A dear scan
+    /// that waits does not show its replica to be late for cheap ones.
+    pub fair_wait: Duration,
+    pub load: Load,
+    /// Of all its partitions together, if they were asked for.
+    pub totals: Option<Totals>,
+}
+
+/// Says that a reply's batches must not be used.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Failure {
+    pub error: Error,
+    /// The replicas at fault. None means all of them.
+    pub partitions: Vec<PartitionId>,
+    /// Those of them that were not waited for, and may yet catch up. Each has its lag, if that was why.
+    pub behind: BTreeMap<PartitionId, Option<Duration>>,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, partitions: Vec::new(), behind: BTreeMap::new() }
+    }
+}
+
+/// Reads one node's replicas, for any node's queries.
+pub struct Scanner {
+    pub(super) cluster: Arc<dyn Cluster>,
+    pub(super) states: Arc<States>,
+    bulk: Arc<Bulk>,
+    scheduler: Arc<Scheduler>,
+    /// Those of panels, and those of analysts.
+    turnstiles: [Arc<Turnstiles>; 2],
+    starvation: Mutex<Starvation>,
+    cache: Cache,
+    formulas: Formulas,
+    loans: Arc<Loans>,
+    pub(super) buckets: Buckets,
+}
+
+impl Scanner {
+    /// A scanner that keeps the tiles of aggregates in `cache`.
+    pub fn new(
+        cluster: Arc<dyn Cluster>,
+        states: Arc<States>,
+        bulk: Arc<Bulk>,
+        cache: Cache,
+    ) -> Self {
+        let scheduler = Scheduler::new(cluster.node(), states.threads, bulk.clone());
+        let (turnstiles, starvation, formulas, buckets) = Default::default();
+        let loans = Loans::new();
+        Self {
+            cluster,
+            states,
+            bulk,
+            scheduler,
+            turnstiles,
+            starvation,
+            cache,
+            formulas,
+            loans,
+            buckets,
+        }
+    }
+
+    pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
+        &self.states.runtime.memory_pool
+    }
+
+    /// A grouping, with its formulas ready to run.
+    pub(super) fn compile(&self, grouping: &Arc<Grouping>) -> Result<Aggregate> {
+        self.formulas.compile(grouping, &self.states)
+    }
+
+    /// The cache for an aggregate under these settings, if it may take any shortcut.
+    pub(super) fn cache_for(&self, shortcuts: bool, tiles: bool) -> Option<Cache> {
+        shortcuts.then(|| if tiles { self.cache.clone() } else { self.cache.without_tiles() })
+    }
+
+    pub(super) fn bulk(&self) -> &Bulk {
+        &self.bulk
+    }
+
+    pub(super) fn load(&self) -> Load {
+        self.scheduler.load()
+    }
+
+    /// Whether scans are waiting for threads, or panels' threads for cores.
+    pub(super) fn is_saturated(&self, class: Class) -> bool {
+        self.load().is_saturated(class) || self.is_starved()
+    }
+
+    pub(super) fn is_starved(&self) -> bool {
+        self.starvation.lock().holds(Instant::now())
+    }
+
+    /// Runs a scan, until it ends or the stream is dropped.
+    pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
+        tag_tests::prepare(&read.scan.filter, &self.states);
+        match read.scan.work.clone() {
+            Work::Totals { grouping, shortcuts, tiles, known } => {
+                let total = async move {
+                    let request = self.scheduler.request();
+                    self.end(
+                        &request,
+                        self.total(&read, &request, grouping, (shortcuts, tiles, known)),
+                    )
+                    .await
+                };
+                stream::once(total).boxed()
+            }
+            Work::Probe => stream::once(async move {
+                let opened = self.open(&read, |_| Ok(())).map_ok(|_| Summary::default());
+                self.end(&self.scheduler.request(), opened).await
+            })
+            .boxed(),
+            Work::Fragment(fragment) => {
+                bulk::produce(&self.bulk.handle(bulk::class()).clone(), |pieces| async move {
+                    let request = self.scheduler.request();
+                    let end =
+                        self.end(&request, self.run(&read, &request, &fragment, &pieces)).await;
+                    drop(request);
+                    let _ = pieces.send(end).await;
+                })
+            }
+        }
+    }
+
+    /// The last piece of a reply, with what the `work` cost.
+    fn end(
+        &self,
+        request: &Request,
+        work: impl Future<Output = Result<Summary, Failure>>,
+    ) -> impl Future<Output = Piece> {
+        let (meter, work) = (&request.meter, Box::pin(contain(work.map(Ok))));
+        async move {
+            let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
+            // What has been queued runs at a lower priority, and so loses time by design.
+            if bulk::class() == Class::Panel && !request.is_queued() {
+                self.starvation.lock().note(meter.total(), meter.took(), Instant::now());
+            }
+            // This scan is over, and must not count in the load that its own reply reports.
+            let (queued, load) = (request.finish(), self.load());
+            let (work, reads) = (meter.total(), meter.reads());
+            let fair_wait = queued.min(work * FAIR_STRETCH);
+            Piece::End(end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }))
+        }
+    }
+
+    async fn total(
+        &self,
+        read: &Read,
+        request: &Request,
+        grouping: Arc<Grouping>,
+        (shortcuts, tiles, known): (bool, bool, Option<Known>),
+    ) -> Result<Summary, Failure> {
+        let cache = self.cache_for(shortcuts, tiles);
+        let aggregate = Aggregate { known, ..self.compile(&grouping)? };
+        let question = Question { scan: read.scan.clone(), aggregate, cache };
+        let (mut begun, mut put_off, mut done) = (Vec::new(), Vec::new(), Vec::new());
+        for (partition, share) in self.open(read, |view| question.begin(view)).await? {
+            match share {
+                Begun::Planned(aggregation) => begun.push((partition, *aggregation)),
+                Begun::Recalled(totals) => done.push((totals, 0)),
+                Begun::PutOff(view, whole) => put_off.push((partition, view, whole)),
+            }
+        }
+        let cost = begun.iter().map(|(_, aggregation)| aggregation.cost()).sum();
+        // Nothing is known of those that were put off, except that they are not small.
+        let lanes = request.priced_at(price(cost) + SMALL * put_off.len() as u32);
+        let shared = (&self.turnstiles[bulk::class() as usize], self.memory());
+        done.push(aggregations::run(begun, shared, (request, lanes)).await?);
+        done.extend(
+            past::run(put_off, (&question, &self.loans), shared, (request, self.states.threads))
+                .await?,
+        );
+        let blocks = done.iter().map(|(_, blocks)| blocks).sum();
+        let totals = Totals::merge(done.into_iter().map(|(totals, _)| totals).collect());
+        let totals = Some(totals.compacted(&question.aggregate)?);
+        Ok(Summary { blocks, totals, ..Summary::default() })
+    }
+
+    async fn run(
+        &self,
+        read: &Read,
+        request: &Request,
+        fragment: &Fragment,
+        pieces: &mpsc::Sender<Piece>,
+    ) -> Result<Summary, Failure> {
+        let mut morsels = Morsels::new(read.scan.clone(), fragment, self.loans.clone());
+        morsels.add(self.open(read, Ok).await?).await?;
+        let ((count, price), morsels) = (morsels.size(), Arc::new(morsels));
+        if count == 0 && !fragment.needs_empty_input {
+            return Ok(Summary::default());
+        }
+        let lanes = request.priced_at(price).min(count).max(1);
+
+        let task = self.states.in_zone(&fragment.zone)?.task.clone();
+        let plan = fragment::decode(&fragment.operators, &task, Some(morsels.clone()), lanes)
+            .and_then(with_bounded_filters)
+            .and_then(with_stand_ins)
+            .map_err(from_datafusion)?;
+        let lane = |lane| run_lane(plan.clone(), lane, task.clone(), pieces.clone());
+        let outcome = try_join_all((0..lanes).map(|index| request.run(lane(index)))).await;
+        let partitions = std::mem::take(&mut *morsels.unreadable.lock());
+        outcome.map_err(|error| Failure { partitions, ..error.into() })?;
+        Ok(Summary { blocks: morsels.blocks_taken.load(Relaxed), ..Summary::default() })
+    }
+
+    /// Waits for each replica to reach its threshold, and has `begin` plan its part.
+    async fn open<T>(
+        &self,
+        read: &Read,
+        begin: impl Fn(View) -> Result<T>,
+    ) -> Result<Vec<(PartitionId, T)>, Failure> {
+        // Sealed replicas may be thousands, and nearly always have nothing to wait for.
+        let (mut ready, mut awaited) = (Vec::new(), Vec::new());
+        // A view of a replica that is awake keeps its series, even once the replica has let go of them to make
+        // room for the next one that is awaited. So only a few are held meanwhile, and the others taken again.
+        let (held, most) = (&AtomicU64::new(0), self.loans.advance());
+        let hold = &|view: View| {
+            let bytes = if view.is_dormant() { 0 } else { view.series_bytes() };
+            let fits = bytes == 0 || held.fetch_add(bytes, Relaxed) + bytes <= most;
+            if fits || read.partitions.len() == 1 { Ok(view) } else { Err(view.position().index) }
+        };
+        for one @ &(partition, threshold, _) in &read.partitions {
+            let at_once = || self.cluster.view(partition, Some(threshold)).now_or_never();
+            match matches!(threshold, Threshold::Fence(_)).then(at_once).flatten() {
+                Some(view) => ready.push((partition, threshold, Ok(view.map(hold)))),
+                None => awaited.push(one),
+            }
+        }
+        let views = awaited.into_iter().map(|&(partition, threshold, patience)| async move {
+            tokio::select! {
+                biased;
+                view = self.cluster.view(partition, Some(threshold)) => (partition, threshold, Ok(view.map(hold))),
+                lag = self.run_out_of(patience, partition) => (partition, threshold, Err(lag)),
+            }
+        });
+        let (mut all, mut failure) = (Vec::new(), None::<Failure>);
+        let views = join_all(views).await;
+        for (partition, threshold, view) in views.into_iter().chain(ready) {
+            let view = match view {
+                Ok(Ok(Ok(view))) => Ok(view),
+                Ok(Ok(Err(reached))) => match self.cluster.view(partition, None).await {
+                    Ok(view) if view.position().index >= reached => Ok(view),
+                    _ => self.cluster.view(partition, Some(threshold)).await,
+                },
+                Ok(Err(error)) => Err(error),
+                Err(lag) => {
+                    let error = ErrorKind::Unavailable.error("a replica is behind its log");
+                    let failure = failure.get_or_insert(error.into());
+                    failure.partitions.push(partition);
+                    failure.behind.insert(partition, lag);
+                    continue;
+                }
+            };
+            // A forced recovery since the query began may have taken rows that its snapshot had.
+            let is_intact = self.cluster.catalog().check_not_before_recovery(read.scan.stamp);
+            if let Ok(view) = &view {
+                tag_tests::evaluate(&read.scan.filter, view).await;
+            }
+            match is_intact.and(view).and_then(&begin) {
+                Ok(part) => all.push((partition, part)),
+                Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),
+            }
+        }
+        failure.map_or(Ok(all), Err)
+    }
+
+    /// Ends when `patience` does, with the replica's lag if that is why.
+    async fn run_out_of(&self, patience: Option<Patience>, id: PartitionId) -> Option<Duration> {
+        let Some(Patience { wait, lag: allowed }) = patience else { return pending().await };
+        let lagging = async {
+            let Some(allowed) = allowed else { return pending().await };
+            loop {
+                let lag = self.cluster.lag(id);
+                let Some(left) = allowed.checked_sub(lag) else { return lag };
+                tokio::time::sleep(left + Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(wait, lagging).await.ok()
+    }
+}
+
+async fn run_lane(
+    plan: Arc<dyn ExecutionPlan>,
+    lane: usize,
+    task: Arc<TaskContext>,
+    pieces: mpsc::Sender<Piece>,
+) -> Result<()> {
+    let mut batches = coded::execute(&plan, lane, task).map_err(from_datafusion)?;
+    while let Some(batch) = batches.next().await {
+        let batch = batch.map_err(from_datafusion)?;
+        if batch.num_rows() > 0 && pieces.send(Piece::Batch(batch)).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,195 @@
+//! The leaf for an aggregate that the store works out by itself.
+//!
+//! Each node sends the totals of its partitions, and the gateway merges them into finished groups.
+//! That is done before the plan above starts. So if the store declines, because there would be too
+//! many groups or a formula has failed, no row has left yet, and the query can still be planned again without its help.
+
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::internal_datafusion_err;
+use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result as PlanResult, Statistics};
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
+};
+use trefoil_model::{Condition, Function, Grouping, Measure, Operand, Result, Table};
+use trefoil_sql::failure::from_datafusion;
+
+use super::morsels::{relabel, unordered};
+use super::route::{Route, Routing};
+
+/// Up to this many groups are finished, and then sorted or joined, on the thread that received them.
+pub const FEW_GROUPS: usize = 20_000;
+
+/// Finished groups, in order of their buckets and tags, and the memory that they take.
+#[derive(Debug)]
+pub struct Groups {
+    /// A row for each group.
+    pub batch: RecordBatch,
+    _memory: MemoryReservation,
+}
+
+impl Groups {
+    /// Groups that hold `memory` until they are dropped.
+    pub fn new(batch: RecordBatch, memory: MemoryReservation) -> Self {
+        Self { batch, _memory: memory }
+    }
+}
+
+impl Route {
+    /// The groups of the scan's rows, under `schema`, unless the store finds them too many.
+    pub async fn groups(
+        &self,
+        grouping: &Arc<Grouping>,
+        schema: &SchemaRef,
+    ) -> Result<Option<Groups>> {
+        let Some(groups) = self.replicas.clone().groups(self, grouping).await? else {
+            return Ok(None);
+        };
+        let batch = relabel(&groups.batch, schema).map_err(from_datafusion)?;
+        Ok(Some(Groups { batch, ..groups }))
+    }
+}
+
+/// Yields the [`Route::groups`], once they have been fetched.
+#[derive(Debug)]
+pub struct TotalsExec {
+    route: Arc<Route>,
+    grouping: Arc<Grouping>,
+    properties: Arc<PlanProperties>,
+    groups: OnceLock<Groups>,
+}
+
+impl TotalsExec {
+    /// A leaf that has yet to fetch its groups.
+    pub fn new(route: Arc<Route>, grouping: Arc<Grouping>, schema: SchemaRef) -> Self {
+        Self { route, grouping, properties: unordered(schema, 1), groups: OnceLock::new() }
+    }
+
+    /// Fetches for each of a plan's leaves of this kind. Returns how many groups they have in all,
+    /// unless the store declines one.
+    pub async fn fetch_all(plan: &Arc<dyn ExecutionPlan>) -> Result<Option<usize>> {
+        let (mut fetches, mut unseen) = (Vec::new(), vec![plan]);
+        while let Some(operator) = unseen.pop() {
+            fetches.extend(operator.downcast_ref::<Self>().map(Self::fetch));
+            unseen.extend(operator.children());
+        }
+        Ok(futures::future::try_join_all(fetches).await?.into_iter().sum())
+    }
+
+    async fn fetch(&self) -> Result<Option<usize>> {
+        let groups = self.route.groups(&self.grouping, &self.schema()).await?;
+        Ok(groups.map(|groups| self.groups.get_or_init(|| groups).batch.num_rows()))
+    }
+}
+
+impl DisplayAs for TotalsExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Routing { targets, shortcuts, .. }, grouping) = (&self.route.routing, &self.grouping);
+        let (table, partitions) = (&self.route.entry.table, targets.len());
+        let mut nodes: Vec<_> = targets.iter().map(|target| target.replicas[0].node.0).collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        write!(f, "LeafExec: table={}, partitions={partitions}, nodes={nodes:?}", table.name)?;
+
+        let shortcuts = if *shortcuts { "on" } else { "off" };
+        write!(f, "\n  | Totals: {}, shortcuts={shortcuts}", describe(table, grouping))
+    }
+}
+
+/// A grouping, as `EXPLAIN` shows it.
+fn describe(table: &Table, grouping: &Grouping) -> String {
+    let name = |column: usize| table.columns[column].name.clone();
+    let formula = |&at: &usize| grouping.formulas[at].text.to_string();
+    let condition = |condition: &Condition| {
+        let sets = condition.on_values.iter().map(|set| format!("{} in ranges", name(set.column)));
+        let parts = condition.on_tags.iter().map(formula).chain(sets);
+        Vec::from_iter(parts.chain(condition.on_rows.iter().map(formula))).join(" AND ")
+    };
+    let measure = |measure: &Measure| {
+        let of = match measure.of {
+            Operand::Row => "*".into(),
+            Operand::Column(column) => name(column),
+            Operand::Formula(at) => formula(&at),
+        };
+        let is_of_time = measure.of == Operand::Column(table.time);
+        let call = match measure.function {
+            Function::Count => format!("count({of})"),
+            Function::Sum => format!("sum({of})"),
+            Function::Mean => format!("avg({of})"),
+            Function::First if !is_of_time => format!("first({of})"),
+            Function::Last if !is_of_time => format!("last({of})"),
+            Function::Min | Function::First => format!("min({of})"),
+            Function::Max | Function::Last => format!("max({of})"),
+            Function::Distinct => format!("count(DISTINCT {of})"),
+            Function::Call { .. } => of,
+        };
+        match measure.only {
+            Some(at) => format!("{call} where {}", condition(&grouping.conditions[at])),
+            None => call,
+        }
+    };
+    let grid = grouping.grid.map(|grid| format!("every {} s", grid.width as f64 / 1e6));
+    let computed = [&grouping.time_keys, &grouping.tag_keys, &grouping.row_keys];
+    let keys = grid.into_iter().chain(grouping.tags.iter().copied().map(name));
+    let keys = Vec::from_iter(keys.chain(computed.into_iter().flatten().map(formula))).join(", ");
+    let measures = Vec::from_iter(grouping.measures.iter().map(measure)).join(", ");
+    match condition(&grouping.condition) {
+        none if none.is_empty() => format!("by=[{keys}], measures=[{measures}]"),
+        some => format!("by=[{keys}], measures=[{measures}], where=[{some}]"),
+    }
+}
+
+impl ExecutionPlan for TotalsExec {
+    fn name(&self) -> &str {
+        "TotalsExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> PlanResult<TreeNodeRecursion>,
+    ) -> PlanResult<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> PlanResult<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    /// A guess, which makes this the side of a join to build on.
+    fn statistics_from_inputs(
+        &self,
+        _: &[Arc<Statistics>],
+        _: &StatisticsArgs,
+    ) -> PlanResult<Arc<Statistics>> {
+        let rows = Precision::Inexact(FEW_GROUPS.min(self.route.rows as usize));
+        Ok(Arc::new(Statistics::new_unknown(&self.schema()).with_num_rows(rows)))
+    }
+
+    fn execute(&self, _: usize, task: Arc<TaskContext>) -> PlanResult<SendableRecordBatchStream> {
+        let unfetched = || internal_datafusion_err!("a plan was started before its totals came");
+        let all = self.groups.get().ok_or_else(unfetched)?.batch.clone();
+        let (rows, size) = (all.num_rows(), task.session_config().batch_size());
+        let batches = (0..rows).step_by(size).map(move |at| Ok(all.slice(at, size.min(rows - at))));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), futures::stream::iter(batches))))
+    }
+}

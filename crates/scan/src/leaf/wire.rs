@@ -1,0 +1,137 @@
+//! The calls between a leaf and the nodes that it reads from.
+//!
+//! Messages are postcard, with [`batches`] within them. A failed call always means
+//! that the node could not be reached: whatever it has to say itself comes as a message.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use trefoil_cluster::Cluster;
+use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result};
+use trefoil_sql::failure::{contain, from_arrow};
+use trefoil_wire::Service;
+
+use super::batches;
+use super::cancellation::CancellationId;
+use super::inquiry::Subject;
+use super::quotes::Estimates;
+use super::route::Dispatcher;
+use super::scanner::{Piece, Read};
+use super::tally::{Reading, TallyId};
+use crate::bulk;
+
+#[derive(Serialize, Deserialize)]
+enum Call {
+    Estimate(Vec<PartitionId>, Subject),
+    Read(Read),
+    /// From a stage's leaf to its query's gateway. It has no reply.
+    Report(TallyId, Reading),
+    /// To a query's gateway. It ends, without a reply, once the work is no longer wanted.
+    Watch(CancellationId),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    Estimates(Estimates),
+    Piece(Piece<Bytes>),
+}
+
+pub(super) async fn estimate(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    partitions: Vec<PartitionId>,
+    subject: Subject,
+) -> Result<Estimates> {
+    match call(cluster, node, &Call::Estimate(partitions, subject)).try_next().await? {
+        Some(Reply::Estimates(estimates)) => Ok(estimates),
+        _ => Err(unreachable_node(node, "it sent no estimates")),
+    }
+}
+
+pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
+    let replies = call(cluster, node, &Call::Read(read));
+    let mut decoder = batches::Decoder::default();
+    let mut decode = move |reply: Result<Reply>| match reply? {
+        Reply::Piece(Piece::Batch(bytes)) => {
+            decoder.decode(bytes).map_err(from_arrow).map(Piece::Batch)
+        }
+        Reply::Piece(Piece::End(end)) => Ok(Piece::End(end)),
+        Reply::Estimates(_) => Err(ErrorKind::Internal.error("estimates came unasked")),
+    };
+    replies.map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
+}
+
+pub(super) async fn report(cluster: &dyn Cluster, tally: TallyId, reading: Reading) -> Result<()> {
+    call(cluster, tally.gateway, &Call::Report(tally, reading)).try_next().await.map(drop)
+}
+
+impl Dispatcher {
+    /// Ends once some work has been cancelled by its gateway, or that node is gone.
+    pub async fn until_cancelled(&self, work: CancellationId) {
+        let _ = call(&*self.cluster, work.gateway, &Call::Watch(work)).try_next().await;
+    }
+}
+
+pub(super) fn unreachable_node(node: NodeId, why: impl std::fmt::Display) -> Error {
+    ErrorKind::Unavailable.error(format!("node {node} does not answer: {why}"))
+}
+
+fn failed<Batch>(error: Error) -> Piece<Batch> {
+    Piece::End(Err(error.into()))
+}
+
+fn call(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    call: &Call,
+) -> impl Stream<Item = Result<Reply>> + Unpin + use<> {
+    cluster.call(node, bulk::class(), to_bytes(call)).map(move |reply| {
+        let reply = reply.map_err(|error| unreachable_node(node, error.message))?;
+        postcard::from_bytes(&reply).map_err(|error| unreachable_node(node, error))
+    })
+}
+
+fn to_bytes(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("messages always serialise").into()
+}
+
+/// The server's end.
+impl Service for Dispatcher {
+    fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes> {
+        let Ok(call) = postcard::from_bytes(&request) else { return stream::empty().boxed() };
+        self.reply_to(call).flatten_stream().map(|reply| to_bytes(&reply)).boxed()
+    }
+}
+
+impl Dispatcher {
+    async fn reply_to(self: Arc<Self>, call: Call) -> BoxStream<'static, Reply> {
+        let scanner = self.scanner.clone();
+        match call {
+            Call::Estimate(partitions, subject) => {
+                let estimates = contain(scanner.quote(&partitions, subject));
+                stream::iter(estimates.await.map(Reply::Estimates)).boxed()
+            }
+            Call::Read(read) => {
+                let mut encoder = batches::Encoder::default();
+                let encode = move |piece| match piece {
+                    Piece::Batch(batch) => encoder
+                        .encode(&batch)
+                        .map_or_else(|error| failed(from_arrow(error)), Piece::Batch),
+                    Piece::End(end) => Piece::End(end),
+                };
+                scanner.read(read).map(encode).map(Reply::Piece).boxed()
+            }
+            Call::Report(tally, reading) => {
+                self.tallies.add(tally, reading);
+                stream::empty().boxed()
+            }
+            Call::Watch(work) => {
+                self.cancellations.wait(work).await;
+                stream::empty().boxed()
+            }
+        }
+    }
+}

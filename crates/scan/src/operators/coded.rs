@@ -1,0 +1,106 @@
+//! Batches in which a column of text may be a dictionary instead.
+//!
+//! A replica holds a tag as a code of four bytes. As text it takes sixteen, and each operator would
+//! have to find a number for it again. So scans, leaves and stand-ins hand one another *coded*
+//! batches, whatever their schemas say, and make them plain for any other operator.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, RecordBatch, RecordBatchOptions};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, UInt32Type};
+use arrow::error::ArrowError;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::PhysicalExprRef;
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use futures::StreamExt;
+
+use super::{Batches, Plan, StandIn};
+use crate::leaf::{LeafExec, ScanExec};
+use crate::relay;
+
+/// One lane of an operator, in coded batches if it can give them.
+pub(crate) fn execute(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
+    if let Some(StandIn { original, run }) = plan.downcast_ref() {
+        run(original, lane, task)
+    } else if let Some(leaf) = plan.downcast_ref::<LeafExec>() {
+        leaf.execute_coded(lane)
+    } else if let Some(scan) = plan.downcast_ref::<ScanExec>() {
+        scan.read(true)
+    } else if relay::only_forgets(plan) {
+        execute(plan.children()[0], lane, task)
+    } else {
+        plan.execute(lane, task)
+    }
+}
+
+/// The array, if it is a dictionary of texts.
+pub(crate) fn as_codes(array: &dyn Array) -> Option<&DictionaryArray<UInt32Type>> {
+    array.as_dictionary_opt().filter(|codes| *codes.values().data_type() == DataType::Utf8View)
+}
+
+/// A batch of these columns, which are as `schema` says, or coded.
+pub(crate) fn batch(
+    schema: &SchemaRef,
+    columns: Vec<ArrayRef>,
+    rows: usize,
+) -> Result<RecordBatch, ArrowError> {
+    let pairs = || schema.fields().iter().zip(&columns);
+    let field = |(field, column): (&FieldRef, &ArrayRef)| match is_coded(field, column) {
+        true => Arc::new((**field).clone().with_data_type(column.data_type().clone())),
+        false => field.clone(),
+    };
+    let schema = match pairs().any(|(field, column)| is_coded(field, column)) {
+        true => Arc::new(Schema::new(pairs().map(field).collect::<Vec<_>>())),
+        false => schema.clone(),
+    };
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema, columns, &options)
+}
+
+fn is_coded(field: &FieldRef, column: &ArrayRef) -> bool {
+    *field.data_type() == DataType::Utf8View && as_codes(column).is_some()
+}
+
+/// The column as its field says.
+pub(crate) fn plain(field: &FieldRef, column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    match as_codes(column).filter(|_| is_coded(field, column)) {
+        Some(codes) => take(codes.values(), codes.keys(), None),
+        None => Ok(column.clone()),
+    }
+}
+
+/// The batches as their stream's schema says.
+pub fn all_plain(batches: Batches) -> Batches {
+    let schema = batches.schema();
+    let plain = batches.map({
+        let schema = schema.clone();
+        move |batch| plain_where(&batch?, &schema, |_| true)
+    });
+    Box::pin(RecordBatchStreamAdapter::new(schema, plain))
+}
+
+/// The batch, with those columns plain that the expressions read.
+pub(super) fn plain_for<'a>(
+    batch: &RecordBatch,
+    schema: &SchemaRef,
+    expressions: impl IntoIterator<Item = &'a PhysicalExprRef>,
+) -> Result<RecordBatch> {
+    let read: Vec<_> = expressions.into_iter().flat_map(collect_columns).collect();
+    plain_where(batch, schema, |at| read.iter().any(|column| column.index() == at))
+}
+
+fn plain_where(
+    rows: &RecordBatch,
+    schema: &SchemaRef,
+    is_wanted: impl Fn(usize) -> bool,
+) -> Result<RecordBatch> {
+    let column = |(at, (field, column)): (usize, (_, &ArrayRef))| match is_wanted(at) {
+        true => plain(field, column),
+        false => Ok(column.clone()),
+    };
+    let columns = schema.fields().iter().zip(rows.columns()).enumerate().map(column);
+    Ok(batch(schema, columns.collect::<Result<_, _>>()?, rows.num_rows())?)
+}

@@ -1,0 +1,259 @@
+//! Runs the replicas' side of queries in the order of the node's [`Queue`], cheapest first.
+//!
+//! A scan's work is futures that yield after each short turn. While the scan is [small](SMALL), they
+//! are polled by whoever awaits them, which saves waking another thread. Once its price or its
+//! processor time says that it is not, they become tasks in the queue. *Runners*, at most one for
+//! each of the bulk threads, take the first task from there, poll it once, and look again.
+
+use std::future::poll_fn;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use async_task::Runnable;
+use parking_lot::{Mutex, MutexGuard};
+use trefoil_model::{Error, ErrorKind, NodeId, Result};
+use trefoil_router::{Class, Load, Queue, RequestId, SMALL};
+use trefoil_sql::failure::contain;
+
+use crate::bulk::{self, Bulk};
+use crate::meter::Meter;
+
+/// A scan gets a thread for each so much of its price.
+const PRICE_PER_LANE: Duration = Duration::from_millis(4);
+
+pub(crate) struct Scheduler {
+    node: NodeId,
+    threads: usize,
+    bulk: Arc<Bulk>,
+    state: Mutex<State>,
+}
+
+struct State {
+    queue: Queue<Runnable>,
+    /// For each class's threads: how many runners there are, and how many of them are polling a task.
+    runners: [usize; 2],
+    busy: [usize; 2],
+}
+
+/// One query's work on this node. Dropping it drops its tasks.
+pub(crate) struct Request {
+    scheduler: Arc<Scheduler>,
+    class: Class,
+    /// Whoever runs the request must measure with this all that it polls by itself.
+    pub meter: Meter,
+    price: OnceLock<Duration>,
+    /// Once it has asked for a place in the queue: that place, unless it was refused.
+    id: OnceLock<Option<RequestId>>,
+}
+
+impl Scheduler {
+    pub fn new(node: NodeId, threads: usize, bulk: Arc<Bulk>) -> Arc<Self> {
+        let state = State { queue: Queue::new(threads), runners: [0; 2], busy: [0; 2] };
+        Arc::new(Self { node, threads, bulk, state: Mutex::new(state) })
+    }
+
+    /// Begins a request of the caller's class.
+    pub fn request(self: &Arc<Self>) -> Request {
+        let (meter, price, id) = Default::default();
+        Request { scheduler: self.clone(), class: bulk::class(), meter, price, id }
+    }
+
+    pub fn load(&self) -> Load {
+        let queue = &mut self.state.lock().queue;
+        queue.note_stalls(Instant::now());
+        queue.load()
+    }
+
+    fn push(self: &Arc<Self>, id: RequestId, task: Runnable, meter: Duration) {
+        let mut state = self.state.lock();
+        let unwanted = state.queue.push(id, task, meter, Instant::now());
+        self.start_runners(state);
+        // Dropping a task drops its future, which may wake other tasks, so the lock must be free.
+        drop(unwanted);
+    }
+
+    /// Sees to it that each task that is ready has a runner on its way, as far as there are threads.
+    fn start_runners(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        let missing = [Class::Panel, Class::Analyst].map(|class| {
+            let wanted = (state.busy[class as usize] + state.queue.ready(class)).min(self.threads);
+            let missing = wanted.saturating_sub(state.runners[class as usize]);
+            state.runners[class as usize] += missing;
+            (class, missing)
+        });
+        drop(state);
+        for (class, missing) in missing {
+            (0..missing).for_each(|_| _ = self.bulk.handle(class).spawn(self.clone().run(class)));
+        }
+    }
+
+    async fn run(self: Arc<Self>, class: Class) {
+        while let Some((id, task)) = self.take(class) {
+            task.run();
+            self.end_turn(class, id);
+            // A task that has yielded is woken only once its thread has, and may then be first again.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn end_turn(&self, class: Class, id: RequestId) {
+        let mut state = self.state.lock();
+        state.busy[class as usize] -= 1;
+        state.queue.end_turn(id, Instant::now());
+    }
+
+    /// A runner's next task. If there is none, the runner must end.
+    fn take(&self, class: Class) -> Option<(RequestId, Runnable)> {
+        let mut state = self.state.lock();
+        let next = state.queue.pop(class, Instant::now());
+        match next {
+            Some(_) => state.busy[class as usize] += 1,
+            None => state.runners[class as usize] -= 1,
+        }
+        next
+    }
+}
+
+impl Request {
+    /// Gives it its price, before any of its work is run. Returns how many threads it is worth.
+    pub fn priced_at(&self, price: Duration) -> usize {
+        let lanes = self.price.get_or_init(|| price).div_duration_f64(PRICE_PER_LANE) as usize;
+        lanes.clamp(1, self.scheduler.threads)
+    }
+
+    /// Runs some of its work, unless the request is refused, until that ends or the future is dropped.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let mut work = Box::pin(work);
+        let here = poll_fn(|context| match self.size() {
+            size if size <= SMALL => work.as_mut().poll(context).map(Some),
+            _ => Poll::Ready(None),
+        });
+        match here.await {
+            Some(outcome) => outcome,
+            None => self.run_in_queue(work).await,
+        }
+    }
+
+    /// The same, for work that may hold its thread for long before it first yields.
+    pub async fn run_in_queue<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let enter = || {
+            let queue = &mut self.scheduler.state.lock().queue;
+            queue.enter(self.class, self.size())
+        };
+        let id = self.id.get_or_init(enter).ok_or_else(|| self.refusal())?;
+        let (scheduler, meter, own) =
+            (self.scheduler.clone(), self.meter.clone(), self.meter.clone());
+        let (runnable, task) =
+            async_task::spawn(async move { own.measure(contain(work)).await }, move |task| {
+                scheduler.push(id, task, meter.total())
+            });
+        runnable.schedule();
+        task.fallible().await.unwrap_or_else(|| Err(ErrorKind::Cancelled.error("the scan is over")))
+    }
+
+    /// Whether any of its work has been too large to do at once.
+    pub fn is_queued(&self) -> bool {
+        self.id.get().is_some()
+    }
+
+    /// Leaves the queue, and says for how long it has wanted a thread there and had none.
+    pub fn finish(&self) -> Duration {
+        let Some(&Some(id)) = self.id.get() else { return Duration::ZERO };
+        let mut state = self.scheduler.state.lock();
+        let (waited, tasks) = (state.queue.waited(id, Instant::now()), state.queue.leave(id));
+        drop(state);
+        drop(tasks);
+        waited
+    }
+
+    fn size(&self) -> Duration {
+        self.meter.total().max(self.price.get().copied().unwrap_or_default())
+    }
+
+    fn refusal(&self) -> Error {
+        let node = self.scheduler.node;
+        ErrorKind::Overloaded
+            .error(format!("node {node} has more scans than it can run"))
+            .with_hint("Try again in a moment, or ask about fewer rows.")
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.finish();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use super::*;
+
+    fn scheduler() -> Arc<Scheduler> {
+        Scheduler::new(NodeId(1), 1, Arc::new(Bulk::new(1)))
+    }
+
+    /// Work that never ends, and counts its turns.
+    async fn spin(turns: Arc<AtomicU64>) -> Result<()> {
+        loop {
+            let began = crate::meter::thread_time();
+            while crate::meter::thread_time() - began < Duration::from_micros(200) {}
+            turns.fetch_add(1, Relaxed);
+            tokio::task::yield_now().await;
+        }
+    }
+
+    #[tokio::test]
+    async fn work_that_outruns_its_price_leaves_its_thread_and_gives_way_to_cheaper_work() {
+        let (scheduler, turns) = (scheduler(), Arc::<AtomicU64>::default());
+        let liar = scheduler.request();
+        let meter = liar.meter.clone();
+        let honest = async {
+            while meter.total() < 10 * SMALL {
+                tokio::task::yield_now().await;
+            }
+            let (request, turns) = (scheduler.request(), turns.clone());
+            request.priced_at(2 * SMALL);
+            let passed_by = request.run(async move {
+                let before = turns.load(Relaxed);
+                for _ in 0..20 {
+                    tokio::task::yield_now().await;
+                }
+                Ok(turns.load(Relaxed) - before)
+            });
+            passed_by.await.unwrap()
+        };
+        tokio::select! {
+            _ = meter.measure(liar.run(spin(turns.clone()))) => unreachable!("it never ends"),
+            passed_by = honest => assert_eq!(passed_by, 0),
+        }
+        drop(liar);
+        while Arc::strong_count(&turns) > 1 || scheduler.state.lock().runners != [0; 2] {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(scheduler.load(), Load::default());
+    }
+
+    #[tokio::test]
+    async fn a_request_that_would_wait_for_minutes_is_refused_at_once() {
+        let scheduler = scheduler();
+        let request = || {
+            let request = scheduler.request();
+            request.priced_at(Duration::from_secs(1));
+            request
+        };
+        let (mut admitted, mut refusal) = (Vec::new(), None);
+        while refusal.is_none() && admitted.len() < 60 {
+            admitted.push(request());
+            refusal = admitted.last().unwrap().run(async { Ok(()) }).await.err();
+        }
+        assert_eq!(refusal.map(|error| error.kind), Some(ErrorKind::Overloaded));
+    }
+}

@@ -1,0 +1,779 @@
+//! One client's connection, whichever protocol it speaks.
+//!
+//! A door parses text into [`Statement`]s and has a [`Session`] execute them. It may stop one at any
+//! moment by dropping its future. Every failure, that one included, must then go through
+//! [`Session::fail`], which knows what the statement had saved and so what the client must be told.
+
+mod backup;
+mod delete;
+mod parameters;
+mod rights;
+mod search_path;
+mod setting_functions;
+mod transaction;
+mod write;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::ScalarValue;
+use futures::{StreamExt, TryStreamExt};
+use parameters::coerce;
+use parking_lot::Mutex;
+use rights::Access;
+use transaction::Transaction;
+pub use transaction::TransactionStatus;
+use trefoil_catalog::{Change, EventKind};
+use trefoil_cluster::{Answer, CutLease, Snapshot, find_table, recency};
+use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Table};
+use trefoil_query::Engine;
+use trefoil_scalar::{TimeStyle, Zone};
+use trefoil_sql::Query;
+use trefoil_sql::statement::{
+    Command, CopyFormat, Declaration, Named, Statement, TableName, Target, Values,
+};
+use trefoil_sql::variables::{self, Variables};
+pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Reservation, convert};
+use write::{Batch, Load, Progress, insert};
+
+/// One client's connection.
+pub struct Session {
+    engine: Arc<Engine>,
+    client: Arc<Client>,
+    loads: Budget,
+    variables: Variables,
+    /// What `RESET` goes back to.
+    initial: Variables,
+    transaction: Option<Transaction>,
+    /// Outside one, the statements of a message or a pipeline share this, once any has changed a setting.
+    implicit: Option<Box<Transaction>>,
+    /// Whether the transaction, or else the message, has run a statement that PostgreSQL takes a snapshot for.
+    has_queried: bool,
+    /// See [`Session::cursors_declared`] and [`Session::take_last_cursor_kept`].
+    cursors: u64,
+    last_cursor_kept: Option<u64>,
+    progress: Arc<Mutex<Progress>>,
+    /// Held while the connection allows stale reads.
+    cuts: Option<CutLease>,
+    /// See [`Session::batch_inserts`].
+    batches_inserts: bool,
+    batch: Option<Box<Batch>>,
+}
+
+/// What a statement takes and gives.
+#[derive(Clone, Debug, Default)]
+pub struct Signature {
+    /// The types of `$1`, `$2` and so on.
+    pub parameters: Vec<DataType>,
+    /// The columns of its answer, if it has one.
+    pub schema: Option<SchemaRef>,
+}
+
+/// What a statement did, or has begun to do.
+pub enum Outcome {
+    /// It is done, and this is its name.
+    Done(&'static str),
+    /// This many rows are saved.
+    Inserted(usize),
+    /// This many rows are deleted.
+    Deleted(u64),
+    /// This many rows are checked and **not saved**. See [`Session::batch_inserts`].
+    Batched(usize),
+    /// It is a query, and is running.
+    Rows(Answer),
+    /// It is waiting for the client's data.
+    CopyIn(Box<CopyIn>),
+    /// It is running, and its rows are to be sent in this format.
+    CopyOut(Answer, CopyFormat),
+    /// It is running, and its rows are to be kept as a cursor.
+    Declared(Declaration, Answer),
+    /// It is allowed, and the gateway is to carry it out.
+    Named(Named),
+}
+
+impl Session {
+    /// A new connection of a client that has logged in. All those of one node share the memory for `loads`.
+    pub fn new(engine: Arc<Engine>, loads: Budget, client: Arc<Client>) -> Self {
+        let variables =
+            Variables::of(&client, engine.cluster().catalog().users.of(&client).map(|it| &**it));
+        let progress = Arc::default();
+        // A clone, so that `RESET ALL` keeps the connection's recency.
+        let initial = variables.clone();
+        let (transaction, cuts, batches_inserts, batch) = Default::default();
+        let mut session = Self {
+            engine,
+            client,
+            loads,
+            variables,
+            initial,
+            transaction,
+            implicit: None,
+            has_queried: false,
+            cursors: 0,
+            last_cursor_kept: None,
+            progress,
+            cuts,
+            batches_inserts,
+            batch,
+        };
+        session.mind_staleness();
+        session
+    }
+
+    /// Who is on the other end.
+    pub fn client(&self) -> &Arc<Client> {
+        &self.client
+    }
+
+    /// From now on `INSERT ... VALUES` only adds its rows to a batch, so that a pipeline of them
+    /// costs one write. The caller must [`save_batch`](Self::save_batch) before it reports any of
+    /// them as done, and before it executes a statement that does not [join](Self::joins_batch) it.
+    pub fn batch_inserts(&mut self) {
+        self.batches_inserts = true;
+    }
+
+    /// Whether there is a batch whose saving has not begun.
+    pub fn has_batch(&self) -> bool {
+        self.batch.is_some()
+    }
+
+    /// Whether there is a batch, and this statement's rows can be saved with it.
+    pub fn joins_batch(&self, statement: &Statement) -> bool {
+        match (&self.batch, &*statement.0) {
+            (Some(batch), Command::InsertValues(target, values)) => batch.takes(target, values),
+            _ => false,
+        }
+    }
+
+    /// Has its loads, and the batch that it has, draw on other memory. Returns what they drew on before.
+    pub fn draw_on(&mut self, loads: Budget) -> Budget {
+        if let Some(batch) = &mut self.batch {
+            batch.draw_on(&loads);
+        }
+        std::mem::replace(&mut self.loads, loads)
+    }
+
+    /// Forgets the batch, whose statements the client is told have failed.
+    pub fn drop_batch(&mut self) {
+        self.batch = None;
+    }
+
+    /// Saves the batch, and returns the number of its rows.
+    pub async fn save_batch(&mut self) -> Result<usize> {
+        match self.batch.take() {
+            Some(batch) => batch.save().await,
+            None => Ok(0),
+        }
+    }
+
+    /// Applies a setting that came with the connection. `RESET` keeps it.
+    pub async fn configure(&mut self, name: &str, value: &str) -> Result<()> {
+        self.set(name, value, false).await?;
+        self.end_implicit(true);
+        self.initial = self.variables.clone();
+        Ok(())
+    }
+
+    /// Whether a name is meant as that of one of the server's settings.
+    pub fn is_setting(name: &str) -> bool {
+        name.starts_with("trefoil.") || variables::exists(name)
+    }
+
+    /// A setting's value, as `SHOW` gives it.
+    pub fn setting(&self, name: &str) -> Result<&str> {
+        self.variables.get(name).map(|(_, value)| value)
+    }
+
+    /// The zone in which times are shown.
+    pub fn zone(&self) -> Tz {
+        self.variables.zone()
+    }
+
+    /// How the text of a time is read.
+    pub fn time_style(&self) -> TimeStyle {
+        let order = self.variables.settings.conventions.date_order;
+        TimeStyle { zone: Zone::of_arrow(self.zone()), order }
+    }
+
+    /// Resolves when a statement that starts now has used up `statement_timeout`.
+    pub fn time_out(&self) -> impl Future<Output = Error> + use<> {
+        let limit = self.variables.statement_timeout;
+        let start = tokio::time::Instant::now();
+        async move {
+            if limit.is_zero() {
+                return std::future::pending().await;
+            }
+            tokio::time::sleep(limit.saturating_sub(start.elapsed())).await;
+            ErrorKind::Cancelled.error("canceling statement due to statement timeout")
+        }
+    }
+
+    /// Records that a statement has failed or was stopped, and returns the error for the client.
+    pub fn fail(&mut self, error: Error) -> Error {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.failed = true;
+        }
+        self.end_implicit(false);
+        self.batch.take_if(|batch| !self.batches_inserts || batch.is_empty());
+        self.progress.lock().account_for(error)
+    }
+
+    /// Checks the syntax of a message's queries, since no statement of a message may run if a later
+    /// one does not parse. One that comes alone is checked when it is prepared or run.
+    pub async fn check_syntax(&self, statements: &[Statement]) -> Result<()> {
+        let queries: Vec<_> = statements.iter().skip(1).filter_map(Statement::query).collect();
+        self.engine.check_syntax(queries, &self.variables.settings).await
+    }
+
+    /// Checks a statement without running it. `declared` holds the types that the client gave.
+    pub async fn prepare(
+        &self,
+        statement: &Statement,
+        declared: &[Option<DataType>],
+    ) -> Result<Signature> {
+        let began = Instant::now();
+        // Many drivers prepare every statement, and one that is refused here is never run.
+        self.signature(statement, declared).await.inspect_err(|error| match &*statement.0 {
+            _ if !trefoil_query::is_refusal(error) => {}
+            Command::Query(query) | Command::Declare(_, query) | Command::CopyOut(query, _) => {
+                self.engine.queries().refuse(&query.text, &self.client, began, error);
+            }
+            Command::InsertValues(..) | Command::InsertQuery(..) | Command::CopyIn(..) => {
+                trefoil_resources::metrics::WRITES.with(["refused"]).inc();
+            }
+            _ => {}
+        })
+    }
+
+    async fn signature(
+        &self,
+        statement: &Statement,
+        declared: &[Option<DataType>],
+    ) -> Result<Signature> {
+        self.check_transaction(statement)?;
+        self.authorize(statement)?;
+        self.check_search_path(&statement.0)?;
+        self.variables.settings.recency.note_arrival(Instant::now());
+        let (engine, settings) = (&self.engine, &self.variables.settings);
+        let zone = settings.time_zone.as_str().into();
+        let declared = declared.iter().map(|ty| Some(parameters::in_zone(ty.as_ref()?, &zone)));
+        let declared = &Vec::from_iter(declared)[..];
+        let as_declared =
+            || declared.iter().map(|ty| ty.clone().unwrap_or(DataType::Utf8)).collect();
+        let (parameters, schema) = match &*statement.0 {
+            Command::Query(query) | Command::Declare(_, query) => {
+                let answered = setting_functions::answer(query, &self.variables, None)?;
+                let declared = answered.types(declared);
+                let prepared = engine.prepare(&answered.query, &declared, settings).await?;
+                let has_rows = matches!(*statement.0, Command::Query(_));
+                (prepared.parameters, has_rows.then_some(prepared.schema))
+            }
+            Command::InsertQuery(_, query)
+            | Command::CopyOut(query, _)
+            | Command::Delete(trefoil_sql::statement::Delete { rows: query, .. }) => {
+                (engine.prepare(query, declared, settings).await?.parameters, None)
+            }
+            Command::InsertValues(target, values) => {
+                let types = insert::parameter_types(engine, settings, target, values, declared);
+                (Box::pin(types).await?, None)
+            }
+            // Some drivers lose their place in the protocol if a COPY fails only when it is executed.
+            Command::CopyIn(target, ..) => {
+                self.check_writable()?;
+                write::check_target(&engine.cluster().snapshot(None).await?, target)?;
+                (as_declared(), None)
+            }
+            Command::Show(name) => (as_declared(), Some(self.show(name.as_deref())?.schema)),
+            Command::Recover { .. } => (as_declared(), Some(recovered(&[]).schema)),
+            Command::Backup(_) => (as_declared(), Some(backup::report(&Default::default()).schema)),
+            Command::ShowBackupProgress(_) => (as_declared(), Some(backup::progress(None).schema)),
+            _ => (as_declared(), None),
+        };
+        Ok(Signature { parameters, schema })
+    }
+
+    /// Runs a statement. `types` are those of its [`Signature`], to which `parameters` are cast.
+    /// `arrived` is a moment by which the client had asked for this.
+    pub async fn execute(
+        &mut self,
+        statement: &Statement,
+        parameters: &[ScalarValue],
+        types: &[DataType],
+        arrived: Instant,
+    ) -> Result<Outcome> {
+        self.check_transaction(statement)?;
+        let access = self.authorize(statement)?;
+        self.check_search_path(&statement.0)?;
+        self.variables.settings.recency.note_arrival(arrived);
+        self.has_queried |= statement.query().is_some();
+        let outcome = match &*statement.0 {
+            Command::Query(query) => Outcome::Rows(
+                self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
+            ),
+            Command::InsertValues(target, values) => {
+                let inserted = self.insert_values(target, values, (parameters, types)).await;
+                inserted.map_err(recency::for_unpinned)?
+            }
+            // On the heap, so that a query does not carry the state of a write about.
+            _ => Box::pin(self.audited(statement, access, parameters, types)).await?,
+        };
+        if access == Access::Read {
+            // Its snapshot has brought the catalog up to date, perhaps with a `REVOKE`.
+            self.authorize(statement)?;
+        }
+        Ok(outcome)
+    }
+
+    /// This runs once for each row of a driver's batch, so its rare steps are kept on the heap.
+    async fn insert_values(
+        &mut self,
+        target: &Target,
+        values: &Values,
+        bound: (&[ScalarValue], &[DataType]),
+    ) -> Result<Outcome> {
+        let batch = match self.batch.take() {
+            Some(batch) => batch,
+            None => {
+                Box::new(Batch::new(Box::pin(self.load(&target.table)).await?, target, values)?)
+            }
+        };
+        let evaluator = (&self.engine, &self.variables.settings);
+        let rows = self.batch.insert(batch).add(evaluator, values, bound).await?;
+        match self.batches_inserts {
+            true => Ok(Outcome::Batched(rows)),
+            false => Box::pin(self.save_batch()).await.map(Outcome::Inserted),
+        }
+    }
+
+    /// Runs any other statement that is not a query, and records it if it changes the cluster.
+    async fn audited(
+        &mut self,
+        statement: &Statement,
+        access: Access,
+        parameters: &[ScalarValue],
+        types: &[DataType],
+    ) -> Result<Outcome> {
+        if matches!(access, Access::Admin | Access::Rescue) {
+            statement.check_can_be_recorded()?;
+        }
+        if let Command::CancelQuery(_) = *statement.0 {
+            // It needs no majority, but if there is one, this node must not go by users of the past.
+            let snapshot = self.engine.cluster().snapshot_to_write();
+            let _ = tokio::time::timeout(std::time::Duration::from_millis(500), snapshot).await;
+        }
+        let audit = self.engine.audit();
+        let entry = match access {
+            Access::Anyone | Access::Read => {
+                return self.command(&statement.0, parameters, types).await;
+            }
+            Access::Write => {
+                let written = self.command(&statement.0, parameters, types).await;
+                return written.map_err(recency::for_unpinned);
+            }
+            Access::Admin => {
+                audit.begin(EventKind::Statement, &self.client, &statement.summary()).await?
+            }
+            Access::Own => {
+                let catalog = self.engine.cluster().catalog();
+                let is_admin = catalog
+                    .users
+                    .of(&self.client)
+                    .is_some_and(|it| it.has(trefoil_model::Role::Admin));
+                let kind = if is_admin { EventKind::AdminsPassword } else { EventKind::Password };
+                audit.begin(kind, &self.client, &statement.summary()).await?
+            }
+            Access::Rescue => audit.begin_unrecorded(&self.client, &statement.summary()),
+        };
+        // Recording has brought the catalog up to date too.
+        let outcome = match self.authorize(statement) {
+            Ok(_) => self.command(&statement.0, parameters, types).await,
+            Err(error) => Err(error),
+        };
+        // A cancel that comes during this wait must not say that nothing was done.
+        self.progress.lock().defining = outcome.is_ok();
+        entry.finish(outcome.as_ref().err()).await;
+        self.progress.lock().defining = false;
+        outcome
+    }
+
+    async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
+        let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
+        let settings = self.variables.settings_for(&query.text);
+        let mut answer = self.engine.run(&answered.query, parameters, &settings).await;
+        if settings.snapshot.is_none() {
+            answer = answer.map_err(recency::for_unpinned).map(|Answer { schema, batches }| {
+                Answer { schema, batches: batches.map_err(recency::for_unpinned).boxed() }
+            });
+        }
+        let answer = answer?;
+        for assignment in &answered.assignments {
+            Box::pin(self.set(&assignment.name, &assignment.value, assignment.local)).await?;
+            self.mind_staleness();
+        }
+        Ok(answer)
+    }
+
+    async fn command(
+        &mut self,
+        command: &Command,
+        parameters: &[ScalarValue],
+        types: &[DataType],
+    ) -> Result<Outcome> {
+        let (engine, settings) = (&self.engine, &self.variables.settings);
+        let outcome = match command {
+            Command::Query(_) | Command::InsertValues(..) => unreachable!("`execute` runs these"),
+            Command::CopyOut(query, format) => {
+                let answer =
+                    self.query(query, coerce(parameters, types, &self.variables.settings)?).await?;
+                Outcome::CopyOut(answer, format.clone())
+            }
+            Command::Declare(declaration, _) if !declaration.hold && self.transaction.is_none() => {
+                return Err(transaction::outside("DECLARE CURSOR"));
+            }
+            Command::Declare(declaration, query) => {
+                let answer =
+                    self.query(query, coerce(parameters, types, &self.variables.settings)?).await?;
+                // A cursor `WITH HOLD` may be the first thing that an implicit transaction has to undo.
+                self.current();
+                self.cursors += 1;
+                Outcome::Declared(declaration.clone(), answer)
+            }
+            Command::InsertQuery(target, query) => {
+                let (load, names) = (self.load(&target.table).await?, &target.columns);
+                let rows = insert::query(
+                    load,
+                    engine,
+                    settings,
+                    names,
+                    query,
+                    coerce(parameters, types, &self.variables.settings)?,
+                );
+                Outcome::Inserted(rows.await?)
+            }
+            Command::CopyIn(target, format, attempt) => {
+                let load = self.load(&target.table).await?;
+                Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format, *attempt)?))
+            }
+            Command::CreateTable { table, if_not_exists, .. } => {
+                let harmless = if_not_exists.then_some(ErrorKind::DuplicateTable);
+                self.define(engine.cluster().create_table(table.clone()), harmless).await?;
+                Outcome::Done("CREATE TABLE")
+            }
+            Command::AlterTable { name, if_exists, changes, if_not_exists } => {
+                match self.alter_table(name, changes.clone(), if_not_exists).await {
+                    Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => {}
+                    outcome => outcome?,
+                }
+                Outcome::Done("ALTER TABLE")
+            }
+            Command::FinishUpgrade => {
+                self.define(engine.cluster().finish_upgrade(), None).await?;
+                Outcome::Done("FINISH UPGRADE")
+            }
+            Command::AcceptClocks => {
+                self.define(engine.cluster().accept_clocks(), None).await?;
+                Outcome::Done("ACCEPT CLOCKS")
+            }
+            Command::Trash(command) => {
+                let change = command.change(&engine.cluster().snapshot(None).await?)?;
+                self.define(engine.cluster().change(change), None).await?;
+                Outcome::Done(command.tag())
+            }
+            Command::DropTables { names, if_exists } => {
+                self.drop_tables(names, *if_exists).await?;
+                Outcome::Done("DROP TABLE")
+            }
+            Command::Checkpoint => {
+                engine.cluster().checkpoint().await?;
+                Outcome::Done("CHECKPOINT")
+            }
+            Command::Drain { node, draining } => {
+                self.define(engine.cluster().drain(*node, *draining), None).await?;
+                Outcome::Done(if *draining { "DRAIN NODE" } else { "UNDRAIN NODE" })
+            }
+            Command::RemoveNode(node) => {
+                self.define(self.remove_node(*node), None).await?;
+                Outcome::Done("REMOVE NODE")
+            }
+            Command::Recover { lost, emptied } => {
+                self.check_writable()?;
+                self.check_may_recover().await?;
+                Outcome::Rows(recovered(&engine.cluster().recover(lost, emptied).await?))
+            }
+            Command::Delete(delete) => {
+                self.delete(delete, coerce(parameters, types, &self.variables.settings)?).await?
+            }
+            Command::Backup(request) => Outcome::Rows(self.run_backup(request).await?),
+            Command::ShowBackupProgress(job) => {
+                Outcome::Rows(backup::progress(engine.cluster().backup_progress(*job)))
+            }
+            Command::CancelQuery(id) => {
+                engine.cancel_query(*id).await?;
+                Outcome::Done("CANCEL QUERY")
+            }
+            Command::Users(statement) => {
+                self.change_users(statement.change(&self.client)?).await?;
+                Outcome::Done(statement.tag)
+            }
+            Command::Set { name, value: Some(value), local } => {
+                self.set(name, value, *local).await?;
+                Outcome::Done("SET")
+            }
+            Command::Set { name, value: None, local } => {
+                self.reset(Some(name), *local).await?;
+                Outcome::Done("SET")
+            }
+            Command::Reset(name) => {
+                self.reset(name.as_deref(), false).await?;
+                Outcome::Done("RESET")
+            }
+            Command::Show(name) => Outcome::Rows(self.show(name.as_deref())?),
+            Command::Begin { read_only } => {
+                let has_queried = self.has_queried;
+                self.begin().set_read_only(*read_only, has_queried);
+                Outcome::Done("BEGIN")
+            }
+            Command::SetTransaction { read_only } => {
+                let has_queried = self.has_queried;
+                self.current().set_read_only(*read_only, has_queried);
+                Outcome::Done("SET")
+            }
+            Command::Commit => Outcome::Done(self.commit()),
+            Command::Rollback => Outcome::Done(self.rollback()?),
+            Command::Savepoint(name) => Outcome::Done(self.savepoint(name)?),
+            Command::Release(name) => Outcome::Done(self.release(name)?),
+            Command::RollbackTo(name) => Outcome::Done(self.rollback_to(name)?),
+            Command::DiscardAll => {
+                self.reset(None, false).await?;
+                Outcome::Named(Named::DiscardAll)
+            }
+            Command::ClearNothing(tag) => Outcome::Done(tag),
+            Command::Named(named) => Outcome::Named(named.clone()),
+        };
+        self.mind_staleness();
+        Ok(outcome)
+    }
+
+    /// Cuts are leased as soon as stale reads are allowed, so that there is one before an election.
+    fn mind_staleness(&mut self) {
+        if self.variables.settings.max_staleness.is_zero() {
+            self.cuts = None;
+        } else {
+            self.cuts.get_or_insert_with(|| self.engine.cluster().lease_cuts());
+        }
+    }
+
+    /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
+    pub async fn ingest(&self, table: &str, schema: &Schema) -> Result<Ingest> {
+        let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
+        Ingest::new(self.load(table).await?, &names, names.len())
+    }
+
+    /// The tables that a query would see, for the protocols that list them without SQL.
+    pub async fn tables(&self) -> Result<Vec<Arc<Table>>> {
+        let Snapshot { stamp, catalog } =
+            self.engine.cluster().snapshot(self.variables.settings.snapshot).await?;
+        self.require(Access::Read, || "list the tables".into())?;
+        Ok(catalog.tables_at(stamp).map(|entry| entry.table_as_of(stamp)).collect())
+    }
+
+    async fn load(&self, table: &str) -> Result<Load> {
+        self.load_at(None, table).await
+    }
+
+    async fn load_at(&self, snapshot: Option<Snapshot>, table: &str) -> Result<Load> {
+        self.check_writable()?;
+        let snapshot = match snapshot {
+            Some(snapshot) => snapshot,
+            None => self.engine.cluster().snapshot_to_write().await?,
+        };
+        // Every write begins here, with or without a statement, and the catalog is now up to date.
+        self.require(Access::Write, || trefoil_sql::statement::writing_to(table))?;
+        Load::begin(self, snapshot, table)
+    }
+
+    /// Changes the catalog. An error of the `harmless` kind means that there was nothing to do.
+    async fn define(
+        &self,
+        change: impl Future<Output = Result<()>>,
+        harmless: Option<ErrorKind>,
+    ) -> Result<()> {
+        self.check_writable()?;
+        self.progress.lock().defining = true;
+        let outcome = change.await;
+        self.variables.settings.recency.note_write();
+        let kind = outcome.as_ref().err().map(|error| error.kind);
+        let mut progress = self.progress.lock();
+        progress.defining = false;
+        progress.changed |= matches!(kind, None | Some(ErrorKind::OutcomeUnknown));
+        if kind == harmless { Ok(()) } else { outcome }
+    }
+
+    async fn remove_node(&self, node: NodeId) -> Result<()> {
+        let cluster = self.engine.cluster();
+        if cluster.reports().await.iter().any(|(other, report)| *other == node && report.is_ok()) {
+            return Err(ErrorKind::InvalidParameter
+                .error(format!("node {node} is still running"))
+                .with_hint("Drain it, and stop it."));
+        }
+        cluster.change(Change::RemoveNode(node)).await?;
+        cluster.spread_catalog().await;
+        Ok(())
+    }
+
+    async fn alter_table(
+        &self,
+        name: &str,
+        mut changes: trefoil_model::TableChanges,
+        if_not_exists: &[bool],
+    ) -> Result<()> {
+        let cluster = self.engine.cluster();
+        let (id, table) = find_table(&cluster.snapshot(None).await?, name)?;
+        for (column, &is_optional) in
+            std::mem::take(&mut changes.added_columns).into_iter().zip(if_not_exists)
+        {
+            match table
+                .columns
+                .iter()
+                .chain(&changes.added_columns)
+                .any(|it| it.name == column.name)
+            {
+                false => changes.added_columns.push(column),
+                true if is_optional => {}
+                true => return Err(table.has_column_already(&column.name)),
+            }
+        }
+        let change = async {
+            cluster.change(Change::AlterTable(id, changes)).await?;
+            // A replica turns away queries of a column that its node has yet to hear of.
+            cluster.spread_catalog().await;
+            Ok(())
+        };
+        self.define(change, None).await
+    }
+
+    async fn drop_tables(&self, names: &[TableName], if_exists: bool) -> Result<()> {
+        let cluster = self.engine.cluster();
+        self.check_writable()?;
+        let snapshot = cluster.snapshot(None).await?;
+        let mut drops = Vec::new();
+        for name in names {
+            match find_table(&snapshot, name) {
+                Ok((table, _)) => drops.push(Change::DropTable(table)),
+                Err(_) if if_exists => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if drops.is_empty() {
+            return Ok(());
+        }
+        self.define(cluster.change(Change::Together(drops)), None).await
+    }
+
+    async fn change_users(&mut self, change: trefoil_catalog::UserChange) -> Result<()> {
+        let (cluster, request) = (self.engine.cluster().clone(), rand::random());
+        let change = async {
+            cluster
+                .change(Change::Users { change, request, by: Some(self.client.clone()) })
+                .await?;
+            cluster.spread_catalog().await;
+            Ok(())
+        };
+        self.define(change, None).await?;
+        // Whoever has set a password knows it, and stays logged in.
+        if cluster
+            .catalog()
+            .users
+            .get(&self.client.user)
+            .is_some_and(|it| it.password_id == request)
+        {
+            self.client = Arc::new(Client { password_id: request, ..Client::clone(&self.client) });
+            let open = self.transaction.iter_mut().chain(self.implicit.as_deref_mut());
+            let in_transaction = open.flat_map(|it| [&mut it.after_commit, &mut it.after_rollback]);
+            for variables in in_transaction.chain([&mut self.variables, &mut self.initial]) {
+                variables.settings.client = Some(self.client.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn check_writable(&self) -> Result<()> {
+        if let Some(stamp) = self.variables.settings.snapshot {
+            let message =
+                format!("cannot write while the connection is pinned to snapshot {stamp}");
+            return Err(ErrorKind::ReadOnly.error(message));
+        }
+        let open = self.transaction.as_ref().or(self.implicit.as_deref());
+        if open.map_or(self.variables.read_only, |it| it.read_only) {
+            return Err(ErrorKind::ReadOnly
+                .error("cannot write in a read-only transaction")
+                .with_hint("End it, and check default_transaction_read_only."));
+        }
+        Ok(())
+    }
+
+    async fn set(&mut self, name: &str, value: &str, local: bool) -> Result<()> {
+        let mut changed = self.variables.clone();
+        changed.set(name, value)?;
+        let pinned = changed.settings.snapshot;
+        if pinned.is_some() && pinned != self.variables.settings.snapshot {
+            self.engine.cluster().snapshot(pinned).await?;
+        }
+        let transaction = self.current();
+        if !local {
+            transaction.after_commit.set(name, value)?;
+        }
+        self.variables = changed;
+        Ok(())
+    }
+
+    /// Resets one variable, or all.
+    async fn reset(&mut self, name: Option<&str>, local: bool) -> Result<()> {
+        if let Some(name) = name {
+            // One that the application made up goes back to being empty.
+            let initial = self.initial.get(name).map_or("", |(_, value)| value).to_owned();
+            return self.set(name, &initial, local).await;
+        }
+        self.current().after_commit = self.initial.clone();
+        self.variables = self.initial.clone();
+        Ok(())
+    }
+
+    /// Shows one variable, or all.
+    fn show(&self, name: Option<&str>) -> Result<Answer> {
+        Ok(texts(match name {
+            Some(name) => {
+                self.variables.get(name).map(|(name, value)| vec![(name, vec![value])])?
+            }
+            None => {
+                let (names, values) = self.variables.all().unzip();
+                vec![("name", names), ("setting", values)]
+            }
+        }))
+    }
+
+    fn check_transaction(&self, statement: &Statement) -> Result<()> {
+        match *statement.0 {
+            Command::Commit | Command::Rollback | Command::RollbackTo(_) => Ok(()),
+            _ => self.check_not_aborted(),
+        }
+    }
+}
+
+/// An answer of text columns, each with its name.
+fn texts(columns: Vec<(&str, Vec<&str>)>) -> Answer {
+    let column = |(name, texts)| (name, Arc::new(StringArray::from(texts)) as ArrayRef);
+    answer_of(columns.into_iter().map(column))
+}
+
+fn answer_of<'a>(columns: impl IntoIterator<Item = (&'a str, ArrayRef)>) -> Answer {
+    let batch = RecordBatch::try_from_iter(columns).expect("the columns are equally long");
+    Answer { schema: batch.schema(), batches: futures::stream::iter([Ok(batch)]).boxed() }
+}
+
+fn recovered(done: &[String]) -> Answer {
+    texts(vec![("outcome", done.iter().map(String::as_str).collect())])
+}

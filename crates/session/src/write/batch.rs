@@ -1,0 +1,104 @@
+//! The rows of one or more `INSERT ... VALUES`, which are saved in one write.
+//!
+//! A write costs a round trip to a majority and an fsync, however few its rows. Drivers send a batch
+//! as one statement for each row, so those statements are gathered here. Each is checked by itself,
+//! and one that is refused leaves the rows before it as they were.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use trefoil_cluster::Settings;
+use trefoil_model::Result;
+use trefoil_query::Engine;
+use trefoil_sql::statement::{Target, Values};
+
+use super::builder::RowsBuilder;
+use super::{Budget, Load, Tally, insert, target_columns};
+
+/// A batch that has this many bytes of statements and parameters takes no more.
+const FULL_BYTES: usize = 8 << 20;
+
+pub(crate) struct Batch {
+    load: Load,
+    target: Target,
+    /// The table's column for each position of the statements.
+    columns: Vec<usize>,
+    builder: RowsBuilder,
+    /// The rows of the statements that were accepted. Part of a refused one may follow them.
+    rows: usize,
+    /// Whether every statement so far was accepted.
+    is_whole: bool,
+    statements: usize,
+    bytes: usize,
+}
+
+impl Batch {
+    /// An empty batch, for statements like this one.
+    pub fn new(load: Load, target: &Target, values: &Values) -> Result<Self> {
+        let columns = target_columns(&load.table, &target.columns, values.width)?;
+        let builder = RowsBuilder::new(load.table.clone(), &columns, load.style);
+        let (rows, statements, bytes) = Default::default();
+        let target = target.clone();
+        Ok(Self { load, target, columns, builder, rows, is_whole: true, statements, bytes })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    /// Gives back its memory, and reserves it from this budget when it next grows.
+    pub fn draw_on(&mut self, loads: &Budget) {
+        self.load.memory = loads.reservation();
+    }
+
+    /// Whether another statement may be added. One with an expression may not, since that has to
+    /// see the rows before it, and a later `now()`.
+    pub fn takes(&self, target: &Target, values: &Values) -> bool {
+        self.is_whole
+            && self.bytes + values.bytes() < FULL_BYTES
+            && (target, values.width) == (&self.target, self.columns.len())
+            && insert::is_plain(values, &self.load.table, &self.columns)
+    }
+
+    /// Checks a statement's rows and adds them. Returns their number.
+    pub async fn add(
+        &mut self,
+        evaluator: (&Arc<Engine>, &Settings),
+        values: &Values,
+        bound: (&[ScalarValue], &[DataType]),
+    ) -> Result<usize> {
+        let Self { load, builder, columns, .. } = self;
+        self.is_whole = false;
+        load.progress.lock().unfinished = Some(Tally::default());
+        self.bytes += values.bytes() + bound.0.iter().map(ScalarValue::size).sum::<usize>();
+        load.memory.grow_to(self.bytes).await?;
+        insert::build((load, &mut self.bytes), builder, evaluator, columns, values, bound).await?;
+        let times = &builder.times()[self.rows..];
+        load.check_times(times, 0)?;
+        load.progress.lock().unfinished = None;
+        self.is_whole = true;
+        self.statements += 1;
+        self.rows += times.len();
+        Ok(times.len())
+    }
+
+    /// Saves the rows of the statements that were accepted, and returns their number.
+    pub async fn save(mut self: Box<Self>) -> Result<usize> {
+        let rows = self.builder.take();
+        let rows = if self.is_whole { rows } else { rows.slice(0..self.rows) };
+        self.load.record(0);
+        let statements = self.statements;
+        let saving = async {
+            // The later statements may have begun after the snapshot that the first one took.
+            if statements > 1 {
+                self.load.refresh().await?;
+            }
+            self.load.finish(rows).await
+        };
+        saving.await.map_err(|error| match statements {
+            1 => error,
+            several => error.context(format_args!("a batch of {several} statements")),
+        })
+    }
+}

@@ -1,0 +1,416 @@
+//! Builds [`Rows`] one field at a time. Every rule on what a column accepts is here.
+//!
+//! Tags are dictionary-coded as they arrive, so a repeated tag is neither checked nor copied again.
+//! Neighbouring rows mostly share their time and their broader tags, so each of those columns first
+//! compares a field with the one above it.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BooleanBuilder, Float32Builder, Float64Builder, Int16Builder, Int32Builder,
+    Int64Builder, StringViewBuilder, TimestampMicrosecondBuilder,
+};
+use foldhash::HashMap;
+use trefoil_model::{
+    ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Nulls, Result, Rows, Table, Tag,
+    TagColumn,
+};
+use trefoil_scalar::TimeStyle;
+use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
+
+/// One value on its way into a column.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Field<'a> {
+    Null,
+    /// In the text format of the column's type.
+    Text(&'a [u8]),
+    /// In the binary format of the column's type.
+    Binary(&'a [u8]),
+    /// A decimal number that has not been rounded to any type yet.
+    Number(&'a str),
+    Integer(i64),
+    Float(f64),
+    Boolean(bool),
+    Time(i64),
+}
+
+impl<'a> Field<'a> {
+    fn mismatch(self, ty: ColumnType) -> Error {
+        let found = match self {
+            Self::Number(_) | Self::Integer(_) | Self::Float(_) => "a number",
+            Self::Boolean(_) => "a boolean",
+            Self::Time(_) => "a time",
+            Self::Text(_) | Self::Binary(_) => "text",
+            Self::Null => return null_key(),
+        };
+        ErrorKind::BadData.error(format!("its type is {}, and this is {found}", ty.sql_name()))
+    }
+
+    fn time(self, style: TimeStyle) -> Result<i64> {
+        match self {
+            Self::Time(time) => Ok(time),
+            Self::Text(text) => literal::timestamp(literal::text(text)?, style),
+            Self::Binary(bytes) => {
+                Ok(i64::from_be_bytes(fixed(bytes)?).saturating_add(POSTGRES_EPOCH))
+            }
+            _ => Err(self.mismatch(ColumnType::Timestamp)),
+        }
+    }
+
+    /// The value for an integer column of type `ty`, which it is checked to fit.
+    fn integer(self, ty: ColumnType) -> Result<i64> {
+        let value = match (self, ty) {
+            (Self::Integer(value), _) => value,
+            (Self::Text(text), _) => literal::integer(literal::text(text)?)?,
+            (Self::Number(number), _) => literal::whole(number)?,
+            (Self::Float(value), _) if value.fract() == 0.0 => i64::try_from(value as i128)
+                .map_err(|_| out_of_range(&value.to_string(), ty.sql_name()))?,
+            (Self::Float(value), _) => {
+                return Err(ErrorKind::BadData.error(format!("{value} is not an integer")));
+            }
+            (Self::Binary(bytes), ColumnType::Int16) => i16::from_be_bytes(fixed(bytes)?).into(),
+            (Self::Binary(bytes), ColumnType::Int32) => i32::from_be_bytes(fixed(bytes)?).into(),
+            (Self::Binary(bytes), _) => i64::from_be_bytes(fixed(bytes)?),
+            _ => return Err(self.mismatch(ty)),
+        };
+        let fits = match ty {
+            ColumnType::Int16 => i16::try_from(value).is_ok(),
+            ColumnType::Int32 => i32::try_from(value).is_ok(),
+            _ => true,
+        };
+        if fits { Ok(value) } else { Err(out_of_range(&value.to_string(), ty.sql_name())) }
+    }
+
+    fn double(self) -> Result<f64> {
+        match self {
+            Self::Float(value) => Ok(value),
+            Self::Integer(value) => Ok(value as f64),
+            Self::Text(text) => literal::float(literal::text(text)?),
+            Self::Number(number) => literal::float(number),
+            Self::Binary(bytes) => fixed(bytes).map(f64::from_be_bytes),
+            _ => Err(self.mismatch(ColumnType::Float64)),
+        }
+    }
+
+    fn real(self) -> Result<f32> {
+        match self {
+            Self::Float(value) => {
+                let narrow = value as f32;
+                let lost =
+                    narrow.is_finite() != value.is_finite() || (narrow == 0.0 && value != 0.0);
+                if lost { Err(out_of_range(&format!("{value:e}"), "real")) } else { Ok(narrow) }
+            }
+            Self::Integer(value) => Ok(value as f32),
+            Self::Text(text) => literal::float(literal::text(text)?),
+            Self::Number(number) => literal::float(number),
+            Self::Binary(bytes) => fixed(bytes).map(f32::from_be_bytes),
+            _ => Err(self.mismatch(ColumnType::Float32)),
+        }
+    }
+
+    fn boolean(self) -> Result<bool> {
+        match self {
+            Self::Boolean(value) => Ok(value),
+            Self::Text(text) => literal::boolean(literal::text(text)?),
+            Self::Binary(bytes) => fixed(bytes).map(|[byte]| byte != 0),
+            _ => Err(self.mismatch(ColumnType::Boolean)),
+        }
+    }
+
+    /// Passes its bytes as text, not yet checked, to `then`.
+    fn with_text<T>(self, then: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
+        match self {
+            Self::Text(bytes) | Self::Binary(bytes) => then(bytes),
+            Self::Number(number) => then(number.as_bytes()),
+            Self::Integer(value) => then(value.to_string().as_bytes()),
+            _ => Err(self.mismatch(ColumnType::Text)),
+        }
+    }
+
+    fn unless_null<T>(self, convert: impl FnOnce(Self) -> Result<T>) -> Result<Option<T>> {
+        if matches!(self, Self::Null) { Ok(None) } else { convert(self).map(Some) }
+    }
+}
+
+pub(super) fn null_key() -> Error {
+    ErrorKind::NullKey
+        .error("it is part of the primary key, and cannot be null")
+        .with_hint("Give every row a value for every column of the primary key.")
+}
+
+/// Builds an Arrow array of one column's type.
+pub(super) enum ArrayBuilder {
+    Timestamp(TimestampMicrosecondBuilder, TimeStyle),
+    Text(StringViewBuilder),
+    Int16(Int16Builder),
+    Int32(Int32Builder),
+    Int64(Int64Builder),
+    Float32(Float32Builder),
+    Float64(Float64Builder),
+    Boolean(BooleanBuilder),
+}
+
+impl ArrayBuilder {
+    pub fn new(ty: ColumnType, style: TimeStyle) -> Self {
+        match ty {
+            ColumnType::Timestamp => Self::Timestamp(
+                TimestampMicrosecondBuilder::new().with_data_type(ty.arrow()),
+                style,
+            ),
+            ColumnType::Text => Self::Text(StringViewBuilder::new()),
+            ColumnType::Int16 => Self::Int16(Int16Builder::new()),
+            ColumnType::Int32 => Self::Int32(Int32Builder::new()),
+            ColumnType::Int64 => Self::Int64(Int64Builder::new()),
+            ColumnType::Float32 => Self::Float32(Float32Builder::new()),
+            ColumnType::Float64 => Self::Float64(Float64Builder::new()),
+            ColumnType::Boolean => Self::Boolean(BooleanBuilder::new()),
+        }
+    }
+
+    pub fn push(&mut self, field: Field) -> Result<()> {
+        let integer = |ty| field.unless_null(|field| field.integer(ty));
+        match self {
+            Self::Timestamp(array, style) => {
+                array.append_option(field.unless_null(|field| field.time(*style))?);
+            }
+            Self::Text(array) if matches!(field, Field::Null) => array.append_null(),
+            Self::Text(array) => {
+                field.with_text(|text| literal::text(text).map(|text| array.append_value(text)))?;
+            }
+            Self::Int16(array) => {
+                array.append_option(integer(ColumnType::Int16)?.map(|it| it as i16))
+            }
+            Self::Int32(array) => {
+                array.append_option(integer(ColumnType::Int32)?.map(|it| it as i32))
+            }
+            Self::Int64(array) => array.append_option(integer(ColumnType::Int64)?),
+            Self::Float32(array) => array.append_option(field.unless_null(Field::real)?),
+            Self::Float64(array) => array.append_option(field.unless_null(Field::double)?),
+            Self::Boolean(array) => array.append_option(field.unless_null(Field::boolean)?),
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> ArrayRef {
+        match self {
+            Self::Timestamp(mut array, _) => Arc::new(array.finish()),
+            Self::Text(mut array) => Arc::new(array.finish()),
+            Self::Int16(mut array) => Arc::new(array.finish()),
+            Self::Int32(mut array) => Arc::new(array.finish()),
+            Self::Int64(mut array) => Arc::new(array.finish()),
+            Self::Float32(mut array) => Arc::new(array.finish()),
+            Self::Float64(mut array) => Arc::new(array.finish()),
+            Self::Boolean(mut array) => Arc::new(array.finish()),
+        }
+    }
+}
+
+struct TagBuilder {
+    ty: ColumnType,
+    column: TagColumn,
+    texts: HashMap<Box<[u8]>, u32>,
+    integers: HashMap<i64, u32>,
+}
+
+impl TagBuilder {
+    fn push(&mut self, field: Field) -> Result<()> {
+        let code = if self.ty == ColumnType::Text {
+            field.with_text(|text| self.text_code(text))?
+        } else {
+            let (value, dictionary) = (field.integer(self.ty)?, &mut self.column.dictionary);
+            *self.integers.entry(value).or_insert_with(|| add(dictionary, Tag::Integer(value)))
+        };
+        self.column.codes.push(code);
+        Ok(())
+    }
+
+    fn text_code(&mut self, text: &[u8]) -> Result<u32> {
+        let TagColumn { dictionary, codes } = &mut self.column;
+        if let Some(&above) = codes.last()
+            && matches!(&dictionary[above as usize], Tag::Text(tag) if tag.as_bytes() == text)
+        {
+            return Ok(above);
+        }
+        if let Some(&code) = self.texts.get(text) {
+            return Ok(code);
+        }
+        Tag::check_length(text.len())?;
+        let code = add(dictionary, literal::text(text)?.into());
+        self.texts.insert(text.into(), code);
+        Ok(code)
+    }
+}
+
+fn add(dictionary: &mut Vec<Tag>, tag: Tag) -> u32 {
+    dictionary.push(tag);
+    (dictionary.len() - 1) as u32
+}
+
+/// Rows of one table, from fields that come in the order of a statement's columns.
+///
+/// After an error its columns are of unequal length, and it must be dropped.
+pub(super) struct RowsBuilder {
+    table: Arc<Table>,
+    style: TimeStyle,
+    /// The table's column, and its role, for each position of the statement.
+    targets: Vec<(usize, ColumnRole)>,
+    row_bytes: usize,
+    times: Vec<i64>,
+    /// The text of the last of `times`.
+    time_above: Vec<u8>,
+    tags: Vec<TagBuilder>,
+    /// `None` for a column that the statement leaves out.
+    values: Vec<Option<ArrayBuilder>>,
+}
+
+impl RowsBuilder {
+    /// `columns` must include the whole primary key.
+    pub fn new(table: Arc<Table>, columns: &[usize], style: TimeStyle) -> Self {
+        let tag = |&column: &usize| TagBuilder {
+            ty: table.columns[column].ty,
+            column: TagColumn::default(),
+            texts: HashMap::default(),
+            integers: HashMap::default(),
+        };
+        let value = |column: &usize| {
+            columns.contains(column).then(|| ArrayBuilder::new(table.columns[*column].ty, style))
+        };
+        Self {
+            style,
+            targets: columns.iter().map(|&column| (column, table.role(column))).collect(),
+            row_bytes: table.row_bytes(),
+            times: Vec::new(),
+            time_above: Vec::new(),
+            tags: table.tags.iter().map(tag).collect(),
+            values: table.values.iter().map(value).collect(),
+            table,
+        }
+    }
+
+    /// The number of fields in a row.
+    pub fn width(&self) -> usize {
+        self.targets.len()
+    }
+
+    /// The name of the column at this position of the statement.
+    pub fn name(&self, position: usize) -> &str {
+        &self.table.columns[self.targets[position].0].name
+    }
+
+    /// The times of the rows so far.
+    pub fn times(&self) -> &[i64] {
+        &self.times
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.times.is_empty()
+    }
+
+    /// Whether the column at this position of the statement is part of the key.
+    #[inline]
+    pub fn is_key(&self, position: usize) -> bool {
+        !matches!(self.targets[position].1, ColumnRole::Value(_))
+    }
+
+    /// Adds the same field of the key as the row above has.
+    #[inline]
+    pub fn repeat(&mut self, position: usize) {
+        match self.targets[position].1 {
+            ColumnRole::Time => self.times.push(self.times[self.times.len() - 1]),
+            ColumnRole::Tag(tag) => {
+                let codes = &mut self.tags[tag].column.codes;
+                codes.push(codes[codes.len() - 1]);
+            }
+            ColumnRole::Value(_) => unreachable!("only fields of the key are repeated"),
+        }
+    }
+
+    /// About the memory that the rows take, apart from the bytes of their text.
+    pub fn fixed_bytes(&self) -> usize {
+        let distinct: usize = self.tags.iter().map(|tag| tag.column.dictionary.len()).sum();
+        self.times.len() * self.row_bytes + distinct * DISTINCT_TAG_BYTES
+    }
+
+    /// One for the same columns, with no rows.
+    fn emptied(&self) -> Self {
+        let columns: Vec<usize> = self.targets.iter().map(|&(column, _)| column).collect();
+        Self::new(self.table.clone(), &columns, self.style)
+    }
+
+    /// Adds the field at `position` of a row. The caller says which row an error is in.
+    #[inline]
+    pub fn push(&mut self, position: usize, field: Field) -> Result<()> {
+        let pushed = match self.targets[position].1 {
+            ColumnRole::Time => self.push_time(field),
+            ColumnRole::Tag(tag) => self.tags[tag].push(field),
+            ColumnRole::Value(value) => {
+                self.values[value].as_mut().expect("every target has a builder").push(field)
+            }
+        };
+        pushed.map_err(|error| in_column(error, self.name(position)))
+    }
+
+    fn push_time(&mut self, field: Field) -> Result<()> {
+        let text = if let Field::Text(text) = field { text } else { &[] };
+        let time = match self.times.last() {
+            Some(&above) if !text.is_empty() && text == self.time_above => above,
+            _ => {
+                text.clone_into(&mut self.time_above);
+                field.time(self.style)?
+            }
+        };
+        self.times.push(time);
+        Ok(())
+    }
+
+    /// Takes the rows so far, and starts again.
+    pub fn take(&mut self) -> Rows {
+        let empty = self.emptied();
+        let Self { table, times, tags, values, .. } = std::mem::replace(self, empty);
+        let mut nulls = Nulls::new(times.len());
+        let array = |(builder, &column): (Option<ArrayBuilder>, &usize)| match builder {
+            Some(builder) => builder.finish(),
+            None => nulls.of(&table.columns[column].ty.arrow()),
+        };
+        Rows {
+            values: values.into_iter().zip(&table.values).map(array).collect(),
+            tags: tags.into_iter().map(|tag| tag.column).collect(),
+            times,
+        }
+    }
+}
+
+#[cold]
+pub(super) fn in_column(error: Error, name: &str) -> Error {
+    error.context(format_args!("column \"{name}\""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_column_takes_only_what_it_can_hold() {
+        use {ColumnType::*, ErrorKind::*};
+        for (ty, field, refusal) in [
+            (Int16, Field::Number("32767.00"), None),
+            (Int16, Field::Number("1e3"), None),
+            (Int16, Field::Text(b"32768"), Some(NumberOutOfRange)),
+            (Int32, Field::Number("1.5"), Some(InvalidText)),
+            (Int64, Field::Float(f64::NAN), Some(BadData)),
+            (Int64, Field::Float(1e19), Some(NumberOutOfRange)),
+            (Int64, Field::Binary(&[0; 4]), Some(InvalidBinary)),
+            (Float32, Field::Float(f64::INFINITY), None),
+            (Float32, Field::Float(1e39), Some(NumberOutOfRange)),
+            (Float64, Field::Boolean(true), Some(BadData)),
+            (Timestamp, Field::Integer(0), Some(BadData)),
+            (Text, Field::Integer(7), None),
+            (Text, Field::Text(b"\xff"), Some(BadData)),
+            (Text, Field::Text(b"a\0"), Some(BadData)),
+            (Boolean, Field::Text(b"maybe"), Some(InvalidText)),
+        ] {
+            let pushed = ArrayBuilder::new(ty, TimeStyle::UTC).push(field);
+            assert_eq!(pushed.err().map(|error| error.kind), refusal, "{ty:?} {field:?}");
+        }
+    }
+}

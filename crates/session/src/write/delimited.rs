@@ -1,0 +1,202 @@
+//! Reads `COPY`'s text and CSV formats.
+//!
+//! Nearly every line has no quote or backslash in it. One search finds that out along with the end
+//! of the line, and its fields then go to the builder straight from the input. The other lines are
+//! first searched for their real end, since a line break can be data, and then decoded byte by byte.
+
+use memchr::{memchr_iter, memchr2};
+use trefoil_model::{ErrorKind, Result};
+use trefoil_sql::literal::unescape;
+use trefoil_sql::statement::{Delimited, Quoting};
+
+use super::builder::{Field, RowsBuilder, in_column};
+use super::copy::{Step, malformed};
+
+/// A line of only this ends the data.
+const END_MARK: &[u8] = b"\\.";
+
+pub(super) struct DelimitedReader {
+    format: Delimited,
+    /// For each position, whether the null string means null when it is bare, and when quoted.
+    nullable: Vec<[bool; 2]>,
+    in_header: bool,
+    past_end_mark: bool,
+}
+
+impl DelimitedReader {
+    pub fn new(format: &Delimited, builder: &RowsBuilder) -> Result<Self> {
+        let mut nullable = vec![[true, false]; builder.width()];
+        let position = |name: &String| {
+            (0..builder.width()).find(|&position| builder.name(position) == name).ok_or_else(|| {
+                ErrorKind::UndefinedColumn.error(format!("column \"{name}\" is not being copied"))
+            })
+        };
+        if let Some(quoting) = &format.quoting {
+            for name in &quoting.force_not_null {
+                nullable[position(name)?][0] = false;
+            }
+            for name in &quoting.force_null {
+                nullable[position(name)?][1] = true;
+            }
+        }
+        Ok(Self {
+            format: format.clone(),
+            nullable,
+            in_header: format.header,
+            past_end_mark: false,
+        })
+    }
+
+    /// Reads the line that `input` begins with. Once the data has `ended`, it needs no line break.
+    pub fn step(&mut self, input: &[u8], ended: bool, builder: &mut RowsBuilder) -> Result<Step> {
+        if self.past_end_mark {
+            // To PostgreSQL 18 the mark is only data in CSV, so it would not skip what follows.
+            if self.format.quoting.is_some() && !input.trim_ascii().is_empty() {
+                return Err(malformed("there is more data after the end mark \\."));
+            }
+            return Ok(Step::Skip(input.len()));
+        }
+        let special = self.format.quoting.as_ref().map_or(b'\\', |quoting| quoting.quote);
+        let first = memchr2(b'\n', special, input).unwrap_or(input.len());
+        let plain = input.get(first) != Some(&special);
+        let end = if plain { Some(first) } else { self.line_end(input, first) };
+        let Some(end) = end.filter(|&end| ended || end < input.len()) else {
+            return Ok(Step::Incomplete);
+        };
+        let line = input[..end].strip_suffix(b"\r").unwrap_or(&input[..end]);
+        let length = input.len().min(end + 1);
+
+        // All the rows of such a file would be skipped as its header, or have a CR added to their last field.
+        let is_lone = |at: usize| line.get(at + 1) != Some(&b'\n');
+        let ends_in_escape = |text: &[u8]| {
+            self.format.quoting.is_none()
+                && text.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
+        };
+        if self.in_header && memchr_iter(b'\r', line).any(is_lone)
+            || line.strip_suffix(b"\r").is_some_and(|before| !ends_in_escape(before))
+        {
+            return Err(malformed("lines must end in LF or CRLF, and not in CR alone"));
+        }
+        self.past_end_mark = line == END_MARK;
+        if self.past_end_mark || std::mem::take(&mut self.in_header) {
+            return Ok(Step::Skip(length));
+        }
+        let fields = match &self.format.quoting {
+            _ if plain => self.plain_fields(line, builder)?,
+            Some(quoting) => self.quoted_fields(line, quoting, builder)?,
+            None => self.escaped_fields(line, builder)?,
+        };
+        if fields < builder.width() {
+            return Err(in_column(malformed("its data is missing"), builder.name(fields)));
+        }
+        Ok(Step::Row(length))
+    }
+
+    /// The first line break from `at` on that is not data, or else the end of the input. `None` if
+    /// the input ends inside a quotation or an escape.
+    fn line_end(&self, input: &[u8], mut at: usize) -> Option<usize> {
+        let mut quoted = false;
+        loop {
+            at += match (&input[at..], &self.format.quoting) {
+                ([], _) if quoted => return None,
+                ([] | [b'\n', ..], _) if !quoted => return Some(at),
+                ([b'\\'], None) => return None,
+                ([b'\\', ..], None) => 2,
+                (rest, Some(quoting)) if quoted && is_escape(rest, quoting) => 2,
+                (rest, Some(quoting)) if rest[0] == quoting.quote => {
+                    quoted = !quoted;
+                    1
+                }
+                _ => 1,
+            };
+        }
+    }
+
+    fn plain_fields(&self, line: &[u8], builder: &mut RowsBuilder) -> Result<usize> {
+        let (mut start, mut position) = (0, 0);
+        for end in memchr_iter(self.format.delimiter, line).chain([line.len()]) {
+            let text = &line[start..end];
+            self.push(builder, position, text, text, false)?;
+            (start, position) = (end + 1, position + 1);
+        }
+        Ok(position)
+    }
+
+    fn quoted_fields(
+        &self,
+        mut line: &[u8],
+        quoting: &Quoting,
+        builder: &mut RowsBuilder,
+    ) -> Result<usize> {
+        let mut text = Vec::with_capacity(line.len());
+        let (mut position, mut inside, mut quoted) = (0, false, false);
+        loop {
+            match line.first() {
+                Some(_) if inside && is_escape(line, quoting) => {
+                    line = &line[1..];
+                    text.push(line[0]);
+                }
+                Some(&byte) if byte == quoting.quote => (inside, quoted) = (!inside, true),
+                Some(&byte) if inside || byte != self.format.delimiter => text.push(byte),
+                delimiter => {
+                    self.push(builder, position, &text, &text, quoted)?;
+                    (position, quoted) = (position + 1, false);
+                    text.clear();
+                    if delimiter.is_none() {
+                        return Ok(position);
+                    }
+                }
+            }
+            line = &line[1..];
+        }
+    }
+
+    fn escaped_fields(&self, mut line: &[u8], builder: &mut RowsBuilder) -> Result<usize> {
+        let mut text = Vec::with_capacity(line.len());
+        let (mut position, mut start) = (0, line);
+        loop {
+            line = match line.split_first() {
+                Some((b'\\', rest)) => {
+                    let (byte, rest) =
+                        unescape(rest).ok_or_else(|| malformed("it ends in a backslash"))?;
+                    text.push(byte);
+                    rest
+                }
+                Some((&byte, rest)) if byte != self.format.delimiter => {
+                    text.push(byte);
+                    rest
+                }
+                delimiter => {
+                    self.push(builder, position, &start[..start.len() - line.len()], &text, false)?;
+                    position += 1;
+                    text.clear();
+                    let Some((_, rest)) = delimiter else { return Ok(position) };
+                    start = rest;
+                    rest
+                }
+            };
+        }
+    }
+
+    /// Adds a field. It is `written` that is compared with the null string, and `text` that is kept.
+    #[inline]
+    fn push(
+        &self,
+        builder: &mut RowsBuilder,
+        position: usize,
+        written: &[u8],
+        text: &[u8],
+        quoted: bool,
+    ) -> Result<()> {
+        let Some(nullable) = self.nullable.get(position) else {
+            return Err(malformed("there is extra data after the last column"));
+        };
+        let null = written == self.format.null.as_bytes() && nullable[usize::from(quoted)];
+        builder.push(position, if null { Field::Null } else { Field::Text(text) })
+    }
+}
+
+/// Whether `bytes`, inside a quotation, begin with an escaped quote or an escaped escape.
+fn is_escape(bytes: &[u8], &Quoting { quote, escape, .. }: &Quoting) -> bool {
+    matches!(*bytes, [first, second, ..] if first == escape && (second == quote || second == escape))
+}

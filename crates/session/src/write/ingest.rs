@@ -1,0 +1,199 @@
+//! Writes Arrow batches: those of a bulk ingest, and those of `INSERT ... SELECT`.
+//!
+//! Batches are brought to the table's types a [slice](super::slices) at a time. They are handed on whenever
+//! they are enough for a part.
+//!
+//! With a large dictionary, they may come to more than a log entry holds. That is an error if the statement is
+//! short enough to be all or nothing, and a reason to save a batch early if it is not. So the slices that might not fit
+//! wait as they were sent, until it is known which.
+
+use std::collections::VecDeque;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::TimestampMicrosecondType;
+use trefoil_model::{ErrorKind, Gathered, Nulls, PART_BYTES, Result, Rows};
+use trefoil_sql::off_the_reactor;
+
+use super::builder::in_column;
+use super::conform::conform;
+use super::slices::slices;
+use super::{BATCH_BYTES, Load, target_columns};
+
+/// What an array costs however short it is.
+const ARRAY_BYTES: usize = 256;
+
+/// A write that is waiting for its Arrow batches. Dropping it saves nothing that is not yet saved.
+pub struct Ingest {
+    load: Load,
+    /// The table's column for each of a batch's.
+    columns: Vec<usize>,
+    /// Not handed on yet, and already in the table's types.
+    batches: Vec<RecordBatch>,
+    /// About what those take.
+    batch_bytes: usize,
+    /// The slices that follow them, each with what it will take.
+    waiting: VecDeque<(RecordBatch, usize)>,
+    /// What all that is not yet saved took as it was sent.
+    sent_bytes: usize,
+    /// Rows taken so far, saved or not.
+    rows: usize,
+}
+
+impl Ingest {
+    pub(crate) fn new(load: Load, names: &[String], width: usize) -> Result<Self> {
+        let columns = target_columns(&load.table, names, width)?;
+        let (batches, batch_bytes, waiting, sent_bytes, rows) = Default::default();
+        Ok(Self { load, columns, batches, batch_bytes, waiting, sent_bytes, rows })
+    }
+
+    /// The memory that it holds.
+    pub fn memory(&self) -> &super::Reservation {
+        &self.load.memory
+    }
+
+    /// Waits for room for so many more bytes, which are about to be inflated.
+    pub async fn make_room(&mut self, bytes: usize) -> Result<()> {
+        self.load.reserve(self.batch_bytes.max(self.sent_bytes) + bytes).await
+    }
+
+    /// Takes the next batch, which was sent as this many bytes.
+    pub async fn append(&mut self, batch: &RecordBatch, bytes: usize) -> Result<()> {
+        self.sent_bytes += if self.waiting.is_empty() { bytes } else { as_held(batch, bytes) };
+        self.make_room(0).await?;
+        self.waiting.extend(self.slices(batch)?);
+        self.take_in(false).await?;
+        if self.sent_bytes > BATCH_BYTES {
+            self.sent_bytes = 0;
+            let rows = self.take()?;
+            self.load.save(rows).await?;
+        }
+        Ok(())
+    }
+
+    /// Brings the slices that wait to the table's types, as far as it can be told where they belong.
+    async fn take_in(&mut self, ended: bool) -> Result<()> {
+        let is_long = self.load.saved > 0 || self.sent_bytes > BATCH_BYTES;
+        while (is_long || ended || !self.load.held.is_nearly_full())
+            && let Some((slice, will_take)) = self.waiting.pop_front()
+        {
+            if self.batch_bytes + will_take > PART_BYTES {
+                let rows = self.take()?;
+                match is_long && self.load.held.is_nearly_full() {
+                    true => self.load.save_keeping_memory(rows).await?,
+                    false => self.load.hold(rows).await?,
+                }
+            }
+            self.batch_bytes += will_take;
+            self.make_room(0).await?;
+            self.batches.push(self.conform(&slice, self.rows, will_take)?);
+            self.rows += slice.num_rows();
+        }
+        Ok(())
+    }
+
+    /// Saves what is left, and returns the number of rows in all the batches.
+    pub async fn finish(mut self) -> Result<usize> {
+        self.take_in(true).await?;
+        let rows = self.take()?;
+        self.load.finish(rows).await
+    }
+
+    /// Whether appending this many bytes would save a batch.
+    pub(super) fn would_save(&self, bytes: usize) -> bool {
+        self.sent_bytes + bytes > BATCH_BYTES || !self.waiting.is_empty()
+    }
+
+    /// Checks a batch in every way, and keeps nothing of it.
+    pub(super) fn check(&mut self, batch: &RecordBatch) -> Result<()> {
+        for (slice, will_take) in self.slices(batch)? {
+            self.check_times(&self.conform(&slice, self.rows, will_take)?, self.rows)?;
+            self.rows += slice.num_rows();
+        }
+        Ok(())
+    }
+
+    /// Checks what has been appended, none of which may be saved yet, and forgets it.
+    pub(super) fn check_and_forget(&mut self) -> Result<()> {
+        let mut first = self.load.next_row();
+        for batch in std::mem::take(&mut self.batches) {
+            self.check_times(&batch, first)?;
+            first += batch.num_rows();
+        }
+        for (slice, _) in std::mem::take(&mut self.waiting) {
+            self.check(&slice)?;
+        }
+        (self.load.held, self.load.oldest) = (Gathered::default(), None);
+        (self.batch_bytes, self.sent_bytes) = (0, 0);
+        self.load.memory.release();
+        Ok(())
+    }
+
+    /// Numbers the rows that follow from 1 again.
+    pub(super) fn rewind(&mut self) {
+        self.rows = 0;
+    }
+
+    fn check_times(&self, batch: &RecordBatch, first: usize) -> Result<()> {
+        let times = batch.column(self.load.table.time).as_primitive::<TimestampMicrosecondType>();
+        self.load.check_times(times.values(), first)
+    }
+
+    /// The next batch in slices, each with what it will take.
+    fn slices(&self, batch: &RecordBatch) -> Result<Vec<(RecordBatch, usize)>> {
+        assert_eq!(batch.num_columns(), self.columns.len(), "a batch has its stream's schema");
+        let Load { table, numbering, .. } = &self.load;
+        let slices = off_the_reactor(batch.num_rows(), || slices(batch, table, &self.columns))
+            .map_err(|(row, error)| {
+                let waiting: usize = self.waiting.iter().map(|it| it.0.num_rows()).sum();
+                numbering.locate(error, self.rows + waiting + row)
+            })?;
+        let overhead = table.columns.len() * ARRAY_BYTES;
+        Ok(slices
+            .into_iter()
+            .map(|(at, bytes)| (batch.slice(at.start, at.len()), bytes + overhead))
+            .collect())
+    }
+
+    /// A slice that begins at row `first`, with the table's columns, in its order and of its types.
+    fn conform(&self, batch: &RecordBatch, first: usize, bytes: usize) -> Result<RecordBatch> {
+        let Load { table, style, numbering, .. } = &self.load;
+        let mut nulls = Nulls::new(batch.num_rows());
+        let array = |column: usize| -> Result<(&str, ArrayRef)> {
+            let name = &table.columns[column].name;
+            let array = match self.columns.iter().position(|&target| target == column) {
+                None => nulls.of(&table.columns[column].ty.arrow()),
+                Some(position) => conform(batch.column(position), table, column, *style).map_err(
+                    |(row, error)| numbering.locate(in_column(error, name), first + row),
+                )?,
+            };
+            Ok((name, array))
+        };
+        let arrays: Result<Vec<_>> =
+            off_the_reactor(bytes / 32, || (0..table.columns.len()).map(array).collect());
+        RecordBatch::try_from_iter(arrays?)
+            .map_err(|error| ErrorKind::Internal.error(error.to_string()))
+    }
+
+    fn take(&mut self) -> Result<Rows> {
+        let batches = std::mem::take(&mut self.batches);
+        let rows = batches.iter().map(RecordBatch::num_rows).sum();
+        self.batch_bytes = 0;
+        off_the_reactor(rows, || Rows::from_batches(&self.load.table, &batches))
+    }
+}
+
+/// A batch of one row takes far more than its buffers, for as long as it is kept as it is.
+fn as_held(batch: &RecordBatch, bytes: usize) -> usize {
+    bytes.max(batch.num_columns() * ARRAY_BYTES)
+}
+
+/// The bytes of a batch's own rows, though it may be a slice of larger arrays.
+pub(super) fn batch_bytes(batch: &RecordBatch) -> usize {
+    let bytes = |array: &ArrayRef| {
+        let own = array.to_data().get_slice_memory_size();
+        // The size of a slice leaves out the texts that its views point to.
+        own.unwrap_or_else(|_| array.get_buffer_memory_size())
+            .max(trefoil_dialect::bounded::expanded_bytes(array))
+    };
+    batch.columns().iter().map(bytes).sum()
+}

@@ -1,0 +1,279 @@
+//! `INSERT`, which is always checked whole before anything is saved.
+//!
+//! Literals and parameters go straight into rows. The few cells that are expressions are evaluated
+//! by the engine first, as the columns of a `SELECT`, all at the load's one snapshot so that they
+//! agree on `now()`.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use foldhash::HashMap;
+use futures::TryStreamExt;
+use trefoil_cluster::{Settings, find_table};
+use trefoil_dialect::bounded::expanded_bytes;
+use trefoil_model::{ErrorKind, Result, Table};
+use trefoil_query::Engine;
+use trefoil_sql::statement::{Cell, Plain, Target, Values};
+use trefoil_sql::{Query, off_the_reactor};
+
+use super::builder::{Field, RowsBuilder, in_column};
+use super::conform::Fields;
+use super::ingest::{Ingest, batch_bytes};
+use super::{BATCH_BYTES, Load, target_columns};
+use crate::coerce;
+
+/// Planning takes more than linear time in a query's columns, so expressions go in groups.
+const EXPRESSIONS_PER_QUERY: usize = 256;
+const MAX_EXPRESSIONS: usize = 100_000;
+/// The most that one statement's expressions and parameters may come to, in results and in rows.
+const MAX_EXPANSION: usize = 2 * BATCH_BYTES;
+/// Parameters that are no larger than this make rows that are not much larger than their text.
+const SHORT_BYTES: usize = 128;
+
+/// A short `INSERT` can make a long value, and put it in any number of rows.
+struct Expansion<'a> {
+    bytes: usize,
+    reserved: &'a mut usize,
+}
+
+impl Expansion<'_> {
+    async fn add(&mut self, load: &mut Load, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        if self.bytes > MAX_EXPANSION {
+            let message = format!("an INSERT's values come to over {} MiB", MAX_EXPANSION >> 20);
+            return Err(ErrorKind::TooLarge.error(message));
+        }
+        *self.reserved += bytes;
+        load.memory.grow_to(*self.reserved).await
+    }
+}
+
+/// The cells that have to be evaluated.
+#[derive(Default)]
+struct Expressions<'a> {
+    distinct: Vec<&'a str>,
+    /// For each such cell in turn, its place in `distinct`.
+    uses: Vec<usize>,
+}
+
+impl<'a> Expressions<'a> {
+    fn find(values: &'a Values, table: &Table, columns: &[usize]) -> Result<Self> {
+        let (mut found, mut seen) = (Self::default(), HashMap::default());
+        values.for_each(|cell| {
+            if cell.plain(table.columns[columns[cell.position]].ty).is_some() {
+                return Ok(());
+            }
+            let next = found.distinct.len();
+            let place = if may_be_volatile(cell.text) {
+                next
+            } else {
+                *seen.entry(cell.text).or_insert(next)
+            };
+            if place == MAX_EXPRESSIONS {
+                let message = format!("an INSERT has over {MAX_EXPRESSIONS} different expressions");
+                return Err(ErrorKind::TooLarge.error(message));
+            }
+            if place == next {
+                found.distinct.push(cell.text);
+            }
+            found.uses.push(place);
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// Queries whose columns, one after another, are the distinct expressions.
+    fn queries(&self) -> impl Iterator<Item = Query> {
+        self.distinct.chunks(EXPRESSIONS_PER_QUERY).map(|group| {
+            let mut sql = String::from("SELECT ");
+            for (at, text) in group.iter().enumerate() {
+                let comma = if at == 0 { "" } else { ", " };
+                write!(sql, "{comma}({text}) AS \"{at}\"").expect("a string takes any text");
+            }
+            Query::new(&sql)
+        })
+    }
+}
+
+/// Whether two cells with this same text can have different values.
+fn may_be_volatile(text: &str) -> bool {
+    let text = text.to_ascii_lowercase();
+    text.contains("rand") || text.contains("uuid")
+}
+
+/// The types of the parameters: as declared, or of the column that each stands for, or as its
+/// expression implies.
+pub(crate) async fn parameter_types(
+    engine: &Arc<Engine>,
+    settings: &Settings,
+    target: &Target,
+    values: &Values,
+    declared: &[Option<DataType>],
+) -> Result<Vec<DataType>> {
+    let mut types = declared.to_vec();
+    types.resize(declared.len().max(values.parameters), None);
+    if types.contains(&None) {
+        let (_, table) = find_table(&engine.cluster().snapshot(None).await?, &target.table)?;
+        let columns = target_columns(&table, &target.columns, values.width)?;
+        let mut expressions = off_the_reactor(values.bytes(), || {
+            values.for_each(|cell| {
+                let ty = table.columns[columns[cell.position]].ty;
+                if let Some(&Plain::Parameter(index)) = cell.plain(ty) {
+                    types[index].get_or_insert(ty.arrow());
+                }
+                Ok(())
+            })?;
+            Expressions::find(values, &table, &columns)
+        })?;
+        expressions.distinct.retain(|text| text.contains('$'));
+        let mut implied = types.clone();
+        for query in expressions.queries() {
+            let prepared = engine.prepare(&query, &types, settings).await?;
+            // A query calls text those parameters that it does not use, and a later one may know better.
+            let known =
+                implied.iter_mut().zip(prepared.parameters).filter(|(_, ty)| !ty.is_string());
+            known.for_each(|(slot, ty)| *slot = slot.take().or(Some(ty)));
+        }
+        types = implied;
+    }
+    Ok(types.into_iter().map(|ty| ty.unwrap_or(DataType::Utf8)).collect())
+}
+
+/// Checks the rows of `INSERT ... VALUES`, and adds them to those in `builder`. What its expressions
+/// and parameters come to is added to the bytes that the load has `reserved`.
+pub(super) async fn build(
+    (load, reserved): (&mut Load, &mut usize),
+    builder: &mut RowsBuilder,
+    (engine, settings): (&Arc<Engine>, &Settings),
+    columns: &[usize],
+    values: &Values,
+    (parameters, types): (&[ScalarValue], &[DataType]),
+) -> Result<()> {
+    if parameters.len() < values.parameters {
+        let message = format!("there is no parameter ${}", values.parameters);
+        return Err(ErrorKind::InvalidQuery.error(message));
+    }
+    let (table, style) = (&load.table.clone(), load.style);
+    let expressions =
+        off_the_reactor(values.bytes(), || Expressions::find(values, table, columns))?;
+    let (mut results, mut expansion) = (Vec::new(), Expansion { bytes: 0, reserved });
+    for query in expressions.queries() {
+        let settings = at_snapshot_of(load, settings);
+        let answer =
+            Box::pin(engine.run(&query, coerce(parameters, types, &settings)?, &settings)).await?;
+        let batches: Vec<_> = answer.batches.try_collect().await?;
+        let mut filled = batches.iter().filter(|batch| batch.num_rows() > 0);
+        match (filled.next(), filled.next()) {
+            (Some(row), None) if row.num_rows() == 1 => {
+                expansion.add(load, batch_bytes(row)).await?;
+                results.extend_from_slice(row.columns());
+            }
+            _ => {
+                return Err(
+                    ErrorKind::InvalidQuery.error("an expression in VALUES is not one value")
+                );
+            }
+        }
+    }
+
+    let sizes: Vec<_> = results.iter().map(expanded_bytes).collect();
+    let mut copied: usize = expressions.uses.iter().map(|&place| sizes[place]).sum();
+    let is_long = values.bytes() > BATCH_BYTES / SHORT_BYTES;
+    if parameters.iter().any(|value| is_long || value.size() > SHORT_BYTES) {
+        let count = |cell: Cell| {
+            if let Some(&Plain::Parameter(index)) =
+                cell.plain(table.columns[columns[cell.position]].ty)
+            {
+                copied += parameters[index].size();
+            }
+            Ok(())
+        };
+        off_the_reactor(values.bytes(), || values.for_each(count))?;
+    }
+    expansion.add(load, copied).await?;
+
+    let mut uses = expressions.uses.iter();
+    let mut push = |cell: &Cell| {
+        let column = &table.columns[columns[cell.position]];
+        let array = match cell.plain(column.ty) {
+            None => Ok(results[*uses.next().expect("each expression was found")].clone()),
+            Some(plain) => match (field(plain, parameters), plain) {
+                (Some(field), _) => return builder.push(cell.position, field),
+                (None, &Plain::Parameter(index)) => parameters[index].to_array(),
+                (None, _) => unreachable!("every literal is a field"),
+            },
+        };
+        let fields = array
+            .map_err(|error| ErrorKind::BadData.error(error.to_string()))
+            .and_then(|array| Fields::new(&array, style))
+            .map_err(|error| in_column(error, &column.name))?;
+        builder.push(cell.position, fields.get(0))
+    };
+    off_the_reactor(values.bytes() + copied, || {
+        values.for_each(|cell| push(&cell).map_err(|error| load.numbering.locate(error, cell.row)))
+    })
+}
+
+/// Whether every cell is a literal or a parameter, so that none depends on a snapshot.
+pub(super) fn is_plain(values: &Values, table: &Table, columns: &[usize]) -> bool {
+    let found = off_the_reactor(values.bytes(), || Expressions::find(values, table, columns));
+    found.is_ok_and(|expressions| expressions.distinct.is_empty())
+}
+
+/// `None` for a parameter of one of the rarer types, which goes by way of Arrow.
+fn field<'a>(plain: &'a Plain, parameters: &'a [ScalarValue]) -> Option<Field<'a>> {
+    Some(match plain {
+        Plain::Null => Field::Null,
+        Plain::Boolean(value) => Field::Boolean(*value),
+        Plain::Number(number) => Field::Number(number),
+        Plain::Text(text) => Field::Text(text.as_bytes()),
+        Plain::Parameter(index) => match &parameters[*index] {
+            ScalarValue::Utf8(Some(text)) => Field::Text(text.as_bytes()),
+            ScalarValue::Float64(Some(value)) => Field::Float(*value),
+            ScalarValue::Int64(Some(value)) => Field::Integer(*value),
+            ScalarValue::TimestampMicrosecond(Some(time), Some(_)) => Field::Time(*time),
+            null if null.is_null() => Field::Null,
+            _ => return None,
+        },
+    })
+}
+
+/// Runs `INSERT ... SELECT`, and returns the number of rows.
+///
+/// An answer that is too long to hold is computed twice at one snapshot, which gives the same rows:
+/// once to check them all, and once to save them in batches.
+pub(crate) async fn query(
+    load: Load,
+    engine: &Arc<Engine>,
+    settings: &Settings,
+    names: &[String],
+    query: &Query,
+    parameters: Vec<ScalarValue>,
+) -> Result<usize> {
+    let settings = at_snapshot_of(&load, settings);
+    let mut answer = engine.run(query, parameters.clone(), &settings).await?;
+    let mut ingest = Ingest::new(load, names, answer.schema.fields().len())?;
+    let mut too_long = false;
+    while let Some(batch) = answer.batches.try_next().await? {
+        let bytes = batch_bytes(&batch);
+        if !too_long && ingest.would_save(bytes) {
+            too_long = true;
+            ingest.check_and_forget()?;
+        }
+        if too_long { ingest.check(&batch)? } else { ingest.append(&batch, bytes).await? }
+    }
+    if too_long {
+        ingest.rewind();
+        answer = engine.run(query, parameters, &settings).await?;
+        while let Some(batch) = answer.batches.try_next().await? {
+            ingest.append(&batch, batch_bytes(&batch)).await?;
+        }
+    }
+    ingest.finish().await
+}
+
+fn at_snapshot_of(load: &Load, settings: &Settings) -> Settings {
+    Settings { snapshot: Some(load.snapshot.stamp), ..settings.clone() }
+}

@@ -1,0 +1,366 @@
+//! The one way in which rows are written, whichever protocol brought them.
+//!
+//! A [`Load`] finds the table in a snapshot. Its source (`INSERT`, `COPY` or Arrow)
+//! gathers rows and checks their types. The load then checks their times and saves them. Nothing is
+//! saved before the input ends or passes [`BATCH_BYTES`], so a statement of up to that size is
+//! refused whole or not at all. Its rows may take far more memory than that, so a source hands them over
+//! a [part](PART_BYTES) at a time, and the load keeps those encoded.
+//!
+//! A statement can fail at any moment, also by being dropped. So what it has saved is kept outside
+//! it, in a [`Progress`], which gives the error its final form.
+
+mod batch;
+mod binary;
+mod builder;
+mod conform;
+mod copy;
+mod delimited;
+mod ingest;
+pub(super) mod insert;
+mod line_protocol;
+mod memory;
+mod points;
+mod slices;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub(super) use batch::Batch;
+use chrono::DateTime;
+pub use conform::convert;
+pub use copy::CopyIn;
+pub use ingest::Ingest;
+pub use line_protocol::Precision;
+pub use memory::{Budget, Reservation};
+use parking_lot::Mutex;
+use trefoil_cluster::{Cluster, Recency, Snapshot, find_table, require};
+use trefoil_model::{
+    Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, PART_BYTES, Result, Role, Rows,
+    Table, TableId,
+};
+use trefoil_scalar::TimeStyle;
+use trefoil_sql::off_the_reactor;
+use trefoil_sql::statement::Target;
+
+use super::Session;
+
+/// Input beyond this many bytes is saved in batches of this size.
+pub const BATCH_BYTES: usize = 64 << 20;
+/// A row cannot be cut. With the one before it being flushed, and another merged, a node holds a dozen copies.
+const BUDGET_FOR_A_ROW: u64 = 20;
+/// A snapshot older than this no longer says well enough which times are accepted.
+const FRESH_FOR: Duration = Duration::from_secs(1);
+
+/// What a connection has written.
+#[derive(Debug, Default)]
+pub(super) struct Progress {
+    /// Whether anything may have been changed since this was last cleared.
+    pub changed: bool,
+    /// Whether a change to the catalog is under way.
+    pub defining: bool,
+    /// Whether a deletion has been handed to the cluster, with no word yet of its outcome.
+    pub deleting: bool,
+    /// The load that has begun and not succeeded.
+    unfinished: Option<Tally>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    saved: usize,
+    /// Rows that were handed to the cluster, with no word yet that they are saved or refused.
+    in_doubt: usize,
+}
+
+impl Progress {
+    /// The error to report for the statement that has just failed with `error`.
+    pub fn account_for(&mut self, error: Error) -> Error {
+        if std::mem::take(&mut self.defining) {
+            self.changed = true;
+            return ErrorKind::OutcomeUnknown
+                .error(format!("{error}; the table may still be created or dropped"))
+                .with_hint("Send the statement again, with IF NOT EXISTS or IF EXISTS.");
+        }
+        if std::mem::take(&mut self.deleting) {
+            self.changed = true;
+            return ErrorKind::OutcomeUnknown
+                .error(format!("{error}; the rows may still be deleted"));
+        }
+        let Some(Tally { saved, in_doubt }) = self.unfinished.take() else { return error };
+        self.changed |= in_doubt > 0;
+        let message = format!("{error}; {saved} rows were saved");
+        match (saved, in_doubt) {
+            (0, 0) => Error { message, ..error },
+            (_, 0) => ErrorKind::OutcomeUnknown.error(message).with_hint(
+                "Those are the first rows sent. Send the rest, or all again: that duplicates nothing.",
+            ),
+            _ => ErrorKind::OutcomeUnknown
+                .error(format!("{message} for certain, and the next {in_doubt} may have been")),
+        }
+    }
+}
+
+/// How a load's errors number its rows.
+#[derive(Clone, Copy, Debug)]
+enum Numbering {
+    Rows,
+    /// By lines, after this many lines of header.
+    Lines(usize),
+}
+
+impl Numbering {
+    /// Says that `error`, which may already name a column, is in this row, counted from 0.
+    fn locate(self, error: Error, row: usize) -> Error {
+        let place = match self {
+            Self::Rows => format!("row {}", row + 1),
+            Self::Lines(header) => format!("line {}", header + row + 1),
+        };
+        let separator = if error.message.starts_with("column \"") { ',' } else { ':' };
+        Error { message: format!("{place}{separator} {error}"), ..error }
+    }
+}
+
+/// One statement's write to one table.
+pub(super) struct Load {
+    cluster: Arc<dyn Cluster>,
+    client: Arc<Client>,
+    snapshot: Snapshot,
+    snapshot_taken: Instant,
+    /// What the statement called the table.
+    name: String,
+    id: TableId,
+    table: Arc<Table>,
+    style: TimeStyle,
+    numbering: Numbering,
+    attempt: Option<Attempt>,
+    memory: Reservation,
+    /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
+    held: Gathered,
+    oldest: Option<(i64, usize)>,
+    saved: usize,
+    progress: Arc<Mutex<Progress>>,
+    recency: Recency,
+}
+
+impl Load {
+    pub fn begin(session: &Session, snapshot: Snapshot, name: &str) -> Result<Self> {
+        let progress = session.progress.clone();
+        let (id, table) = find_table(&snapshot, name)?;
+        progress.lock().unfinished = Some(Tally::default());
+        let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
+        Ok(Self {
+            cluster: session.engine.cluster().clone(),
+            client: session.client.clone(),
+            snapshot,
+            snapshot_taken,
+            name: name.into(),
+            id,
+            table,
+            style: session.time_style(),
+            numbering,
+            attempt: None,
+            memory: session.loads.reservation(),
+            held: Gathered::default(),
+            oldest: None,
+            saved,
+            progress,
+            recency: session.variables.settings.recency.clone(),
+        })
+    }
+
+    /// Checks the times of rows that begin at row `first` of the statement.
+    fn check_times(&self, times: &[i64], first: usize) -> Result<()> {
+        let accepted = self.snapshot.catalog.accepted_times(&self.table, self.snapshot.stamp);
+        let range = accepted.first..=accepted.last;
+        let Some(row) = times.iter().position(|time| !range.contains(time)) else { return Ok(()) };
+        let fault = match times[row] < accepted.first {
+            true => "is older than the table's retention",
+            false => "is over an hour ahead",
+        };
+        let (first_time, last_time) = (show(accepted.first), show(accepted.last));
+        let error = ErrorKind::TimeOutOfRange
+            .error(format!("{} {fault}", show(times[row])))
+            .with_hint(format!(
+                "The table now accepts times from {first_time} to {last_time}. If now() is wrong, \
+                 `trefoil status` says why."
+            ));
+        let error = builder::in_column(error, &self.table.columns[self.table.time].name);
+        Err(self.numbering.locate(error, first + row))
+    }
+
+    /// Takes a fresh snapshot, in which the table must still have its name, and the user its role.
+    async fn refresh(&mut self) -> Result<()> {
+        self.snapshot = self.cluster.snapshot_to_write().await?;
+        self.snapshot_taken = Instant::now();
+        require(&self.snapshot.catalog, &self.client, Some(Role::Writer))?;
+        if find_table(&self.snapshot, &self.name)?.0 != self.id {
+            let message = format!("table \"{}\" was dropped meanwhile", self.name);
+            return Err(ErrorKind::UndefinedTable.error(message));
+        }
+        Ok(())
+    }
+
+    /// Waits for the memory for what it holds, and for so many bytes of its source's.
+    async fn reserve(&mut self, bytes: usize) -> Result<()> {
+        let own =
+            if self.held.earlier.is_empty() { 0 } else { self.held.earlier.size() + PART_BYTES };
+        self.memory.grow_to(own + bytes).await
+    }
+
+    /// The number in the statement of the next row that it is given.
+    fn next_row(&self) -> usize {
+        self.saved + self.held.rows()
+    }
+
+    /// Checks the next rows, and has the memory for them.
+    async fn admit(&mut self, rows: &Rows) -> Result<()> {
+        let bytes = off_the_reactor(rows.len() / 4, || rows.bytes());
+        let most = (trefoil_resources::Budget::current().total() / BUDGET_FOR_A_ROW) as usize;
+        if bytes > most
+            && let Some(row) = off_the_reactor(bytes, || rows.first_longer_than(most))
+        {
+            let why = format!("it has over {} MiB of text, a twentieth of --memory", most >> 20);
+            let error = ErrorKind::TooLarge.error(why).with_hint("Give the nodes more memory.");
+            return Err(self.numbering.locate(error, self.next_row() + row));
+        }
+        self.memory.grow_to(self.held.earlier.size() + bytes.min(MAX_PART_BYTES)).await?;
+        self.keep_fresh().await?;
+        self.check_times(&rows.times, self.next_row())
+    }
+
+    /// Keeps rows until the last of their batch have come.
+    async fn hold(&mut self, rows: Rows) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        self.admit(&rows).await?;
+        let numbered = rows.times.iter().copied().zip(self.next_row()..);
+        self.oldest = numbered.chain(self.oldest).min();
+        off_the_reactor(usize::MAX, || self.held.push(&self.table, &rows))?;
+        // Nothing else here need wait, and a time-out must be seen.
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+
+    /// Saves a batch, given its last rows, and gives back its memory.
+    async fn save(&mut self, rows: Rows) -> Result<()> {
+        let saved = self.save_keeping_memory(rows).await;
+        self.memory.release();
+        saved
+    }
+
+    async fn save_keeping_memory(&mut self, rows: Rows) -> Result<()> {
+        if !off_the_reactor(rows.len() / 4, || rows.is_one_part()) {
+            self.hold(rows).await?;
+        } else if !rows.is_empty() {
+            self.admit(&rows).await?;
+            self.held.last = Some(rows);
+        }
+        // It may have passed out of the retention since it was checked.
+        if let Some((time, row)) = self.oldest.take() {
+            self.keep_fresh().await?;
+            self.check_times(&[time], row)?;
+        }
+        (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
+        let rows = std::mem::take(&mut self.held);
+        if rows.rows() == 0 { Ok(()) } else { self.write(rows).await }
+    }
+
+    /// Takes a new snapshot, if the last is too old to judge times by.
+    async fn keep_fresh(&mut self) -> Result<()> {
+        if self.snapshot_taken.elapsed() > FRESH_FOR {
+            self.refresh().await?;
+        }
+        Ok(())
+    }
+
+    async fn write(&mut self, rows: Gathered) -> Result<()> {
+        let count = rows.rows();
+        self.record(count);
+        let written = self.cluster.write(&self.snapshot, self.id, rows).await;
+        self.recency.note_write();
+        match &written {
+            Ok(()) => self.saved += count,
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => return written,
+            Err(_) => {}
+        }
+        self.record(0);
+        written
+    }
+
+    /// Saves the last batch, and returns the number of rows in all of them.
+    async fn finish(mut self, rows: Rows) -> Result<usize> {
+        self.save(rows).await?;
+        self.progress.lock().unfinished = None;
+        Ok(self.saved)
+    }
+
+    fn record(&self, in_doubt: usize) {
+        let mut progress = self.progress.lock();
+        progress.changed |= self.saved > 0;
+        progress.unfinished = Some(Tally { saved: self.saved, in_doubt });
+    }
+}
+
+/// Checks that whole rows can be copied to `target`.
+pub(super) fn check_target(snapshot: &Snapshot, target: &Target) -> Result<()> {
+    copied_columns(&find_table(snapshot, &target.table)?.1, &target.columns).map(drop)
+}
+
+/// The columns that a `COPY` fills: those that it names, or else all.
+fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
+    target_columns(table, names, if names.is_empty() { table.columns.len() } else { names.len() })
+}
+
+/// The table's columns that a statement's fields go to. Without `names` they are the first `width`.
+fn target_columns(table: &Table, names: &[String], width: usize) -> Result<Vec<usize>> {
+    let mut columns = Vec::new();
+    for name in names {
+        let column = table.column(name).ok_or_else(|| {
+            let message = format!("column \"{name}\" of table \"{}\" does not exist", table.name);
+            ErrorKind::UndefinedColumn.error(message)
+        })?;
+        if columns.contains(&column) {
+            return Err(ErrorKind::InvalidQuery.error(format!("column \"{name}\" is named twice")));
+        }
+        columns.push(column);
+    }
+    if names.is_empty() {
+        columns.extend(0..width.min(table.columns.len()));
+    }
+    if columns.len() != width {
+        let message = format!("there are {width} values for {} columns", columns.len());
+        return Err(ErrorKind::Syntax.error(message));
+    }
+    match [table.time].iter().chain(&table.tags).find(|key| !columns.contains(key)) {
+        Some(&key) => Err(builder::in_column(builder::null_key(), &table.columns[key].name)),
+        None => Ok(columns),
+    }
+}
+
+fn show(time: i64) -> String {
+    DateTime::from_timestamp_micros(time).map_or("this time".into(), |time| time.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_is_a_refusal_only_if_nothing_can_have_been_saved() {
+        for (saved, in_doubt, kind, message) in [
+            (0, 0, ErrorKind::Cancelled, "stop; 0 rows were saved"),
+            (7, 0, ErrorKind::OutcomeUnknown, "stop; 7 rows were saved"),
+            (
+                0,
+                3,
+                ErrorKind::OutcomeUnknown,
+                "stop; 0 rows were saved for certain, and the next 3 may have been",
+            ),
+        ] {
+            let unfinished = Some(Tally { saved, in_doubt });
+            let mut progress = Progress { unfinished, ..Progress::default() };
+            let error = progress.account_for(ErrorKind::Cancelled.error("stop"));
+            assert_eq!((error.kind, &*error.message), (kind, message));
+        }
+    }
+}

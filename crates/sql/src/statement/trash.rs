@@ -1,0 +1,80 @@
+//! `RESTORE` and `PURGE`: the commands that take things out of the trash.
+
+use trefoil_catalog::{Change, TrashItem};
+use trefoil_cluster::{Snapshot, find_table};
+use trefoil_model::{Error, ErrorKind, Result};
+
+use crate::lexer::Lexer;
+
+#[derive(Debug)]
+pub enum TrashCommand {
+    /// `RESTORE TABLE name [AS other]`, for the table of that name that was dropped last.
+    RestoreTable { name: String, new_name: String },
+    /// `RESTORE WINDOWS OF name`.
+    RestoreWindows(String),
+    /// `PURGE TRASH [OF name]`.
+    Purge(Option<String>),
+}
+
+/// The trash has no schemas to search.
+fn table_name(lexer: &mut Lexer) -> Result<String> {
+    Ok(super::table_name(lexer)?.to_string())
+}
+
+/// Parses what follows `RESTORE`.
+pub(super) fn restore(lexer: &mut Lexer) -> Result<TrashCommand> {
+    if lexer.keywords("windows of") {
+        return table_name(lexer).map(TrashCommand::RestoreWindows);
+    }
+    if !lexer.keywords("table") {
+        return Err(lexer.expected("TABLE or WINDOWS OF"));
+    }
+    let name = table_name(lexer)?;
+    let new_name = if lexer.keywords("as") { table_name(lexer)? } else { name.clone() };
+    Ok(TrashCommand::RestoreTable { name, new_name })
+}
+
+/// Parses what follows `PURGE`.
+pub(super) fn purge(lexer: &mut Lexer) -> Result<TrashCommand> {
+    lexer.expect_keywords("trash")?;
+    lexer.keywords("of").then(|| table_name(lexer)).transpose().map(TrashCommand::Purge)
+}
+
+impl TrashCommand {
+    /// What the client is told when it is done.
+    pub fn tag(&self) -> &'static str {
+        match self {
+            Self::RestoreTable { .. } => "RESTORE TABLE",
+            Self::RestoreWindows(_) => "RESTORE WINDOWS",
+            Self::Purge(_) => "PURGE TRASH",
+        }
+    }
+
+    /// The change that it asks for, given the trash of a fresh snapshot.
+    pub fn change(&self, snapshot: &Snapshot) -> Result<Change> {
+        let trash = snapshot.catalog.trash();
+        let of = |name: &str| Vec::from_iter(trash.iter().filter(|it| it.entry.table.name == name));
+        match self {
+            Self::RestoreTable { name, new_name } => {
+                let dropped = of(name).into_iter().rfind(|item| item.window.is_none());
+                let table = dropped.ok_or_else(|| none_in_trash("dropped table", name))?.entry.id;
+                Ok(Change::RestoreTable { table, name: new_name.clone() })
+            }
+            Self::RestoreWindows(name) => Ok(Change::RestoreWindows(find_table(snapshot, name)?.0)),
+            Self::Purge(None) => Ok(Change::Purge(trash.iter().map(TrashItem::key).collect())),
+            Self::Purge(Some(name)) => {
+                let keys: Vec<_> = of(name).into_iter().map(TrashItem::key).collect();
+                if keys.is_empty() && find_table(snapshot, name).is_err() {
+                    return Err(none_in_trash("table", name));
+                }
+                Ok(Change::Purge(keys))
+            }
+        }
+    }
+}
+
+fn none_in_trash(what: &str, name: &str) -> Error {
+    ErrorKind::UndefinedTable
+        .error(format!("the trash has no {what} \"{name}\""))
+        .with_hint("system.trash lists what it has. For expired windows: RESTORE WINDOWS OF name.")
+}

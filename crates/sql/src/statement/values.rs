@@ -1,0 +1,220 @@
+//! The rows of `INSERT ... VALUES`.
+//!
+//! They are kept as the text that was sent, which is smaller than any tree, and walked again each
+//! time that they are needed.
+
+use std::borrow::Cow;
+
+use trefoil_model::{ColumnType, ErrorKind, Result};
+
+use super::definition::column_type;
+use crate::lexer::{Lexer, Token};
+
+/// Rows that are known to be well formed, and all equally wide.
+#[derive(Debug)]
+pub struct Values {
+    text: String,
+    /// How many values each row has.
+    pub width: usize,
+    /// The highest `$n` in them.
+    pub parameters: usize,
+}
+
+/// One value of one row.
+#[derive(Debug)]
+pub struct Cell<'a> {
+    /// Which row it is in.
+    pub row: usize,
+    /// Which of the row's values it is.
+    pub position: usize,
+    /// As it was written.
+    pub text: &'a str,
+    plain: Option<Plain<'a>>,
+    cast: Option<ColumnType>,
+}
+
+/// A value that needs no planning.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Plain<'a> {
+    /// `NULL`.
+    Null,
+    /// `TRUE` or `FALSE`.
+    Boolean(bool),
+    /// A number, with its sign.
+    Number(Cow<'a, str>),
+    /// A string, without its quotes.
+    Text(Cow<'a, str>),
+    /// A parameter.
+    Parameter(usize),
+}
+
+impl<'a> Cell<'a> {
+    /// Its value for a column of this type, or `None` if it has to be evaluated. A cast to the
+    /// column's own type changes nothing, and drivers add one to most literals.
+    pub fn plain(&self, ty: ColumnType) -> Option<&Plain<'a>> {
+        use ColumnType::{Boolean, Int16, Int32, Int64, Text};
+        let needs_converting = |plain: &Plain| match (plain, ty) {
+            (Plain::Number(number), Text) => !is_written_as_shown(number),
+            (Plain::Number(number), Int16 | Int32 | Int64) => {
+                self.cast.is_some() && number.contains(['.', 'e', 'E'])
+            }
+            (Plain::Boolean(_), _) => self.cast.is_some() && ty != Boolean,
+            _ => false,
+        };
+        self.plain
+            .as_ref()
+            .filter(|plain| self.cast.is_none_or(|cast| cast == ty) && !needs_converting(plain))
+    }
+}
+
+/// Whether a number's literal is also its text, as `1.50` is, and `007`, `.5`, `-0` and `1e3` are not.
+fn is_written_as_shown(number: &str) -> bool {
+    let digits = number.trim_start_matches('-');
+    let is_padded = matches!(digits.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'.', ..] | [.., b'.']);
+    let is_minus_zero = digits != number && digits.bytes().all(|byte| matches!(byte, b'0' | b'.'));
+    !is_padded && !is_minus_zero && !digits.contains(['e', 'E'])
+}
+
+impl Values {
+    /// Parses what follows `VALUES`. `None` if it goes on as a query, with `ORDER BY`, say.
+    pub(super) fn parse(text: &str) -> Result<Option<Self>> {
+        let mut parameters = 0;
+        let (width, mut after) = walk(text, |cell| {
+            let mut lexer = Lexer::new(if cell.text.contains('$') { cell.text } else { "" });
+            loop {
+                match lexer.next()? {
+                    Token::Parameter(index) => parameters = parameters.max(index + 1),
+                    Token::End => return Ok(()),
+                    _ => {}
+                }
+            }
+        })?;
+        if let Some(clause) = after.any_of(&["on conflict", "returning"]) {
+            return Err(ErrorKind::Unsupported
+                .error(format!("{} is not supported", clause.to_uppercase()))
+                .with_hint("Leave it out. Writing a key again always replaces its row."));
+        }
+        Ok((after.peek()? == Token::End).then(|| Self { text: text.into(), width, parameters }))
+    }
+
+    /// The same rows, with each expression respelled. A bare parameter or literal is left as it is.
+    pub(super) fn respelled(&self, respell: impl Fn(&str) -> Result<String>) -> Result<Self> {
+        let mut text = String::new();
+        self.for_each(|cell| {
+            text += match (cell.row, cell.position) {
+                (0, 0) => "(",
+                (_, 0) => "),(",
+                _ => ",",
+            };
+            let is_bare = cell.plain.is_some() && cell.cast.is_none();
+            text += &if is_bare { cell.text.into() } else { respell(cell.text)? };
+            Ok(())
+        })?;
+        Ok(Self { text: text + ")", ..*self })
+    }
+
+    /// The length of their text.
+    pub fn bytes(&self) -> usize {
+        self.text.len()
+    }
+
+    /// Visits every cell, row by row.
+    pub fn for_each<'a>(&'a self, visit: impl FnMut(Cell<'a>) -> Result<()>) -> Result<()> {
+        walk(&self.text, visit).map(drop)
+    }
+}
+
+/// Returns the rows' width, and the place after the last of them.
+fn walk<'a>(
+    text: &'a str,
+    mut visit: impl FnMut(Cell<'a>) -> Result<()>,
+) -> Result<(usize, Lexer<'a>)> {
+    let mut lexer = Lexer::new(text);
+    let (mut row, mut width) = (0, None);
+    loop {
+        lexer.expect_symbol(b'(')?;
+        let mut position = 0;
+        while position == 0 || lexer.symbol(b',') {
+            visit(cell(&mut lexer, row, position)?)?;
+            position += 1;
+        }
+        lexer.expect_symbol(b')')?;
+        row += 1;
+        if *width.get_or_insert(position) != position {
+            let message = format!("row {row}: VALUES lists must all be the same length");
+            return Err(ErrorKind::Syntax.error(message));
+        }
+        if !lexer.symbol(b',') {
+            return Ok((position, lexer));
+        }
+    }
+}
+
+fn cell<'a>(lexer: &mut Lexer<'a>, row: usize, position: usize) -> Result<Cell<'a>> {
+    let start = *lexer;
+    if let Some((plain, cast)) = plain(lexer)
+        && ({ *lexer }.symbol(b',') || { *lexer }.symbol(b')'))
+    {
+        return Ok(Cell { row, position, text: lexer.since(start), plain: Some(plain), cast });
+    }
+
+    *lexer = start;
+    Ok(Cell { row, position, text: lexer.list_item()?, plain: None, cast: None })
+}
+
+/// A literal or a parameter, and the type that it is cast to.
+fn plain<'a>(lexer: &mut Lexer<'a>) -> Option<(Plain<'a>, Option<ColumnType>)> {
+    let start = *lexer;
+    let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
+    let plain = match lexer.next().ok()? {
+        Token::Text(text) => Plain::Text(text),
+        Token::Number(number) => Plain::Number(number.into()),
+        Token::Parameter(index) => Plain::Parameter(index),
+        Token::Symbol(sign @ (b'-' | b'+')) => match lexer.next().ok()? {
+            Token::Number(number) if sign == b'-' => Plain::Number(format!("-{number}").into()),
+            Token::Number(number) => Plain::Number(number.into()),
+            _ => return None,
+        },
+        Token::Word(word) if is(word, "null") || is(word, "default") => Plain::Null,
+        Token::Word(word) if is(word, "true") => Plain::Boolean(true),
+        Token::Word(word) if is(word, "false") => Plain::Boolean(false),
+        _ => {
+            *lexer = start;
+            let ty = column_type(lexer)?;
+            let Token::Text(text) = lexer.next().ok()? else { return None };
+            return Some((Plain::Text(text), Some(ty)));
+        }
+    };
+    if !lexer.symbol(b':') {
+        return Some((plain, None));
+    }
+    lexer.symbol(b':').then(|| column_type(lexer))?.map(|ty| (plain, Some(ty)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn literals_are_told_from_expressions() {
+        let text = "(-0, 'NaN'::float8, double precision '1', DEFAULT, $2), \
+                    ('1'::real, 1 + 1, f($3, ')'), - - 1, 1::numeric)";
+        let values = Values::parse(text).unwrap().unwrap();
+        assert_eq!((values.width, values.parameters), (5, 3));
+
+        let mut seen = Vec::new();
+        let describe = |cell: &Cell| match cell.plain(ColumnType::Float64) {
+            Some(plain) => format!("{plain:?}"),
+            None => cell.text.trim().to_owned(),
+        };
+        values
+            .for_each(|cell| {
+                seen.push(describe(&cell));
+                Ok(())
+            })
+            .unwrap();
+        let plain = [r#"Number("-0")"#, r#"Text("NaN")"#, r#"Text("1")"#, "Null", "Parameter(1)"];
+        assert_eq!(seen[..5], plain);
+        assert_eq!(seen[5..], ["'1'::real", "1 + 1", "f($3, ')')", "- - 1", "1::numeric"]);
+    }
+}
