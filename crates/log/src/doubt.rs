@@ -1,6 +1,6 @@
-//! How a member that may have forgotten something earns its vote back.
+//! How a member that has started earns its vote back.
 //!
-//! After a reboot, a disk that went back in time looks just like an honest one. The member may have
+//! A disk that went back in time looks just like an honest one. So at every start, the member may have
 //! acknowledged entries that it no longer holds, and cast votes that it does not remember, some of
 //! them still on their way. A newcomer that bears the name of a removed member is in the same place.
 //! So it starts out *silent*: it takes no entries, and answers no heartbeat, fence or vote. It looks
@@ -18,8 +18,14 @@
 //! and every lead that it may have supported, and asks again. The most advanced log is the floor.
 //!
 //! With a floor the member takes entries again, and helps to elect only candidates whose log reaches
-//! the floor, as it would have if it remembered. Once its own log does, the doubt is over. If no
-//! leader comes of that, the disk that held the floor may have lost it since, and it surveys again.
+//! the floor, as it would have if it remembered. Once its own log does, the doubt is over. It needs no
+//! leader for that, since it fetches the most advanced log from whoever reported it. If nothing comes
+//! of either, the disk that held the floor may have lost it since, and it surveys again.
+//!
+//! **A [mark](crate::mark) or a [receipt](crate::receipt)** is wrong only if the whole machine went back.
+//! It spares the member no question, but bounds each wait: once a voter has had [`SILENCE_TICKS`] to report,
+//! or to hand over its entries, a majority will do without it. And the member asks only once, and has
+//! a leader confirm its lead in place of the entry, which with three voters is as good.
 //!
 //! A voter whose disk is known to be gone will never report. But it is then the one bad disk, so a
 //! majority is enough.
@@ -37,6 +43,8 @@ use crate::membership::Membership;
 
 /// After this long without a leader, a survey asks less often, or one that has ended starts again.
 const PATIENCE_TICKS: usize = 10 * ELECTION_TICKS;
+/// How long a member that has its mark waits for a voter.
+pub(crate) const SILENCE_TICKS: usize = 3 * ELECTION_TICKS;
 
 /// Which groups a node doubts. It is saved with the log, so a restart settles no open doubt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +112,11 @@ pub(crate) struct Doubt {
     /// Tells the answers to this start from those to an earlier one.
     pub nonce: u64,
     pub floor: Option<LogPosition>,
+    /// Whether a mark or a receipt speaks for the disk.
+    pub is_marked: bool,
     pub is_surveying: bool,
+    /// Up to here its log is that of the last peer that it fetched from.
+    pub fetched: u64,
     /// The term that the survey moves the voters to, or 0 while it only asks.
     pub term: u64,
     /// Those who have called on this member, and so may know of voters that it has forgotten.
@@ -113,6 +125,8 @@ pub(crate) struct Doubt {
     pub emptied: BTreeSet<MemberId>,
     reports: BTreeMap<MemberId, Report>,
     ticks: usize,
+    /// For how many more ticks it waits, if it is marked.
+    wait: usize,
 }
 
 impl Doubt {
@@ -120,18 +134,25 @@ impl Doubt {
         Self {
             nonce,
             floor: None,
+            is_marked: false,
             is_surveying: true,
+            fetched: 0,
             term: 0,
             callers: BTreeSet::new(),
             emptied: BTreeSet::new(),
             reports: BTreeMap::new(),
             ticks: 0,
+            wait: SILENCE_TICKS,
         }
     }
 
     /// Says whether it is time to ask again.
     pub fn tick(&mut self, has_leader: bool) -> bool {
-        self.ticks += 1;
+        (self.ticks, self.wait) = (self.ticks + 1, self.wait.saturating_sub(1));
+        if let Some(floor) = self.floor.filter(|_| self.has_waited_enough()) {
+            let lesser = self.reports.values().map(|it| it.last).filter(|it| !reaches(*it, floor));
+            self.set_floor(lesser.max_by_key(|it| (it.term, it.index)).unwrap_or_default());
+        }
         if self.floor.is_some() && has_leader {
             (self.is_surveying, self.ticks) = (false, 0);
         } else if !self.is_surveying && self.ticks >= PATIENCE_TICKS {
@@ -141,14 +162,42 @@ impl Doubt {
         self.ticks.is_multiple_of(gap)
     }
 
-    pub fn set_floor(&mut self, floor: LogPosition) {
-        (self.floor, self.is_surveying, self.ticks) = (Some(floor), false, 0);
+    pub fn has_waited_enough(&self) -> bool {
+        self.is_marked && self.wait == 0
     }
 
-    pub fn note(&mut self, from: MemberId, report: Report) {
-        if self.reports.get(&from).is_none_or(|earlier| earlier.term <= report.term) {
+    /// For a sign that what it waits for is on its way.
+    pub fn wait_anew(&mut self) {
+        self.wait = SILENCE_TICKS;
+    }
+
+    pub fn set_floor(&mut self, floor: LogPosition) {
+        (self.floor, self.is_surveying, self.ticks) = (Some(floor), false, 0);
+        self.wait_anew();
+    }
+
+    /// Says whether it is that member's first report.
+    pub fn note(&mut self, from: MemberId, report: Report) -> bool {
+        let earlier = self.reports.get(&from).map(|it| it.term);
+        if earlier.is_none() {
+            // Whatever has brought one voter back may bring another.
+            (self.ticks, self.wait) = (0, self.wait.max(ELECTION_TICKS));
+        }
+        if earlier <= Some(report.term) {
             self.reports.insert(from, report);
         }
+        earlier.is_none()
+    }
+
+    pub fn highest_term(&self) -> u64 {
+        self.reports.values().fold(0, |term, it| it.term.max(term))
+    }
+
+    /// Who has reported the most advanced log that has not been given up, and where that ends.
+    pub fn holder(&self) -> Option<(MemberId, LogPosition)> {
+        let logs = self.reports.iter().map(|(member, report)| (*member, report.last));
+        logs.filter(|(_, last)| self.floor.is_none_or(|floor| reaches(floor, *last)))
+            .max_by_key(|(_, last)| (last.term, last.index))
     }
 
     /// Judges the reports so far, which must include this member's own.
@@ -164,9 +213,10 @@ impl Doubt {
 
         let report = |voter: &MemberId| self.reports.get(voter).filter(|it| it.term >= self.term);
         let mut missing = BTreeSet::new();
-        for Membership { voters, .. } in changes.chain([current]) {
+        let waits = !self.has_waited_enough();
+        for Membership { voters, .. } in changes.filter(|_| waits).chain([current]) {
             let is_emptied = |voter| self.emptied.contains(voter) && report(voter).is_none();
-            let needed = match voters.iter().any(is_emptied) {
+            let needed = match !waits || voters.iter().any(is_emptied) {
                 true => voters.len() / 2 + 1,
                 false => enough(voters.len()),
             };
@@ -174,7 +224,7 @@ impl Doubt {
                 missing.extend(voters.iter().filter(|voter| report(voter).is_none()));
             }
         }
-        if foremost.changes.is_none() {
+        if foremost.changes.is_none() && waits {
             // Someone else holds what it skipped.
             missing.extend(current.voters.iter().chain(&current.learners));
         }
@@ -182,16 +232,14 @@ impl Doubt {
         let committed = (self.reports.values().map(|report| report.committed))
             .fold(changed, |latest, next| if reaches(next, latest) { next } else { latest });
         match current.voters.iter().filter_map(report).max_by_key(rank) {
-            Some(foremost) if missing.is_empty() && self.term > 0 => {
+            Some(foremost) if missing.is_empty() && (self.term > 0 || self.is_marked) => {
                 if reaches(foremost.last, committed) {
                     Finding::Floor(foremost.last)
                 } else {
                     Finding::Stranded(committed)
                 }
             }
-            Some(_) if missing.is_empty() => {
-                Finding::Term(self.reports.values().fold(0, |term, it| it.term.max(term)) + 2)
-            }
+            Some(_) if missing.is_empty() => Finding::Term(self.highest_term() + 2),
             _ => Finding::Missing(missing),
         }
     }
@@ -201,7 +249,7 @@ impl Doubt {
         let memberships = self.reports.values().map(|report| &report.membership);
         let voters = &memberships.max_by_key(|membership| membership.order())?.voters;
         let silent = || voters.iter().filter(|voter| !self.reports.contains_key(voter));
-        let is_short = voters.len() - silent().count() < enough(voters.len());
+        let is_short = !self.is_marked && voters.len() - silent().count() < enough(voters.len());
         silent().find(|voter| is_short && self.emptied.contains(voter)).copied()
     }
 
@@ -215,12 +263,16 @@ impl Doubt {
         } else if !self.reports.contains_key(&me) {
             return WHY.into();
         }
-        let Finding::Missing(missing) = self.finding() else { return WHY.into() };
+        let Finding::Missing(missing) = self.finding() else {
+            return format!("{WHY}: waiting for most of the catalog's voters to check it");
+        };
         let others = missing.iter().filter(|member| **member != me);
         let nodes: Vec<_> = others.map(|member| format!("node {}", member.node)).collect();
-        const REMEDY: &str =
-            "`trefoil recover --lost` ends the wait for nodes that are gone for good";
-        format!("{WHY} ({REMEDY}): waiting for a leader, or to hear from {}", nodes.join(" and "))
+        let remedy = match self.is_marked {
+            true => "a majority will do",
+            false => "`trefoil recover --lost` ends the wait for nodes that are gone for good",
+        };
+        format!("{WHY} ({remedy}): waiting for a leader, or to hear from {}", nodes.join(" and "))
     }
 }
 
@@ -257,13 +309,13 @@ mod tests {
     #[test]
     fn only_logs_that_were_reported_beyond_every_forgotten_vote_make_the_floor() {
         let (mut doubt, five) = (Doubt::new(0), voters(0, &[1, 2, 3, 4, 5]));
-        (1..=3).for_each(|id| doubt.note(member_id(id), report(id, 5, &five)));
+        (1..=3).for_each(|id| _ = doubt.note(member_id(id), report(id, 5, &five)));
         assert_eq!(doubt.finding(), missing(&[4, 5]));
         doubt.note(member_id(4), report(7, 5, &five));
         assert_eq!(doubt.finding(), Finding::Term(9));
 
         doubt.term = 9;
-        (1..=3).for_each(|id| doubt.note(member_id(id), report(9, 5, &five)));
+        (1..=3).for_each(|id| _ = doubt.note(member_id(id), report(9, 5, &five)));
         assert_eq!(doubt.finding(), missing(&[4, 5]));
         doubt.note(member_id(4), report(9, 6, &five));
         doubt.note(member_id(4), report(7, 5, &five));
@@ -280,6 +332,23 @@ mod tests {
         assert_eq!(doubt.finding(), Finding::Term(3));
         doubt.emptied.clear();
         assert_eq!(doubt.finding(), missing(&[3]));
+    }
+
+    #[test]
+    fn only_a_mark_ends_the_wait_for_a_silent_voter_and_only_with_a_majority() {
+        let three = voters(0, &[1, 2, 3]);
+        let floor = Finding::Floor(report(1, 2, &three).last);
+        for (is_marked, reports, expected) in
+            [(true, 2, floor), (true, 1, missing(&[2, 3])), (false, 2, missing(&[3]))]
+        {
+            let mut doubt = Doubt { is_marked, ..Doubt::new(0) };
+            (1..=reports).for_each(|id| _ = doubt.note(member_id(id), report(1, id, &three)));
+            for _ in 0..SILENCE_TICKS {
+                assert!(matches!(doubt.finding(), Finding::Missing(_)));
+                doubt.tick(false);
+            }
+            assert_eq!(doubt.finding(), expected);
+        }
     }
 
     #[test]

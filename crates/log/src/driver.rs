@@ -21,7 +21,7 @@ use crate::cache::{Cache, weight};
 use crate::check_in::CheckIn;
 use crate::detector::Detector;
 use crate::disk::{Batch, Disk, Update};
-use crate::doubt::Reboots;
+use crate::doubt::{Reboots, SILENCE_TICKS};
 use crate::health::Health;
 use crate::lead::Request;
 use crate::lineage::{self, Lineage, RunMark};
@@ -29,7 +29,6 @@ use crate::member::{APPEND_BYTES, Context, Member};
 use crate::membership::raft_id;
 use crate::packet::{Message, Note, Outbox, Packet};
 use crate::receipt::{Receipt, Receipts};
-use crate::roll_call::RollCall;
 use crate::storage::Storage;
 use crate::{Failure, Fingerprint, GroupSpec, Options, Roster, Status};
 
@@ -133,7 +132,8 @@ pub(crate) struct Driver {
     reboots_at_stop: Reboots,
     /// What is to be said from node to node. It leaves even while the groups are mute.
     node_notes: Vec<(MemberId, Note)>,
-    check_in: CheckIn,
+    /// The tick at which it last started a group that has entries.
+    started_at: usize,
     /// Why the disk can no longer be trusted.
     failure: Option<Error>,
     reads: Vec<Read>,
@@ -170,7 +170,8 @@ impl Driver {
                 emptied: BTreeSet::new(),
                 receipts,
                 lineage: Lineage::new(run, lineage),
-                roll_call: RollCall::default(),
+                last_old_group: None,
+                check_in: CheckIn::default(),
                 health: Health::default(),
                 detector: Detector::default(),
                 ticks: 0,
@@ -194,7 +195,7 @@ impl Driver {
             unsaved_receipt: None,
             reboots_at_stop,
             node_notes: Vec::new(),
-            check_in: CheckIn::default(),
+            started_at: 0,
             failure: None,
             reads: Vec::new(),
             cached: VecDeque::new(),
@@ -225,11 +226,9 @@ impl Driver {
                 let awake = self.awake.iter().filter_map(|group| self.members.get(group));
                 self.context.uncommitted_bytes = awake.map(Member::uncommitted_bytes).sum();
                 self.with_receipts(Receipts::tick);
-                let voter = self.check_in.tick(self.context.ticks, self.context.lineage.own_mark());
-                self.node_notes.extend(voter.map(|voter| (voter, Note::RollCall)));
-                if self.context.roll_call.tick() {
-                    self.touched.extend(&self.awake);
-                }
+                let Context { check_in, ticks, lineage, .. } = &mut self.context;
+                let voter = check_in.tick(*ticks, lineage.own_mark());
+                self.node_notes.extend(voter.map(|voter| (voter, Note::CheckIn)));
                 for group in std::mem::take(&mut self.awake) {
                     self.with(group, Member::tick);
                 }
@@ -263,7 +262,6 @@ impl Driver {
             Input::BoundDoubt(last) => self.bound_doubt(last),
             Input::Emptied(member) => {
                 self.context.emptied.insert(member);
-                self.stop_calling(member);
                 self.with_receipts(|receipts| receipts.note_emptied(member));
             }
             Input::Removed(member) => self.with_receipts(|receipts| receipts.note_emptied(member)),
@@ -281,7 +279,7 @@ impl Driver {
             }
             Input::RevokeReceipts(voters) => {
                 let me = self.context.me;
-                self.check_in = CheckIn::new(me, &voters);
+                self.context.check_in.set_voters(me, &voters, &self.context.lineage);
                 self.with_receipts(|receipts| receipts.revoke(me, &voters));
             }
             Input::LeaveReceipt(voters, reply) => {
@@ -309,12 +307,12 @@ impl Driver {
             }
             Input::Saved(batch) => self.saved(batch),
             Input::Fetched(group, Ok(entries)) => {
-                self.with(group, |member, _| member.fetched(entries))
+                self.with(group, |member, context| member.fetched(entries, context))
             }
             // The follower will ask again, and the disk may read by then.
             Input::Fetched(group, Err(error)) if error.kind == ErrorKind::Io => {
                 tracing::warn!(%group, "cannot read entries for a follower: {error}");
-                self.with(group, |member, _| member.fetched(Vec::new()))
+                self.with(group, |member, context| member.fetched(Vec::new(), context))
             }
             Input::Fetched(group, Err(error)) => self.stop_group(group, error),
         }
@@ -326,8 +324,7 @@ impl Driver {
         !self.awake.is_empty()
             || writing.or(full).is_some()
             || self.context.receipts.needs_ticks()
-            || self.context.roll_call.is_under_way()
-            || self.check_in.has_news(self.context.lineage.own_mark())
+            || self.context.check_in.has_news(self.context.lineage.own_mark())
     }
 
     /// Acts on a group's member, if it runs.
@@ -345,12 +342,6 @@ impl Driver {
         has_room || bytes == 0
     }
 
-    fn stop_calling(&mut self, peer: MemberId) {
-        if self.context.roll_call.excuse(peer) {
-            self.touched.extend(&self.awake);
-        }
-    }
-
     fn receive(&mut self, packet: Packet) {
         if packet.to != self.context.me || packet.from == self.context.me || self.failure.is_some()
         {
@@ -360,8 +351,7 @@ impl Driver {
             self.failure = Some(stale);
             return;
         }
-        self.stop_calling(packet.from);
-        self.context.roll_call.note_packet(packet.from, self.context.ticks);
+        self.context.check_in.count_checks(self.context.me, &self.context.lineage);
         self.context.detector.note_packet(raft_id(packet.from));
         // A packet of an earlier run may arrive late, and the disk have lost the batch that it speaks of.
         let is_witnessed = self.context.lineage.remembers(packet.from, packet.marks.sender);
@@ -372,9 +362,9 @@ impl Driver {
             if let Message::Note(Note::Receipt(message)) = message {
                 let is_stopping = self.context.health.is_abdicating;
                 self.with_receipts(|receipts| receipts.receive(packet.from, message, is_stopping));
-            } else if let Message::Note(note @ (Note::RollCall | Note::Present)) = message {
+            } else if let Message::Note(note @ (Note::CheckIn | Note::Present)) = message {
                 self.node_notes
-                    .extend((note == Note::RollCall).then_some((packet.from, Note::Present)));
+                    .extend((note == Note::CheckIn).then_some((packet.from, Note::Present)));
             } else if !self.context.receipts.is_mute()
                 && self.admit(message.payload())
                 && let Some(member) = self.members.get_mut(&group)
@@ -384,6 +374,10 @@ impl Driver {
                 {
                     self.stop_group(group, error);
                 }
+            } else if matches!(message, Message::Note(Note::Survey { .. }))
+                && self.context.ticks < self.started_at + SILENCE_TICKS
+            {
+                self.context.outbox.note(group, raft_id(packet.from), Note::Starting);
             }
         }
     }
@@ -417,6 +411,9 @@ impl Driver {
 
     fn loaded(&mut self, spec: &GroupSpec, storage: Result<Box<Storage>>) {
         let Some(reply) = self.loading.remove(&spec.id).flatten() else { return };
+        if storage.as_ref().is_ok_and(|it| it.record().last > 0) {
+            self.started_at = self.context.ticks;
+        }
         let started = storage.and_then(|storage| Member::start(spec, *storage, &mut self.context));
         let started = started.inspect_err(|error| self.distrust_disk(spec.id, error));
         let _ = reply.send(started.and_then(|member| {
@@ -475,14 +472,15 @@ impl Driver {
 
     /// A later call may name groups that are younger than the reboot too, so the lowest bound holds.
     fn bound_doubt(&mut self, last: PartitionId) {
-        let reboots = &mut self.context.reboots;
+        let Context { reboots, last_old_group, .. } = &mut self.context;
+        *last_old_group = Some(last_old_group.map_or(last, |bound| bound.min(last)));
         if reboots.bound.is_none_or(|bound| last < bound) {
             reboots.bound = Some(last);
             self.unsaved_reboots = Some(*reboots);
-            for (group, member) in self.members.range_mut(last..) {
-                member.reconsider(&self.context);
-                self.touched.insert(*group);
-            }
+        }
+        for (group, member) in self.members.range_mut(last..) {
+            member.reconsider(&mut self.context);
+            self.touched.insert(*group);
         }
     }
 

@@ -32,8 +32,14 @@ pub(crate) struct Fences {
 
 impl Fences {
     pub fn add(&mut self, fence: Fence, reply: Reply<Fence>) {
-        self.waiting.push_back((self.round + 1, fence, reply));
+        let round = self.ask();
+        self.waiting.push_back((round, fence, reply));
+    }
+
+    /// Has the question put, and says in which round.
+    pub fn ask(&mut self) -> u64 {
         self.ask = true;
+        self.round + 1
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,15 +64,19 @@ impl Fences {
         *answered = round.max(*answered);
     }
 
-    /// Resolves the fences that a majority of `voters` has confirmed.
-    pub fn resolve(&mut self, me: u64, voters: impl Iterator<Item = u64> + Clone) {
-        let has_majority = |round: u64| {
-            let confirms = |voter: &u64| *voter == me || self.answered.get(voter) >= Some(&round);
-            voters.clone().filter(confirms).count() > voters.clone().count() / 2
+    /// Resolves the fences that a majority of `voters` has confirmed, and returns the last such round.
+    pub fn resolve(&mut self, me: u64, voters: impl Iterator<Item = u64> + Clone) -> u64 {
+        let answered =
+            |voter| if voter == me { Some(&self.round) } else { self.answered.get(&voter) };
+        let rounds = voters.clone().filter_map(answered).copied();
+        let has_majority = |round: &u64| {
+            rounds.clone().filter(|it| it >= round).count() > voters.clone().count() / 2
         };
-        while let Some((_, fence, reply)) = self.waiting.pop_front_if(|next| has_majority(next.0)) {
+        let confirmed = rounds.clone().filter(has_majority).max().unwrap_or(0);
+        while let Some((_, fence, reply)) = self.waiting.pop_front_if(|next| next.0 <= confirmed) {
             reply.send(Ok(fence));
         }
+        confirmed
     }
 
     pub fn abandon(self) {

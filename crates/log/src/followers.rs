@@ -16,11 +16,13 @@ const BYTES_PER_HEARTBEAT: usize = 4 << 20;
 /// A follower that lacks no more entries than this could stand in for another almost at once.
 const TOLERATED_LAG: u64 = 64;
 
-/// The entry that a leader appended in order to vouch for a member in doubt.
+/// The entry by which a leader vouches for a member in doubt.
 #[derive(Clone, Copy)]
 pub(crate) struct Floor {
     pub nonce: u64,
     pub index: u64,
+    /// For one that is marked, the round of [fences](crate::fences) that stands in for that entry's commit.
+    pub round: Option<u64>,
 }
 
 /// Times are in the leader's ticks.
@@ -50,6 +52,13 @@ fn start_over(progress: &mut Progress, last: u64) {
     progress.matched = 0;
     progress.become_probe();
     progress.next_idx = last;
+}
+
+/// Adds the checksum of the entry that an append follows, in a field that it has no use for.
+pub(crate) fn seal_append(raft: &Raft<Storage>, append: &mut Message) {
+    let before = raft.store().sample_at(append.index);
+    let before = before.filter(|(position, _)| position.term.0 == append.log_term);
+    append.reject_hint = before.map_or(0, |(_, checksum)| checksum.into());
 }
 
 impl Followers {
@@ -118,10 +127,7 @@ impl Followers {
     pub fn say(&mut self, raft: &mut Raft<Storage>, message: &mut Message) {
         let everyone = everyone_has(raft);
         if message.msg_type == MessageType::MsgAppend {
-            // The checksum of the entry that these follow, in a field that an append has no use for.
-            let before = raft.store().sample_at(message.index);
-            let before = before.filter(|(position, _)| position.term.0 == message.log_term);
-            message.reject_hint = before.map_or(0, |(_, checksum)| checksum.into());
+            seal_append(raft, message);
         }
         let Some(progress) = raft.mut_prs().get_mut(message.to) else { return };
         match message.msg_type {
@@ -248,7 +254,7 @@ mod tests {
         let mut raft = leader();
         let mut followers = Followers::new(&raft);
         raft.mut_prs().get_mut(2).unwrap().matched = 1;
-        followers.doubt(&mut raft, 2, Floor { nonce: 0, index: 2 });
+        followers.doubt(&mut raft, 2, Floor { nonce: 0, index: 2, round: None });
         assert_eq!(matched(&raft, 2), 0);
 
         // The same acknowledgement arrives once more, late.

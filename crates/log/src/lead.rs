@@ -1,6 +1,6 @@
 //! One term as leader: the callers who wait on it, the roster it steers to, and whom it yields to.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType};
@@ -53,6 +53,8 @@ pub(crate) struct Lead {
     uncommitted_limit: usize,
     pub fences: Fences,
     pub followers: Followers,
+    /// The marked members that wait to be vouched for.
+    surveyors: BTreeSet<u64>,
     handover: Handover,
     /// Proposals that wait for a handover or a change of voters, and the fences that came after them.
     held: Vec<Request>,
@@ -107,6 +109,7 @@ impl Lead {
             uncommitted_limit: options.uncommitted_bytes,
             fences: Fences::default(),
             followers: Followers::new(raft),
+            surveyors: BTreeSet::new(),
             handover: Handover::default(),
             held: Vec::new(),
             roster: None,
@@ -185,9 +188,22 @@ impl Lead {
             && raft.prs().get(peer).is_some()
         {
             let index = self.append(raft, vouching_entry(peer, mark));
-            self.followers.doubt(raft, peer, Floor { nonce, index });
+            self.followers.doubt(raft, peer, Floor { nonce, index, round: None });
         }
         None
+    }
+
+    /// Names the end of its log as a marked member's floor, once a majority has confirmed the lead. That
+    /// takes nobody's disk.
+    pub fn confirm_for(&mut self, raft: &mut Raft<Storage>, peer: u64, nonce: u64) {
+        if raft.prs().get(peer).is_none() {
+            return;
+        }
+        let (round, index) = (Some(self.fences.ask()), raft.raft_log.last_index());
+        if self.followers.floor(peer).is_none_or(|it| it.nonce != nonce || it.round.is_none()) {
+            self.followers.doubt(raft, peer, Floor { nonce, index, round });
+        }
+        self.surveyors.insert(peer);
     }
 
     pub fn steer(&mut self, roster: Roster) {
@@ -330,7 +346,16 @@ impl Lead {
                 outbox.note(self.group, voter, Note::Confirm { term, round });
             }
         }
-        self.fences.resolve(me, voters(raft));
+        let confirmed = self.fences.resolve(me, voters(raft));
+        self.surveyors.retain(|&peer| match self.followers.floor(peer) {
+            Some(Floor { nonce, index, round: Some(round) }) if round <= confirmed => {
+                let floor = LogPosition { index: LogIndex(index), term: Term(term) };
+                outbox.note(self.group, peer, Note::Vouch { nonce, floor });
+                raft.ping();
+                false
+            }
+            floor => floor.is_some_and(|it| it.round.is_some()),
+        });
 
         // Queries wait for followers to apply, so this goes by the control lane, and needs no answer.
         if committed > self.announced && raft.commit_to_current_term() {

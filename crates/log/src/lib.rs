@@ -25,8 +25,8 @@
 //! | `election`, `detector`, `stall` | when to stand, and when to give up on a leader that is silent or of no use |
 //! | `lead`, `fences`, `followers`, `handover` | what a leader owes and knows, and when it gives way |
 //! | `membership`, `steering` | who votes, and the next step towards who should |
-//! | `mark`, `doubt` | whether a disk has gone back in time, and what to do if nobody can tell |
-//! | `lineage`, `roll_call` | what peers remember of a disk, and how long a node waits to hear that |
+//! | `doubt`, `mark` | how a member that starts makes sure that it has forgotten nothing |
+//! | `lineage`, `check_in` | what peers remember of a disk |
 //! | `refound` | how groups are described and rewritten in a forced recovery |
 //! | `receipt` | how a node that was stopped cleanly proves that its disk has not |
 //! | `health`, `reserve` | what goes on when a disk is full or hangs |
@@ -62,7 +62,6 @@ mod readers;
 mod receipt;
 mod refound;
 mod reserve;
-mod roll_call;
 #[cfg(test)]
 mod simulation;
 mod stall;

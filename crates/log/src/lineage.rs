@@ -90,6 +90,8 @@ pub(crate) struct Lineage {
     heard: BTreeMap<MemberId, Heard>,
     /// The peers whose entries in `heard` are not yet in a batch.
     unsaved: BTreeSet<MemberId>,
+    /// Each peer's run, as the disk has it.
+    saved_runs: BTreeMap<MemberId, u64>,
     checked: BTreeMap<MemberId, RunMark>,
 }
 
@@ -98,7 +100,8 @@ impl Lineage {
         let mut earlier = earlier.unwrap_or_default();
         earlier.extend((last.batches > 0).then_some(last));
         earlier.drain(..earlier.len().saturating_sub(RUNS));
-        Self { run, last, earlier, heard, ..Self::default() }
+        let saved_runs = heard.iter().map(|(peer, it)| (*peer, it.directly.run)).collect();
+        Self { run, last, earlier, heard, saved_runs, ..Self::default() }
     }
 
     pub fn is_first_run(&self) -> bool {
@@ -117,6 +120,11 @@ impl Lineage {
     /// Whether `peer` would be given away if its disk did not reach `mark`, by what is known of that very run.
     pub fn remembers(&self, peer: MemberId, mark: RunMark) -> bool {
         self.heard_from(peer).covers(mark)
+    }
+
+    /// Whether a crash would leave this node knowing of the run that it last heard from `peer`.
+    pub fn has_saved_run_of(&self, peer: MemberId) -> bool {
+        self.saved_runs.get(&peer).copied().unwrap_or(0) == self.heard_from(peer).run
     }
 
     pub fn note_vouched(&mut self, peer: MemberId, mark: RunMark) {
@@ -182,6 +190,7 @@ impl Lineage {
     }
 
     pub fn saved(&mut self, change: &Record) {
+        self.saved_runs.extend(change.heard.iter().map(|(peer, it)| (*peer, it.directly.run)));
         self.last = change.last;
     }
 }

@@ -36,7 +36,7 @@ pub struct Options {
     /// The size at which old files of the write-ahead log are deleted, after moving what is still
     /// needed out of them. A sixteenth as much is set aside for when the disk is full.
     pub wal_bytes: usize,
-    /// A file off the data disk that does not outlive a reboot, which shows at a restart whether the
+    /// A file on tmpfs, which shows at a restart whether the
     /// disk has gone back in time. Without one, every start is taken for a reboot.
     pub mark: Option<PathBuf>,
     /// Set only on the start at which this member joined, when it cannot have forgotten anything.

@@ -53,12 +53,17 @@ pub(crate) enum Note {
     /// The sender is in doubt, and asks its leader to vouch for it under this nonce. With a mark of its
     /// run, whose number is that of its process, as [receipts](crate::receipt) know it.
     Doubting { nonce: u64, mark: RunMark },
-    /// This entry was appended after it asked, and has committed.
+    /// This entry covers all that the receiver can have promised.
     Vouch { nonce: u64, floor: LogPosition },
     /// The sender is in doubt, and asks the receiver to move to `term` at least, and to report.
-    Survey { nonce: u64, term: u64 },
+    /// If it is marked, a leader vouches for it instead.
+    Survey { nonce: u64, term: u64, is_marked: bool },
     /// What the sender's disk holds.
     Report { nonce: u64, report: Report },
+    /// The sender's node cannot report yet, but is still starting its groups.
+    Starting,
+    /// The sender asks for the entries after an index, of the log that was reported to end at `last`.
+    Fetch { after: u64, last: LogPosition },
     /// The leader's log ends here, all committed, and it has stopped ticking.
     Sleep(LogPosition),
     /// The sender needs a leader.
@@ -69,8 +74,8 @@ pub(crate) enum Note {
     Receipt(receipt::Message),
     /// The sender leads this term, but has [stalled](crate::stall).
     Stalled(u64),
-    /// The sender's node is calling the [roll](crate::roll_call), whichever group this is filed under.
-    RollCall,
+    /// The sender's node [checks in](crate::check_in), whichever group this is filed under.
+    CheckIn,
     /// The answer, which is there for the marks of its packet.
     Present,
     /// The group has forked.

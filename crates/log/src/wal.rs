@@ -27,7 +27,7 @@ use crate::doubt::Reboots;
 use crate::files::{Files, catch_folder_failure, purging};
 use crate::format::{check_alignment, check_format, note_format};
 use crate::lineage;
-use crate::mark::Mark;
+use crate::mark::{Mark, boot_for};
 use crate::readers::{Readers, on_own_thread};
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
@@ -64,7 +64,8 @@ pub(crate) struct Wal {
     engine: Engine<Files>,
     files: Files,
     me: MemberId,
-    marks: Vec<File>,
+    /// Each with the boot that it names.
+    marks: Vec<(File, Option<u32>)>,
     pub reserve: Mutex<Reserve>,
     readers: Readers,
     /// The number of the last batch. Only one thread writes.
@@ -151,8 +152,13 @@ impl Wal {
 
         let sequence = get(&engine, NO_GROUP, SEQUENCE)?.unwrap_or(0);
         let found = options.mark.as_deref().map(Mark::read).transpose()?.flatten();
+        let own = options.mark.as_deref().map(open_mark).transpose()?;
+        let boot = own.as_ref().and_then(boot_for);
+        if let Some(path) = options.mark.as_ref().filter(|_| boot.is_none()) {
+            tracing::warn!("{} is not on tmpfs, so every start counts as a reboot", path.display());
+        }
         let is_current =
-            Mark { member: me, batch: sequence }.is_current(found, options.new_disk)?;
+            Mark { member: me, batch: sequence, boot }.is_current(found, options.new_disk)?;
         let beside = dir.join("mark");
         let marked = Mark::read(&beside)?.map_or(0, |mark| mark.batch);
         if sequence < marked {
@@ -161,8 +167,8 @@ impl Wal {
                 dir.display()
             )));
         }
-        let marks = options.mark.iter().chain([&beside]).map(|path| open_mark(path));
-        let (marks, reserve) = (marks.collect::<Result<_>>()?, reserve.into());
+        let marks = own.map(|file| (file, boot)).into_iter().chain([(open_mark(&beside)?, None)]);
+        let (marks, reserve) = (marks.collect(), reserve.into());
         let readers = Readers::new(options.readers);
         let wal = Self {
             engine,
@@ -215,10 +221,12 @@ impl Wal {
     }
 
     fn write_and_mark(&self, batch: &Batch) -> Result<()> {
-        let mark = Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1 };
+        let mark =
+            Mark { member: self.me, batch: self.sequence.load(Ordering::Relaxed) + 1, boot: None };
         self.files.persist(|_| false, || catch_folder_failure(|| self.append(batch, mark)))??;
         self.sequence.store(mark.batch, Ordering::Relaxed);
-        let raise = |file| self.files.persist(|_| false, || mark.write(file));
+        let raise =
+            |&(ref file, boot)| self.files.persist(|_| false, || Mark { boot, ..mark }.write(file));
         Ok(self.marks.iter().try_for_each(raise)?)
     }
 

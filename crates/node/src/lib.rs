@@ -301,6 +301,10 @@ async fn take_part(
     let Footing { disk, copy, peers, log, peers_files } = footing;
     let remainders = recovery::past_epochs::note(&peers_files, peers.cluster, &copy.get().epoch);
     tracing::info!("this is node {} of cluster {}", peers.me.node, peers.cluster_id());
+    if suspension.is_none() {
+        // Before any replica starts, since none may go on until these have checked the disk.
+        log.revoke_receipts(copy.get().voters.clone());
+    }
     let (me, leaders) = (peers.me, Leaders::new(peers.clone()));
     let mut handlers = Handlers::default();
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;

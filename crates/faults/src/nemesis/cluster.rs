@@ -3,8 +3,8 @@
 //! ```text
 //! DIR/node-ID/config.toml, log
 //!             disk/data/    its state; `disk` is a small file system if disks are to be filled
-//!             mark/         stands for the tmpfs that a process restart keeps and a reboot loses
 //!             clock         its clock's offset, if clocks are to be skewed
+//! /dev/shm/*/ID/            its mark, which a process restart keeps and a reboot loses
 //! ```
 
 use std::fs::{self, File};
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use super::disk;
@@ -61,13 +62,15 @@ pub struct Cluster {
     workload: Arc<Workload>,
     ids: Vec<usize>,
     processes: Vec<Option<Child>>,
+    marks: TempDir,
 }
 
 impl Cluster {
     pub async fn found(plan: Plan, workload: Arc<Workload>) -> Result<Self> {
         let ids: Vec<_> = workload.nodes().collect();
         let processes = ids.iter().map(|_| None).collect();
-        let mut cluster = Self { plan, network: Arc::default(), workload, ids, processes };
+        let marks = TempDir::with_prefix_in("trefoil-faults-", "/dev/shm")?;
+        let mut cluster = Self { plan, network: Arc::default(), workload, ids, processes, marks };
         for node in cluster.workload.nodes() {
             cluster.install(node, &[1, 2, 3]).await?;
             cluster.start(node)?;
@@ -80,10 +83,14 @@ impl Cluster {
         self.plan.folder(self.ids[node - 1]).join(name)
     }
 
+    /// The folder of the node's mark, which counts only on tmpfs.
+    pub fn mark(&self, node: usize) -> PathBuf {
+        self.marks.path().join(self.id(node).to_string())
+    }
+
     async fn install(&self, node: usize, seeds: &[usize]) -> Result<()> {
-        for folder in ["disk", "mark"] {
-            fs::create_dir_all(self.path(node, folder))?;
-        }
+        fs::create_dir_all(self.path(node, "disk"))?;
+        fs::create_dir_all(self.mark(node))?;
         if self.plan.small_disks {
             disk::mount_small(&self.path(node, "disk"))?;
         }
@@ -134,7 +141,7 @@ impl Cluster {
     /// Runs an operator's command on a node's machine, and returns its complaint if it fails.
     pub async fn command(&self, node: usize, arguments: &[&str]) -> Result<Option<String>> {
         let mut command = Command::new(&self.plan.binary);
-        command.args(arguments).env("TREFOIL_MARK_DIR", self.path(node, "mark"));
+        command.args(arguments).env("TREFOIL_MARK_DIR", self.mark(node));
         let output = command.output().await?;
         Ok((!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into()))
     }
@@ -159,7 +166,7 @@ impl Cluster {
         let mut command = Command::new(&self.plan.binary);
         command.args(["node", "--tethered", "--config"]).arg(self.path(node, "config.toml"));
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
-        command.env("TREFOIL_MARK_DIR", self.path(node, "mark"));
+        command.env("TREFOIL_MARK_DIR", self.mark(node));
         if let Some(library) = &self.plan.faketime {
             command.env("LD_PRELOAD", library);
             command.env("FAKETIME_TIMESTAMP_FILE", self.path(node, "clock"));

@@ -371,8 +371,8 @@ impl<'a> Nemesis<'a> {
     }
 
     fn lose_mark(&self, node: usize) -> Result<()> {
-        remove(&self.cluster.path(node, "mark"))?;
-        Ok(std::fs::create_dir(self.cluster.path(node, "mark"))?)
+        remove(&self.cluster.mark(node))?;
+        Ok(std::fs::create_dir(self.cluster.mark(node))?)
     }
 
     /// Makes a node forget what it has acknowledged.
@@ -385,7 +385,7 @@ impl<'a> Nemesis<'a> {
         let (victim, witness, behind) = (nodes[0], nodes[1], nodes[2]);
         let (data, copy) =
             (self.cluster.path(victim, "disk/data"), self.cluster.path(victim, "copy"));
-        let (mark, old_mark) = (self.cluster.path(victim, "mark"), copy.with_extension("mark"));
+        let (mark, old_mark) = (self.cluster.mark(victim), copy.with_extension("mark"));
         if kind != Kind::Wipe {
             self.cluster.signal(victim, Signal::STOP)?;
             // A write that the kernel has begun ends even so.

@@ -35,7 +35,7 @@ impl Driver {
                 tracing::info!("the receipt shows that the disk is current");
                 self.context.reboots = self.context.reboots.excused_since(self.reboots_at_stop);
                 self.unsaved_reboots = Some(self.context.reboots);
-                self.members.values_mut().for_each(|member| member.reconsider(&self.context));
+                self.members.values_mut().for_each(|member| member.speak_up(&mut self.context));
                 self.touched.extend(self.members.keys());
             }
         }
@@ -46,8 +46,7 @@ impl Driver {
         if self.context.receipts.is_mute() {
             self.context.outbox = Outbox::default();
         }
-        let calls = self.context.roll_call.due.drain(..).map(|peer| (peer, Note::RollCall));
-        for (to, note) in self.node_notes.drain(..).chain(calls) {
+        for (to, note) in self.node_notes.drain(..) {
             self.context.outbox.note(PartitionId::CATALOG, raft_id(to), note);
         }
     }

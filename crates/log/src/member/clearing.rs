@@ -1,16 +1,81 @@
 //! A member's part in settling a [doubt](crate::doubt), its own or a peer's.
+//!
+//! A sole voter has nobody to ask. It is *held* until its node has asked those that may have joined the
+//! group since the disk was copied.
 
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, StateRole};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, Result, Term};
+use rand::Rng;
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Term};
 
 use super::{Context, Member, internal};
-use crate::doubt::{Finding, Report, reaches};
+use crate::doubt::{Doubt, Finding, Report, reaches};
+use crate::election::ELECTION_TICKS;
 use crate::membership::{Membership, member_id, raft_id};
 use crate::packet::Note;
 use crate::refound::FORCED_TERMS;
 
 impl Member {
+    pub(super) fn begin(&mut self, context: &mut Context) {
+        let is_marked = self.is_marked(context);
+        let is_alone = self.raft.store().record().membership.voters == [context.me];
+        if is_alone && (self.raft.term > 0 || !is_marked) && context.options.holds_sole_voters {
+            self.hold = Some("it is the only voter, and asks whether others have joined".into());
+        }
+        if !self.may_have_forgotten(context) {
+            return self.enter(context);
+        }
+        if !is_marked && context.lineage.own_mark().is_none() {
+            // Peers know a run by its batches, so there must be one before the doubt can end.
+            self.raft.mut_store().amend();
+        }
+        self.doubt = Some(Doubt::new(context.rng.random()));
+        self.survey(true, context);
+    }
+
+    /// Whether a mark or a receipt speaks for the disk.
+    pub(super) fn is_marked(&self, context: &Context) -> bool {
+        let cleared = self.raft.store().record().cleared;
+        !self.is_newcomer() && !context.reboots.doubts(self.group, cleared)
+    }
+
+    fn may_have_forgotten(&self, context: &Context) -> bool {
+        let is_new = context.lineage.is_first_run()
+            || context.last_old_group.is_some_and(|last| self.group > last);
+        !is_new || !self.is_marked(context)
+    }
+
+    /// Has the preferred leader stand without waiting for a timeout.
+    fn enter(&mut self, context: &mut Context) {
+        self.is_eager = self.is_first_in_line(context);
+        let mut voters = self.raft.store().record().membership.voters.iter();
+        if let Some(&preferred) = voters.find(|it| Some(it.node) == self.preferred)
+            && !self.is_eager
+        {
+            context.outbox.note(self.group, raft_id(preferred), Note::Started);
+        }
+    }
+
+    /// Says what a held member waits for, or lets it go.
+    pub fn hold(&mut self, why: Option<String>, context: &mut Context) {
+        if self.hold.is_some() {
+            self.hold = why;
+            if self.hold.is_none() {
+                self.speak_up(context);
+            }
+        }
+    }
+
+    pub(super) fn tick_doubt(&mut self, context: &mut Context) {
+        let has_leader = self.has_leader();
+        if self.doubt.as_mut().is_some_and(|doubt| doubt.tick(has_leader)) {
+            self.survey(true, context);
+        }
+        if context.ticks.is_multiple_of(ELECTION_TICKS) {
+            self.fetch(context);
+        }
+    }
+
     pub(super) fn is_silent(&self) -> bool {
         self.doubt.as_ref().is_some_and(|doubt| doubt.floor.is_none())
     }
@@ -51,7 +116,6 @@ impl Member {
         {
             doubt.set_floor(floor);
             self.raise_term(floor.term.0);
-            self.announce(floor);
         }
     }
 
@@ -75,21 +139,34 @@ impl Member {
 
     /// A newcomer knows that it has forgotten, so its word would make a second bad disk. And while
     /// there is a leader, that one is to vouch, and must not be unseated.
-    pub(super) fn surveyed(&mut self, from: u64, nonce: u64, term: u64) {
+    pub(super) fn surveyed(&mut self, from: u64, nonce: u64, term: u64, context: &Context) {
         if !self.is_newcomer() && !self.has_leader() {
             self.raise_term(term);
             self.surveyors.insert(from, nonce);
+            if !context.lineage.has_saved_run_of(member_id(from)) {
+                self.raft.mut_store().amend();
+            }
         }
     }
 
-    pub(super) fn reported(&mut self, from: u64, nonce: u64, report: Report) {
-        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| doubt.nonce == nonce) {
-            doubt.note(member_id(from), report);
+    pub(super) fn reported(
+        &mut self,
+        from: u64,
+        nonce: u64,
+        report: Report,
+        context: &mut Context,
+    ) {
+        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| doubt.nonce == nonce)
+            && doubt.note(member_id(from), report)
+        {
+            self.fetch(context);
         }
     }
 
     /// Takes this member's survey as far as the reports allow, and `asks` for those it lacks.
     pub(super) fn survey(&mut self, mut asks: bool, context: &mut Context) {
+        let is_marked = self.is_marked(context);
+        self.doubt.iter_mut().for_each(|doubt| doubt.is_marked = is_marked);
         let may_survey = !self.is_newcomer() && self.hold.is_none() && self.fork().is_none();
         while may_survey && self.doubt.as_ref().is_some_and(|doubt| doubt.is_surveying) {
             let report = self.report();
@@ -99,36 +176,57 @@ impl Member {
             match doubt.finding() {
                 Finding::Missing(mut missing) => {
                     missing.extend(&doubt.callers);
-                    let note = Note::Survey { nonce: doubt.nonce, term: doubt.term };
+                    let note = Note::Survey { nonce: doubt.nonce, term: doubt.term, is_marked };
                     let me = context.me;
                     for peer in missing.into_iter().filter(|peer| asks && *peer != me) {
                         self.tell(raft_id(peer), note.clone(), context);
                     }
                     return;
                 }
+                _ if self.group != PartitionId::CATALOG && context.check_in.is_awaited => return,
                 // Those who report in the new term must learn of this run, and save that with the term.
                 Finding::Term(_) if context.lineage.own_mark().is_none() => return,
                 Finding::Term(term) => {
                     (doubt.term, asks) = (term, true);
                     self.raise_term(term);
                 }
-                Finding::Floor(floor) => {
+                finding @ (Finding::Floor(floor) | Finding::Stranded(floor)) => {
+                    let is_short = doubt.has_waited_enough();
                     self.passed_over = doubt.passed_over().map(|emptied| emptied.node);
                     doubt.set_floor(floor);
-                    self.is_eager = self.is_first_in_line(context);
-                }
-                Finding::Stranded(floor) => {
-                    doubt.set_floor(floor);
-                    self.leaders_base = Some(floor.index.0);
+                    if is_marked {
+                        // The silent voters may have used the next term, and two terms show as a fork.
+                        let skipped = context.rng.random_range(1..1 << 24);
+                        let term = doubt.highest_term() + if is_short { skipped } else { 0 };
+                        self.spend_vote(term);
+                    }
+                    match finding {
+                        Finding::Stranded(_) => self.leaders_base = Some(floor.index.0),
+                        _ => self.enter(context),
+                    }
                 }
             }
         }
     }
 
+    /// Gives no further vote up to `term`, in which it may have cast one that it has forgotten.
+    fn spend_vote(&mut self, term: u64) {
+        self.raise_term(term);
+        if self.raft.vote == INVALID_ID {
+            self.raft.vote = self.raft.id;
+        }
+    }
+
     /// Ends a round: reports to those who asked, and ends the doubt if the floor is on disk.
     pub(super) fn settle(&mut self, context: &mut Context) {
-        if self.is_saved() {
-            for (surveyor, nonce) in std::mem::take(&mut self.surveyors) {
+        let is_alone = self.raft.store().record().membership.voters == [context.me];
+        if self.has_leader() || (is_alone && self.doubt.is_none()) {
+            self.surveyors.clear();
+        } else if self.is_saved() {
+            // Whoever has helped a run to its vote must be able to give any other copy of that disk away.
+            let is_known =
+                |peer: &u64, _: &mut u64| context.lineage.has_saved_run_of(member_id(*peer));
+            for (surveyor, nonce) in Vec::from_iter(self.surveyors.extract_if(.., is_known)) {
                 self.tell(surveyor, Note::Report { nonce, report: self.report() }, context);
             }
         }
@@ -138,7 +236,8 @@ impl Member {
             && !self.raft.store().record().membership_in_doubt
         {
             self.clear(context);
-            (self.is_calling_roll, self.wariness) = (false, None);
+            // Its group knows better who votes than the node's copy of the catalog does.
+            context.check_in.is_awaited &= self.group != PartitionId::CATALOG;
         }
     }
 
@@ -151,19 +250,16 @@ impl Member {
     /// Says again what it said as it started, since the node was mute then.
     pub fn speak_up(&mut self, context: &mut Context) {
         self.wake();
+        self.doubt.iter_mut().for_each(Doubt::wait_anew);
         self.survey(true, context);
         self.is_eager = self.doubt.is_none() && self.is_first_in_line(context);
     }
 
-    /// Drops a doubt if the group turns out to be younger than the last reboot, or that is excused.
-    pub fn reconsider(&mut self, context: &Context) {
-        let cleared = self.raft.store().record().cleared;
-        if self.doubt.is_some()
-            && !self.is_newcomer()
-            && !context.reboots.doubts(self.group, cleared)
-        {
+    /// Drops a doubt if the group turns out to be younger than the process.
+    pub fn reconsider(&mut self, context: &mut Context) {
+        if self.doubt.is_some() && !self.may_have_forgotten(context) {
             self.clear(context);
-            self.is_eager = self.is_first_in_line(context);
+            self.enter(context);
         }
     }
 
@@ -181,8 +277,7 @@ impl Member {
         let record = self.raft.mut_store().amend();
         (record.membership_in_doubt, record.fork) = (false, None);
         self.clear(context);
-        (self.is_calling_roll, self.hold, self.wariness) = (false, None, None);
-        (self.leaders_base, self.is_eager) = (None, true);
+        (self.hold, self.leaders_base, self.is_eager) = (None, None, true);
         self.wake();
         Ok(())
     }

@@ -5,6 +5,7 @@ use raft::eraftpb::{self, MessageType};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, Result, Term};
 
 use super::{Context, Member, internal};
+use crate::doubt::Doubt;
 use crate::lead::vouched_for;
 use crate::membership::member_id;
 use crate::packet::{Message, Note};
@@ -12,8 +13,7 @@ use crate::terms::Terms;
 
 impl Member {
     pub fn receive(&mut self, from: u64, message: Message, context: &mut Context) -> Result<()> {
-        self.finish_roll_call(context);
-        if self.is_hushed() || self.is_deaf_to(from, &message, context) {
+        if self.is_deaf_to(from, &message, context) {
             return Ok(());
         }
         if self.is_disturbed_by(from, &message) {
@@ -34,8 +34,8 @@ impl Member {
         if record.membership_in_doubt {
             context.outbox.note(self.group, from, Note::AskMembership(record.base));
         }
-        if let Some(doubt) = &mut self.doubt {
-            doubt.callers.insert(member_id(from));
+        if self.doubt.as_mut().is_some_and(|doubt| doubt.callers.insert(member_id(from))) {
+            self.survey(true, context);
         }
     }
 
@@ -64,7 +64,11 @@ impl Member {
                 context.lineage.note_vouched(member, mark);
             }
         }
-        if !self.screen(&mut message, context) || self.is_wary_of(&message, context) {
+        if message.msg_type == MsgAppend && !message.context.is_empty() {
+            self.take_fetched(&message, context);
+            return Ok(());
+        }
+        if !self.screen(&mut message, context) {
             return Ok(());
         }
         if message.msg_type == MsgAppend && is_current && !self.fits(&message, context) {
@@ -87,13 +91,7 @@ impl Member {
             }
             // It cannot stand, so it must not get ahead of those who can.
             MsgAppend | MsgSnapshot if record.membership_in_doubt => return Ok(()),
-            MsgAppend
-                if !context.health.takes_entries(self.clogged)
-                    && self.minds_room()
-                    && message.entries.iter().any(|entry| !entry.data.is_empty()) =>
-            {
-                return Ok(());
-            }
+            MsgAppend if !self.has_room_for(&message, context) => return Ok(()),
             // So a campaign is never more than one term ahead of a majority. Surveys rely on that.
             MsgRequestPreVote if !self.has_leader() => {
                 self.raise_term(message.term - 1);
@@ -193,15 +191,20 @@ impl Member {
                 if let Some((lead, raft)) = self.lead_in(self.raft.term)
                     && let Some(floor) = lead.vouch(raft, from, nonce, mark)
                 {
-                    context.outbox.note(self.group, from, Note::Vouch { nonce, floor });
+                    self.tell(from, Note::Vouch { nonce, floor }, context);
                 }
             }
             Note::Vouch { nonce, floor } => self.vouched(nonce, floor),
-            Note::Survey { nonce, term } => self.surveyed(from, nonce, term),
-            Note::Report { nonce, report } => {
-                self.note_log(from, nonce, &report, context);
-                self.reported(from, nonce, report);
+            Note::Survey { nonce, term, is_marked } => match self.lead_in(self.raft.term) {
+                Some((lead, raft)) if is_marked => lead.confirm_for(raft, from, nonce),
+                _ => self.surveyed(from, nonce, term, context),
+            },
+            Note::Report { nonce, report } => self.reported(from, nonce, report, context),
+            Note::Fetch { after, last } => {
+                self.fetchers.insert(from, (after, last));
+                self.serve_fetchers(context);
             }
+            Note::Starting if self.is_silent() => self.doubt.iter_mut().for_each(Doubt::wait_anew),
             Note::Resigned(term) if term == self.raft.term => self.give_up_on(from),
             Note::Stalled(term) if term == self.raft.term => self.challenge(from, context),
             Note::Sleep(last) => self.told_to_sleep(last),

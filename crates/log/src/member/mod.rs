@@ -9,21 +9,19 @@
 
 mod clearing;
 mod failover;
+mod fetching;
 mod fork;
 mod hearing;
 mod publishing;
 mod sleep;
-mod starting;
 #[cfg(test)]
 mod tests;
-mod wariness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raft::eraftpb::{self, MessageType};
 use raft::{Config, INVALID_ID, Raft, StateRole};
-use rand::Rng;
 use rand::rngs::SmallRng;
 use tokio::sync::watch;
 use trefoil_model::{
@@ -32,8 +30,8 @@ use trefoil_model::{
 
 pub(crate) use self::fork::Fork;
 use self::sleep::Sleep;
-use self::wariness::Wariness;
 use crate::cache::Cache;
+use crate::check_in::CheckIn;
 use crate::detector::Detector;
 use crate::disk::{Ballot, Update};
 use crate::doubt::{Doubt, Reboots, reaches};
@@ -46,7 +44,6 @@ use crate::lineage::Lineage;
 use crate::membership::raft_id;
 use crate::packet::Outbox;
 use crate::receipt::Receipts;
-use crate::roll_call::RollCall;
 use crate::storage::Storage;
 use crate::truncation::{self, Marks};
 use crate::{Failure, GroupSpec, Options, Status, trace};
@@ -63,11 +60,13 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub outbox: Outbox,
     pub reboots: Reboots,
+    /// Groups above this were created after the process started.
+    pub last_old_group: Option<PartitionId>,
     /// Members whose disks are known to be gone.
     pub emptied: BTreeSet<MemberId>,
     pub receipts: Receipts,
     pub lineage: Lineage,
-    pub roll_call: RollCall,
+    pub check_in: CheckIn,
     pub health: Health,
     pub detector: Detector,
     pub ticks: usize,
@@ -91,12 +90,12 @@ pub(crate) struct Member {
     lead: Option<Lead>,
     doubt: Option<Doubt>,
     passed_over: Option<NodeId>,
-    is_calling_roll: bool,
-    wariness: Option<Wariness>,
     /// What it waits for, if it is a sole voter that is held.
     hold: Option<String>,
     /// Peers in doubt that get a report once all is on disk, each with its nonce.
     surveyors: BTreeMap<u64, u64>,
+    /// Peers in doubt that get the entries after an index and up to a position, once those have been read.
+    fetchers: BTreeMap<u64, (u64, LogPosition)>,
     sleep: Sleep,
     gate: Gate,
     saved_ballot: Ballot,
@@ -142,7 +141,6 @@ fn internal(error: raft::Error) -> Error {
 impl Member {
     pub fn start(spec: &GroupSpec, storage: Storage, context: &mut Context) -> Result<Self> {
         let record = storage.record();
-        let is_in_doubt = record.is_newcomer || context.reboots.doubts(spec.id, record.cleared);
         let mut member = Self {
             group: spec.id,
             founders: spec.founders.clone(),
@@ -155,12 +153,11 @@ impl Member {
             contest: 0,
             awaiting_rival: 0,
             lead: None,
-            doubt: is_in_doubt.then(|| Doubt::new(context.rng.random())),
+            doubt: None,
             passed_over: None,
-            is_calling_roll: false,
-            wariness: None,
             hold: None,
             surveyors: BTreeMap::new(),
+            fetchers: BTreeMap::new(),
             sleep: Sleep::default(),
             gate: Gate::default(),
             commit_to_save: 0,
@@ -217,6 +214,12 @@ impl Member {
         }
     }
 
+    fn has_room_for(&self, append: &eraftpb::Message, context: &Context) -> bool {
+        context.health.takes_entries(self.clogged)
+            || !self.minds_room()
+            || append.entries.iter().all(|entry| entry.data.is_empty())
+    }
+
     /// Only what is committed counts. The rest may have to be overwritten before anything can go.
     fn unreleased_bytes(&self) -> usize {
         self.raft.store().bytes_between(self.released, self.raft.raft_log.applied) as usize
@@ -231,7 +234,6 @@ impl Member {
         let store = self.raft.store();
         self.raft.promotable()
             && self.doubt.is_none()
-            && !self.is_calling_roll
             && self.hold.is_none()
             && self.fork().is_none()
             && !store.record().membership_in_doubt
@@ -239,7 +241,6 @@ impl Member {
             && self.is_saved()
             && context.health.may_lead()
             && !context.receipts.is_mute()
-            && self.awaited_holder(context).is_none()
     }
 
     fn stand(&mut self, context: &mut Context) {
@@ -288,11 +289,7 @@ impl Member {
             self.raft.tick();
         }
         self.watch_leader(context);
-        self.tick_wariness(context);
-        let has_leader = self.has_leader();
-        if self.doubt.as_mut().is_some_and(|doubt| doubt.tick(has_leader)) {
-            self.survey(true, context);
-        }
+        self.tick_doubt(context);
         let waited = self.raft.election_elapsed;
         if self.patience.has_run_out(self.raft.state, waited) {
             if !self.may_stand(context) && waited.is_multiple_of(2 * ELECTION_TICKS) {
@@ -429,6 +426,7 @@ impl Member {
         self.saved_as_newcomer = update.record.is_newcomer;
         if let Some(last) = update.entries.last() {
             self.raft.on_persist_entries(last.index, last.term);
+            self.doubt.iter_mut().filter(|it| it.floor.is_some()).for_each(Doubt::wait_anew);
         }
     }
 
@@ -443,13 +441,17 @@ impl Member {
         Some((from, self.raft.raft_log.persisted))
     }
 
-    pub fn fetched(&mut self, entries: Vec<eraftpb::Entry>) {
+    pub fn fetched(&mut self, entries: Vec<eraftpb::Entry>, context: &mut Context) {
         self.is_fetching = false;
-        if let Some((lead, raft)) = self.lead_in(self.raft.term).filter(|_| !entries.is_empty()) {
-            raft.mut_store().fetched = entries;
-            lead.replicate(raft);
-            raft.mut_store().fetched = Vec::new();
+        if entries.is_empty() {
+            return;
         }
+        self.raft.mut_store().fetched = entries;
+        if let Some((lead, raft)) = self.lead_in(self.raft.term) {
+            lead.replicate(raft);
+        }
+        self.serve_fetchers(context);
+        self.raft.mut_store().fetched = Vec::new();
     }
 
     /// Puts the entries that are committed and on this disk into effect.
@@ -471,12 +473,10 @@ impl Member {
 
     pub fn finish_round(&mut self, context: &mut Context) -> Result<()> {
         self.apply()?;
-        self.finish_roll_call(context);
         self.settle(context);
         let is_clogged =
             self.minds_room() && self.unreleased_bytes() > context.options.unreleased_bytes;
         self.clogged = is_clogged.then(|| self.clogged.unwrap_or(0));
-        self.end_wariness();
         self.is_eager &= !self.has_leader();
         if self.is_eager {
             self.stand(context);

@@ -16,9 +16,9 @@ impl Member {
         log.store.cache.set_readable(base, log.applied);
         let is_newcomer = log.store.record().is_newcomer;
         let doubt = self.doubt.as_ref().map(|doubt| doubt.describe(context.me, is_newcomer));
-        let doubt = context.receipts.describe().or_else(|| self.describe_wait(context)).or(doubt);
+        let doubt = context.receipts.describe().or_else(|| self.hold.clone()).or(doubt);
         let doubt = self.fork().map(|fork| fork.describe()).or(doubt);
-        let hold = if self.doubt.is_some() { Hold::InDoubt } else { Hold::Restarted };
+        let hold = if self.is_marked(context) { Hold::Restarted } else { Hold::InDoubt };
         let wants_release = self.unreleased_bytes() > context.options.unreleased_bytes / 2;
         self.status.send_if_modified(|status| {
             (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());

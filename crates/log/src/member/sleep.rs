@@ -11,7 +11,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, StateRole};
 use trefoil_model::{LogPosition, Term};
 
-use super::{Context, Member, Wariness};
+use super::{Context, Member};
 use crate::Roster;
 use crate::election::ELECTION_TICKS;
 use crate::health::Condition;
@@ -47,7 +47,6 @@ impl Member {
         if !std::mem::take(&mut self.sleep.is_asleep) {
             return;
         }
-        self.wariness.iter_mut().for_each(Wariness::ask_anew);
         match &mut self.lead {
             Some(lead) => {
                 lead.followers.wake();

@@ -26,7 +26,8 @@ fn start(reboots: u64) -> (Member, Context) {
         outbox: Outbox::default(),
         receipts: Receipts::new(0, None),
         lineage: Lineage::default(),
-        roll_call: RollCall::default(),
+        last_old_group: None,
+        check_in: CheckIn::default(),
         reboots: Reboots { count: reboots, doubted: reboots, bound: None },
         emptied: BTreeSet::new(),
         health: Health::default(),
@@ -320,15 +321,4 @@ fn a_holder_that_is_killed_as_soon_as_a_write_is_saved_knows_that_it_was() {
         })
         .unwrap();
     assert!(on_disk.commit >= index.0, "it would be overwritten without a word");
-}
-
-#[test]
-fn a_member_that_starts_after_the_roll_call_has_ended_skips_terms_too() {
-    let (mut member, mut context) = start(0);
-    let last = crate::lineage::RunMark { run: 1, batches: 1 };
-    context.lineage = Lineage::new(2, crate::lineage::Record { last, ..Default::default() });
-    [2, 3].into_iter().for_each(|peer| context.roll_call.call(member_id(peer)));
-    while !context.roll_call.tick() {}
-    member.begin(&mut context);
-    assert!(member.raft.term > 1);
 }

@@ -12,7 +12,7 @@ use super::world::World;
 use super::{FIVE, GROWING, SECOND, THREE, endure, endure_all, ms, on_all_cores};
 use crate::driver::Input;
 
-const FOR_EVER: Duration = Duration::from_secs(3600);
+pub const FOR_EVER: Duration = Duration::from_secs(3600);
 
 /// Tells a story on a cluster whose groups have all their members, and then checks every promise.
 fn tell(story: impl Fn(&mut World) + Sync) {
@@ -27,13 +27,13 @@ fn tell(story: impl Fn(&mut World) + Sync) {
 
 impl World {
     /// Puts a node's backup in place, with a mark that agrees with it.
-    fn resume(&mut self, node: usize) {
+    pub fn resume(&mut self, node: usize) {
         self.crash(node, ms(1));
         self.nodes[node].go_back_with_mark();
         self.steward().suspect(node);
     }
 
-    fn cut(&mut self, one: usize, other: usize, until: Duration) {
+    pub fn cut(&mut self, one: usize, other: usize, until: Duration) {
         (self.cut_until[one][other], self.cut_until[other][one]) = (until, until);
     }
 
@@ -149,7 +149,7 @@ impl World {
         ones.iter().for_each(|&one| others.iter().for_each(|&it| self.cut(one, it, FOR_EVER)));
     }
 
-    fn kill(&mut self, nodes: &[usize], outage: Duration) {
+    pub fn kill(&mut self, nodes: &[usize], outage: Duration) {
         nodes.iter().for_each(|&node| self.crash(node, outage));
     }
 }
@@ -202,7 +202,7 @@ fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the
     resume_a_leader_from_before_its_last_write((0..64).step_by(4), |_, _, _| {});
 }
 
-/// A known issue. The other two hold and hear just what they would if the entry had never been sent.
+/// A stated limit. The other two hold and hear just what they would if the entry had never been sent.
 #[test]
 #[should_panic(expected = "has two different entries")]
 fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_holder_is_down() {
@@ -245,7 +245,7 @@ fn a_resumed_leader_loses_nothing_if_the_holder_cannot_reach_the_follower() {
         world.kill(&cast.ignorant, delay);
         world.keep_apart(&cast.holders, &cast.ignorant);
     });
-    // The holder calls its roll in vain, and is silent meanwhile.
+    // The holder asks the follower in vain, and cannot lead meanwhile.
     resume_a_leader_from_before_its_last_write((0..1800).step_by(100), |world, cast, delay| {
         world.kill(&cast.holders, delay);
         world.keep_apart(&cast.holders, &cast.ignorant);
@@ -277,15 +277,10 @@ fn a_resumed_leader_loses_nothing_if_the_holder_is_deposed_before_it_has_passed_
 
 /// Having rebooted, the holder cannot stand before it has heard from the follower.
 #[test]
-fn a_resumed_leader_waits_for_a_holder_that_is_up_and_cannot_lead_yet_and_says_so() {
+fn a_resumed_leader_fetches_its_lost_entry_from_a_holder_that_cannot_lead() {
     resume_a_leader_from_before_its_last_write([0, 16], |world, cast, _| {
         cast.holders.iter().for_each(|&holder| world.reboot(holder, ms(1)));
         world.keep_apart(&cast.holders, &cast.ignorant);
-        world.run_for(15 * SECOND).unwrap();
-        let group = if cast.holders.len() == 1 { THREE } else { FIVE };
-        let why = world.status(cast.leader, group).unwrap().doubt.unwrap();
-        assert!(why.contains("waiting for that node to lead"), "{why}");
-        world.cut_until = Default::default();
     });
 }
 
@@ -303,28 +298,13 @@ fn restart_with_a_longer_log_in_doubt() -> World {
     world
 }
 
-/// A known issue. No disk has lost anything, but the former leader cannot tell that of its own.
+/// No disk has lost anything, but the former leader cannot tell that of its own.
 #[test]
-#[should_panic(expected = "two sound voters elect nobody")]
 fn two_sound_voters_elect_a_leader_although_the_third_has_a_longer_log_and_cannot_lead() {
     let mut world = restart_with_a_longer_log_in_doubt();
     world.cut(1, 2, FOR_EVER);
     let is_led = world.run_until(15 * SECOND, |it| it.leader(THREE).is_some()).unwrap();
     assert!(is_led, "two sound voters elect nobody");
-}
-
-#[test]
-fn a_former_leader_advises_to_stop_the_longer_log_only_if_the_rest_can_then_elect() {
-    let mut world = restart_with_a_longer_log_in_doubt();
-    let why = |it: &World| it.status(0, THREE).unwrap().doubt;
-    world.cut(1, 2, FOR_EVER);
-    world.crash(2, 10 * SECOND);
-    world.run_for(9 * SECOND).unwrap();
-    assert_eq!(why(&world), None);
-    world.run_for(6 * SECOND).unwrap();
-    assert!(why(&world).unwrap().contains("to stop it ends the wait"));
-    world.crash(1, FOR_EVER);
-    assert!(world.run_until(2 * SECOND, |it| it.leader(THREE).is_some()).unwrap());
 }
 
 /// The leader is killed with an entry that only one follower has, and that one at any moment after the restart.

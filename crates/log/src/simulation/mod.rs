@@ -20,6 +20,7 @@ mod failover;
 mod lineage;
 mod node;
 mod stories;
+mod surveys;
 mod upheaval;
 mod weather;
 mod world;

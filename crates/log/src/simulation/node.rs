@@ -177,7 +177,7 @@ impl Node {
     }
 
     fn end(&self) -> Mark {
-        Mark { member: self.me, batch: self.disk.batches }
+        Mark { member: self.me, batch: self.disk.batches, boot: Some(0) }
     }
 
     pub fn sync(&mut self, batch: &Batch) {

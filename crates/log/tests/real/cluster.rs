@@ -38,6 +38,7 @@ pub struct Cluster {
     options: Options,
     network: Arc<Network>,
     dir: TempDir,
+    pub marks: TempDir,
 }
 
 impl Cluster {
@@ -50,6 +51,7 @@ impl Cluster {
             options,
             network: Arc::default(),
             dir,
+            marks: TempDir::new_in("/dev/shm").unwrap(),
         }
     }
 
@@ -58,7 +60,7 @@ impl Cluster {
     }
 
     pub fn mark(&self, node: u32) -> PathBuf {
-        self.dir.path().join(format!("mark-{node}"))
+        self.marks.path().join(node.to_string())
     }
 
     /// Stops a node, and loses what it kept off its disk.

@@ -68,6 +68,16 @@ async fn an_old_disk_without_its_mark_waits_for_the_other_holder_of_a_saved_entr
     assert_eq!(read(&ignorant, 1, saved.index).await, [0, 1, 2]);
 }
 
+#[tokio::test]
+async fn a_mark_that_is_kept_on_a_disk_ends_no_wait() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut cluster = Cluster::new(3, Options::default());
+    cluster.marks = dir;
+    cluster.start(1).await;
+    cluster.stop(1);
+    assert!(doubt(&cluster.start(1).await).unwrap().contains("recover --lost"));
+}
+
 /// A node starts afresh only if it is told that its disk is at fault. Any other error ends it.
 #[tokio::test]
 async fn a_request_that_meets_the_logs_failure_is_told_its_cause() {
@@ -101,8 +111,9 @@ async fn groups_that_are_younger_than_the_reboot_are_not_doubted() {
     // A removal is saved no sooner than the bound.
     cluster.logs[&1].remove(PartitionId(0)).await.unwrap();
     cluster.stop(1);
-    assert!(doubt(&cluster.start(1).await).is_some());
-    until(&start(&cluster, GROUP.0 + 2).await, |status| status.doubt.is_none()).await;
+    let counts_its_mark = |group| doubt(&group).unwrap().contains("a majority will do");
+    assert!(!counts_its_mark(cluster.start(1).await));
+    assert!(counts_its_mark(start(&cluster, GROUP.0 + 2).await));
 }
 
 #[tokio::test]

@@ -111,7 +111,7 @@ async fn a_follower_that_lost_its_log_stops_and_says_why() {
     let (mut cluster, groups, term) = Cluster::of_three(Options::default()).await;
     cluster.stop(2);
     write(&groups[0], term, 5, 10).await;
-    let _second = cluster.start(2).await;
+    until(&cluster.start(2).await, |status| status.doubt.is_none()).await;
     cluster.power_off(3);
     fs::remove_dir_all(cluster.dir(3)).unwrap();
 
