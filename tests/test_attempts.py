@@ -5,6 +5,9 @@ import select
 import socket
 import threading
 
+import psycopg
+import pytest
+
 from harness import PATIENCE, eventually, trefoil
 
 
@@ -53,24 +56,28 @@ def test_a_batch_that_an_import_gave_up_on_does_not_replace_a_later_one(up, tmp_
     assert cluster.value("SELECT v FROM t") == "corrected"
 
 
-def test_an_earlier_attempt_is_ignored_through_any_node_and_after_a_restart(cluster):
+def test_an_earlier_attempt_is_refused_through_any_node_and_after_a_restart(cluster):
     cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))")
 
-    def send(node, attempt, value):
+    def send(node, attempt, value, is_stale=False):
         def copy():
             with cluster.node(node).connect() as connection, connection.cursor().copy(f"COPY t FROM STDIN (ATTEMPT '{attempt}')") as sink:
                 sink.write("".join(f"2020-01-0{day}\t{k}\t{value}\n" for day in (1, 2) for k in range(20)))
 
-        eventually(copy)
+        def is_refused():
+            with pytest.raises(psycopg.errors.InvalidParameterValue, match="higher number.*; 0 rows were saved"):
+                copy()
+
+        eventually(is_refused if is_stale else copy)
         return eventually(lambda: cluster.value("SELECT string_agg(DISTINCT v, ',') FROM t"))
 
     client, other = "8f3a0c6d51e2b947", "1d4e7a90c3b6f285"
     assert send(1, f"{client}/2", "second") == "second"
-    assert send(2, f"{client}/1", "first") == "second"
+    assert send(2, f"{client}/1", "first", is_stale=True) == "second"
     assert send(3, f"{client}/2", "same number") == "same number"
     cluster.sql("CHECKPOINT")
     cluster.kill(cluster.nodes)
     for node in cluster.nodes:
         node.start()
-    assert send(3, f"{client}/1", "first") == "same number"
+    assert send(3, f"{client}/1", "first", is_stale=True) == "same number"
     assert send(1, f"{other}/1", "another client") == "another client"

@@ -130,11 +130,11 @@ def test_snapshots_panels_seals_resends_rebuilds_and_backups_all_follow(up, tmp_
     trefoil("restore", tmp_path / "place", "--table", "readings", "--as", "copy", "--url", cluster.url)
     assert cluster.sql("SELECT count(*), sum(quality) FROM copy") == [(len(left) + 1, 7)]
 
-    # A source that sends its day again brings the rows back, without the column that it does not know.
+    # A source that sends its day again brings the rows back, and leaves alone the column that it does not know.
     with cluster.connect() as connection:
         with connection.cursor().copy(f"COPY readings ({', '.join(readings.Row._fields)}) FROM STDIN") as stream:
             for row in rows:
                 stream.write_row(row)
     check(rows)
-    assert cluster.value("SELECT count(quality) FROM readings") == 0
+    assert cluster.value("SELECT count(quality) FROM readings") == 1
     cluster.verify()

@@ -118,21 +118,45 @@ def test_fields_that_come_in_separate_lines_make_one_row(node):
         ("{table},{tags},host=h value=1", 400, "42703", '"host"'),
         ("{table},site=s value=1", 400, "23502", 'column "region"'),
         ("{table},{tags} value=1 1", 400, "22008", "retention"),
+        ("{table},{tags}{long} value=1", 400, "54000", "a tag has at most"),
         ("nowhere,site=s value=1", 404, "42P01", 'CREATE TABLE "nowhere"'),
     ],
 )
-def test_a_bad_line_is_named_and_nothing_of_its_request_is_saved(node, table, bad, status, sqlstate, words):
+def test_a_bad_line_is_named_and_the_others_are_saved(node, table, bad, status, sqlstate, words):
     other = f"{table}_other"
     node.sql(readings.create(other))
     good = [point(name, row).to_line_protocol() for name in (other, table) for row in grid(40)]
-    bad = bad.format(table=table, tags="region=r,site=s,model=m,turbine=t,sensor=x")
-    found, error = refusal(node, ["# a comment", *good, bad, good[0]])
-    assert (found, error["sqlstate"]) == (status, sqlstate)
-    assert error["message"].startswith(f"line {len(good) + 2}") and words in error["message"]
-    assert readings.read(node, table) == readings.read(node, other) == []
+    bad = bad.format(table=table, tags="region=r,site=s,model=m,turbine=t,sensor=x", long="x" * 5000)
+    found, error = refusal(node, bad)
+    assert (found, error["sqlstate"], error["saved"]) == (status, sqlstate, 0)
+    assert readings.read(node, table) == []
 
-    write(node, good)
+    found, error = refusal(node, ["# a comment", *good[:-1], bad, good[-1]])
+    assert (found, error["sqlstate"], error["saved"], error["refused"]) == (422, "40003", len(good), 1)
+    assert error["message"].startswith(f"line {len(good) + 1}") and words in error["message"]
+    assert [(it["line"], it["sqlstate"]) for it in error["lines"]] == [(len(good) + 1, sqlstate)]
     assert readings.read(node, table) == readings.read(node, other) == sorted(grid(40))
+
+
+def test_of_many_bad_lines_the_first_are_named_and_none_leaves_a_trace(node):
+    node.sql("CREATE TABLE mixed (time timestamptz, k text, n int, a float8, b text, PRIMARY KEY (time, k, n))")
+    bad = [b'mixed,k=x,n=1 b="bad",a=t 1', b"mixed,k=y,n=z a=1 1", b"mixed,k=\xff,n=1 a=1 1", b"mixed,k=x,n=1 a=1 9000000000"]
+    lines = [line for n in range(300) for line in (b"mixed,k=x,n=%d a=%d 1" % (n, n), bad[n % 4])]
+    lines += [b'mixed,k=x,n=1 a=oops,b="', b"mixed,k=quoted,n=1 a=1 1", b'" 1']
+    status, body = post(node, "/api/v2/write?precision=s", b"\n".join(lines))
+    error = json.loads(body)
+    assert (status, error["saved"], error["refused"]) == (422, 300, 301)
+    assert [it["line"] for it in error["lines"]] == list(range(2, 202, 2))
+    assert node.sql("SELECT k, n, a, b FROM mixed ORDER BY n") == [("x", n, n, None) for n in range(300)]
+
+
+def test_a_point_that_only_rounding_would_merge_with_an_earlier_one_is_refused(node):
+    node.sql("CREATE TABLE fine (time timestamptz, k text, a float8, b float8, PRIMARY KEY (time, k))")
+    lines = ["k=x a=1 1000100", "k=y a=2 1000200", "k=x a=3 1000200", "k=x b=4 1000100", "k=x a=5 999900", "k=x a=6 1000900"]
+    status, error = refusal(node, [f"fine,{line}" for line in lines])
+    assert (status, [it["line"] for it in error["lines"]]) == (422, [3, 5])
+    assert "line 3: it has the tags of line 1" in error["message"]
+    assert node.sql("SELECT k, a, b FROM fine ORDER BY time, k") == [("x", 1, 4), ("y", 2, None), ("x", 6, None)]
 
 
 def test_a_body_that_is_broken_or_inflates_without_end_is_refused(node, table):

@@ -421,7 +421,7 @@ def test_a_delete_removes_the_rows_that_it_names(both, condition, request):
         connection.execute(f"CREATE {kind} TABLE {definition}")
     for way in each_way(both[0]):
         for connection in both:
-            connection.execute(f"INSERT INTO {table} SELECT * FROM power {'ON CONFLICT DO NOTHING' * (connection is both[1])}")
+            connection.execute(f"INSERT INTO {table} SELECT * FROM power ON CONFLICT DO NOTHING")
             connection.execute(f"DELETE FROM {table} WHERE {condition}")
         left = (reply(connection, f"SELECT * FROM {table} ORDER BY 1, 2") for connection in both)
         assert judge(*left).kind == EQUAL, way

@@ -59,11 +59,18 @@ class History:
         random, table = self._random, self._table
         if random.random() < 0.3:
             rows = random.sample(rows, len(rows))
-        target = f"{table.name} ({commas(column.name for column in table.columns)})"
+        width = len(table.key)
+        named = list(range(len(table.columns)))
+        if random.random() < (0.6 if rows[0][:width] in self.live else 0.1):
+            named = [at for at in named if at < width or random.random() < 0.5]
+        columns = [table.columns[at] for at in named]
+        target = f"{table.name} ({commas(column.name for column in columns)})"
         cursor = random.choice(connections).cursor()
         with cursor.copy(f"COPY {target} FROM STDIN (FORMAT binary)") as stream:
-            stream.set_types([_COPY_TYPES.get(c.declared, c.declared) for c in table.columns])
-            for time, *rest in rows:
-                stream.write_row([moment(time), *rest])
+            stream.set_types([_COPY_TYPES.get(c.declared, c.declared) for c in columns])
+            for row in rows:
+                stream.write_row([moment(row[0]), *(row[at] for at in named[1:])])
         self._sent.append(rows)
-        self.live.update((row[: len(table.key)], row) for row in rows)
+        for row in rows:
+            old = self.live.get(row[:width], [None] * len(row))
+            self.live[row[:width]] = tuple(row[at] if at in named else old[at] for at in range(len(row)))

@@ -147,7 +147,8 @@ pub trait Cluster: Send + Sync + 'static {
     /// Sets the cluster's time to what most of the catalog's voters' clocks say, on an operator's word.
     fn accept_clocks(&self) -> BoxFuture<'_, Result<()>>;
 
-    /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one.
+    /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one. Returns their number,
+    /// less those that [`Nothing`](trefoil_model::OnConflict::Nothing) passed over.
     ///
     /// `Ok` means that a majority holds every row durably. `OutcomeUnknown` means that some may be
     /// saved. Any other error means that none is. Dropping the future stops only what has yet to be sent.
@@ -156,7 +157,7 @@ pub trait Cluster: Send + Sync + 'static {
         snapshot: &'a Snapshot,
         table: TableId,
         rows: Gathered,
-    ) -> BoxFuture<'a, Result<()>>;
+    ) -> BoxFuture<'a, Result<usize>>;
 
     /// Counts the rows that a deletion would remove at a fresh snapshot. It changes nothing.
     fn count_to_delete<'a>(

@@ -1,4 +1,5 @@
-//! What the clients of `--changes` do: `DELETE` and `ALTER TABLE`, among inserts, in a table of their own.
+//! What the clients of `--changes` do: `DELETE` and `ALTER TABLE`, among inserts of some columns,
+//! in a table of their own.
 //!
 //! A *script* is a series of steps from one client, on the rows of one turbine that nobody else touches. Each
 //! step does the same at two sites, which lie in different partitions. A client leaves a script for good after a
@@ -8,9 +9,11 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
+use std::rc::Rc;
 
 use chrono::{DateTime, Days, NaiveTime, TimeDelta, Utc};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{Call, Form, Snapshot};
@@ -30,11 +33,25 @@ pub enum Step {
         seconds: Range<u32>,
         value: i64,
         column: Option<u32>,
+        form: Upsert,
     },
     /// `spelling` chooses among conditions that mean the same.
     Delete { script: u32, sensors: Range<u32>, seconds: Range<u32>, spelling: u8 },
     /// Adds the column of this number, from 0, and changes the retention.
     AddColumn(u32),
+}
+
+/// What an insert does to a row that exists. Each leaves the added columns that it does not name as they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Upsert {
+    /// Sets the value and the added column.
+    Plain,
+    /// Sets the value, and sends null for the added column.
+    Clear,
+    /// Sets only the added column, by `DO UPDATE`.
+    DoUpdate,
+    DoNothing,
 }
 
 /// A step that was sent.
@@ -78,8 +95,8 @@ pub struct Totals {
     pub more: u64,
 }
 
-/// A site's rows by sensor and second, each with its value and the added column that has it too.
-pub type Rows = BTreeMap<(u32, u32), (i64, Option<u32>)>;
+/// A site's rows by sensor and second, each with its value and its added columns that are not null, in order.
+pub type Rows = BTreeMap<(u32, u32), (i64, Rc<[(u32, i64)]>)>;
 
 impl Step {
     /// Step `number` of a script, given how many columns are known to have been added.
@@ -96,7 +113,10 @@ impl Step {
             return Self::Delete { script, sensors, seconds, spelling: rng.random_range(0..3) };
         }
         let column = columns.checked_sub(rng.random_range(1..4));
-        Self::Insert { script, sensors, seconds, value: i64::from(number) + 1, column }
+        let forms =
+            [Upsert::Plain, Upsert::Plain, Upsert::Clear, Upsert::DoUpdate, Upsert::DoNothing];
+        let form = *forms.choose(rng).expect("there are some");
+        Self::Insert { script, sensors, seconds, value: i64::from(number) + 1, column, form }
     }
 
     pub fn script(&self) -> Option<u32> {
@@ -109,9 +129,24 @@ impl Step {
     /// Takes the step at one site, and returns how many rows that wrote or deleted.
     pub fn apply(&self, rows: &mut Rows) -> u64 {
         match self {
-            Self::Insert { sensors, seconds, value, column, .. } => {
+            &Self::Insert { ref sensors, ref seconds, value, column, form, .. } => {
                 let keys = sensors.clone().flat_map(|it| seconds.clone().map(move |at| (it, at)));
-                keys.map(|key| rows.insert(key, (*value, *column))).count() as u64
+                let mut written = 0;
+                for key in keys {
+                    let (value_now, added) = match (rows.get(&key), form) {
+                        (Some(_), Upsert::DoNothing) => continue,
+                        (Some((old, added)), Upsert::DoUpdate) => (*old, &added[..]),
+                        (Some((_, added)), _) => (value, &added[..]),
+                        (None, _) => (value, &[][..]),
+                    };
+                    let mut added =
+                        Vec::from_iter(added.iter().copied().filter(|it| Some(it.0) != column));
+                    added.extend(column.filter(|_| form != Upsert::Clear).map(|it| (it, value)));
+                    added.sort_unstable();
+                    rows.insert(key, (value_now, added.into()));
+                    written += 1;
+                }
+                written
             }
             Self::Delete { sensors, seconds, .. } => {
                 let before = rows.len();
@@ -129,20 +164,14 @@ impl Totals {
     /// What a look should say of these rows.
     pub fn of(rows: &Rows, form: Form, column: Option<u32>) -> Self {
         let mut totals = Self::default();
-        for (&key, &(value, own)) in rows {
-            totals.add(
-                value,
-                match form {
-                    Form::Rows => digest(key, value, own.map(|own| (own, value)).as_slice()),
-                    Form::Totals => {
-                        if own.is_some() && own == column {
-                            value as u64
-                        } else {
-                            0
-                        }
-                    }
-                },
-            );
+        for (&key, &(value, ref added)) in rows {
+            let more = match form {
+                Form::Rows => digest(key, value, added),
+                Form::Totals => {
+                    added.iter().find(|it| Some(it.0) == column).map_or(0, |it| it.1 as u64)
+                }
+            };
+            totals.add(value, more);
         }
         totals
     }
@@ -186,9 +215,19 @@ impl Table {
     pub fn statement(&self, step: &Step) -> String {
         let name = &self.name;
         match step {
-            Step::Insert { script, sensors, seconds, value, column } => {
+            Step::Insert { script, sensors, seconds, value, column, form } => {
+                let again =
+                    if *form == Upsert::Clear { ", NULL".into() } else { format!(", {value}") };
                 let (added, again) =
-                    column.map(|it| (format!(", c{it}"), format!(", {value}"))).unwrap_or_default();
+                    column.map(|it| (format!(", c{it}"), again)).unwrap_or_default();
+                let set = column.map_or("site".into(), |it| format!("c{it}"));
+                let clause = match form {
+                    Upsert::Plain | Upsert::Clear => String::new(),
+                    Upsert::DoUpdate => format!(
+                        " ON CONFLICT (time, site, turbine, sensor) DO UPDATE SET {set} = excluded.{set}"
+                    ),
+                    Upsert::DoNothing => " ON CONFLICT DO NOTHING".into(),
+                };
                 let mut rows = Vec::new();
                 for time in seconds.clone().map(|second| self.time(second)) {
                     for (site, sensor) in
@@ -200,7 +239,7 @@ impl Table {
                     }
                 }
                 format!(
-                    "INSERT INTO {name} (time, site, turbine, sensor, value{added}) VALUES {}",
+                    "INSERT INTO {name} (time, site, turbine, sensor, value{added}) VALUES {}{clause}",
                     rows.join(", ")
                 )
             }

@@ -159,6 +159,8 @@ pub enum ErrorKind {
     Io,
     /// A bug.
     Internal,
+    /// An `ON CONFLICT` names other columns than the primary key's.
+    InvalidColumnReference,
 }
 
 impl ErrorKind {
@@ -202,6 +204,7 @@ impl ErrorKind {
             Self::Syntax => "42601",
             Self::InvalidQuery => "42000",
             Self::AmbiguousColumn => "42702",
+            Self::InvalidColumnReference => "42P10",
             Self::Grouping => "42803",
             Self::Windowing => "42P20",
             Self::Cardinality => "21000",

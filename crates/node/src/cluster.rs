@@ -186,12 +186,12 @@ impl Cluster for ClusterHandle {
         snapshot: &'a Snapshot,
         table: TableId,
         rows: Gathered,
-    ) -> BoxFuture<'a, Result<()>> {
+    ) -> BoxFuture<'a, Result<usize>> {
         Box::pin(async move {
-            let (count, abandoned) = (rows.rows(), tokio_util::sync::CancellationToken::new());
+            let abandoned = tokio_util::sync::CancellationToken::new();
             let _waiting = abandoned.clone().drop_guard();
             let write = self.writer.clone().write(snapshot.stamp, table, rows, abandoned);
-            finish(tokio::spawn(counted(count, write))).await
+            finish(tokio::spawn(counted(write))).await
         })
     }
 
@@ -315,11 +315,11 @@ fn as_missing(error: Error) -> Error {
 }
 
 /// A write of so many rows, which adds itself to the metrics when it ends.
-async fn counted(rows: usize, write: impl Future<Output = Result<()>>) -> Result<()> {
+async fn counted(write: impl Future<Output = Result<usize>>) -> Result<usize> {
     let (began, outcome) = (std::time::Instant::now(), write.await);
     let name = match &outcome {
-        Ok(()) => {
-            metrics::ROWS_WRITTEN.inc_by(rows as u64);
+        Ok(rows) => {
+            metrics::ROWS_WRITTEN.inc_by(*rows as u64);
             metrics::WRITE_WAIT.observe(began.elapsed().as_secs_f64());
             "saved"
         }

@@ -15,17 +15,20 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
 use trefoil_model::{
-    Attempt, EncodedRows, Error, ErrorKind, Gathered, MAX_ENCODED_BYTES, PART_BYTES, Parts, Result,
-    Rows, Stamp, TableId, TimeRange, WriteId, too_large_for_the_log,
+    Attempt, EncodedRows, Error, ErrorKind, Gathered, MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES,
+    OnConflict, PART_BYTES, Parts, Result, Rows, Stamp, TableId, TimeRange, WriteId,
+    too_large_for_the_log,
 };
 use trefoil_resources::Share;
+use trefoil_store::Verdict;
 
 use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed, log_is_overloaded};
 use crate::replica::delete::LogDelete;
-use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Save};
+use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save};
 use crate::replica::repeats::may_be_repeats;
 use crate::replica::strain::stores_are_catching_up;
+use crate::replica::verdict::{GetVerdict, attempt_is_stale};
 use crate::threads::blocking;
 
 const WRITES_AT_ONCE: usize = 256;
@@ -37,6 +40,9 @@ const OPEN_AHEAD: Duration = Duration::from_secs(600);
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// The parts of a write that keeps too much text are cut into so many each, until there are too many.
+const CUT_INTO: usize = 8;
+const MOST_CUT_PARTS: usize = 4096;
 
 pub(crate) struct Writer {
     catalog: Arc<CatalogClient>,
@@ -53,14 +59,14 @@ impl Writer {
     }
 
     /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, no write is sent,
-    /// be it again or for the first time.
+    /// be it again or for the first time. Returns their number, less those that [`OnConflict::Nothing`] passed over.
     pub async fn write(
         self: Arc<Self>,
         stamp: Stamp,
         table: TableId,
         mut rows: Gathered,
         abandoned: CancellationToken,
-    ) -> Result<()> {
+    ) -> Result<usize> {
         let _room = rows.room.take();
         let entry = self.table(table)?;
         let windows = rows.windows(&entry.table);
@@ -76,7 +82,9 @@ impl Writer {
         };
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
-        outcome_of_statement(self.save_all(writes, most, attempt, &abandoned).await, total, "saved")
+        let outcomes = self.save_all(writes, most, attempt, &abandoned).await;
+        let count = outcomes.iter().flatten().sum();
+        outcome_of_statement(outcomes, total, "saved").map(|()| count)
     }
 
     /// Has `most` bytes on their way at a time, or one write.
@@ -171,25 +179,65 @@ impl Writer {
     /// Returns the number of rows saved, and the stamp of the last forced recovery before that.
     async fn save(
         self: Arc<Self>,
-        write: Write,
+        mut write: Write,
         attempt: Option<Attempt>,
         abandoned: &CancellationToken,
     ) -> Result<(usize, Stamp), Unconfirmed> {
-        let Write { partition, count, rows, may_be_repeats } = write;
-        let (electorate, is_long) = (Electorate::from(&*partition), is_long(&rows));
-        let own = self.ledger.lock().begin();
+        let (partition, electorate) = (write.partition.id, Electorate::from(&*write.partition));
+        let (added, recovered) = loop {
+            let own = self.ledger.lock().begin();
+            let outcome = self.save_as(own, &write, attempt, &electorate, abandoned).await;
+            self.ledger.lock().settle(own);
+            match outcome? {
+                (Verdict::Applied { added }, recovered) => break (added as usize, recovered),
+                (Verdict::Superseded, _) => {
+                    return Err(Unconfirmed { maybe_done: true, error: attempt_is_stale() });
+                }
+                (Verdict::TooMuchText, _) => {
+                    let smaller = blocking(move || in_smaller_parts(&write.rows)).await;
+                    write.rows =
+                        smaller.map_err(|error| Unconfirmed { maybe_done: false, error })?;
+                }
+            }
+        };
+        if is_long(&std::mem::take(&mut write.rows)) {
+            while let Ok(true) = self.leaders.ask(&electorate, &AwaitApplying(partition)).await {}
+        }
+        Ok((if write.counts_new_rows { added } else { write.count }, recovered))
+    }
+
+    /// Has a write logged under one id, and finds out what came of it, if that can be in doubt.
+    async fn save_as(
+        &self,
+        own: WriteId,
+        write: &Write,
+        attempt: Option<Attempt>,
+        electorate: &Electorate,
+        abandoned: &CancellationToken,
+    ) -> Result<(Verdict, Stamp), Unconfirmed> {
+        let &Write { ref partition, ref rows, may_be_repeats, .. } = write;
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
-        let save = Save { partition: partition.id, id, rows, may_be_repeats };
-        let outcome = self.send(&electorate, &save, abandoned).await;
+        let (is_attempt, rows) = (attempt.is_some(), rows.clone());
+        let save = Save { partition: partition.id, id, rows, may_be_repeats, is_attempt };
+        let logged = self.send(electorate, &save, abandoned).await?;
         let recovered = self.last_recovery();
-        self.ledger.lock().settle(own);
-        drop(save);
-        if outcome.is_ok() && is_long {
-            while let Ok(true) = self.leaders.ask(&electorate, &AwaitApplying(partition.id)).await {
-            }
+        let may_keep_text = write.may_keep_text || logged.values > write.values;
+        if !(is_attempt || write.counts_new_rows || may_keep_text) {
+            return Ok((Verdict::Applied { added: 0 }, recovered));
         }
-        outcome.map(|()| (count, recovered))
+
+        let catalog = self.catalog.copy.get();
+        let nodes = Vec::from_iter(catalog.partition(partition.key()).unwrap_or(partition).nodes());
+        let (call, leader) =
+            (GetVerdict(partition.id, id, logged.index), self.leaders.guess(electorate));
+        let asking = Box::pin(call.ask(&self.leaders.peers, leader, &nodes));
+        let verdict = abandoned.run_until_cancelled(asking).await;
+        match verdict.unwrap_or_else(|| Err(ErrorKind::Cancelled.error("the statement has ended")))
+        {
+            Ok(verdict) => Ok((verdict, recovered)),
+            Err(error) => Err(Unconfirmed { maybe_done: true, error }),
+        }
     }
 
     /// The writes of one large statement can fill a small node's log for a moment, and must not refuse one another.
@@ -199,11 +247,11 @@ impl Writer {
         electorate: &Electorate,
         save: &Save,
         abandoned: &CancellationToken,
-    ) -> Result<(), Unconfirmed> {
+    ) -> Result<Logged, Unconfirmed> {
         let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
         loop {
             let outcome = self.leaders.ask_unless(Some(abandoned), electorate, save).await;
-            let Err(failure) = outcome else { return Ok(()) };
+            let Err(failure) = outcome else { return outcome };
             maybe_done |= failure.maybe_done;
             if failure.error == stores_are_catching_up() {
                 continue;
@@ -235,6 +283,19 @@ impl Writer {
     }
 }
 
+/// Fails if they cannot be cut any further.
+fn in_smaller_parts(rows: &Parts) -> Result<Parts> {
+    let smaller = rows.cut((MOST_CUT_PARTS / rows.len()).clamp(1, CUT_INTO))?;
+    if smaller.len() > rows.len() { Ok(smaller) } else { Err(keeps_too_much_text()) }
+}
+
+fn keeps_too_much_text() -> Error {
+    let most = MAX_KEPT_TEXT_BYTES >> 20;
+    ErrorKind::TooLarge
+        .error("the rows that exist have too much text in the columns that the statement leaves as they are")
+        .with_hint(format!("Send fewer rows at a time. Write a row whole if it has over {most} MiB of such text."))
+}
+
 fn saved_before_a_recovery() -> Error {
     ErrorKind::Unavailable.error("a forced recovery may have undone what was confirmed before it")
 }
@@ -251,6 +312,19 @@ struct Write {
     count: usize,
     rows: Parts,
     may_be_repeats: bool,
+    /// How many of the table's values the statement knew of.
+    values: usize,
+    /// Whether only the rows that are new count.
+    counts_new_rows: bool,
+    may_keep_text: bool,
+}
+
+impl Write {
+    fn empty(partition: Arc<Partition>) -> Self {
+        let (count, rows, may_be_repeats, values, counts_new_rows, may_keep_text) =
+            Default::default();
+        Self { partition, count, rows, may_be_repeats, values, counts_new_rows, may_keep_text }
+    }
 }
 
 fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
@@ -261,10 +335,9 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
         let split = rows.split(&entry.table, shards);
         let whole = encoded.filter(|_| split.len() == 1);
         for ((window, shard), rows) in split {
-            let write = writes.entry((window, shard)).or_insert_with(|| {
-                let partition = partitions(window)[shard as usize].clone();
-                Write { partition, count: 0, rows: Parts::default(), may_be_repeats: false }
-            });
+            let write = writes
+                .entry((window, shard))
+                .or_insert_with(|| Write::empty(partitions(window)[shard as usize].clone()));
             let part = whole.map_or_else(|| rows.encode(), |whole| Ok(whole.clone()))?;
             // A tag or a text that many rows share is now in each of their partitions.
             bytes += part.size();
@@ -274,6 +347,9 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.rows.push(part)?;
             write.count += rows.len();
             write.may_be_repeats |= may_be_repeats(&rows, now);
+            write.may_keep_text |= rows.may_keep_text();
+            write.values = rows.values.len();
+            write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
         }
         Ok(())
     };
@@ -352,7 +428,9 @@ mod tests {
         fn with_writer(reply: Result<(), Rebuff>) -> (Arc<Self>, Arc<Writer>) {
             let leader = Self { reply, calls: Default::default(), replies: Semaphore::new(0) };
             let (leader, mut handlers) = (Arc::new(leader), Handlers::default());
-            handlers.serve(&leader, |leader, _: Save| leader.answer());
+            handlers.serve(&leader, |leader, _: Save| async {
+                leader.answer().await.map(|()| Logged::default())
+            });
             handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
             let copy = CatalogCopy::new(Catalog::default());
             let peers = Peers::new(ME, ClusterId(0), None, copy.watch(), Handle::current());
@@ -419,12 +497,8 @@ mod tests {
         // A part is its hash, its decoded size and its bytes.
         let parts = postcard::to_stdvec(&vec![(0_u64, 1_usize, vec![0_u8])]).unwrap();
         let rows: Parts = postcard::from_bytes(&parts).unwrap();
-        let write = |shard| Write {
-            partition: partition(shard),
-            count: 1,
-            rows: rows.clone(),
-            may_be_repeats: false,
-        };
+        let write =
+            |shard| Write { count: 1, rows: rows.clone(), ..Write::empty(partition(shard)) };
         (0..count).map(write).collect()
     }
 

@@ -36,7 +36,7 @@ use trefoil_sql::statement::{
     Command, CopyFormat, Declaration, Named, Statement, TableName, Target, Values,
 };
 use trefoil_sql::variables::{self, Variables};
-pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Reservation, convert};
+pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Reservation, convert};
 use write::{Batch, Load, Progress, insert};
 
 /// One client's connection.
@@ -442,12 +442,12 @@ impl Session {
                 Outcome::Declared(declaration.clone(), answer)
             }
             Command::InsertQuery(target, query) => {
-                let (load, names) = (self.load(&target.table).await?, &target.columns);
+                let load = self.load(&target.table).await?;
                 let rows = insert::query(
                     load,
                     engine,
                     settings,
-                    names,
+                    target,
                     query,
                     coerce(parameters, types, &self.variables.settings)?,
                 );
@@ -581,15 +581,11 @@ impl Session {
     }
 
     async fn load(&self, table: &str) -> Result<Load> {
-        self.load_at(None, table).await
+        self.check_writable()?;
+        self.load_at(self.engine.cluster().snapshot_to_write().await?, table)
     }
 
-    async fn load_at(&self, snapshot: Option<Snapshot>, table: &str) -> Result<Load> {
-        self.check_writable()?;
-        let snapshot = match snapshot {
-            Some(snapshot) => snapshot,
-            None => self.engine.cluster().snapshot_to_write().await?,
-        };
+    fn load_at(&self, snapshot: Snapshot, table: &str) -> Result<Load> {
         // Every write begins here, with or without a statement, and the catalog is now up to date.
         self.require(Access::Write, || trefoil_sql::statement::writing_to(table))?;
         Load::begin(self, snapshot, table)

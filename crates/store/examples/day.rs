@@ -106,6 +106,11 @@ fn write(report: i64, turbines: u32) -> Write {
     let value = |id: u32| (i64::from(id) + report * report % 31) as f64 / 10.0;
     let values = Arc::new(Float64Array::from_iter_values(all.clone().map(value)));
     let id = WriteId { writer: 1, sequence: report as u64, settled_below: report as u64 };
-    let rows = Rows { times: vec![time; all.len()], tags, values: vec![values] };
+    let rows = Rows {
+        times: vec![time; all.len()],
+        tags,
+        values: vec![values],
+        on_conflict: Default::default(),
+    };
     Write { id, stamp: Stamp(time + 1), rows }
 }

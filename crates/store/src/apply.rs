@@ -2,11 +2,17 @@
 //!
 //! A row that is later than all others of its series is new, and that settles nearly every row. The
 //! rest are *suspects*, and are [looked up](crate::lookup).
+//!
+//! A short row may change one that has any amount of text, all of which is then copied. So a write is refused
+//! if one of its parts would keep over [`MAX_KEPT_TEXT_BYTES`]. That depends on the log alone.
 
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
-use trefoil_model::{EncodedRows, ErrorKind, Result, Rows, Stamp, Table, WriteId, is_all_null};
+use trefoil_model::{
+    ColumnType, EncodedRows, ErrorKind, MAX_KEPT_TEXT_BYTES, OnConflict, Result, Rows, Stamp,
+    Table, WriteId, is_all_null,
+};
 
 use crate::View;
 use crate::buffer::Chunk;
@@ -16,7 +22,7 @@ use crate::lookup::{Findings, look_up};
 use crate::marks::{Mark, Marked};
 use crate::rowset::{Life, RowSet};
 use crate::version::Version;
-use crate::writers::Writers;
+use crate::writers::{Verdict, Writers};
 
 /// Joining copies both chunks, so those with more text than this are not small.
 const MAX_JOINED_TEXT: usize = 1 << 20;
@@ -50,6 +56,8 @@ pub struct Change {
     joined: bool,
     added: (u64, Digest),
     touches: Touches,
+    /// What its gateway may ask about.
+    pub verdict: Option<Verdict>,
 }
 
 impl Applier {
@@ -82,11 +90,13 @@ impl Applier {
         self.last_times = last_times;
     }
 
-    /// Works out what `write` changes. A failure leaves nothing to undo.
+    /// Works out what `write` changes. A failure leaves nothing to undo. Unless it `is_whole`, it is a part,
+    /// and [`Self::keeps_too_much_text`] has passed it.
     pub fn resolve(
         &mut self,
         version: &Version,
         write: &Write,
+        is_whole: bool,
         block_rows: usize,
     ) -> Result<Change> {
         check_order(version.applied.stamp, write.stamp)?;
@@ -96,10 +106,23 @@ impl Applier {
             return Ok(change);
         }
 
-        let rows = row_set(&version.table, &write.rows, version.dictionary.intern(&write.rows));
+        let refused = || Change { verdict: Some(Verdict::TooMuchText), ..Change::default() };
+        let is_limited = is_whole && may_keep_text(&version.table, &write.rows);
+        let series = match is_limited.then(|| version.dictionary.find(&write.rows)) {
+            Some(Some(known)) => known,
+            // A write that is refused must add no series.
+            Some(None) if self.keeps_too_much_text(version, &write.rows)? => return Ok(refused()),
+            _ => version.dictionary.intern(&write.rows),
+        };
+        let (mut rows, rule) =
+            (row_set(&version.table, &write.rows, series), &write.rows.on_conflict);
 
         let suspects = self.suspects(&rows, version.dictionary.len());
-        change.found = look_up(version, &rows, &suspects, write.stamp)?;
+        let most_text = if is_limited { MAX_KEPT_TEXT_BYTES } else { usize::MAX };
+        change.found = look_up(version, (&mut rows, rule), &suspects, write.stamp, most_text)?;
+        if change.found.kept_text > most_text {
+            return Ok(refused());
+        }
         for rows in into_blocks(rows, &change.found.dropped, block_rows) {
             change.touches.add(&rows);
             let chunk = Chunk::new(rows, write.stamp, &version.dictionary);
@@ -107,8 +130,25 @@ impl Applier {
             change.added.1 += chunk.digest;
             change.chunks.push(chunk);
         }
+        if *rule == OnConflict::Nothing {
+            change.verdict = Some(Verdict::Applied { added: change.added.0 });
+        }
         self.join_small(version, &mut change, block_rows)?;
         Ok(change)
+    }
+
+    /// Whether these rows would keep more text than one part may. Changes nothing.
+    pub fn keeps_too_much_text(&self, version: &Version, rows: &Rows) -> Result<bool> {
+        check_shape(&version.table, rows)?;
+        let may_exist = |row: u32, id: &u32| {
+            self.last_times.get(*id as usize).is_some_and(|&last| rows.times[row as usize] <= last)
+        };
+        let (picked, series): (Vec<u32>, Vec<u32>) = (0..)
+            .zip(version.dictionary.find_each(rows))
+            .filter_map(|(row, id)| Some((row, id.filter(|id| may_exist(row, id))?)))
+            .unzip();
+        let found = look_up_all(version, &rows.select(picked), series, MAX_KEPT_TEXT_BYTES)?;
+        Ok(found.kept_text > MAX_KEPT_TEXT_BYTES)
     }
 
     /// The rows that are not the latest of their series so far.
@@ -198,14 +238,32 @@ impl View {
         check_shape(&version.table, rows)?;
         let holds = |rows: &Rows| {
             let Some(series) = version.dictionary.find(rows) else { return Ok(false) };
-            let all: Vec<u32> = (0..rows.len() as u32).collect();
-            let found = look_up(version, &row_set(&version.table, rows, series), &all, Life::NEVER);
-            found.map(|found| !found.dropped.contains(&false))
+            look_up_all(version, rows, series, usize::MAX)
+                .map(|found| !found.dropped.contains(&false))
         };
         let last = rows.slice(rows.len().saturating_sub(1)..rows.len());
         let outcome = holds(&last).and_then(|has_last| Ok(has_last && holds(rows)?));
         outcome.inspect_err(|error| version.alarm.note(error))
     }
+}
+
+/// Looks up rows that are not going to be applied.
+fn look_up_all(
+    version: &Version,
+    rows: &Rows,
+    series: Vec<u32>,
+    most_text: usize,
+) -> Result<Findings> {
+    let (all, mut set) =
+        (Vec::from_iter(0..rows.len() as u32), row_set(&version.table, rows, series));
+    look_up(version, (&mut set, &rows.on_conflict), &all, Life::NEVER, most_text)
+}
+
+/// Whether a row that these change may keep a text, also in a column that was added after they were made.
+fn may_keep_text(table: &Table, rows: &Rows) -> bool {
+    let mut added = table.values[rows.values.len()..].iter();
+    let has_added_text = added.any(|&column| table.columns[column].ty == ColumnType::Text);
+    rows.may_keep_text() || (has_added_text && matches!(rows.on_conflict, OnConflict::Update(_)))
 }
 
 fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {

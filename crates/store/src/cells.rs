@@ -109,10 +109,17 @@ impl Cells {
     }
 
     pub fn push_text(&mut self, text: &[u8]) {
+        let cell = self.add_text(text);
+        self.bits.push(cell);
+    }
+
+    /// Returns the cell that stands for it.
+    fn add_text(&mut self, text: &[u8]) -> u64 {
         let end = u32::try_from(self.text.len() + text.len());
         assert!(end.is_ok(), "buffers, segments and writes are all far below 4 GiB");
-        self.bits.push((self.text.len() as u64) << 32 | text.len() as u64);
+        let cell = (self.text.len() as u64) << 32 | text.len() as u64;
         self.text.extend_from_slice(text);
+        cell
     }
 
     /// Whether a cell is bit for bit the same as one of `other`.
@@ -123,6 +130,33 @@ impl Cells {
                 ColumnType::Text => self.text(row) == other.text(other_row),
                 _ => self.bits[row] == other.bits[other_row],
             }
+    }
+
+    /// Gives a row the cell of another. Call [`Self::trim_nulls`] after the last such change.
+    pub fn copy_within(&mut self, from: usize, row: usize) {
+        self.set(row, (!self.is_null(from)).then(|| self.bits[from]));
+    }
+
+    /// The same for a cell of `other`.
+    pub fn copy_from(&mut self, row: usize, other: &Self, other_row: usize) {
+        let cell = (!other.is_null(other_row)).then(|| match self.ty {
+            ColumnType::Text => self.add_text(other.text(other_row)),
+            _ => other.bits[other_row],
+        });
+        self.set(row, cell);
+    }
+
+    fn set(&mut self, row: usize, cell: Option<u64>) {
+        let Some(bits) = cell else { return self.set_null(row) };
+        self.bits[row] = bits;
+        if let Some(is_null) = self.nulls.get_mut(row) {
+            *is_null = false;
+        }
+    }
+
+    /// Has the list of nulls end at the last one again.
+    pub fn trim_nulls(&mut self) {
+        self.nulls.truncate(self.nulls.iter().rposition(|&null| null).map_or(0, |last| last + 1));
     }
 
     /// Appends these rows of `other`.
@@ -151,7 +185,7 @@ impl Cells {
         remove_at(&mut self.bits, rows);
         let listed = rows.partition_point(|&row| row < self.nulls.len());
         remove_at(&mut self.nulls, &rows[..listed]);
-        self.nulls.truncate(self.nulls.iter().rposition(|&null| null).map_or(0, |last| last + 1));
+        self.trim_nulls();
     }
 
     /// Appends an array of the column's Arrow type.

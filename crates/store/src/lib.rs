@@ -11,7 +11,7 @@
 //!                              `--aggregate--> Totals
 //! ```
 //!
-//! Replacements are resolved on applying, so a scan never compares rows: it reads the blocks that
+//! A write of a key that exists is resolved into a whole row on applying, so a scan never compares rows: it reads the blocks that
 //! the index cannot rule out, and skips the rows that were not live at its stamp.
 //!
 //! Merging also makes *rollups*, which summarise hours and days.
@@ -28,6 +28,7 @@ mod buffer;
 mod cells;
 mod changes;
 mod checkpoint;
+mod conflict;
 mod content;
 mod cuts;
 mod delete;
@@ -73,3 +74,4 @@ pub use salvage::Damage;
 pub use scan::{Morsel, View};
 pub use segment::{Price, Reads};
 pub use series::written_series_bytes;
+pub use writers::Verdict;

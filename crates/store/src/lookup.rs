@@ -1,15 +1,17 @@
 //! Finding the stored rows that have the keys of a write's suspects.
 //!
 //! They are looked up together, by an ordinary scan of the chunks and blocks that could hold one. A
-//! suspect that is found bit for bit is dropped; one that is found with other values leaves a mark
-//! on the old row. A source that sends hours again makes every row a suspect, so they are indexed
+//! suspect that would change nothing is dropped. Any other that is found takes the values that it
+//! [keeps](crate::conflict), and leaves a mark on the old row.
+//! A source that sends hours again makes every row a suspect, so they are indexed
 //! by counting and not by hashing.
 
 use std::ops::Range;
 
 use trefoil_exact::Digest;
-use trefoil_model::{Result, Stamp, TimeRange};
+use trefoil_model::{OnConflict, Result, Stamp, TimeRange};
 
+use crate::cells::Cells;
 use crate::marks::Mark;
 use crate::rowset::{Life, RowSet, runs};
 use crate::scan::Sieve;
@@ -28,6 +30,8 @@ pub struct Findings {
     /// For each row of the write, whether it is there already or a later row has its key. Empty if
     /// there was no suspect.
     pub dropped: Vec<bool>,
+    /// The bytes of text that the rows which were found keep. Counted only if there is a limit.
+    pub kept_text: usize,
 }
 
 /// The suspects by key.
@@ -131,28 +135,38 @@ impl Index {
 
 struct Lookup<'a> {
     version: &'a Version,
-    rows: &'a RowSet,
+    rows: &'a mut RowSet,
+    rule: &'a OnConflict,
+    most_text: usize,
     stamp: Stamp,
     index: Index,
     findings: Findings,
 }
 
-/// Looks up the rows at the ascending positions `suspects`, of a write at `stamp`.
+/// Looks up the rows at the ascending positions `suspects`, of a write at `stamp`, and completes them by its
+/// `rule`. It gives up once they keep over `most_text` bytes of text. At [`Life::NEVER`] they are only compared.
 pub fn look_up(
     version: &Version,
-    rows: &RowSet,
+    (rows, rule): (&mut RowSet, &OnConflict),
     suspects: &[u32],
     stamp: Stamp,
+    most_text: usize,
 ) -> Result<Findings> {
     if suspects.is_empty() {
         return Ok(Findings::default());
     }
     let index = Index::new(rows, suspects);
     let dropped = index.losers(rows, suspects);
+    // From the last to the first, so that a key's last row always stands for all after the next loser.
+    for loser in (0..rows.len()).rev().filter(|&row| dropped[row]) {
+        let winner = index.winner(rows.times[loser], rows.series[loser]);
+        rows.keep_of_own(winner.expect("a later row has its key"), loser, rule);
+    }
     let findings = Findings { dropped, ..Findings::default() };
-    let mut lookup = Lookup { version, rows, stamp, index, findings };
+    let mut lookup = Lookup { version, rows, rule, most_text, stamp, index, findings };
     lookup.search_buffer();
     lookup.search_segments()?;
+    lookup.rows.values.iter_mut().for_each(Cells::trim_nulls);
     Ok(lookup.findings)
 }
 
@@ -183,7 +197,9 @@ impl Lookup<'_> {
             blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time).is_some());
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
             let mut marks = Vec::new();
-            while reader.read(segment, &sieve, &mut found)? {
+            while self.findings.kept_text <= self.most_text
+                && reader.read(segment, &sieve, &mut found)?
+            {
                 marks.extend(self.compare(&mut found));
             }
             self.findings.segment_marks.extend((!marks.is_empty()).then_some((at, marks)));
@@ -203,9 +219,16 @@ impl Lookup<'_> {
                 let Some(&(_, new)) = suspects[..at].last().filter(|last| last.0 == time) else {
                     continue;
                 };
-                match self.rows.same_values(new as usize, found, old) {
-                    true => findings.dropped[new as usize] = true,
-                    false => replaced.push(old),
+                let (new, stored) = (new as usize, (&*found, old));
+                // Even if the row does not change, since an earlier part of the write may change it first.
+                if self.most_text < usize::MAX {
+                    findings.kept_text += self.rows.kept_text(new, stored, self.rule);
+                }
+                if !self.rows.changes(new, stored, self.rule) {
+                    findings.dropped[new] = true;
+                } else if self.stamp != Life::NEVER && findings.kept_text <= self.most_text {
+                    self.rows.keep_of_stored(new, stored, self.rule);
+                    replaced.push(old);
                 }
             }
         }

@@ -16,9 +16,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
-use trefoil_model::{Content, Error, Layout, LogPosition, ReplicaStats, Result, Stamp, Table};
+use trefoil_model::{
+    Assignment, ColumnType, Content, EncodedRows, Error, Layout, LogPosition, OnConflict,
+    ReplicaStats, Result, Rows, Stamp, Table, WriteId,
+};
 
-use crate::apply::{Applier, check_order};
+use crate::apply::{Applier, Change, check_order};
 use crate::audit::audit;
 use crate::checkpoint::{self, Checkpoint};
 use crate::delete::{Delete, Removal};
@@ -32,7 +35,7 @@ use crate::rollup::{self, Plan, Rollup};
 use crate::salvage::{Damage, Sources};
 use crate::segment::{Segment, roll_up};
 use crate::version::{SeriesFile, Version};
-use crate::writers::Writers;
+use crate::writers::{Verdict, Writers};
 use crate::{Options, View, Write};
 
 /// The folder in which a replica is put together without an unfinished write.
@@ -269,6 +272,47 @@ impl Replica {
         self.apply_rows(position, write, None)
     }
 
+    /// Must come before the first part of a write that has several. Says whether they are to be applied. If one would
+    /// keep [too much text](Verdict::TooMuchText), the entry has been applied instead, as one that changes nothing.
+    pub fn admit_parts(
+        &self,
+        position: LogPosition,
+        (id, last): (WriteId, Stamp),
+        parts: &[EncodedRows],
+    ) -> Result<bool> {
+        self.directory.check_healthy()?;
+        let mut applier = self.applier.lock();
+        let mut version = self.version();
+        let table = Arc::clone(&version.table);
+        let is_text = |value: &usize| table.columns[table.values[*value]].ty == ColumnType::Text;
+        let texts = Vec::from_iter((0..table.values.len()).filter(is_text));
+        if texts.is_empty() || !applier.writers.admit(id) {
+            return Ok(true);
+        }
+        for part in parts {
+            // Applying it will tell what is wrong.
+            let Ok(rows) = part.decode() else { break };
+            // All parts have the same rule.
+            if rows.on_conflict == OnConflict::Nothing
+                || texts.iter().all(|&value| rows.on_conflict.of(value) == Assignment::New)
+            {
+                break;
+            }
+            self.prepare_for(&rows, &mut version, &mut applier)?;
+            if applier.keeps_too_much_text(&version, &rows)? {
+                check_order(version.applied.stamp, last)?;
+                let mut current = self.current.write();
+                let version = Arc::make_mut(&mut current);
+                Change::default().commit(version, last);
+                version.applied.position = position;
+                applier.writers.note(id, Verdict::TooMuchText);
+                applier.writers.record(id);
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Applies a part of the next entry's write. Its last part, whose stamp is `last`, is left to
     /// [`apply`](Self::apply).
     ///
@@ -287,7 +331,7 @@ impl Replica {
         let Some(stamps) = view.0.unfinished() else { return Ok(()) };
         let before = Stamp(stamps.start.0 - 1);
         let _ = fs::remove_dir_all(&dir);
-        let (content, writers) = (view.content_at(before)?, self.applier.lock().writers.clone());
+        let (content, writers) = (view.content_at(before)?, self.applier.lock().writers.finished());
         let take_back = || {
             self.export(&view, (before, Arc::clone(&view.0.table)), content, &dir)?;
             export::claim(&dir, self.options.owner, (view.position(), before), &writers)?;
@@ -311,17 +355,11 @@ impl Replica {
             return Ok(());
         }
         if let Some(write) = write {
-            self.wake(&mut version, &mut applier)?;
-            // The log does not wait for the catalog, which will bring the names of added columns.
-            if let Some(added @ [_, ..]) = write.rows.values.get(version.table.values.len()..)
-                && let Some(wider) =
-                    version.table.with_unnamed_values(added.iter().map(|it| it.data_type()))
-            {
-                Arc::make_mut(&mut version).widen(wider);
-                *self.current.write() = Arc::clone(&version);
-            }
+            self.prepare_for(&write.rows, &mut version, &mut applier)?;
         }
-        let change = write.map(|write| applier.resolve(&version, write, self.options.block_rows));
+        let (is_whole, block_rows) =
+            (ends_at.is_none() && version.unfinished().is_none(), self.options.block_rows);
+        let change = write.map(|write| applier.resolve(&version, write, is_whole, block_rows));
         let change = change.transpose()?;
         drop(version);
 
@@ -332,6 +370,7 @@ impl Replica {
                 self.mark_bytes.set(self.mark_bytes() + bytes);
                 self.marks_made.fetch_add(bytes, Ordering::Relaxed);
             }
+            change.verdict.inspect(|&verdict| applier.writers.note(write.id, verdict));
             change.commit(version, write.stamp);
         }
         if let Some(last) = ends_at {
@@ -343,7 +382,31 @@ impl Replica {
         Ok(())
     }
 
-    /// The same for an entry that deletes rows, at `stamp`.
+    /// Has the current `version` ready to look up these rows.
+    fn prepare_for(
+        &self,
+        rows: &Rows,
+        version: &mut Arc<Version>,
+        applier: &mut Applier,
+    ) -> Result<()> {
+        self.wake(version, applier)?;
+        // The log does not wait for the catalog, which will bring the names of added columns.
+        if let Some(added @ [_, ..]) = rows.values.get(version.table.values.len()..)
+            && let Some(wider) =
+                version.table.with_unnamed_values(added.iter().map(|it| it.data_type()))
+        {
+            Arc::make_mut(version).widen(wider);
+            *self.current.write() = Arc::clone(version);
+        }
+        Ok(())
+    }
+
+    /// What came of a write, if its entry has been applied. Waits for an entry that is being applied.
+    pub fn verdict(&self, id: WriteId) -> Option<Verdict> {
+        self.applier.lock().writers.verdict(id)
+    }
+
+    /// Applies an entry that deletes rows, at `stamp`.
     pub fn apply_delete(&self, position: LogPosition, stamp: Stamp, delete: &Delete) -> Result<()> {
         self.directory.check_healthy()?;
         let mut applier = self.applier.lock();

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trefoil_model::{Band, ColumnType, Stamp, Table, TimeRange};
 
-use crate::cells::{Cells, find, key, remove_at};
+use crate::cells::{Cells, key, remove_at};
 
 /// When a row was written, and when it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -197,16 +197,6 @@ impl RowSet {
         runs(&self.times).flat_map(|time| {
             runs(&self.life[time.clone()])
                 .map(move |run| time.start + run.start..time.start + run.end)
-        })
-    }
-
-    /// Whether a row's values are bit for bit those of a row of `other`.
-    #[inline]
-    pub fn same_values(&self, row: usize, other: &Self, other_row: usize) -> bool {
-        // These rows may lack some of the other's values, and are then null in them.
-        other.values.iter().all(|theirs| match find(&self.values, theirs.value) {
-            Some(own) => own.same(row, theirs, other_row),
-            None => theirs.is_null(other_row),
         })
     }
 }

@@ -1,9 +1,24 @@
-//! Which writes have been applied, so that a retry is applied at most once.
+//! Which writes have been applied, so that a retry is applied at most once, and what came of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::WriteId;
+use trefoil_model::format::since_15;
+
+/// What came of a write. Every replica gives the same, however often the write was logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It took effect.
+    Applied {
+        /// How many keys were new. They are counted only for [`Nothing`](trefoil_model::OnConflict::Nothing).
+        added: u64,
+    },
+    /// It changed nothing, since a part would have kept [too much](trefoil_model::MAX_KEPT_TEXT_BYTES).
+    TooMuchText,
+    /// Its writer has moved on. Whether it took effect before that is forgotten, and it takes none after.
+    Superseded,
+}
 
 /// What is remembered of every gateway that ever wrote to the partition. It is a function of the
 /// log alone, so all replicas ignore the same writes.
@@ -16,6 +31,9 @@ struct Writer {
     floor: u64,
     /// The sequences at or above the floor that were applied.
     applied: BTreeSet<u64>,
+    /// For those of them that were counted or refused, and for one that has parts left to apply.
+    #[serde(deserialize_with = "since_15")]
+    verdicts: BTreeMap<u64, Verdict>,
 }
 
 impl Writers {
@@ -31,6 +49,38 @@ impl Writers {
         writer.applied.insert(id.sequence);
         writer.floor = writer.floor.max(id.settled_below);
         writer.applied = writer.applied.split_off(&writer.floor);
+        writer.verdicts = writer.verdicts.split_off(&writer.floor);
+    }
+
+    /// Notes what came of a write, or of one more of its parts.
+    pub fn note(&mut self, id: WriteId, verdict: Verdict) {
+        let verdicts = &mut self.0.entry(id.writer).or_default().verdicts;
+        match (verdicts.get_mut(&id.sequence), verdict) {
+            (Some(Verdict::Applied { added }), Verdict::Applied { added: more }) => *added += more,
+            _ => _ = verdicts.insert(id.sequence, verdict),
+        }
+    }
+
+    /// `None` if a write with this id has yet to be applied.
+    pub fn verdict(&self, id: WriteId) -> Option<Verdict> {
+        let writer = self.0.get(&id.writer)?;
+        if id.sequence < writer.floor {
+            return Some(Verdict::Superseded);
+        }
+        let noted = writer.verdicts.get(&id.sequence).copied();
+        writer
+            .applied
+            .contains(&id.sequence)
+            .then(|| noted.unwrap_or(Verdict::Applied { added: 0 }))
+    }
+
+    /// The same, without what is noted of a write that has parts left.
+    pub fn finished(&self) -> Self {
+        let mut writers = self.clone();
+        for Writer { applied, verdicts, .. } in writers.0.values_mut() {
+            verdicts.retain(|sequence, _| applied.contains(sequence));
+        }
+        writers
     }
 }
 
@@ -57,5 +107,22 @@ mod tests {
             writers.record(id);
         }
         assert_eq!(writers.0[&1].applied, BTreeSet::from([6, 9]));
+    }
+
+    #[test]
+    fn a_count_is_of_all_the_parts_that_stay_and_is_kept_until_the_write_is_settled() {
+        let id = WriteId { writer: 1, sequence: 5, settled_below: 5 };
+        let mut writers = Writers::default();
+        writers.note(id, Verdict::Applied { added: 100 });
+        assert_eq!(writers.verdict(id), None);
+
+        let mut writers = writers.finished();
+        [2, 3].into_iter().for_each(|added| writers.note(id, Verdict::Applied { added }));
+        writers.record(id);
+        assert_eq!(writers.verdict(id), Some(Verdict::Applied { added: 5 }));
+
+        writers.record(WriteId { sequence: 6, settled_below: 6, ..id });
+        assert_eq!(writers.verdict(id), Some(Verdict::Superseded));
+        assert!(writers.0[&1].verdicts.is_empty());
     }
 }

@@ -6,18 +6,20 @@
 use std::collections::BTreeMap;
 
 use super::{Report, Violation};
-use crate::changes::{Looked, Rows, Sent, Step, Totals};
+use crate::changes::{Looked, Rows, Sent, Step, Totals, Upsert};
 use crate::history::{Call, Event, Form, Micros, Outcome, Recovery, Snapshot};
 
 const STEP_ERRORS: [&str; 4] = ["57P03", "53000", "53100", "40003"];
 const LOOK_ERRORS: [&str; 2] = ["57P03", "53000"];
 const UNDEFINED_COLUMN: &str = "42703";
 const SNAPSHOT_TOO_OLD: &str = "72000";
-const NEEDED: [(&str, usize); 4] = [
+const NEEDED: [(&str, usize); 6] = [
     ("changes: deletions that removed rows", 20),
     ("changes: columns added", 2),
     ("changes: fresh looks", 100),
     ("changes: pinned looks", 20),
+    ("changes: inserts after which a row has values of several", 2),
+    ("changes: inserts with DO NOTHING", 2),
 ];
 
 /// The steps of one script that were not refused, and a site's rows before the first and after each.
@@ -135,6 +137,14 @@ fn replay<'a>(steps: &[(usize, &'a Sent)], report: &mut Report) -> BTreeMap<u32,
             .or_insert(Script { steps: Vec::new(), states: vec![Rows::new()] });
         let mut state = script.states[script.steps.len()].clone();
         let expected = 2 * step.apply(&mut state);
+        if let (Step::Insert { form, .. }, None) = (step, &call.failure) {
+            if state.values().any(|(value, added)| added.iter().any(|it| it.1 != *value)) {
+                count(NEEDED[4].0, report);
+            }
+            if *form == Upsert::DoNothing {
+                count(NEEDED[5].0, report);
+            }
+        }
         script.steps.push(call);
         script.states.push(state);
         if call.failure.is_none() && *rows != expected {
@@ -223,6 +233,7 @@ mod tests {
             seconds: 0..end,
             value: 1,
             column: None,
+            form: Upsert::Plain,
         };
         let delete = Step::Delete { script: 0, sensors: 0..1, seconds: 6..10, spelling: 0 };
         let mut rows = Rows::new();
@@ -247,6 +258,39 @@ mod tests {
             &mut report,
         );
         report.violations.into_keys().filter(|it| *it != Violation::Vacuous).collect()
+    }
+
+    #[test]
+    fn a_value_that_an_insert_should_have_kept_or_changed_is_missed() {
+        use Violation::{MissedWrite, WrongCount, WrongRows};
+        let call = |start| Call { start, end: start + 1, ..Call::default() };
+        let insert = |value, column, form, rows| {
+            let (sensors, seconds, column) = (0..1, 0..1, Some(column));
+            let step = Step::Insert { script: 0, sensors, seconds, value, column, form };
+            Event::Changed(Sent { step, rows, call: call(2 * value as u64) })
+        };
+        for (column, form, said, value, added, expected) in [
+            (1, Upsert::Plain, 2, 2, &[(0, 1), (1, 2)][..], None),
+            (1, Upsert::Plain, 2, 2, &[(1, 2)], Some(WrongRows)),
+            (0, Upsert::Clear, 2, 2, &[], None),
+            (0, Upsert::Clear, 2, 2, &[(0, 1)], Some(WrongRows)),
+            (0, Upsert::DoUpdate, 2, 1, &[(0, 2)], None),
+            (0, Upsert::DoUpdate, 2, 2, &[(0, 2)], Some(WrongRows)),
+            (0, Upsert::DoUpdate, 2, 1, &[(0, 1)], Some(MissedWrite)),
+            (0, Upsert::DoNothing, 0, 1, &[(0, 1)], None),
+            (0, Upsert::DoNothing, 2, 1, &[(0, 1)], Some(WrongCount)),
+        ] {
+            let rows = Rows::from([((0, 0), (value, added.into()))]);
+            let sites = [Totals::of(&rows, Form::Rows, None); 2];
+            let snapshot = Snapshot::Fresh;
+            let look = Look { script: 0, form: Form::Rows, snapshot, layout: None, column: None };
+            let looked = Looked { look, stamp: Some(1), columns: None, sites, call: call(9) };
+            let mut report = Report::default();
+            let steps = [insert(1, 0, Upsert::Plain, 2), insert(2, column, form, said)];
+            check(&Vec::from_iter(steps.into_iter().chain([Event::Looked(looked)])), &mut report);
+            report.violations.remove(&Violation::Vacuous);
+            assert!(report.violations.into_keys().eq(expected), "{form:?} {added:?}");
+        }
     }
 
     #[test]

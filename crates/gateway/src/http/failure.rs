@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use serde_json::json;
+use serde_json::{Value, json};
 use trefoil_model::{Error, ErrorKind};
 
 pub(super) struct Failure(pub Error);
@@ -14,13 +14,18 @@ impl From<Error> for Failure {
     }
 }
 
+impl Failure {
+    pub fn body(&self) -> Value {
+        let (Self(error), (_, code)) = (self, classify(self.0.kind));
+        let (sqlstate, hint) = (error.kind.sqlstate(), error.advice());
+        json!({"code": code, "sqlstate": sqlstate, "message": error.message, "hint": hint})
+    }
+}
+
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let (Self(error), (status, code)) = (&self, classify(self.0.kind));
-        let (sqlstate, hint) = (error.kind.sqlstate(), error.advice());
-        let body =
-            json!({"code": code, "sqlstate": sqlstate, "message": error.message, "hint": hint});
-        let mut response = (status, Json(body)).into_response();
+        let (status, _) = classify(self.0.kind);
+        let mut response = (status, Json(self.body())).into_response();
         if status == StatusCode::UNAUTHORIZED {
             let challenge = HeaderValue::from_static("Basic realm=\"Trefoil\", charset=\"UTF-8\"");
             response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
@@ -29,20 +34,22 @@ impl IntoResponse for Failure {
     }
 }
 
-/// Telegraf drops a batch that gets 400, and sends it again after 429 or 5xx. So only bad input may get 400.
+/// InfluxDB's clients send a batch again after 429 or 5xx, and Telegraf also after 401, 403 and 413. Any other status
+/// has them drop it, so only bad input may get one. There is no `Retry-After`: the clients would use up their five
+/// retries at that pace, where their own last three minutes.
 fn classify(kind: ErrorKind) -> (StatusCode, &'static str) {
     use ErrorKind::*;
     match kind {
         WrongPassword | LoginRefused => (StatusCode::UNAUTHORIZED, "unauthorized"),
-        Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+        Forbidden | ReadOnly => (StatusCode::FORBIDDEN, "forbidden"),
         UndefinedTable => (StatusCode::NOT_FOUND, "not found"),
         TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "request too large"),
         TooManyLogins | Overloaded => (StatusCode::TOO_MANY_REQUESTS, "too many requests"),
         Cancelled => (StatusCode::GATEWAY_TIMEOUT, "timeout"),
-        Unavailable | OutcomeUnknown | DiskFull | OutOfMemory | TooManyConnections => {
+        Unavailable | Restart | OutcomeUnknown | DiskFull | OutOfMemory | TooManyConnections => {
             (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
         }
-        Corrupt | Mismatch | StaleDisk | Io | Internal => {
+        Corrupt | Mismatch | StaleDisk | UnknownFormat | Io | Internal => {
             (StatusCode::INTERNAL_SERVER_ERROR, "internal error")
         }
         _ => (StatusCode::BAD_REQUEST, "invalid"),

@@ -4,13 +4,15 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::Deserialize;
+use serde_json::json;
 use trefoil_model::{Client, Error, ErrorKind};
-use trefoil_session::Precision;
+use trefoil_session::{Precision, Refusals};
 
 use super::{Failure, body};
 use crate::{Shared, supervise};
@@ -26,7 +28,7 @@ pub(super) async fn write(
     Extension(client): Extension<Arc<Client>>,
     options: Result<Query<Options>, QueryRejection>,
     request: Request,
-) -> Result<StatusCode, Failure> {
+) -> Result<Response, Failure> {
     let invalid = |_| ErrorKind::InvalidParameter.error("the precision must be ns, us, ms or s");
     let Query(Options { precision }) = options.map_err(invalid)?;
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
@@ -34,10 +36,32 @@ pub(super) async fn write(
 
     let mut session = shared.session(client);
     let outcome = supervise(session.write_points(&text, precision), session.time_out()).await;
-    outcome.map_err(|error| {
-        // InfluxDB's clients show only the message.
-        let error = session.fail(error);
-        Error { message: format!("{error}. {}", error.advice()), ..error }
-    })?;
-    Ok(StatusCode::NO_CONTENT)
+    let refusals = outcome.map_err(|error| with_advice(session.fail(error)))?;
+    let Some(error) = refusals.error() else { return Ok(StatusCode::NO_CONTENT.into_response()) };
+
+    let mut body = with_advice(error).body();
+    let (status, code) = classify(&refusals);
+    let line = |(line, error): &(usize, Error)| json!({"line": line, "sqlstate": error.kind.sqlstate(), "message": error.message});
+    body["code"] = code.into();
+    body["saved"] = refusals.saved.into();
+    body["refused"] = refusals.refused.into();
+    body["lines"] = refusals.lines.iter().map(line).collect();
+    Ok((status, Json(body)).into_response())
+}
+
+/// InfluxDB's clients show only the message.
+fn with_advice(error: Error) -> Failure {
+    Failure(Error { message: format!("{error}. {}", error.advice()), ..error })
+}
+
+/// Every good line is saved, so the client must drop the request. A line that is too long must not get 413, after
+/// which Telegraf would send it again for ever.
+fn classify(refusals: &Refusals) -> (StatusCode, &'static str) {
+    if refusals.saved > 0 {
+        (StatusCode::UNPROCESSABLE_ENTITY, "unprocessable entity")
+    } else if refusals.lines.iter().all(|(_, error)| error.kind == ErrorKind::UndefinedTable) {
+        (StatusCode::NOT_FOUND, "not found")
+    } else {
+        (StatusCode::BAD_REQUEST, "invalid")
+    }
 }

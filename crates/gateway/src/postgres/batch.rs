@@ -89,16 +89,28 @@ impl Connection<'_> {
     /// Saves the batch, if there is one, which lets its replies go.
     pub async fn save_batch(&mut self) -> Result<()> {
         if self.is_batching() {
-            let time_out = self.session.time_out();
-            let saving = supervise(self.session.save_batch(), self.inbox.hung_up());
-            let saving = Box::pin(supervise(saving, time_out));
-            self.pipeline.saved_rows += saving.await?;
+            self.save_rows().await?;
             self.pipeline.waiting_from = None;
             if self.outbox.is_full() {
                 self.outbox.flush().await?;
             }
         }
         Ok(())
+    }
+
+    /// Answers an `INSERT` that is a batch by itself, since only saving it tells its count.
+    pub async fn save_and_count(&mut self) -> Result<()> {
+        let rows = self.save_rows().await?;
+        self.outbox.complete(format!("INSERT 0 {rows}"));
+        Ok(())
+    }
+
+    async fn save_rows(&mut self) -> Result<usize> {
+        let time_out = self.session.time_out();
+        let saving = supervise(self.session.save_batch(), self.inbox.hung_up());
+        let rows = Box::pin(supervise(saving, time_out)).await?;
+        self.pipeline.saved_rows += rows;
+        Ok(rows)
     }
 
     /// Tells the client that a request has failed. Inserts that were accepted before it are saved

@@ -305,6 +305,7 @@ impl<'a> Connection<'a> {
             Outcome::Done(tag) => self.outbox.complete(tag),
             Outcome::Deleted(rows) => self.outbox.complete(format!("DELETE {rows}")),
             Outcome::Inserted(rows) => self.outbox.complete(format!("INSERT 0 {rows}")),
+            Outcome::Batched(_) if statement.may_skip_rows() => self.save_and_count().await?,
             Outcome::Batched(rows) => self.note_batched(rows),
             Outcome::CopyIn(copy) => {
                 let rows = Box::pin(self.copy_in(*copy)).await?;

@@ -4,6 +4,8 @@
 //! Times and codes are [`steps`], and doubles are [`narrow`] if they can be. A column that is all null is
 //! only its type. Those of a large part may be [`coded`], and the others are an Arrow IPC stream. All but the narrow
 //! doubles go through LZ4. A hash covers the whole way, network included.
+//!
+//! What they do to rows that exist comes last. Format 12 ends before that.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Nulls, Rows, TagColumn, arrow_failure, coded, is_all_null, narrow, steps};
+use super::{Nulls, OnConflict, Rows, TagColumn, arrow_failure, coded, is_all_null, narrow, steps};
 use crate::{Column, ColumnType, Error, ErrorKind, Result, decode_untrusted};
 
 /// A smaller part is short enough as it is, and live writes are spared the hashing.
@@ -101,7 +103,7 @@ impl Rows {
             put(&mut plain, &tag.dictionary);
             steps::put(&mut plain, &tag.codes);
         }
-        let bytes = encode_exactly(&(pack(plain), others, forms));
+        let bytes = encode_exactly(&(pack(plain), others, forms, &self.on_conflict));
         Ok(EncodedRows { hash: xxh3_64(&bytes), decoded_bytes, bytes })
     }
 }
@@ -164,6 +166,7 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 
 fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
     let (keys, others, forms) = take::<(_, _, Vec<_>)>(&mut bytes)?;
+    let on_conflict = if bytes.is_empty() { OnConflict::Replace } else { take(&mut bytes)? };
     let plain = unpack(keys)?;
     let bytes = &mut &plain[..];
     let (len, tags): (u32, usize) = take(bytes)?;
@@ -186,7 +189,8 @@ fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
         }
         Form::Null(ty) => Some(nulls.of(&ty.arrow())),
     };
-    Some(Rows { times, tags, values: forms.into_iter().map(array).collect::<Option<_>>()? })
+    let values = forms.into_iter().map(array).collect::<Option<_>>()?;
+    Some(Rows { times, tags, values, on_conflict })
 }
 
 fn encode_values(values: Vec<&ArrayRef>) -> arrow::error::Result<Vec<u8>> {
@@ -222,6 +226,20 @@ mod tests {
     use arrow::array::StringArray;
 
     use super::*;
+    use crate::Assignment;
+
+    #[test]
+    fn rows_of_format_12_replace_whole_rows_and_later_ones_say_what_they_do() {
+        let values = vec![Nulls::new(1).of(&ColumnType::Text.arrow())];
+        let on_conflict = OnConflict::Update([Assignment::Old].into());
+        let rows = Rows { times: vec![5], tags: Vec::new(), values, on_conflict };
+        let bytes = rows.encode().unwrap().bytes;
+        assert_eq!(take_rows(&bytes).as_ref(), Some(&rows));
+
+        let of_12: (Bytes, Bytes, Vec<Form<Bytes>>) = take(&mut &bytes[..]).unwrap();
+        let replacing = Rows { on_conflict: OnConflict::Replace, ..rows };
+        assert_eq!(take_rows(&encode_exactly(&of_12)), Some(replacing));
+    }
 
     #[test]
     fn fuzz_the_rows_of_a_write() {
@@ -230,7 +248,9 @@ mod tests {
         let texts: ArrayRef = Arc::new(StringArray::from(vec![Some("x"), None, Some("")]));
         let nulls = Nulls::new(3).of(doubles.data_type());
         let valid = [vec![doubles.clone()], vec![doubles, nulls, texts]].map(|values| {
-            Rows { times: vec![5, 6, 9], tags: vec![tag.clone()], values }.encode().unwrap().bytes
+            let on_conflict = OnConflict::Update([Assignment::NewUnlessNull].into());
+            let rows = Rows { times: vec![5, 6, 9], tags: vec![tag.clone()], values, on_conflict };
+            rows.encode().unwrap().bytes
         });
         trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
             EncodedRows { hash: xxh3_64(bytes), decoded_bytes: 0, bytes: bytes.to_vec().into() }

@@ -7,7 +7,7 @@ use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{ArrowNativeType, DataType, Int64Type, TimestampMicrosecondType};
 use foldhash::HashMap;
 
-use super::{Nulls, Rows, Tag, TagColumn, arrow_failure, is_all_null};
+use super::{Nulls, OnConflict, Rows, Tag, TagColumn, arrow_failure, is_all_null};
 use crate::{ErrorKind, Result, Table};
 
 /// A dictionary is taken whole unless it has over so many values for each row.
@@ -45,6 +45,7 @@ impl Rows {
             times,
             tags: tags.into_iter().map(|coder| coder.column).collect(),
             values: table.values.iter().map(value).collect::<Result<_>>()?,
+            on_conflict: OnConflict::Replace,
         })
     }
 }

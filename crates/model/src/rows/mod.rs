@@ -4,6 +4,7 @@
 //! by shard, and finding a row's series, then look at each distinct string once.
 
 mod coded;
+mod conflict;
 mod encode;
 mod import;
 mod narrow;
@@ -18,6 +19,7 @@ use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Deserializer, Serialize};
 
+pub use conflict::{Assignment, MAX_KEPT_TEXT_BYTES, OnConflict};
 pub use encode::{EncodedRows, decode_sharing};
 pub use parts::{Gathered, MAX_ENCODED_BYTES, Parts, too_large_for_the_log};
 pub use size::{DISTINCT_TAG_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, PART_BYTES, row_too_large};
@@ -68,7 +70,7 @@ impl TagColumn {
     }
 }
 
-/// Rows of one table, in the order in which they were sent. A key may repeat: the last one wins.
+/// Rows of one table, in the order in which they were sent. A key may repeat.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rows {
     /// Each row's time.
@@ -76,7 +78,10 @@ pub struct Rows {
     /// One column for each of [`Table::tags`](crate::Table::tags).
     pub tags: Vec<TagColumn>,
     /// One array for each of [`Table::values`](crate::Table::values), of that column's Arrow type.
+    /// A column that was left out is null.
     pub values: Vec<ArrayRef>,
+    /// What each does to an earlier row with its key.
+    pub on_conflict: OnConflict,
 }
 
 impl Rows {

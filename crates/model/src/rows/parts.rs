@@ -29,6 +29,19 @@ impl Parts {
         Ok(())
     }
 
+    /// The same rows with each part cut into so many, as far as it has the rows.
+    pub fn cut(&self, pieces: usize) -> Result<Self> {
+        let mut smaller = Self::default();
+        for part in self.iter() {
+            let rows = part.decode()?;
+            let each = rows.len().div_ceil(pieces).max(1);
+            for start in (0..rows.len()).step_by(each) {
+                smaller.push(rows.slice(start..rows.len().min(start + each)).encode()?)?;
+            }
+        }
+        Ok(smaller)
+    }
+
     /// Their encoded size in bytes.
     pub fn size(&self) -> usize {
         self.iter().map(EncodedRows::size).sum()

@@ -167,7 +167,12 @@ mod tests {
 
     fn rows(count: usize, tag: &str, values: Vec<ArrayRef>) -> Rows {
         let tag = TagColumn { dictionary: vec![tag.into()], codes: vec![0; count] };
-        Rows { times: (0..count as i64).collect(), tags: vec![tag], values }
+        Rows {
+            times: (0..count as i64).collect(),
+            tags: vec![tag],
+            values,
+            on_conflict: Default::default(),
+        }
     }
 
     /// One text of so many bytes, which every row shares.

@@ -1,4 +1,4 @@
-//! Splitting a statement's rows by partition. Rows keep their order, so the last of a key still wins.
+//! Splitting a statement's rows by partition. Rows keep their order, which decides among those of one key.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -78,7 +78,11 @@ impl Rows {
     }
 
     fn take(&self, ranges: Vec<Range<u32>>) -> Self {
-        let rows: Vec<u32> = ranges.into_iter().flatten().collect();
+        self.select(ranges.into_iter().flatten().collect())
+    }
+
+    /// The rows at these positions.
+    pub fn select(&self, rows: Vec<u32>) -> Self {
         let times = rows.iter().map(|&row| self.times[row as usize]).collect();
         let tags = self.tags.iter().map(|tag| tag.take(&rows)).collect();
         let (mut nulls, rows) = (Nulls::new(rows.len()), UInt32Array::from(rows));
@@ -93,7 +97,8 @@ impl Rows {
                 None => taken,
             }
         };
-        Self { times, tags, values: self.values.iter().map(value).collect() }
+        let values = self.values.iter().map(value).collect();
+        Self { times, tags, values, on_conflict: self.on_conflict.clone() }
     }
 }
 

@@ -182,7 +182,7 @@ impl Replica {
         has_turn: bool,
         may_wake: bool,
     ) -> Result<Option<Obstacle>> {
-        let (mut bytes, marks) = (0, self.store.marks_made());
+        let (mut bytes, grown) = (0, self.growth());
         let next = LogIndex(self.store.applied().index.0 + 1);
         let begun = self.unfinished.lock().clone().filter(|entry| entry.position.index == next);
         let entries = begun.map_or_else(|| self.group.read(next, READ_BYTES), |it| Ok(vec![it]))?;
@@ -229,12 +229,21 @@ impl Replica {
                 progress.applied = entry.position;
                 progress.last_write = written.unwrap_or(progress.last_write);
             });
-            // A short row can replace a wide one.
-            if bytes + (self.store.marks_made() - marks) as usize > APPLY_BYTES {
+            if grown(bytes) > APPLY_BYTES {
                 break;
             }
         }
         Ok(None)
+    }
+
+    /// Tells how much memory the store has taken since now, given the size of the rows that it has applied. A short
+    /// row can replace a wide one, or keep its text.
+    fn growth(&self) -> impl Fn(usize) -> usize {
+        let (buffer, marks) = (self.store.buffer_bytes(), self.store.marks_made());
+        move |rows| {
+            let buffered = self.store.buffer_bytes().saturating_sub(buffer);
+            rows.max(buffered) + (self.store.marks_made() - marks) as usize
+        }
     }
 
     /// Applies the next parts of a write, and says whether that was all. The store's last stamp tells which
@@ -247,8 +256,12 @@ impl Replica {
         parts: &Parts,
     ) -> Result<bool> {
         let (reached, mut bytes) = (self.store.view().last_write(), 0);
+        let (is_first, grown) = (reached.0 <= last.0 - parts.len() as i64, self.growth());
+        if parts.len() > 1 && is_first && !self.store.admit_parts(at, (id, last), parts)? {
+            return Ok(true);
+        }
         for (part, stamp) in parts.iter().zip((last.0 + 1 - parts.len() as i64..).map(Stamp)) {
-            if bytes > APPLY_BYTES {
+            if bytes > 0 && grown(bytes) > APPLY_BYTES {
                 return Ok(false);
             } else if stamp == last {
                 self.store.apply(at, Some(&Write { id, stamp, rows: rows_of(part)? }))?;

@@ -29,7 +29,7 @@ use trefoil_model::{
 
 use super::cardinality::Claim;
 use super::host::{Host, Workshop};
-use super::{Command, Replica};
+use super::{Command, Replica, verdict};
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
@@ -50,7 +50,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(5);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// A leader that applies no part of a write for so long is not waited for.
-const APPLYING_PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const APPLYING_PATIENCE: Duration = Duration::from_secs(20);
 /// Once to find the partition sealed, once more after reopening it, and one to spare.
 const STAMPINGS: usize = 3;
 
@@ -61,12 +61,22 @@ pub(crate) struct Save {
     pub id: WriteId,
     /// Whether the leader should first see if they are [repeats](super::repeats).
     pub may_be_repeats: bool,
+    /// Whether the id is a client's, which may have sent a later one through another node.
+    pub is_attempt: bool,
     /// Last, since one more byte after them would have the buffer of the message copied.
     pub rows: Parts,
 }
 
+/// Where a write was logged.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Logged {
+    pub index: LogIndex,
+    /// How many values the table had by then.
+    pub values: usize,
+}
+
 impl Call for Save {
-    type Reply = Result<(), Rebuff>;
+    type Reply = Result<Logged, Rebuff>;
     const NAME: &'static str = "save";
     const LANE: Lane = Lane::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
@@ -132,6 +142,7 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         }
     }
 
+    verdict::serve(host, handlers);
     handlers.serve(host, fence);
     handlers.serve(host, |host, PlaceFences(partitions, firmness)| {
         let fence = |id| fence(host.clone(), PlaceFence(id, firmness)).map(Result::ok);
@@ -141,11 +152,18 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         let replica = host.member_of(save.partition)?;
         leading_term(&replica.group)?;
         replica.hold_back(&save.rows, &host.workshop.peers).await.map_err(Rebuff::Refused)?;
+        if save.is_attempt && verdict::is_superseded(&replica, save.id).await {
+            return Err(Rebuff::Refused(verdict::attempt_is_stale()));
+        }
         let rows = match save.may_be_repeats {
             true => replica.unless_held(save.rows, &host.workshop).await,
             false => save.rows,
         };
-        replica.save(save.id, rows, &host.workshop).await
+        let table = replica.partition.lock().table;
+        let index = replica.save(save.id, rows, &host.workshop).await?;
+        let values =
+            host.catalog.copy.get().tables.get(&table).map_or(0, |it| it.table.values.len());
+        Ok(Logged { index, values })
     });
     handlers.serve(host, |host, AwaitApplying(partition)| async move {
         let replica = host.member_of(partition)?;
@@ -264,7 +282,7 @@ impl Replica {
         id: WriteId,
         rows: Parts,
         workshop: &Workshop,
-    ) -> Result<(), Rebuff> {
+    ) -> Result<LogIndex, Rebuff> {
         // Damaged rows would stop every replica that tried to apply them.
         rows.iter().try_for_each(|part| part.check()).map_err(Rebuff::Refused)?;
         let size = rows.size().max(rows.decoded_bytes() / DECODED_SHARE);
@@ -286,7 +304,7 @@ impl Replica {
         self.backlogs.lock().note(stamp, &sizes);
         self.inbox.shares.lock().push((index, share, claim));
         self.readmit();
-        Ok(())
+        Ok(index)
     }
 
     /// Stamps a change and logs it. Returns its index and its last stamp once a majority holds it durably.

@@ -4,6 +4,7 @@
 //! - [quorum] has it refuse them if its followers are gone;
 //! - [repeats] keeps rows that it holds already out of the log;
 //! - [apply] feeds committed entries to the store, and [arrears] says how late it is;
+//! - [verdict] tells a write's gateway what came of it;
 //! - [threshold] has a query wait until the store holds all that it must see;
 //! - [upkeep] flushes and merges, and lets the log go behind what is flushed, within the node's
 //!   budget for [buffers] and at its [leisure];
@@ -52,6 +53,7 @@ mod threshold;
 mod transfer;
 mod unsynced;
 pub(crate) mod upkeep;
+pub(crate) mod verdict;
 pub(crate) mod weigh;
 
 use std::collections::VecDeque;

@@ -14,6 +14,7 @@
 use std::time::Duration;
 
 use trefoil_model::{Parts, Result, Rows};
+use trefoil_store::View;
 
 use super::Replica;
 use super::host::Workshop;
@@ -30,10 +31,14 @@ pub(crate) fn may_be_repeats(rows: &Rows, now: i64) -> bool {
 }
 
 impl Replica {
+    /// A leader's store with every write that has been acknowledged, if it gets there soon.
+    pub(super) async fn up_to_date_view(&self) -> Option<View> {
+        self.view(Some(self.committed_fence().await.ok()?), CATCH_UP_PATIENCE).await.ok()
+    }
+
     /// No rows, if these would change nothing. Otherwise, or if that cannot be told, the same rows.
     pub(super) async fn unless_held(&self, rows: Parts, workshop: &Workshop) -> Parts {
-        let Ok(fence) = self.committed_fence().await else { return rows };
-        let Ok(view) = self.view(Some(fence), CATCH_UP_PATIENCE).await else { return rows };
+        let Some(view) = self.up_to_date_view().await else { return rows };
         let sent = rows.clone();
         let compare = move || -> Result<Option<Parts>> {
             let mut none = None;

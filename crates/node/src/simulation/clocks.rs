@@ -208,7 +208,8 @@ impl ClockStorm {
             let number = checker.sent(partitions.iter().map(|&at| Cell::Partition(at)).collect());
             let rows =
                 clients::rows(&entry.table, &partitions, number).expect("they fit the table");
-            checker.ended(number, node.cluster.write(&snapshot, entry.id, rows.into()).await)
+            checker
+                .ended(number, node.cluster.write(&snapshot, entry.id, rows.into()).await.map(drop))
         };
         self.clients.on(self.world.any_machine().id, write).await
     }

@@ -237,10 +237,10 @@ impl Cluster for Node {
         _: &'a Snapshot,
         id: TableId,
         rows: Gathered,
-    ) -> BoxFuture<'a, Result<()>> {
+    ) -> BoxFuture<'a, Result<usize>> {
         Box::pin(async move {
             assert!(rows.earlier.is_empty(), "these tests write little");
-            let rows = rows.last.unwrap();
+            let (count, rows) = (rows.rows(), rows.last.unwrap());
             let table = self.catalog().tables[&id].table.clone();
             let map = Default::default();
             for ((time, shard), rows) in rows.split(&table, |_| (table.shards, &map)) {
@@ -279,7 +279,7 @@ impl Cluster for Node {
                     replica.apply(LogPosition { index, term: Term(1) }, Some(&write))?;
                 }
             }
-            Ok(())
+            Ok(count)
         })
     }
 

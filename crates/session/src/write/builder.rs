@@ -376,6 +376,7 @@ impl RowsBuilder {
             values: values.into_iter().zip(&table.values).map(array).collect(),
             tags: tags.into_iter().map(|tag| tag.column).collect(),
             times,
+            on_conflict: Default::default(),
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A short line may make a wide row, so the rows are handed on whenever they are enough for a part.
 
-use trefoil_model::{Attempt, Error, ErrorKind, PART_BYTES, Result};
+use trefoil_model::{Attempt, Error, ErrorKind, OnConflict, PART_BYTES, Result};
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::CopyFormat;
 
@@ -118,6 +118,7 @@ impl CopyIn {
         attempt: Option<Attempt>,
     ) -> Result<Self> {
         let columns = copied_columns(&load.table, names)?;
+        load.on_conflict = OnConflict::set(&load.table, &columns);
         let builder = RowsBuilder::new(load.table.clone(), &columns, load.style);
         let decoder = Decoder::new(format, builder)?;
         (load.numbering, load.attempt) = (decoder.numbering, attempt);

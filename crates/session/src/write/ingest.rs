@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
-use trefoil_model::{ErrorKind, Gathered, Nulls, PART_BYTES, Result, Rows};
+use trefoil_model::{ErrorKind, Gathered, Nulls, OnConflict, PART_BYTES, Result, Rows};
 use trefoil_sql::off_the_reactor;
 
 use super::builder::in_column;
@@ -24,7 +24,7 @@ const ARRAY_BYTES: usize = 256;
 
 /// A write that is waiting for its Arrow batches. Dropping it saves nothing that is not yet saved.
 pub struct Ingest {
-    load: Load,
+    pub(super) load: Load,
     /// The table's column for each of a batch's.
     columns: Vec<usize>,
     /// Not handed on yet, and already in the table's types.
@@ -40,8 +40,9 @@ pub struct Ingest {
 }
 
 impl Ingest {
-    pub(crate) fn new(load: Load, names: &[String], width: usize) -> Result<Self> {
+    pub(crate) fn new(mut load: Load, names: &[String], width: usize) -> Result<Self> {
         let columns = target_columns(&load.table, names, width)?;
+        load.on_conflict = OnConflict::set(&load.table, &columns);
         let (batches, batch_bytes, waiting, sent_bytes, rows) = Default::default();
         Ok(Self { load, columns, batches, batch_bytes, waiting, sent_bytes, rows })
     }

@@ -248,13 +248,14 @@ pub(crate) async fn query(
     load: Load,
     engine: &Arc<Engine>,
     settings: &Settings,
-    names: &[String],
+    target: &Target,
     query: &Query,
     parameters: Vec<ScalarValue>,
 ) -> Result<usize> {
     let settings = at_snapshot_of(&load, settings);
     let mut answer = engine.run(query, parameters.clone(), &settings).await?;
-    let mut ingest = Ingest::new(load, names, answer.schema.fields().len())?;
+    let mut ingest = Ingest::new(load, &target.columns, answer.schema.fields().len())?;
+    ingest.load.obey(target)?;
     let mut too_long = false;
     while let Some(batch) = answer.batches.try_next().await? {
         let bytes = batch_bytes(&batch);

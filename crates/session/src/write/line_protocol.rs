@@ -33,13 +33,17 @@ pub enum Precision {
 }
 
 impl Precision {
-    /// A time that overflows saturates, and no table accepts that.
-    pub(super) fn micros(self, ticks: i64) -> i64 {
+    /// The nearest microsecond, and the nanoseconds that are rounded off. A time that overflows saturates,
+    /// and no table accepts that.
+    pub(super) fn split(self, ticks: i64) -> (i64, i16) {
         match self {
-            Self::Nanoseconds => trefoil_scalar::time::micros_of_nanos(ticks),
-            Self::Microseconds => ticks,
-            Self::Milliseconds => ticks.saturating_mul(1000),
-            Self::Seconds => ticks.saturating_mul(1_000_000),
+            Self::Nanoseconds => {
+                let micros = trefoil_scalar::time::micros_of_nanos(ticks);
+                (micros, ticks.wrapping_sub(micros.wrapping_mul(1000)) as i16)
+            }
+            Self::Microseconds => (ticks, 0),
+            Self::Milliseconds => (ticks.saturating_mul(1000), 0),
+            Self::Seconds => (ticks.saturating_mul(1_000_000), 0),
         }
     }
 }
@@ -72,34 +76,107 @@ pub(super) struct Point<'a> {
     pub timestamp: Option<i64>,
 }
 
+impl Point<'_> {
+    /// The length of the texts in its fields.
+    pub fn text_bytes(&self) -> usize {
+        let length =
+            |(_, value): &(_, Value)| if let Value::Text(text) = value { text.len() } else { 0 };
+        self.pairs[self.tags..].iter().map(length).sum()
+    }
+}
+
 /// A place in a request's text.
 pub(super) struct Parser<'a> {
-    rest: &'a str,
-    /// The line that `rest` begins in, from 1.
-    next_line: usize,
-    /// The line in which the last point began. A quoted field may go on over several.
+    rest: &'a [u8],
+    /// The line in which the last point began, from 1.
     pub line: usize,
+    /// The line that `rest` begins in, and so the one in which that point ended. A quoted field may go on over several.
+    pub last_line: usize,
+}
+
+/// What is left of one point's text.
+struct Line<'a> {
+    rest: &'a str,
 }
 
 /// No table is nearly so wide.
 const MAX_PAIRS: usize = 4096;
 
 impl<'a> Parser<'a> {
-    pub fn new(bytes: &'a [u8]) -> Result<Self> {
-        let rest = str::from_utf8(bytes).map_err(|error| {
-            let line = 1 + memchr::memchr_iter(b'\n', &bytes[..error.valid_up_to()]).count();
-            ErrorKind::BadData.error(format!("line {line}: it is not valid UTF-8"))
-        })?;
-        Ok(Self { rest, next_line: 1, line: 1 })
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { rest: bytes, line: 1, last_line: 1 }
     }
 
-    /// Reads the next point into `point`, or says that there is none.
+    /// Reads the next point into `point`, or says that there is none. After an error it goes on with the next.
     pub fn next(&mut self, point: &mut Point<'a>) -> Result<bool> {
         self.skip_blanks_and_comments();
         if self.rest.is_empty() {
             return Ok(false);
         }
-        self.line = self.next_line;
+        let (text, breaks) = first_point(self.rest);
+        (self.line, self.last_line) = (self.last_line, self.last_line + breaks);
+        self.rest = &self.rest[text.len()..];
+        let rest =
+            str::from_utf8(text).map_err(|_| ErrorKind::BadData.error("it is not valid UTF-8"))?;
+        Line { rest }.read(point).map(|()| true)
+    }
+
+    fn skip_blanks_and_comments(&mut self) {
+        loop {
+            let skipped = match self.rest.first() {
+                Some(b' ' | b'\t' | b'\r') => 1,
+                Some(b'\n') => {
+                    self.last_line += 1;
+                    1
+                }
+                // Where lines end in CR alone, all of them would otherwise be skipped as one comment.
+                Some(b'#') => memchr::memchr2(b'\r', b'\n', self.rest).unwrap_or(self.rest.len()),
+                _ => return,
+            };
+            self.rest = &self.rest[skipped..];
+        }
+    }
+}
+
+/// The text up to the first line break outside a field's quotes, and how many are inside them. It is found without
+/// parsing, so that the lines of a bad point's text are never taken for points.
+fn first_point(text: &[u8]) -> (&[u8], usize) {
+    match memchr::memchr2(b'\n', b'"', text) {
+        None => return (text, 0),
+        Some(end) if text[end] == b'\n' => return (&text[..end], 0),
+        Some(_) => {}
+    }
+    let (mut at, mut is_in_fields) = (0, false);
+    loop {
+        at += match &text[at..] {
+            [] | [b'\n', ..] => {
+                return (&text[..at], memchr::memchr_iter(b'\n', &text[..at]).count());
+            }
+            [b'\\', b',' | b'=' | b' ', ..] => 2,
+            // A quote that is never closed spoils only its own line.
+            [b'=', b'"', quoted @ ..] if is_in_fields => 2 + quoted_length(quoted).unwrap_or(0),
+            [byte, ..] => {
+                is_in_fields |= *byte == b' ';
+                1
+            }
+        };
+    }
+}
+
+/// Up to the closing quote, which is included.
+fn quoted_length(text: &[u8]) -> Option<usize> {
+    let mut at = 0;
+    loop {
+        at += memchr::memchr2(b'"', b'\\', text.get(at..)?)?;
+        if text[at] == b'"' {
+            return Some(at + 1);
+        }
+        at += 2;
+    }
+}
+
+impl<'a> Line<'a> {
+    fn read(mut self, point: &mut Point<'a>) -> Result<()> {
         point.pairs.clear();
         point.measurement = self.name(b", ", "a measurement")?;
         while self.eat(',') {
@@ -118,25 +195,7 @@ impl<'a> Parser<'a> {
         point.timestamp = (!word.is_empty()).then(|| timestamp(word)).transpose()?;
         self.skip_spaces();
         self.eat('\r');
-        if !self.rest.is_empty() && !self.rest.starts_with('\n') {
-            return Err(self.expected("the end of the line"));
-        }
-        Ok(true)
-    }
-
-    fn skip_blanks_and_comments(&mut self) {
-        loop {
-            self.rest = self.rest.trim_start_matches([' ', '\t', '\r']);
-            if self.rest.starts_with('#') {
-                // Where lines end in CR alone, all of them would otherwise be skipped as one comment.
-                self.take(self.rest.find(['\r', '\n']).unwrap_or(self.rest.len()));
-                continue;
-            }
-            if !self.eat('\n') {
-                return;
-            }
-            self.next_line += 1;
-        }
+        if self.rest.is_empty() { Ok(()) } else { Err(self.expected("the end of the line")) }
     }
 
     fn key(&mut self, point: &Point) -> Result<Cow<'a, str>> {
@@ -158,7 +217,6 @@ impl<'a> Parser<'a> {
     fn field_value(&mut self) -> Result<Value<'a>> {
         if self.eat('"') {
             let text = self.escaped(|byte| byte == b'"', b"\"\\");
-            self.next_line += text.matches('\n').count();
             return if self.eat('"') {
                 Ok(Value::Text(text))
             } else {
@@ -259,12 +317,22 @@ mod tests {
 
     /// Each point with its line, or else the line of the first error.
     fn parse(text: &str) -> Result<Vec<(usize, Point<'_>)>, usize> {
-        let (mut parser, mut points) = (Parser::new(text.as_bytes()).unwrap(), Vec::new());
+        let (mut parser, mut points) = (Parser::new(text.as_bytes()), Vec::new());
         let mut point = Point::default();
         while parser.next(&mut point).map_err(|_| parser.line)? {
             points.push((parser.line, std::mem::take(&mut point)));
         }
         Ok(points)
+    }
+
+    /// The line of each point, good or bad.
+    fn lines(text: &[u8]) -> Vec<Result<usize, usize>> {
+        let (mut parser, mut point) = (Parser::new(text), Point::default());
+        let next = || match parser.next(&mut point) {
+            Ok(has_one) => has_one.then_some(Ok(parser.line)),
+            Err(_) => Some(Err(parser.line)),
+        };
+        std::iter::from_fn(next).collect()
     }
 
     #[test]
@@ -290,7 +358,7 @@ mod tests {
     }
 
     #[test]
-    fn a_bad_line_is_named() {
+    fn a_bad_line_is_named_and_the_next_is_read() {
         for bad in [
             "m",
             "m,t=1",
@@ -308,8 +376,20 @@ mod tests {
             "m f=1 99999999999999999999",
             "m f=nan",
         ] {
-            assert_eq!(parse(&format!("m f=1\n{bad}\nm f=1")), Err(2), "{bad}");
+            assert_eq!(
+                lines(format!("m f=1\n{bad}\nm f=1").as_bytes()),
+                [Ok(1), Err(2), Ok(3)],
+                "{bad}"
+            );
         }
+        assert_eq!(lines(b"m,k=\xff f=1\n#\xff\nm f=1"), [Err(1), Ok(3)]);
+    }
+
+    #[test]
+    fn the_text_of_a_bad_point_is_not_read_as_points() {
+        assert_eq!(lines(b"m f=x,s=\"\\\"\nm f=1\n\"\nm f=2"), [Err(1), Ok(4)]);
+        assert_eq!(lines(b"m s=\"\xff\nm f=1\n\"\nm f=2"), [Err(1), Ok(4)]);
+        assert_eq!(lines(b"m,k=\"a f=1\nm,k=\"b f=1"), [Ok(1), Ok(2)]);
     }
 
     #[test]
@@ -321,7 +401,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_text_makes_it_panic(text in "[mé1 ,=\"\\\\\n\r#it.-]{0,40}") {
-            let _ = parse(&text);
+            lines(text.as_bytes());
         }
     }
 
@@ -330,7 +410,7 @@ mod tests {
         let valid =
             ["# c\nm\\ 1,a=b\\,c,d=é x=1.5e3,y=-2i,z=3u,s=\"q\\\"\n\",t=true -7\r\n\nm v=f"];
         trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
-            let (mut parser, mut point) = (Parser::new(bytes)?, Point::default());
+            let (mut parser, mut point) = (Parser::new(bytes), Point::default());
             while parser.next(&mut point)? {}
             Result::<()>::Ok(())
         });

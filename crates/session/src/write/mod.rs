@@ -12,6 +12,7 @@
 mod batch;
 mod binary;
 mod builder;
+mod conflict;
 mod conform;
 mod copy;
 mod delimited;
@@ -20,6 +21,7 @@ pub(super) mod insert;
 mod line_protocol;
 mod memory;
 mod points;
+mod refusals;
 mod slices;
 
 use std::sync::Arc;
@@ -33,10 +35,11 @@ pub use ingest::Ingest;
 pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 use parking_lot::Mutex;
+pub use refusals::Refusals;
 use trefoil_cluster::{Cluster, Recency, Snapshot, find_table, require};
 use trefoil_model::{
-    Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, PART_BYTES, Result, Role, Rows,
-    Table, TableId,
+    Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, OnConflict, PART_BYTES, Result,
+    Role, Rows, Table, TableId,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
@@ -132,11 +135,15 @@ pub(super) struct Load {
     style: TimeStyle,
     numbering: Numbering,
     attempt: Option<Attempt>,
+    /// What its rows do to those that exist.
+    on_conflict: OnConflict,
     memory: Reservation,
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
     oldest: Option<(i64, usize)>,
     saved: usize,
+    /// How many of those `DO NOTHING` has passed over.
+    skipped: usize,
     progress: Arc<Mutex<Progress>>,
     recency: Recency,
 }
@@ -158,20 +165,36 @@ impl Load {
             style: session.time_style(),
             numbering,
             attempt: None,
+            on_conflict: OnConflict::Replace,
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
             saved,
+            skipped: 0,
             progress,
             recency: session.variables.settings.recency.clone(),
         })
     }
 
+    /// Has it follow the statement's `ON CONFLICT`, if there is one, and not change each column that is named.
+    fn obey(&mut self, target: &Target) -> Result<()> {
+        if let Some(clause) = &target.conflict {
+            self.on_conflict = conflict::rule(&self.table, clause)?;
+        }
+        Ok(())
+    }
+
     /// Checks the times of rows that begin at row `first` of the statement.
     fn check_times(&self, times: &[i64], first: usize) -> Result<()> {
+        let locate = |(row, error)| Err(self.numbering.locate(error, first + row));
+        self.first_bad_time(times).map_or(Ok(()), locate)
+    }
+
+    /// The first of these that the table does not accept, and why.
+    fn first_bad_time(&self, times: &[i64]) -> Option<(usize, Error)> {
         let accepted = self.snapshot.catalog.accepted_times(&self.table, self.snapshot.stamp);
         let range = accepted.first..=accepted.last;
-        let Some(row) = times.iter().position(|time| !range.contains(time)) else { return Ok(()) };
+        let row = times.iter().position(|time| !range.contains(time))?;
         let fault = match times[row] < accepted.first {
             true => "is older than the table's retention",
             false => "is over an hour ahead",
@@ -183,8 +206,7 @@ impl Load {
                 "The table now accepts times from {first_time} to {last_time}. If now() is wrong, \
                  `trefoil status` says why."
             ));
-        let error = builder::in_column(error, &self.table.columns[self.table.time].name);
-        Err(self.numbering.locate(error, first + row))
+        Some((row, builder::in_column(error, &self.table.columns[self.table.time].name)))
     }
 
     /// Takes a fresh snapshot, in which the table must still have its name, and the user its role.
@@ -211,16 +233,15 @@ impl Load {
         self.saved + self.held.rows()
     }
 
-    /// Checks the next rows, and has the memory for them.
-    async fn admit(&mut self, rows: &Rows) -> Result<()> {
+    /// Checks the next rows, gives them the statement's rule, and has the memory for them.
+    async fn admit(&mut self, rows: &mut Rows) -> Result<()> {
+        rows.on_conflict = self.on_conflict.clone();
         let bytes = off_the_reactor(rows.len() / 4, || rows.bytes());
-        let most = (trefoil_resources::Budget::current().total() / BUDGET_FOR_A_ROW) as usize;
+        let most = most_text_in_a_row();
         if bytes > most
             && let Some(row) = off_the_reactor(bytes, || rows.first_longer_than(most))
         {
-            let why = format!("it has over {} MiB of text, a twentieth of --memory", most >> 20);
-            let error = ErrorKind::TooLarge.error(why).with_hint("Give the nodes more memory.");
-            return Err(self.numbering.locate(error, self.next_row() + row));
+            return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
         }
         self.memory.grow_to(self.held.earlier.size() + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
@@ -228,11 +249,11 @@ impl Load {
     }
 
     /// Keeps rows until the last of their batch have come.
-    async fn hold(&mut self, rows: Rows) -> Result<()> {
+    async fn hold(&mut self, mut rows: Rows) -> Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
-        self.admit(&rows).await?;
+        self.admit(&mut rows).await?;
         let numbered = rows.times.iter().copied().zip(self.next_row()..);
         self.oldest = numbered.chain(self.oldest).min();
         off_the_reactor(usize::MAX, || self.held.push(&self.table, &rows))?;
@@ -248,11 +269,11 @@ impl Load {
         saved
     }
 
-    async fn save_keeping_memory(&mut self, rows: Rows) -> Result<()> {
+    async fn save_keeping_memory(&mut self, mut rows: Rows) -> Result<()> {
         if !off_the_reactor(rows.len() / 4, || rows.is_one_part()) {
             self.hold(rows).await?;
         } else if !rows.is_empty() {
-            self.admit(&rows).await?;
+            self.admit(&mut rows).await?;
             self.held.last = Some(rows);
         }
         // It may have passed out of the retention since it was checked.
@@ -279,24 +300,27 @@ impl Load {
         let written = self.cluster.write(&self.snapshot, self.id, rows).await;
         self.recency.note_write();
         match &written {
-            Ok(()) => self.saved += count,
-            Err(error) if error.kind == ErrorKind::OutcomeUnknown => return written,
+            Ok(counted) => {
+                self.saved += count;
+                self.skipped += count - counted;
+            }
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => return written.map(drop),
             Err(_) => {}
         }
         self.record(0);
-        written
+        written.map(drop)
     }
 
-    /// Saves the last batch, and returns the number of rows in all of them.
+    /// Saves the last batch, and returns the number of rows in all of them that were not passed over.
     async fn finish(mut self, rows: Rows) -> Result<usize> {
         self.save(rows).await?;
         self.progress.lock().unfinished = None;
-        Ok(self.saved)
+        Ok(self.saved - self.skipped)
     }
 
     fn record(&self, in_doubt: usize) {
         let mut progress = self.progress.lock();
-        progress.changed |= self.saved > 0;
+        progress.changed |= self.saved > self.skipped;
         progress.unfinished = Some(Tally { saved: self.saved, in_doubt });
     }
 }
@@ -315,10 +339,7 @@ fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
 fn target_columns(table: &Table, names: &[String], width: usize) -> Result<Vec<usize>> {
     let mut columns = Vec::new();
     for name in names {
-        let column = table.column(name).ok_or_else(|| {
-            let message = format!("column \"{name}\" of table \"{}\" does not exist", table.name);
-            ErrorKind::UndefinedColumn.error(message)
-        })?;
+        let column = find_column(table, name)?;
         if columns.contains(&column) {
             return Err(ErrorKind::InvalidQuery.error(format!("column \"{name}\" is named twice")));
         }
@@ -335,6 +356,25 @@ fn target_columns(table: &Table, names: &[String], width: usize) -> Result<Vec<u
         Some(&key) => Err(builder::in_column(builder::null_key(), &table.columns[key].name)),
         None => Ok(columns),
     }
+}
+
+fn find_column(table: &Table, name: &str) -> Result<usize> {
+    table.column(name).ok_or_else(|| no_such_column(table, name))
+}
+
+fn no_such_column(table: &Table, name: &str) -> Error {
+    let message = format!("column \"{name}\" of table \"{}\" does not exist", table.name);
+    ErrorKind::UndefinedColumn.error(message)
+}
+
+fn most_text_in_a_row() -> usize {
+    (trefoil_resources::Budget::current().total() / BUDGET_FOR_A_ROW) as usize
+}
+
+fn too_much_text() -> Error {
+    let most = most_text_in_a_row() >> 20;
+    let why = format!("it has over {most} MiB of text, a twentieth of --memory");
+    ErrorKind::TooLarge.error(why).with_hint("Give the nodes more memory.")
 }
 
 fn show(time: i64) -> String {

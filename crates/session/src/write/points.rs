@@ -1,21 +1,22 @@
 //! Writes a request in InfluxDB's [line protocol](super::line_protocol).
 //!
-//! A measurement names a table, and its tags and fields name columns. A request may name several tables,
-//! and all its lines are checked before any is saved.
+//! A measurement names a table, and its tags and fields name columns. A request may name several tables.
+//! A collector puts the points of many sources in one request, and drops it if it is refused. So each line is
+//! judged by itself, and the good ones are saved.
 
 use std::fmt::Write;
 
-use arrow::array::UInt32Array;
-use arrow::compute::take;
-use foldhash::HashMap;
-use trefoil_model::{Error, ErrorKind, MAX_PART_BYTES, Result, Rows, Table};
+use trefoil_cluster::{Snapshot, recency};
+use trefoil_model::{
+    Assignment, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Result, Rows, Table,
+};
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 
 use super::builder::{Field, RowsBuilder, in_column, null_key};
 use super::line_protocol::{Parser, Point, Precision, Value};
-use super::{BATCH_BYTES, Load, Numbering, target_columns};
+use super::{BATCH_BYTES, Load, Numbering, Refusals, most_text_in_a_row, too_much_text};
 use crate::Session;
 
 /// Memory is reserved for this many lines at a time.
@@ -35,38 +36,43 @@ struct Target {
     columns: Vec<usize>,
     /// Which columns the current line has filled.
     filled: Vec<bool>,
+    /// One for each of `rows`.
+    origins: Vec<Origin>,
+    most_text: usize,
+}
+
+/// Where a row came from.
+#[derive(Clone, Copy)]
+struct Origin {
+    line: u32,
+    /// What was rounded off its time.
+    nanoseconds: i16,
+    is_refused: bool,
+}
+
+/// A request that is being read.
+struct Request<'a> {
+    session: &'a Session,
+    snapshot: Snapshot,
+    precision: Precision,
+    parser: Parser<'a>,
+    targets: Vec<Target>,
+    refusals: Refusals,
 }
 
 impl Session {
-    /// Saves the points of one request, and returns their number. Those without a time get `now()`.
-    pub async fn write_points(&self, text: &[u8], precision: Precision) -> Result<usize> {
+    /// Saves the good points of one request, and returns the others. Those without a time get `now()`.
+    ///
+    /// An error is about the request as a whole, and good points may then be unsaved.
+    pub async fn write_points(&self, text: &[u8], precision: Precision) -> Result<Refusals> {
+        self.check_writable()?;
         let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        let (mut parser, mut point) = (Parser::new(text)?, Point::default());
-        let (mut targets, mut memory) = (Vec::<Target>::new(), self.loads.reservation());
-        let mut has_point = parser.next(&mut point).map_err(|error| at_line(error, &parser))?;
-        while has_point {
-            let find = |targets: &[Target], point: &Point| {
-                targets.iter().position(|target| target.load.table.name == point.measurement)
-            };
-            if find(&targets, &point).is_none() {
-                let load = self.load_at(Some(snapshot.clone()), &point.measurement).await;
-                targets.push(Target::new(
-                    load.map_err(|error| at_line(suggest_table(error, &point), &parser))?,
-                ));
-            }
-            let gather = || -> Result<bool> {
-                for _ in 0..LINES_AT_ONCE {
-                    let Some(at) = find(&targets, &point) else { break };
-                    targets[at].push(&point, precision, parser.line)?;
-                    if !parser.next(&mut point).map_err(|error| at_line(error, &parser))? {
-                        return Ok(false);
-                    }
-                }
-                Ok(true)
-            };
-            has_point = off_the_reactor(text.len() / 8, gather)?;
-
-            let bytes: usize = targets.iter().map(|target| target.rows.fixed_bytes()).sum();
+        let (parser, (targets, refusals)) = (Parser::new(text), Default::default());
+        let mut request = Request { session: self, snapshot, precision, parser, targets, refusals };
+        let (mut memory, mut has_more) = (self.loads.reservation(), true);
+        while has_more {
+            has_more = off_the_reactor(text.len() / 8, || request.read_some())?;
+            let bytes: usize = request.targets.iter().map(|target| target.rows.fixed_bytes()).sum();
             if bytes > max_row_bytes() {
                 let most = max_row_bytes() >> 20;
                 let message = format!("the request's rows take over {most} MiB in memory");
@@ -74,99 +80,182 @@ impl Session {
                 return Err(error.with_hint("Send fewer lines at a time."));
             }
             memory.grow_to(bytes).await?;
+            // Bad lines take no memory, so nothing else here need wait, and a time-out must be seen.
+            tokio::task::consume_budget().await;
         }
 
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
-        let mut saved = 0;
-        for Target { mut load, mut rows, .. } in targets {
-            (load.saved, load.numbering) = (saved, Numbering::Rows);
+        let Request { targets, mut refusals, .. } = request;
+        for mut target in targets {
+            let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals));
+            let mut load = target.load;
+            (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
             std::mem::swap(&mut load.memory, &mut memory);
-            load.save_keeping_memory(off_the_reactor(text.len() / 8, || merge_fields(rows.take())))
-                .await?;
-            (saved, memory) = (load.saved, load.memory);
+            load.save_keeping_memory(rows).await.map_err(worth_resending)?;
+            (refusals.saved, memory) = (load.saved, load.memory);
         }
         self.progress.lock().unfinished = None;
-        Ok(saved)
+        Ok(refusals)
+    }
+}
+
+/// A line that was good when it was read may have expired since, or lost its table. If the request is sent again, that
+/// line is refused by itself.
+fn worth_resending(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::TimeOutOfRange | ErrorKind::UndefinedTable => {
+            Error { kind: ErrorKind::Unavailable, ..error }.with_hint("Send it again.")
+        }
+        _ => recency::for_unpinned(error),
+    }
+}
+
+impl Request<'_> {
+    /// Says whether there may be more.
+    fn read_some(&mut self) -> Result<bool> {
+        let mut point = Point::default();
+        for _ in 0..LINES_AT_ONCE {
+            let outcome = match self.parser.next(&mut point) {
+                Ok(false) => return Ok(false),
+                Ok(true) => match self.target_of(&point) {
+                    Ok(at) => self.targets[at].push(&point, self.precision, self.parser.line),
+                    Err(error) if error.kind == ErrorKind::UndefinedTable => Err(error),
+                    Err(error) => return Err(error),
+                },
+                Err(error) => Err(error),
+            };
+            let Parser { line, last_line, .. } = self.parser;
+            if let Err(mut error) = outcome {
+                self.refusals.add(line, || {
+                    if last_line > line {
+                        let _ = write!(error.message, " (its quotes go on to line {last_line})");
+                    }
+                    at_line(suggest_table(error, &point), line)
+                });
+            }
+        }
+        Ok(true)
+    }
+
+    fn target_of(&mut self, point: &Point) -> Result<usize> {
+        let known = self.targets.iter().position(|target| target.load.name == point.measurement);
+        if known.is_none() {
+            let load = self.session.load_at(self.snapshot.clone(), &point.measurement)?;
+            self.targets.push(Target::new(load));
+        }
+        Ok(known.unwrap_or(self.targets.len() - 1))
     }
 }
 
 impl Target {
     fn new(mut load: Load) -> Self {
-        load.numbering = Numbering::Lines(0);
+        // The protocol has no null, so a null here is a field that was left out.
+        let given = load.table.values.iter().map(|_| Assignment::NewUnlessNull);
+        load.on_conflict = OnConflict::Update(given.collect());
         let all = Vec::from_iter(0..load.table.columns.len());
         let rows = RowsBuilder::new(load.table.clone(), &all, load.style);
-        Self { rows, columns: Vec::new(), filled: vec![false; all.len()], load }
+        let (filled, most_text) = (vec![false; all.len()], most_text_in_a_row());
+        Self { load, rows, columns: Vec::new(), filled, origins: Vec::new(), most_text }
     }
 
     fn push(&mut self, point: &Point, precision: Precision, line: usize) -> Result<()> {
-        let time =
-            point.timestamp.map_or(self.load.snapshot.now(), |ticks| precision.micros(ticks));
-        self.load.check_times(&[time], line - 1)?;
-        self.push_fields(point, time).map_err(|error| self.load.numbering.locate(error, line - 1))
+        let now = || (self.load.snapshot.now(), 0);
+        let (time, nanoseconds) = point.timestamp.map_or_else(now, |ticks| precision.split(ticks));
+        self.load.first_bad_time(&[time]).map_or(Ok(()), |(_, error)| Err(error))?;
+        if point.text_bytes() > self.most_text {
+            return Err(too_much_text());
+        }
+        let outcome = self.push_fields(point, time);
+        if outcome.is_err() {
+            // A builder takes nothing back, so the row is completed and then left out.
+            for column in (0..self.filled.len()).filter(|&column| !self.filled[column]) {
+                let any = if self.rows.is_key(column) { Field::Integer(0) } else { Field::Null };
+                self.rows.push(column, any).expect("a tag of any type can be 0");
+            }
+        }
+        self.origins.push(Origin { line: line as u32, nanoseconds, is_refused: outcome.is_err() });
+        outcome
+    }
+
+    /// Takes the rows of the good lines.
+    fn take(&mut self, refusals: &mut Refusals) -> Rows {
+        let (rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
+        refuse_collisions(&rows, &mut origins, refusals);
+        match origins.iter().any(|origin| origin.is_refused) {
+            true => rows.select(good_rows(&origins)),
+            false => rows,
+        }
     }
 
     fn push_fields(&mut self, point: &Point, time: i64) -> Result<()> {
         let table = &*self.load.table;
         self.filled.fill(false);
-        self.filled[table.time] = true;
         self.rows.push(table.time, Field::Time(time))?;
+        self.filled[table.time] = true;
         self.columns.resize(point.pairs.len(), 0);
         for ((name, value), column) in point.pairs.iter().zip(&mut self.columns) {
             if table.columns[*column].name != *name {
                 *column = table.column(name).ok_or_else(|| no_such_column(table, name))?;
             }
-            if std::mem::replace(&mut self.filled[*column], true) {
+            if self.filled[*column] {
                 return Err(in_column(ErrorKind::BadData.error("the line gives it twice"), name));
             }
             self.rows.push(*column, value.as_field())?;
+            self.filled[*column] = true;
         }
-        for column in (0..self.filled.len()).filter(|&column| !self.filled[column]) {
+        for (column, filled) in self.filled.iter_mut().enumerate().filter(|(_, filled)| !**filled) {
             if self.rows.is_key(column) {
                 return Err(in_column(null_key(), self.rows.name(column)));
             }
             self.rows.push(column, Field::Null)?;
+            *filled = true;
         }
         Ok(())
     }
 }
 
-/// Collectors often send each field of a point in a line of its own. The last row of a key is the one that is kept, so
-/// each row takes the values that it lacks from the one before it with that key.
-fn merge_fields(mut rows: Rows) -> Rows {
-    if rows.values.iter().all(|array| array.null_count() == 0) {
-        return rows;
+fn good_rows(origins: &[Origin]) -> Vec<u32> {
+    (0..).zip(origins).filter(|(_, origin)| !origin.is_refused).map(|(row, _)| row).collect()
+}
+
+/// Refuses each point that only rounding has given the key of an earlier one.
+fn refuse_collisions(rows: &Rows, origins: &mut [Origin], refusals: &mut Refusals) {
+    if origins.iter().all(|origin| origin.nanoseconds == origins[0].nanoseconds) {
+        return;
     }
-    let mut last = HashMap::default();
-    let key =
-        |row: usize| (rows.times[row], Vec::from_iter(rows.tags.iter().map(|tag| tag.codes[row])));
-    let earlier = Vec::from_iter((0..rows.len()).map(|row| last.insert(key(row), row)));
-    drop(last);
-    // Only the last row of a key is given values, or one long text could be copied into millions.
-    let mut is_last = vec![true; earlier.len()];
-    earlier.iter().flatten().for_each(|&row| is_last[row] = false);
-    for array in &mut rows.values {
-        let mut sources = Vec::<u32>::with_capacity(earlier.len());
-        for (row, earlier) in earlier.iter().enumerate() {
-            sources
-                .push(earlier.filter(|_| array.is_null(row)).map_or(row as u32, |it| sources[it]));
+    let tags = |row: u32| rows.tags.iter().map(move |tag| tag.codes[row as usize]);
+    let by_key = |&a: &u32, &b: &u32| {
+        rows.times[a as usize].cmp(&rows.times[b as usize]).then_with(|| tags(a).cmp(tags(b)))
+    };
+    let mut sorted = good_rows(origins);
+    sorted.sort_by(by_key);
+    for of_one_key in sorted.chunk_by(|a, b| by_key(a, b).is_eq()) {
+        let first = origins[of_one_key[0] as usize];
+        for &row in of_one_key {
+            let Origin { line, nanoseconds, is_refused } = &mut origins[row as usize];
+            if *nanoseconds != first.nanoseconds {
+                *is_refused = true;
+                refusals.add(*line as usize, || at_line(collides_with(first.line), *line as usize));
+            }
         }
-        (0..sources.len()).filter(|&row| !is_last[row]).for_each(|row| sources[row] = row as u32);
-        *array =
-            take(array, &UInt32Array::from(sources), None).expect("the rows are the array's own");
     }
-    rows
+}
+
+fn collides_with(line: u32) -> Error {
+    ErrorKind::BadData
+        .error(format!("it has the tags of line {line}, and another time within the same microsecond"))
+        .with_hint("Times are kept in microseconds. Give such points one time to merge them, or a tag that tells them apart.")
 }
 
 fn no_such_column(table: &Table, name: &str) -> Error {
-    let error =
-        target_columns(table, &[excerpt(name.as_bytes())], 1).expect_err("it has no such column");
+    let error = super::no_such_column(table, &excerpt(name.as_bytes()));
     let names = Vec::from_iter(table.columns.iter().map(|column| &*column.name));
     error.with_hint(format!("Its columns are {}.", names.join(", ")))
 }
 
-fn at_line(error: Error, parser: &Parser) -> Error {
-    Numbering::Lines(0).locate(error, parser.line - 1)
+fn at_line(error: Error, line: usize) -> Error {
+    Numbering::Lines(0).locate(error, line - 1)
 }
 
 /// InfluxDB creates a measurement when it is first written. A table's key and layouts are worth choosing,

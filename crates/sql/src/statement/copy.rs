@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trefoil_model::{Attempt, Error, ErrorKind, Result};
 
 use super::query::Allowance;
-use super::{Command, target, touches_files};
+use super::{Command, table_name, target, touches_files};
 use crate::lexer::{Lexer, Token};
 use crate::literal;
 
@@ -73,7 +73,7 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
     let format = format(options)?;
     if from {
         let mut lexer = start;
-        let target = target(&mut lexer)?;
+        let target = target(table_name(&mut lexer)?, &mut lexer)?;
         lexer.expect_keywords("from")?;
         return Ok(Command::CopyIn(target, format, attempt.transpose()?));
     }

@@ -2,6 +2,7 @@
 
 mod backup;
 mod clauses;
+mod conflict;
 mod copy;
 mod definition;
 mod delete;
@@ -19,6 +20,7 @@ mod values;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use conflict::{Arbiter, Conflict};
 pub use copy::{CopyFormat, Delimited, Quoting};
 pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Named};
 pub use placeholders::number_placeholders;
@@ -133,6 +135,8 @@ pub struct Target {
     pub table: TableName,
     /// If empty, the table's own, in their order.
     pub columns: Vec<String>,
+    /// An `INSERT`'s `ON CONFLICT`.
+    pub conflict: Option<Conflict>,
 }
 
 impl Statement {
@@ -209,6 +213,12 @@ impl Statement {
     /// Whether it is `INSERT ... VALUES`, which reads a text parameter as its column's type.
     pub fn inserts_values(&self) -> bool {
         matches!(*self.0, Command::InsertValues(..))
+    }
+
+    /// Whether it is `INSERT ... VALUES` whose count is known only once it is saved.
+    pub fn may_skip_rows(&self) -> bool {
+        let Command::InsertValues(target, _) = &*self.0 else { return false };
+        matches!(target.conflict, Some(Conflict { assignments: None, .. }))
     }
 
     /// The parameters that its query uses without a cast to text, counting from zero.
@@ -434,24 +444,29 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
 
 fn insert(lexer: &mut Lexer, allowance: &mut query::Allowance) -> Result<Command> {
     lexer.expect_keywords("into")?;
-    let target = target(lexer)?;
-    let source = lexer.rest();
+    let table = table_name(lexer)?;
+    let alias = if lexer.keywords("as") { lexer.name()? } else { str::to_owned(&table) };
+    let (mut target, source) = (target(table, lexer)?, *lexer);
     if lexer.keywords("values")
-        && let Some(values) = Values::parse(lexer.rest())?
+        && let Some(values) = Values::parse(lexer)?
     {
+        target.conflict = Conflict::parse(lexer, &alias)?;
         return Ok(Command::InsertValues(target, values));
     }
-    Ok(Command::InsertQuery(target, allowance.parse(source)?))
+    *lexer = source;
+    let query = allowance.parse(Conflict::query_before(lexer)?)?;
+    target.conflict = Conflict::parse(lexer, &alias)?;
+    Ok(Command::InsertQuery(target, query))
 }
 
-fn target(lexer: &mut Lexer) -> Result<Target> {
-    let table = table_name(lexer)?;
+/// Reads the list of columns that may follow the name of a `table`.
+fn target(table: TableName, lexer: &mut Lexer) -> Result<Target> {
     let mut ahead = *lexer;
     let listed = ahead.symbol(b'(')
         && !ahead.symbol(b'(')
         && ahead.any_of(&["select", "with", "values"]).is_none();
     let columns = if listed { lexer.group(Lexer::name)? } else { Vec::new() };
-    Ok(Target { table, columns })
+    Ok(Target { table, columns, conflict: None })
 }
 
 fn set(lexer: &mut Lexer) -> Result<Command> {

@@ -64,7 +64,7 @@ pub fn parse(sql: &str) -> Result<Box<ast::Statement>> {
             Err(ErrorKind::Unsupported
                 .error(format!("this {verb} statement is not supported"))
                 .with_hint(
-                    "Rows are inserted, deleted and queried. Writing a key again replaces its row.",
+                    "Rows are inserted, deleted and queried. Writing a key again changes its row.",
                 ))
         }
         Err(_) => Err(ErrorKind::Syntax.error("syntax error: expected a query")),

@@ -76,10 +76,10 @@ fn is_written_as_shown(number: &str) -> bool {
 }
 
 impl Values {
-    /// Parses what follows `VALUES`. `None` if it goes on as a query, with `ORDER BY`, say.
-    pub(super) fn parse(text: &str) -> Result<Option<Self>> {
+    /// Reads the rows that follow `VALUES`. `None` if they go on as a query, with `ORDER BY`, say.
+    pub(super) fn parse(lexer: &mut Lexer) -> Result<Option<Self>> {
         let mut parameters = 0;
-        let (width, mut after) = walk(text, |cell| {
+        let (width, after) = walk(lexer.rest(), |cell| {
             let mut lexer = Lexer::new(if cell.text.contains('$') { cell.text } else { "" });
             loop {
                 match lexer.next()? {
@@ -89,12 +89,11 @@ impl Values {
                 }
             }
         })?;
-        if let Some(clause) = after.any_of(&["on conflict", "returning"]) {
-            return Err(ErrorKind::Unsupported
-                .error(format!("{} is not supported", clause.to_uppercase()))
-                .with_hint("Leave it out. Writing a key again always replaces its row."));
-        }
-        Ok((after.peek()? == Token::End).then(|| Self { text: text.into(), width, parameters }))
+        let text = after.since(std::mem::replace(lexer, after));
+        let are_all = after.peek()? == Token::End || { after }
+            .any_of(&["on conflict", "returning"])
+            .is_some();
+        Ok(are_all.then(|| Self { text: text.into(), width, parameters }))
     }
 
     /// The same rows, with each expression respelled. A bare parameter or literal is left as it is.
@@ -199,7 +198,7 @@ mod tests {
     fn literals_are_told_from_expressions() {
         let text = "(-0, 'NaN'::float8, double precision '1', DEFAULT, $2), \
                     ('1'::real, 1 + 1, f($3, ')'), - - 1, 1::numeric)";
-        let values = Values::parse(text).unwrap().unwrap();
+        let values = Values::parse(&mut Lexer::new(text)).unwrap().unwrap();
         assert_eq!((values.width, values.parameters), (5, 3));
 
         let mut seen = Vec::new();

@@ -6,8 +6,8 @@ use anyhow::Result;
 use arrow::array::Float64Array;
 use trefoil_fleet::data::{Fleet, MODELS, Outbox, REGIONS};
 use trefoil_model::{
-    Column, ColumnType, Filter, Function, Grid, Grouping, Measure, Rows, Stamp, Table,
-    TableDefinition, Tag, TagColumn, TagSet, TimeRange, WriteId,
+    Assignment, Column, ColumnType, Filter, Function, Grid, Grouping, Measure, OnConflict, Rows,
+    Stamp, Table, TableDefinition, Tag, TagColumn, TagSet, TimeRange, WriteId,
 };
 use trefoil_store::{Aggregate, Write};
 
@@ -102,7 +102,13 @@ fn rows(fleet: &Fleet, at: usize, outbox: &mut Outbox, now: i64) -> Rows {
         column(turbines.iter().map(|turbine| turbine.name.as_str()), widen(&sent.turbines)),
         column(fleet.sensors.iter().map(|sensor| sensor.name.as_str()), widen(&sent.sensors)),
     ];
-    Rows { times: sent.times, tags, values: vec![Arc::new(Float64Array::from(sent.values))] }
+    let on_conflict = OnConflict::Update([Assignment::New].into());
+    Rows {
+        times: sent.times,
+        tags,
+        values: vec![Arc::new(Float64Array::from(sent.values))],
+        on_conflict,
+    }
 }
 
 fn queries(fleet: &Fleet, now: i64) -> Vec<Query> {

@@ -210,6 +210,11 @@ impl Dictionary {
         Some(self.read().find(rows)).filter(|ids| !ids.contains(&UNKNOWN))
     }
 
+    /// The series of each row, if it is known.
+    pub fn find_each(&self, rows: &Rows) -> impl Iterator<Item = Option<u32>> + use<> {
+        self.read().find(rows).into_iter().map(|id| (id != UNKNOWN).then_some(id))
+    }
+
     /// The order of at least the first `series` series in a layout.
     pub fn ranking(&self, order: &[usize], series: usize) -> Arc<Ranking> {
         let usable = |ranking: &&Arc<Ranking>| ranking.order == order && ranking.len() >= series;

@@ -8,6 +8,7 @@ mod exports;
 mod fuzz;
 mod groupings;
 mod histories;
+mod kept_text;
 mod layouts;
 mod model;
 mod parts;

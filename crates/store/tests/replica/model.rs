@@ -9,10 +9,11 @@ use arrow::array::*;
 use arrow::datatypes::*;
 use trefoil_exact::rank;
 use trefoil_model::{
-    Band, Column, ColumnRole, ColumnType, Deletion, Filter, LogIndex, LogPosition, Result, Rows,
-    Stamp, Table, TableChanges, TableDefinition, Tag, TagColumn, Term, WriteId,
+    Assignment, Band, Column, ColumnRole, ColumnType, Deletion, Filter, LogIndex, LogPosition,
+    OnConflict, Result, Rows, Stamp, Table, TableChanges, TableDefinition, Tag, TagColumn, Term,
+    WriteId,
 };
-use trefoil_store::{Checkpoint, Delete, Options, Replica, View, Write};
+use trefoil_store::{Checkpoint, Delete, Options, Replica, Verdict, View, Write};
 
 pub const SECOND: i64 = 1_000_000;
 /// The start of an hour.
@@ -89,6 +90,8 @@ pub struct Model {
     pub log: Vec<Write>,
     /// The entries that delete rows instead, each with the stamp at which it is counted, by their ids.
     pub deletions: BTreeMap<u64, (Deletion, Stamp)>,
+    /// How many rows each write added that leaves existing ones alone, by its id.
+    pub added: BTreeMap<u64, u64>,
     /// A row that has been deleted is empty.
     versions: BTreeMap<Row, Vec<(Stamp, Row)>>,
 }
@@ -99,6 +102,7 @@ impl Model {
             table: Arc::clone(table),
             log: Vec::new(),
             deletions: BTreeMap::new(),
+            added: BTreeMap::new(),
             versions: BTreeMap::new(),
         }
     }
@@ -112,17 +116,26 @@ impl Model {
         self.stamp_at(self.log.len())
     }
 
-    /// Appends a write, stamped so many microseconds after the last.
+    /// Appends a write of whole rows, stamped so many microseconds after the last.
     pub fn write(&mut self, later: i64, rows: &[Row]) {
-        let stamp = Stamp(self.stamp().0 + later);
+        self.upsert(later, rows, OnConflict::Replace);
+    }
+
+    /// The same by any rule, a row at a time.
+    pub fn upsert(&mut self, later: i64, rows: &[Row], on_conflict: OnConflict) {
+        let (stamp, key) = (Stamp(self.stamp().0 + later), 1 + self.table.tags.len());
+        let (sequence, mut added) = (self.log.len() as u64, 0);
         for row in rows {
-            let key = row[..=self.table.tags.len()].to_vec();
-            self.versions.entry(key).or_default().push((stamp, row.clone()));
+            let versions = self.versions.entry(row[..key].to_vec()).or_default();
+            let old = versions.last().map(|(_, old)| old).filter(|old| !old.is_empty());
+            added += u64::from(old.is_none());
+            let row = old.map_or_else(|| row.clone(), |old| merged(old, row, key, &on_conflict));
+            versions.push((stamp, row));
         }
-        let sequence = self.log.len() as u64;
+        self.added.extend((on_conflict == OnConflict::Nothing).then_some((sequence, added)));
         let settled_below = sequence.saturating_sub(10);
         let id = WriteId { writer: sequence % 3, sequence, settled_below };
-        self.log.push(Write { id, stamp, rows: to_rows(&self.table, rows) });
+        self.log.push(Write { id, stamp, rows: to_rows(&self.table, rows, on_conflict) });
     }
 
     /// Appends a deletion, whose rows were counted so many entries earlier.
@@ -165,6 +178,11 @@ impl Model {
             let Write { id, stamp, .. } = self.log[at];
             let Some((rows, counted)) = self.deletions.get(&id.sequence).cloned() else {
                 replica.apply(position(at + 1), Some(&self.log[at])).unwrap();
+                let added = self.added.get(&id.sequence).copied().unwrap_or(0);
+                let (verdict, is_retry) = (replica.verdict(id).unwrap(), id.sequence != at as u64);
+                if !(is_retry && verdict == Verdict::Superseded) {
+                    assert_eq!(verdict, Verdict::Applied { added });
+                }
                 continue;
             };
             // A count from below the horizon is not used.
@@ -203,7 +221,10 @@ impl Model {
 
         let morsels = view.scan(stamp, filter, columns).unwrap();
         let estimate = view.estimate(filter).unwrap();
-        assert_eq!(estimate.blocks, morsels.iter().map(|morsel| morsel.blocks()).sum::<u64>());
+        let blocks: u64 = morsels.iter().map(|morsel| morsel.blocks()).sum();
+        // Beyond so many blocks it takes samples.
+        let error = if estimate.total_blocks > 4096 { blocks / 10 } else { 0 };
+        assert!(estimate.blocks.abs_diff(blocks) <= error, "{estimate:?} for {blocks} blocks");
         assert!(estimate.rows >= found.len() as u64 && estimate.blocks <= estimate.total_blocks);
         self.check_bands(view, stamp, filter, columns, &expected);
     }
@@ -282,8 +303,28 @@ pub fn cell(array: &ArrayRef, row: usize) -> Cell {
     })
 }
 
-fn to_rows(table: &Table, rows: &[Row]) -> Rows {
-    let mut out = Rows { times: Vec::new(), tags: Vec::new(), values: Vec::new() };
+/// What `new` makes of `old`, whose values begin at the column `first`.
+fn merged(old: &Row, new: &Row, first: usize, on_conflict: &OnConflict) -> Row {
+    let assignments = match on_conflict {
+        OnConflict::Replace => return new.clone(),
+        OnConflict::Nothing => return old.clone(),
+        OnConflict::Update(assignments) => assignments,
+    };
+    let mut row = old.clone();
+    for (at, assignment) in (first..).zip(assignments.iter()) {
+        let coalesce = |a: &Row, b: &Row| if a[at] == Cell::Null { &b[at] } else { &a[at] }.clone();
+        row[at] = match assignment {
+            Assignment::New => new[at].clone(),
+            Assignment::Old => continue,
+            Assignment::NewUnlessNull => coalesce(new, old),
+            Assignment::OldUnlessNull => coalesce(old, new),
+        };
+    }
+    row
+}
+
+fn to_rows(table: &Table, rows: &[Row], on_conflict: OnConflict) -> Rows {
+    let mut out = Rows { times: Vec::new(), tags: Vec::new(), values: Vec::new(), on_conflict };
     for (column, Column { ty, .. }) in table.columns.iter().enumerate() {
         let cells = rows.iter().map(|row| &row[column]);
         match table.role(column) {

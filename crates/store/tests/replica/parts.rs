@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rand::prelude::*;
 use trefoil_model::{ColumnType, Deletion, ErrorKind, Filter, Stamp};
-use trefoil_store::{Cache, Delete, Options, Replica, Write};
+use trefoil_store::{Cache, Delete, Options, Replica, Verdict, Write};
 
 use crate::aggregates::{aggregate, rows};
 use crate::groupings::{expected, panel, total_of};
@@ -50,10 +50,12 @@ fn a_write_in_parts_is_applied_whole_and_once_whatever_happens_between_them() {
         let mut entries = Vec::<Vec<Write>>::new();
         for index in 1..=8 {
             let (before, first) = (model.stamp(), model.log.len());
+            let on_conflict = random.on_conflict(&table);
             for _ in 0..random.rng.random_range(1..6) {
                 let rows = part(&mut random, &model);
-                model.write(1, &rows);
+                model.upsert(1, &rows, on_conflict.clone());
             }
+            let added = model.added.range(first as u64..).map(|(_, added)| added).sum();
             entries.push(model.log[first..].to_vec());
             let catch_up = |replica: &Replica, until| {
                 (1..).zip(&entries).for_each(|(index, parts)| apply(replica, index, parts, until));
@@ -78,6 +80,8 @@ fn a_write_in_parts_is_applied_whole_and_once_whatever_happens_between_them() {
             }
             for replica in [&replica, &peer] {
                 catch_up(replica, model.stamp());
+                let id = model.log[model.log.len() - 1].id;
+                assert_eq!(replica.verdict(id), Some(Verdict::Applied { added }));
                 let (view, all) = (replica.view(), Filter::default());
                 for stamp in [before, model.stamp()] {
                     let found = scan(&table, &view, stamp, &all, &columns).unwrap();

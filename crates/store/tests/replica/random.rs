@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 use trefoil_model::ColumnType::{self, *};
-use trefoil_model::{Deletion, Filter, Stamp, Table, TagSet, TimeRange};
+use trefoil_model::{Assignment, Deletion, Filter, OnConflict, Stamp, Table, TagSet, TimeRange};
 use trefoil_store::{Options, Replica, View};
 
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, table};
@@ -98,7 +98,31 @@ impl Random {
             rows.push(row);
         }
         self.sent.extend(rows.iter().step_by(7).cloned());
-        model.write(*[1, SECOND, 100 * SECOND].choose(&mut self.rng).unwrap(), &rows);
+        let on_conflict = self.on_conflict(table);
+        if self.rng.random_bool(0.3) {
+            for &column in &table.values {
+                let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).unwrap();
+                let lacking = rows.iter_mut().filter(|_| self.rng.random_bool(share));
+                lacking.for_each(|row| row[column] = Cell::Null);
+            }
+        }
+        model.upsert(*[1, SECOND, 100 * SECOND].choose(&mut self.rng).unwrap(), &rows, on_conflict);
+    }
+
+    /// Any rule. It may have been made before the last column was added.
+    pub fn on_conflict(&mut self, table: &Table) -> OnConflict {
+        use Assignment::*;
+        let rng = &mut self.rng;
+        let choices: &[Assignment] = match rng.random_range(0..8) {
+            0 | 1 => return OnConflict::Replace,
+            2 => return OnConflict::Nothing,
+            3 | 4 => &[New],
+            5 => &[New, Old],
+            6 => &[NewUnlessNull],
+            _ => &[New, Old, NewUnlessNull, OldUnlessNull],
+        };
+        let known = table.values.len().saturating_sub(rng.random_bool(0.1).into());
+        OnConflict::Update((0..known).map(|_| *choices.choose(rng).unwrap()).collect())
     }
 
     /// The same, or now and then a deletion.

@@ -7,7 +7,7 @@ use rand::prelude::*;
 use trefoil_model::{ErrorKind, Filter, Result};
 use trefoil_store::{MANIFEST_NAME, Options, Replica};
 
-use crate::model::{Model, open, scan, stage};
+use crate::model::{Model, open, position, scan, stage};
 use crate::random::Random;
 
 /// Three replicas of a random history. The first is behind the others, and has a buffer.
@@ -140,7 +140,9 @@ fn a_donor_with_other_rows_is_found_out_by_the_digest() {
         .for_each(|write| write.rows.times.iter_mut().for_each(|time| *time ^= 1));
     let dir = tempfile::tempdir().unwrap();
     partition.replicas[1] = open(dir.path(), &other.table, 1, &partition.options).unwrap();
-    other.catch_up(&partition.replicas[1]);
+    for (index, write) in (1..).zip(&other.log) {
+        partition.replicas[1].apply(position(index), Some(write)).unwrap();
+    }
     partition.replicas[1].flush().unwrap();
 
     segments_of(&partition.replicas[0]).iter().for_each(|path| fs::write(path, b"").unwrap());

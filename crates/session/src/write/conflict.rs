@@ -1,0 +1,42 @@
+//! Looks up the names in an `ON CONFLICT`.
+
+use std::collections::BTreeSet;
+
+use trefoil_model::{Assignment, ErrorKind, OnConflict, Result, Table};
+use trefoil_sql::statement::{Arbiter, Conflict};
+
+use super::find_column;
+
+/// What the clause has a table's replicas do.
+pub(super) fn rule(table: &Table, conflict: &Conflict) -> Result<OnConflict> {
+    conflict.arbiter.iter().try_for_each(|arbiter| check_is_primary_key(table, arbiter))?;
+    let Some(assignments) = &conflict.assignments else { return Ok(OnConflict::Nothing) };
+    let mut by_column = vec![None; table.columns.len()];
+    for (name, assignment) in assignments {
+        if by_column[find_column(table, name)?].replace(*assignment).is_some() {
+            return Err(ErrorKind::Syntax.error(format!("column \"{name}\" is set twice")));
+        }
+    }
+    // A column of the key is the same in both rows.
+    let of_value = |&column: &usize| by_column[column].unwrap_or(Assignment::Old);
+    Ok(OnConflict::Update(table.values.iter().map(of_value).collect()))
+}
+
+fn check_is_primary_key(table: &Table, arbiter: &Arbiter) -> Result<()> {
+    let key = BTreeSet::from_iter(table.tags.iter().copied().chain([table.time]));
+    let error = match arbiter {
+        Arbiter::Constraint(name) if *name == format!("{}_pkey", table.name) => return Ok(()),
+        Arbiter::Constraint(name) => ErrorKind::UndefinedObject
+            .error(format!("table \"{}\" has no constraint \"{name}\"", table.name)),
+        Arbiter::Columns(names) => {
+            let columns = names.iter().map(|name| find_column(table, name));
+            if columns.collect::<Result<BTreeSet<_>>>()? == key {
+                return Ok(());
+            }
+            ErrorKind::InvalidColumnReference
+                .error("the columns of ON CONFLICT are not the primary key")
+        }
+    };
+    let names = Vec::from_iter(key.iter().map(|&column| &*table.columns[column].name));
+    Err(error.with_hint(format!("The key's columns are {}.", names.join(", "))))
+}
