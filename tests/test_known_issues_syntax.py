@@ -51,20 +51,6 @@ def test_a_varchar_parameter_before_a_name_is_cut(shared_cluster):
         assert connection.pgconn.exec_params(sql, [b"x" * 70], [1043]).get_value(0, 0) == b"63"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no statement is refused for coming too late in a transaction")
-@pytest.mark.parametrize("last", ["DISCARD ALL", "SET TRANSACTION READ WRITE"])
-def test_a_statement_that_comes_too_late_in_a_transaction_is_refused(shared_cluster, postgres, last):
-    codes = []
-    for server in (shared_cluster, postgres):
-        with server.connect() as connection:
-            connection.execute("BEGIN READ ONLY")
-            connection.execute("SELECT 1")
-            codes.append(connection.pgconn.exec_(last.encode()).error_field(DiagnosticField.SQLSTATE))
-    if codes[1] != b"25001":
-        raise ValueError(codes[1])
-    assert codes[0] == codes[1]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parameter's decoder cuts a name without the catalog")
 def test_a_table_with_a_long_name_is_found_by_a_parameter_of_type_name(shared_cluster):
     name = "w" * 72

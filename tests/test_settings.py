@@ -2,17 +2,19 @@
 
 import itertools
 import json
+import select
 import urllib.request
 from datetime import UTC, datetime
 
 import adbc_driver_flightsql.dbapi
+import psycopg
 import pyarrow as pa
 import pyarrow.flight
 import pytest
 from psycopg import errors
 
 from differential.verdict import BOTH_FAIL, EQUAL, judge, reply
-from harness import flight
+from harness import flight, wait_until
 from harness.conversation import assert_goes_as_with
 
 COLUMNS = "(time timestamptz, k int, note text, PRIMARY KEY (time, k))"
@@ -113,6 +115,86 @@ def test_search_path_chooses_between_tables_of_one_name(node):
             with pytest.raises(errors.InsufficientPrivilege):
                 connection.execute(sql)
         connection.execute("DROP TABLE public.nodes, pg_am")
+
+
+@pytest.mark.parametrize("binary", [False, True], ids=["simple", "extended"])
+def test_prepared_statements_and_cursors_are_listed(node, postgres, binary):
+    lists = """SELECT name, statement, parameter_types::text, from_sql, generic_plans, custom_plans,
+            prepare_time > now() - interval '1 hour' FROM pg_prepared_statements ORDER BY 1
+        | SELECT name, statement, is_holdable, is_binary, is_scrollable,
+            creation_time > now() - interval '1 hour' FROM pg_cursors WHERE name <> '' ORDER BY 1"""
+    steps = [
+        "PREPARE one AS SELECT 1|PREPARE two (int) AS SELECT $1, $2::text",
+        "EXECUTE one|EXECUTE two (1, 'a')|EXECUTE two (2, 'b')",
+        "BEGIN|DECLARE c BINARY NO SCROLL CURSOR FOR SELECT 1",
+        "DECLARE h NO SCROLL CURSOR WITH HOLD FOR SELECT 2",
+        "COMMIT|DEALLOCATE one",
+        "DISCARD ALL",
+    ]
+    assert_goes_as_with(postgres, node, "|".join(f"{it}|{lists}" for it in steps), binary=binary)
+
+
+def test_the_protocols_prepared_statements_are_listed_beside_any_table(node, table):
+    with node.connect() as connection:
+        connection.pgconn.prepare(b"own", b"SELECT 1")
+        sql = "SELECT name, statement, from_sql FROM pg_prepared_statements"
+        for rest in ["", f" WHERE NOT EXISTS (TABLE {table})"]:
+            assert connection.execute(sql + rest).fetchall() == [("own", "SELECT 1", False)]
+        assert node.sql(sql) == []
+
+
+@pytest.mark.parametrize(
+    "sql, sqlstate",
+    [
+        ("SET idle_session_timeout = 50", "57P05"),
+        ("BEGIN; SET idle_in_transaction_session_timeout = '50ms'", "25P03"),
+    ],
+)
+def test_a_connection_that_is_idle_for_too_long_is_ended(node, sql, sqlstate):
+    with node.connect() as patient, node.connect() as idle:
+        patient.execute("SET idle_in_transaction_session_timeout = 1")
+        said = []
+        idle.add_notice_handler(lambda notice: said.append(notice.sqlstate))
+        idle.execute(sql)
+        wait_until(lambda: select.select([idle], [], [], 0)[0], "the node hangs up")
+        with pytest.raises(psycopg.Error) as raised:
+            idle.execute("SELECT 1")
+        assert sqlstate in [raised.value.sqlstate, *said]
+        assert patient.execute("SELECT 1").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "sql, sqlstate",
+    [
+        ("EXPLAIN (FORMAT JSON) SELECT 1", "0A000"),
+        ("EXPLAIN FORMAT JSON SELECT 1", "0A000"),
+        ("EXPLAIN (GENERIC_PLAN) SELECT 1", "0A000"),
+        ("EXPLAIN (ANALYZE perhaps) SELECT 1", "22P02"),
+        ("COPY (SELECT 1 AS n) TO STDOUT (FORMAT csv, FORCE_NULL (n))", "22023"),
+        ("SELECT 'a' LIKE ANY (ARRAY['#a']) ESCAPE '#'", "0A000"),
+        ("SELECT relname FROM pg_class FOR UPDATE", "0A000"),
+        ("SET lc_monetary = 'de_DE'", "22023"),
+        ("SET DateStyle = German", "22023"),
+        ("SET DateStyle = DMY, MDY", "22023"),
+        ("SET default_transaction_isolation = strict", "22023"),
+        ("ALTER USER trefoil SET transaction_read_only = on", "22023"),
+    ],
+)
+def test_what_would_be_ignored_is_refused(node, sql, sqlstate):
+    with node.connect() as connection:
+        assert reply(connection, sql).sqlstate == sqlstate
+
+
+def test_local_stands_for_the_default_only_of_the_time_zone(node, postgres):
+    steps = """SET application_name = local | SHOW application_name
+        | SET TIME ZONE 'Asia/Tokyo' | SET TIME ZONE LOCAL | SHOW TimeZone"""
+    assert_goes_as_with(postgres, node, steps)
+
+
+def test_a_connection_to_another_database_is_refused(node):
+    node.connect(dbname="postgres").close()
+    with pytest.raises(psycopg.OperationalError, match='database "staging" does not exist'):
+        node.connect(dbname="staging")
 
 
 def put(node, command):

@@ -187,8 +187,6 @@ def test_a_delete_takes_no_stray_keyword_for_an_alias(both, rest):
         "SELECT ((SELECT n FROM masts) ORDER BY 1 LIMIT 1)",
         "SELECT upper('é'::name)",
         """SELECT upper(s) FROM masts, LATERAL (SELECT site COLLATE "C" AS s) x""",
-        "SHOW transaction_read_only",
-        "SET transaction_read_only = off",
         r"""SELECT 'é' COLLATE "C" ~ '\w'""",
         "SELECT 'i'::name ILIKE 'İ'",
         "SELECT site::name ~ ANY ('{a,[[:alpha:]]m}') FROM masts",
@@ -307,8 +305,9 @@ def test_a_transaction_is_read_only_when_it_is_in_postgresql(shared_cluster, pos
 @pytest.mark.parametrize("step", ["SELECT 1", "SAVEPOINT s"])
 def test_a_transaction_that_is_under_way_stays_read_only(shared_cluster, step):
     with shared_cluster.connect() as connection:
-        connection.execute(f"BEGIN READ ONLY; {step}; SET TRANSACTION READ WRITE; BEGIN READ WRITE")
-        assert reply(connection, "DROP TABLE IF EXISTS never_made").sqlstate == "25006"
+        for change in ("SET TRANSACTION READ WRITE", "BEGIN READ WRITE"):
+            assert reply(connection, f"BEGIN READ ONLY; {step}; {change}").sqlstate == "25001"
+            connection.execute("ROLLBACK")
 
 
 @pytest.mark.parametrize("change", ["SET TRANSACTION READ WRITE", "BEGIN READ WRITE"])
@@ -319,7 +318,7 @@ def test_a_message_that_has_run_a_query_stays_read_only(shared_cluster, change):
         for before in ("", "SELECT 1; COMMIT;", "BEGIN; SELECT 1; COMMIT;", "BEGIN; SELECT 1; ROLLBACK;"):
             connection.execute("SELECT 1")
             connection.execute(f"{before} {write}; COMMIT")
-        assert reply(connection, f"SELECT 1; {write}").sqlstate == "25006"
+        assert reply(connection, f"SELECT 1; {write}").sqlstate == "25001"
 
 
 @pytest.mark.parametrize(

@@ -27,6 +27,7 @@ mod stamps;
 mod state;
 mod time;
 mod trash;
+mod uncommitted;
 mod users;
 
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
@@ -54,4 +55,5 @@ pub use state::{
 };
 pub use time::{Clocks, Correction, TimeSetting, Timekeeping};
 pub use trash::{Trash, TrashItem, TrashKey};
+pub use uncommitted::Uncommitted;
 pub use users::{MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};

@@ -179,7 +179,7 @@ impl Catalog {
     }
 }
 
-fn renamed(table: &Table, name: &str) -> Arc<Table> {
+pub(crate) fn renamed(table: &Table, name: &str) -> Arc<Table> {
     Arc::new(Table { name: name.into(), ..table.clone() })
 }
 

@@ -27,6 +27,14 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// The same, as it looks to a transaction that has made these changes.
+    pub fn with_uncommitted(mut self, changes: &[trefoil_catalog::Uncommitted]) -> Self {
+        if !changes.is_empty() {
+            self.catalog = self.catalog.with_uncommitted(changes, self.stamp).into();
+        }
+        self
+    }
+
     /// Its time, in microseconds since 1970, which is what `now()` gives.
     pub fn now(&self) -> i64 {
         self.catalog.time.at(self.stamp)

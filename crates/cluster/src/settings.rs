@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Client, Conventions, Stamp};
+use trefoil_catalog::Uncommitted;
+use trefoil_model::{Client, Conventions, InventoryItem, Stamp};
 use trefoil_router::Policy;
 
-use crate::Recency;
+use crate::{Recency, Snapshot};
 
 /// The settings that a query runs under.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,8 +38,19 @@ pub struct Settings {
     pub conventions: Conventions,
     /// Every setting as `SHOW` gives it, if the query may ask for them.
     pub variables: Vec<(String, String)>,
+    /// The connection's prepared statements and cursors, if the query may ask for them.
+    pub inventory: Vec<InventoryItem>,
+    /// What its transaction has done to tables so far.
+    pub uncommitted: Vec<Uncommitted>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
+}
+
+impl Settings {
+    /// A snapshot as the connection sees it.
+    pub fn view(&self, snapshot: Snapshot) -> Snapshot {
+        snapshot.with_uncommitted(&self.uncommitted)
+    }
 }
 
 /// Whether joins, sorts and groupings run in stages across nodes.
@@ -68,6 +80,8 @@ impl Default for Settings {
             time_zone: "+00:00".into(),
             conventions: Conventions::default(),
             variables: Vec::new(),
+            inventory: Vec::new(),
+            uncommitted: Vec::new(),
             client: None,
         }
     }

@@ -161,6 +161,14 @@ pub enum ErrorKind {
     Internal,
     /// An `ON CONFLICT` names other columns than the primary key's.
     InvalidColumnReference,
+    /// A statement that comes too late in its transaction.
+    ActiveTransaction,
+    /// `idle_in_transaction_session_timeout` has run out.
+    IdleTransaction,
+    /// `idle_session_timeout` has run out.
+    IdleSession,
+    /// No such database.
+    UndefinedDatabase,
 }
 
 impl ErrorKind {
@@ -224,6 +232,10 @@ impl ErrorKind {
             Self::InvalidTransaction => "25000",
             Self::FailedTransaction => "25P02",
             Self::NoTransaction => "25P01",
+            Self::ActiveTransaction => "25001",
+            Self::IdleTransaction => "25P03",
+            Self::IdleSession => "57P05",
+            Self::UndefinedDatabase => "3D000",
             Self::UndefinedSavepoint => "3B001",
             Self::UndefinedStatement => "26000",
             Self::DuplicateStatement => "42P05",
@@ -260,6 +272,7 @@ impl ErrorKind {
             Self::TooManyLogins => "Wait, and try again with the right password.",
             Self::ReadOnly => "RESET trefoil.snapshot first.",
             Self::FailedTransaction => "End the transaction with ROLLBACK or COMMIT.",
+            Self::IdleTransaction | Self::IdleSession => "Connect again.",
             Self::TooManyConnections => "Close some connections, or connect to another node.",
             Self::Cancelled => "Send the statement again if you still want it.",
             Self::TooLarge => "Send it in smaller pieces.",

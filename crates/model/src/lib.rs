@@ -12,6 +12,8 @@ mod filter;
 pub mod format;
 mod grouping;
 mod id;
+mod inventory;
+mod name;
 mod problem;
 mod report;
 mod rows;
@@ -35,6 +37,8 @@ pub use id::{
     Attempt, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold,
     WriteId,
 };
+pub use inventory::{InventoryItem, InventoryKind};
+pub use name::{MAX_NAME_BYTES, NAME_BYTES, check_name, cut_name, find_named};
 pub use problem::{Problem, Severity};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
@@ -46,10 +50,7 @@ pub use rows::{
 };
 pub use sharding::{ShardKey, ShardMap};
 pub use stamp::Stamp;
-pub use table::{
-    Column, ColumnRole, ColumnType, Layout, MAX_NAME_BYTES, Table, TableChanges, TableDefinition,
-    check_name,
-};
+pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
 pub use tag_test::{Evaluator, TagTest};
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};
 pub use user::{Client, FIRST_USER, Protocol, Role, Secret, UserId, Verifier};

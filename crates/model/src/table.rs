@@ -7,20 +7,9 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 use crate::stamp::micros;
-use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange};
+use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange, check_name};
 
 pub(crate) const MAX_COLUMNS: usize = 256;
-/// The longest name of a table, a column or anything else.
-pub const MAX_NAME_BYTES: usize = 255;
-
-/// Refuses a name that is too long. PostgreSQL would shorten it, so that two could become one.
-pub fn check_name(name: &str) -> Result<()> {
-    if name.len() <= MAX_NAME_BYTES {
-        return Ok(());
-    }
-    let message = format!("a name has at most {MAX_NAME_BYTES} bytes, and this has {}", name.len());
-    Err(ErrorKind::TooLarge.error(message))
-}
 const MAX_SHARDS: u32 = 1024;
 const MAX_LAYOUTS: usize = 3;
 const MIN_GRAIN: Duration = Duration::from_millis(1);

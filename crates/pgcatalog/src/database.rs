@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use trefoil_model::{Conventions, Role, Stamp, Table, TableId};
+use trefoil_model::{Conventions, InventoryItem, Role, Stamp, Table, TableId};
 
 /// The cluster at one snapshot, as one connection sees it.
 #[derive(Clone, Debug)]
@@ -20,6 +20,8 @@ pub struct Database {
     pub current_user: String,
     /// The connection's settings, for `pg_settings`.
     pub settings: Vec<(String, String)>,
+    /// Its prepared statements and cursors.
+    pub inventory: Vec<InventoryItem>,
     /// The connection's time zone.
     pub zone: Arc<str>,
     /// How it reads dates and names.

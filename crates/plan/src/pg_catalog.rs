@@ -49,6 +49,7 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
         users: users.collect(),
         current_user: settings.client.as_ref().map_or(FIRST_USER, |client| &client.user).into(),
         settings: settings.variables.clone(),
+        inventory: settings.inventory.clone(),
         zone: settings.time_zone.as_str().into(),
         conventions: settings.conventions,
     }

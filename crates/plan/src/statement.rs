@@ -6,9 +6,10 @@ use std::ops::ControlFlow;
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Expr, ObjectNamePart, Query, SetExpr, Statement, TableFactor, Visit, Visitor,
+    Expr, ObjectNamePart, Query, SetExpr, Statement, TableFactor, UtilityOption, Visit, Visitor,
 };
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_scalar::text::excerpt;
 use trefoil_sql::failure::too_deep;
 
 use super::bind::names;
@@ -53,13 +54,13 @@ pub struct Admitted<'a> {
 /// Checks a statement, and finds the query in it.
 pub fn admit(statement: &Statement) -> Result<Admitted<'_>> {
     let (query, wanted) = match statement {
+        Statement::Explain { query_plan: true, .. }
+        | Statement::Explain { estimate: true, .. }
+        | Statement::Explain { format: Some(_), .. } => {
+            return Err(only_text("this form of EXPLAIN"));
+        }
         Statement::Explain { statement, analyze, options, .. } => {
-            let analyze = *analyze
-                || options.iter().flatten().any(|option| {
-                    let argument = option.arg.as_ref().map(|arg| arg.to_string().to_lowercase());
-                    option.name.value.eq_ignore_ascii_case("analyze")
-                        && !matches!(argument.as_deref(), Some("false" | "off" | "0"))
-                });
+            let analyze = options.iter().flatten().try_fold(*analyze, analyzes_after)?;
             (&**statement, if analyze { Wanted::Analysis } else { Wanted::Plan })
         }
         other => (other, Wanted::Rows),
@@ -72,6 +73,28 @@ pub fn admit(statement: &Statement) -> Result<Admitted<'_>> {
         ControlFlow::Continue(()) => Ok(Admitted { query, wanted, reads_table: gate.scans > 0 }),
         ControlFlow::Break(error) => Err(error),
     }
+}
+
+/// Checks one more option of `EXPLAIN`, and says whether the query is then to be run.
+fn analyzes_after(analyzes: bool, option: &UtilityOption) -> Result<bool> {
+    let value = option.arg.as_ref().map_or("on".into(), |it| it.to_string().to_lowercase());
+    let value = value.trim_matches(['\'', '"']);
+    let flag = || trefoil_scalar::text::parse_bool(value);
+    match &*option.name.value.to_lowercase() {
+        "analyze" | "analyse" => flag(),
+        "format" if value == "text" => Ok(analyzes),
+        // These choose among the details of PostgreSQL's plans. Ours always show all that they have.
+        "verbose" | "costs" | "settings" | "buffers" | "wal" | "timing" | "summary" => {
+            flag().map(|_| analyzes)
+        }
+        _ => Err(only_text(&format!("EXPLAIN ({})", excerpt(&option.to_string())))),
+    }
+}
+
+fn only_text(what: &str) -> Error {
+    ErrorKind::Unsupported
+        .error(format!("{what} is not supported"))
+        .with_hint("Write EXPLAIN or EXPLAIN ANALYZE, which give text.")
 }
 
 fn not_a_query() -> Error {

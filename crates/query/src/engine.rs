@@ -385,7 +385,7 @@ impl Engine {
     }
 
     async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {
-        recency::snapshot(&*self.cluster, settings).await
+        Ok(settings.view(recency::snapshot(&*self.cluster, settings).await?))
     }
 }
 

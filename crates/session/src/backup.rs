@@ -18,7 +18,7 @@ impl Session {
             Ok(())
         };
         match request.action {
-            Action::Restore { .. } => self.define(work, None).await?,
+            Action::Restore { .. } => self.define(work).await?,
             Action::Backup { .. } => work.await.map_err(recency::for_unpinned)?,
             Action::Verify { .. } => work.await?,
         }

@@ -51,7 +51,7 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Counted> {
         let cluster = self.engine.cluster();
-        let snapshot = cluster.snapshot(None).await?;
+        let snapshot = self.fresh_snapshot().await?;
         self.require(Access::Write, || trefoil_sql::statement::writing_to(&delete.table))?;
         let (id, table) = find_table(&snapshot, &delete.table)?;
         let settings =

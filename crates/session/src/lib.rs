@@ -6,6 +6,8 @@
 
 mod backup;
 mod delete;
+mod drops;
+mod isolation;
 mod parameters;
 mod rights;
 mod search_path;
@@ -13,8 +15,9 @@ mod setting_functions;
 mod transaction;
 mod write;
 
+use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
@@ -28,10 +31,11 @@ use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind};
 use trefoil_cluster::{Answer, CutLease, Snapshot, find_table, recency};
-use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Table};
+use trefoil_model::{Client, Error, ErrorKind, InventoryItem, NodeId, Result, Table};
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::Query;
+use trefoil_sql::modes::{GivenModes, Modes};
 use trefoil_sql::statement::{
     Command, CopyFormat, Declaration, Named, Statement, TableName, Target, Values,
 };
@@ -119,7 +123,7 @@ impl Session {
             batches_inserts,
             batch,
         };
-        session.mind_staleness();
+        session.settle();
         session
     }
 
@@ -171,7 +175,10 @@ impl Session {
 
     /// Applies a setting that came with the connection. `RESET` keeps it.
     pub async fn configure(&mut self, name: &str, value: &str) -> Result<()> {
-        self.set(name, value, false).await?;
+        match trefoil_sql::variables::is_of_transaction(name) {
+            true => self.set(&format!("default_{name}"), value, false).await?,
+            false => self.set(name, value, false).await?,
+        }
         self.end_implicit(true);
         self.initial = self.variables.clone();
         Ok(())
@@ -209,6 +216,22 @@ impl Session {
             tokio::time::sleep(limit.saturating_sub(start.elapsed())).await;
             ErrorKind::Cancelled.error("canceling statement due to statement timeout")
         }
+    }
+
+    /// How long the client may now stay silent, and the error that then ends its connection.
+    pub fn idle_limit(&self) -> Option<(Duration, Error)> {
+        let (limit, kind) = match self.transaction {
+            Some(_) => (self.variables.idle_transaction_timeout, ErrorKind::IdleTransaction),
+            None => (self.variables.idle_session_timeout, ErrorKind::IdleSession),
+        };
+        (!limit.is_zero()).then(|| (limit, kind.error("the connection was idle for too long")))
+    }
+
+    /// Takes the door's prepared statements and cursors, if the next statement may ask for them.
+    pub fn take_inventory(&mut self, next: &Statement, list: impl FnOnce() -> Vec<InventoryItem>) {
+        let may_ask = next.query().is_some_and(|it| trefoil_sql::lexer::mentions(&it.text, "pg_"))
+            && next.has_name(|name| matches!(name, "pg_cursors" | "pg_prepared_statements"));
+        self.variables.settings.inventory = if may_ask { list() } else { Vec::new() };
     }
 
     /// Records that a statement has failed or was stopped, and returns the error for the client.
@@ -257,7 +280,8 @@ impl Session {
         self.authorize(statement)?;
         self.check_search_path(&statement.0)?;
         self.variables.settings.recency.note_arrival(Instant::now());
-        let (engine, settings) = (&self.engine, &self.variables.settings);
+        let settings = &self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
+        let engine = &self.engine;
         let zone = settings.time_zone.as_str().into();
         let declared = declared.iter().map(|ty| Some(parameters::in_zone(ty.as_ref()?, &zone)));
         let declared = &Vec::from_iter(declared)[..];
@@ -283,7 +307,7 @@ impl Session {
             // Some drivers lose their place in the protocol if a COPY fails only when it is executed.
             Command::CopyIn(target, ..) => {
                 self.check_writable()?;
-                write::check_target(&engine.cluster().snapshot(None).await?, target)?;
+                write::check_target(&self.fresh_snapshot().await?, target)?;
                 (as_declared(), None)
             }
             Command::Show(name) => (as_declared(), Some(self.show(name.as_deref())?.schema)),
@@ -309,6 +333,14 @@ impl Session {
         self.check_search_path(&statement.0)?;
         self.variables.settings.recency.note_arrival(arrived);
         self.has_queried |= statement.query().is_some();
+        if self.is_isolated() {
+            Box::pin(self.isolate(statement)).await?;
+        }
+        if let Some(open) = &mut self.transaction
+            && !matches!(access, Access::Anyone | Access::Read)
+        {
+            open.has_gone_further |= !open.drops.would_undo(&statement.0);
+        }
         let outcome = match &*statement.0 {
             Command::Query(query) => Outcome::Rows(
                 self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
@@ -340,7 +372,8 @@ impl Session {
                 Box::new(Batch::new(Box::pin(self.load(&target.table)).await?, target, values)?)
             }
         };
-        let evaluator = (&self.engine, &self.variables.settings);
+        let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
+        let evaluator = (&self.engine, &*settings);
         let rows = self.batch.insert(batch).add(evaluator, values, bound).await?;
         match self.batches_inserts {
             true => Ok(Outcome::Batched(rows)),
@@ -392,6 +425,15 @@ impl Session {
             Ok(_) => self.command(&statement.0, parameters, types).await,
             Err(error) => Err(error),
         };
+        self.record(entry, outcome).await
+    }
+
+    /// Completes a statement's entry in the audit log.
+    async fn record<T>(
+        &self,
+        entry: trefoil_cluster::audit::Entry,
+        outcome: Result<T>,
+    ) -> Result<T> {
         // A cancel that comes during this wait must not say that nothing was done.
         self.progress.lock().defining = outcome.is_ok();
         entry.finish(outcome.as_ref().err()).await;
@@ -401,7 +443,7 @@ impl Session {
 
     async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
         let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
-        let settings = self.variables.settings_for(&query.text);
+        let settings = self.at_held_snapshot(self.variables.settings_for(&query.text));
         let mut answer = self.engine.run(&answered.query, parameters, &settings).await;
         if settings.snapshot.is_none() {
             answer = answer.map_err(recency::for_unpinned).map(|Answer { schema, batches }| {
@@ -411,7 +453,7 @@ impl Session {
         let answer = answer?;
         for assignment in &answered.assignments {
             Box::pin(self.set(&assignment.name, &assignment.value, assignment.local)).await?;
-            self.mind_staleness();
+            self.settle();
         }
         Ok(answer)
     }
@@ -422,7 +464,7 @@ impl Session {
         parameters: &[ScalarValue],
         types: &[DataType],
     ) -> Result<Outcome> {
-        let (engine, settings) = (&self.engine, &self.variables.settings);
+        let engine = &self.engine;
         let outcome = match command {
             Command::Query(_) | Command::InsertValues(..) => unreachable!("`execute` runs these"),
             Command::CopyOut(query, format) => {
@@ -443,6 +485,7 @@ impl Session {
             }
             Command::InsertQuery(target, query) => {
                 let load = self.load(&target.table).await?;
+                let settings = &self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
                 let rows = insert::query(
                     load,
                     engine,
@@ -457,9 +500,11 @@ impl Session {
                 let load = self.load(&target.table).await?;
                 Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format, *attempt)?))
             }
-            Command::CreateTable { table, if_not_exists, .. } => {
-                let harmless = if_not_exists.then_some(ErrorKind::DuplicateTable);
-                self.define(engine.cluster().create_table(table.clone()), harmless).await?;
+            Command::CreateTable { name, table, if_not_exists } => {
+                match self.create_table(name, table.clone()).await {
+                    Err(error) if *if_not_exists && error.kind == ErrorKind::DuplicateTable => {}
+                    outcome => outcome?,
+                }
                 Outcome::Done("CREATE TABLE")
             }
             Command::AlterTable { name, if_exists, changes, if_not_exists } => {
@@ -470,16 +515,20 @@ impl Session {
                 Outcome::Done("ALTER TABLE")
             }
             Command::FinishUpgrade => {
-                self.define(engine.cluster().finish_upgrade(), None).await?;
+                self.define(engine.cluster().finish_upgrade()).await?;
                 Outcome::Done("FINISH UPGRADE")
             }
             Command::AcceptClocks => {
-                self.define(engine.cluster().accept_clocks(), None).await?;
+                self.define(engine.cluster().accept_clocks()).await?;
                 Outcome::Done("ACCEPT CLOCKS")
             }
+            Command::Trash(_) if !self.variables.settings.uncommitted.is_empty() => {
+                let message = "the tables that this transaction drops are not in the trash yet";
+                return Err(ErrorKind::ActiveTransaction.error(message).with_hint("COMMIT first."));
+            }
             Command::Trash(command) => {
-                let change = command.change(&engine.cluster().snapshot(None).await?)?;
-                self.define(engine.cluster().change(change), None).await?;
+                let change = command.change(&self.fresh_snapshot().await?)?;
+                self.define(engine.cluster().change(change)).await?;
                 Outcome::Done(command.tag())
             }
             Command::DropTables { names, if_exists } => {
@@ -491,11 +540,11 @@ impl Session {
                 Outcome::Done("CHECKPOINT")
             }
             Command::Drain { node, draining } => {
-                self.define(engine.cluster().drain(*node, *draining), None).await?;
+                self.define(engine.cluster().drain(*node, *draining)).await?;
                 Outcome::Done(if *draining { "DRAIN NODE" } else { "UNDRAIN NODE" })
             }
             Command::RemoveNode(node) => {
-                self.define(self.remove_node(*node), None).await?;
+                self.define(self.remove_node(*node)).await?;
                 Outcome::Done("REMOVE NODE")
             }
             Command::Recover { lost, emptied } => {
@@ -531,21 +580,33 @@ impl Session {
                 Outcome::Done("RESET")
             }
             Command::Show(name) => Outcome::Rows(self.show(name.as_deref())?),
-            Command::Begin { read_only } => {
-                let has_queried = self.has_queried;
-                self.begin().set_read_only(*read_only, has_queried);
+            Command::Begin(modes) => {
+                self.begin();
+                self.set_modes(*modes)?;
                 Outcome::Done("BEGIN")
             }
-            Command::SetTransaction { read_only } => {
-                let has_queried = self.has_queried;
-                self.current().set_read_only(*read_only, has_queried);
+            Command::SetTransaction(modes) => {
+                self.set_modes(*modes)?;
                 Outcome::Done("SET")
             }
-            Command::Commit => Outcome::Done(self.commit()),
-            Command::Rollback => Outcome::Done(self.rollback()?),
+            Command::SetCharacteristics(GivenModes { isolation, read_only }) => {
+                if let Some(level) = isolation {
+                    self.set("default_transaction_isolation", level.name(), false).await?;
+                }
+                if let Some(flag) = read_only {
+                    self.set("default_transaction_read_only", &flag.to_string(), false).await?;
+                }
+                Outcome::Done("SET")
+            }
+            Command::Commit => Outcome::Done(self.commit().await?),
+            Command::Rollback => Outcome::Done(self.rollback().await?),
             Command::Savepoint(name) => Outcome::Done(self.savepoint(name)?),
             Command::Release(name) => Outcome::Done(self.release(name)?),
-            Command::RollbackTo(name) => Outcome::Done(self.rollback_to(name)?),
+            Command::RollbackTo(name) => Outcome::Done(self.rollback_to(name).await?),
+            Command::DiscardAll if self.transaction.is_some() => {
+                let message = "DISCARD ALL cannot run inside a transaction block";
+                return Err(ErrorKind::ActiveTransaction.error(message));
+            }
             Command::DiscardAll => {
                 self.reset(None, false).await?;
                 Outcome::Named(Named::DiscardAll)
@@ -553,12 +614,16 @@ impl Session {
             Command::ClearNothing(tag) => Outcome::Done(tag),
             Command::Named(named) => Outcome::Named(named.clone()),
         };
-        self.mind_staleness();
+        self.settle();
         Ok(outcome)
     }
 
-    /// Cuts are leased as soon as stale reads are allowed, so that there is one before an election.
-    fn mind_staleness(&mut self) {
+    /// Brings up to date what follows from the transaction and the variables.
+    fn settle(&mut self) {
+        self.variables.in_transaction = self.open().map(|it| it.modes);
+        self.variables.settings.uncommitted =
+            self.open().map(|it| it.drops.changes.clone()).unwrap_or_default();
+        // Cuts are leased as soon as stale reads are allowed, so that there is one before an election.
         if self.variables.settings.max_staleness.is_zero() {
             self.cuts = None;
         } else {
@@ -588,16 +653,21 @@ impl Session {
     fn load_at(&self, snapshot: Snapshot, table: &str) -> Result<Load> {
         // Every write begins here, with or without a statement, and the catalog is now up to date.
         self.require(Access::Write, || trefoil_sql::statement::writing_to(table))?;
-        Load::begin(self, snapshot, table)
+        Load::begin(self, self.variables.settings.view(snapshot), table)
     }
 
-    /// Changes the catalog. An error of the `harmless` kind means that there was nothing to do.
-    async fn define(
-        &self,
-        change: impl Future<Output = Result<()>>,
-        harmless: Option<ErrorKind>,
-    ) -> Result<()> {
+    /// A fresh snapshot, as the transaction sees it.
+    async fn fresh_snapshot(&self) -> Result<Snapshot> {
+        Ok(self.variables.settings.view(self.engine.cluster().snapshot(None).await?))
+    }
+
+    /// Changes the catalog, unless the connection may only read.
+    async fn define(&self, change: impl Future<Output = Result<()>>) -> Result<()> {
         self.check_writable()?;
+        self.change_catalog(change).await
+    }
+
+    async fn change_catalog(&self, change: impl Future<Output = Result<()>>) -> Result<()> {
         self.progress.lock().defining = true;
         let outcome = change.await;
         self.variables.settings.recency.note_write();
@@ -605,7 +675,7 @@ impl Session {
         let mut progress = self.progress.lock();
         progress.defining = false;
         progress.changed |= matches!(kind, None | Some(ErrorKind::OutcomeUnknown));
-        if kind == harmless { Ok(()) } else { outcome }
+        outcome
     }
 
     async fn remove_node(&self, node: NodeId) -> Result<()> {
@@ -627,7 +697,7 @@ impl Session {
         if_not_exists: &[bool],
     ) -> Result<()> {
         let cluster = self.engine.cluster();
-        let (id, table) = find_table(&cluster.snapshot(None).await?, name)?;
+        let (id, table) = find_table(&self.fresh_snapshot().await?, name)?;
         for (column, &is_optional) in
             std::mem::take(&mut changes.added_columns).into_iter().zip(if_not_exists)
         {
@@ -648,25 +718,7 @@ impl Session {
             cluster.spread_catalog().await;
             Ok(())
         };
-        self.define(change, None).await
-    }
-
-    async fn drop_tables(&self, names: &[TableName], if_exists: bool) -> Result<()> {
-        let cluster = self.engine.cluster();
-        self.check_writable()?;
-        let snapshot = cluster.snapshot(None).await?;
-        let mut drops = Vec::new();
-        for name in names {
-            match find_table(&snapshot, name) {
-                Ok((table, _)) => drops.push(Change::DropTable(table)),
-                Err(_) if if_exists => {}
-                Err(error) => return Err(error),
-            }
-        }
-        if drops.is_empty() {
-            return Ok(());
-        }
-        self.define(cluster.change(Change::Together(drops)), None).await
+        self.define(change).await
     }
 
     async fn change_users(&mut self, change: trefoil_catalog::UserChange) -> Result<()> {
@@ -678,7 +730,7 @@ impl Session {
             cluster.spread_catalog().await;
             Ok(())
         };
-        self.define(change, None).await?;
+        self.define(change).await?;
         // Whoever has set a password knows it, and stays logged in.
         if cluster
             .catalog()
@@ -702,8 +754,7 @@ impl Session {
                 format!("cannot write while the connection is pinned to snapshot {stamp}");
             return Err(ErrorKind::ReadOnly.error(message));
         }
-        let open = self.transaction.as_ref().or(self.implicit.as_deref());
-        if open.map_or(self.variables.read_only, |it| it.read_only) {
+        if self.open().map_or(self.variables.defaults, |it| it.modes).read_only {
             return Err(ErrorKind::ReadOnly
                 .error("cannot write in a read-only transaction")
                 .with_hint("End it, and check default_transaction_read_only."));
@@ -714,6 +765,11 @@ impl Session {
     async fn set(&mut self, name: &str, value: &str, local: bool) -> Result<()> {
         let mut changed = self.variables.clone();
         changed.set(name, value)?;
+        if trefoil_sql::variables::is_of_transaction(name) {
+            let Modes { isolation, read_only } = changed.modes();
+            return self
+                .set_modes(GivenModes { isolation: Some(isolation), read_only: Some(read_only) });
+        }
         let pinned = changed.settings.snapshot;
         if pinned.is_some() && pinned != self.variables.settings.snapshot {
             self.engine.cluster().snapshot(pinned).await?;

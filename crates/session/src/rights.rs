@@ -32,7 +32,9 @@ impl Access {
         use Command::*;
         match command {
             Set { .. } | Reset(_) | Show(_) | DiscardAll | ClearNothing(_) => Self::Anyone,
-            Begin { .. } | SetTransaction { .. } | Commit | Rollback => Self::Anyone,
+            Begin(_) | SetTransaction(_) | SetCharacteristics(_) | Commit | Rollback => {
+                Self::Anyone
+            }
             Savepoint(_) | Release(_) | RollbackTo(_) => Self::Anyone,
             Query(_) | CopyOut(..) | Declare(..) => Self::Read,
             // What they name is checked itself, each time that it is run or fetched from.

@@ -1,16 +1,20 @@
 //! `BEGIN`, savepoints and their ends.
 //!
 //! A transaction groups no writes: each is saved as it is made. It exists because drivers open one
-//! around everything. What it can undo, it does undo, which is the effect of `SET` and `DECLARE`, and the state of
-//! having failed. A rollback that would have to undo a write is an error that says so.
+//! around everything. What it can undo, it does undo, which is the effect of `SET`, `DECLARE` and
+//! [`DROP TABLE`](super::drops), and the state of having failed.
+//! A rollback that would have to undo a write is an error that says so.
 //!
 //! As in PostgreSQL, the statements of one message are an implicit transaction. So `SET LOCAL` holds for
 //! the rest of them.
 
 use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_sql::modes::{GivenModes, Modes};
 use trefoil_sql::variables::Variables;
 
 use super::Session;
+use super::drops::Drops;
+use super::isolation::HeldSnapshot;
 
 const MAX_SAVEPOINTS: usize = 1000;
 
@@ -19,8 +23,12 @@ pub(super) struct Transaction {
     pub after_rollback: Variables,
     /// The connection's variables without the effects of `SET LOCAL`.
     pub after_commit: Variables,
-    /// At first, what `default_transaction_read_only` was when it began.
-    pub read_only: bool,
+    /// At first, the connection's defaults when it began.
+    pub modes: Modes,
+    pub held: HeldSnapshot,
+    pub drops: Drops,
+    /// Whether it has tried to change anything that giving up its `drops` does not undo.
+    pub has_gone_further: bool,
     /// How many cursors the connection had declared before it.
     cursors: u64,
     pub failed: bool,
@@ -34,6 +42,8 @@ struct Savepoint {
     after_commit: Variables,
     read_only: bool,
     cursors: u64,
+    /// How many of the transaction's `drops` came before it.
+    drops: usize,
     /// Whether anything was written between the savepoint before this one, or `BEGIN`, and this
     /// one. The session's `Progress` says the same of the time since the last savepoint.
     follows_a_write: bool,
@@ -51,21 +61,18 @@ pub enum TransactionStatus {
 }
 
 impl Transaction {
-    fn new(variables: &Variables, cursors: u64) -> Self {
+    fn new(Session { variables, cursors, engine, .. }: &Session) -> Self {
         Self {
             after_rollback: variables.clone(),
             after_commit: variables.clone(),
-            read_only: variables.read_only,
-            cursors,
+            modes: variables.defaults,
+            held: HeldSnapshot::default(),
+            drops: Drops::new(engine.cluster().clone()),
+            has_gone_further: false,
+            cursors: *cursors,
             failed: false,
             savepoints: Vec::new(),
         }
-    }
-
-    /// As in PostgreSQL, it can be allowed to write only before its first query, and outside any savepoint.
-    pub fn set_read_only(&mut self, read_only: Option<bool>, has_queried: bool) {
-        let is_fixed = self.read_only && (has_queried || !self.savepoints.is_empty());
-        self.read_only = is_fixed || read_only.unwrap_or(self.read_only);
     }
 
     /// The newest savepoint of this name.
@@ -111,23 +118,40 @@ impl Session {
         self.last_cursor_kept.take()
     }
 
-    pub(super) fn begin(&mut self) -> &mut Transaction {
-        self.transaction.get_or_insert_with(|| {
+    pub(super) fn begin(&mut self) {
+        if self.transaction.is_none() {
             self.progress.lock().changed = false;
-            self.implicit
-                .take()
-                .map_or_else(|| Transaction::new(&self.variables, self.cursors), |it| *it)
-        })
+            self.current();
+            self.transaction = self.implicit.take().map(|it| *it);
+        }
+    }
+
+    /// The transaction that is open, or else the implicit one if it has begun.
+    pub(super) fn open(&self) -> Option<&Transaction> {
+        self.transaction.as_ref().or(self.implicit.as_deref())
     }
 
     /// The transaction that is open, or else the implicit one.
     pub(super) fn current(&mut self) -> &mut Transaction {
-        match &mut self.transaction {
-            Some(open) => open,
-            None => self
-                .implicit
-                .get_or_insert_with(|| Transaction::new(&self.variables, self.cursors).into()),
+        if self.open().is_none() {
+            self.implicit = Some(Transaction::new(self).into());
         }
+        self.transaction.as_mut().or(self.implicit.as_deref_mut()).expect("one has just begun")
+    }
+
+    /// Changes the transaction's modes, unless it is too late for that by PostgreSQL's rules.
+    pub(super) fn set_modes(&mut self, given: GivenModes) -> Result<()> {
+        let is_late = self.has_queried || !self.current().savepoints.is_empty();
+        let modes = &mut self.current().modes;
+        let isolation = given.isolation.unwrap_or(modes.isolation);
+        let read_only = given.read_only.unwrap_or(modes.read_only);
+        if is_late && (isolation != modes.isolation || modes.read_only && !read_only) {
+            return Err(ErrorKind::ActiveTransaction.error(
+                "the isolation level and READ WRITE must be set before any query or savepoint",
+            ));
+        }
+        *modes = Modes { isolation, read_only };
+        Ok(())
     }
 
     /// Ends the implicit transaction, if there is one. A door calls this before it says that it is ready.
@@ -138,40 +162,53 @@ impl Session {
                 self.last_cursor_kept = Some(ended.cursors);
             }
             self.variables = if commits { ended.after_commit } else { ended.after_rollback };
-            self.mind_staleness();
+            self.settle();
         }
+    }
+
+    /// Takes the transaction that is open, and says whether it has changed what no rollback undoes.
+    fn end(&mut self) -> Option<(Transaction, bool)> {
+        let mut transaction = self.transaction.take()?;
+        self.has_queried = false;
+        let has_written = transaction.forget(0) || self.progress.lock().changed;
+        let is_lasting = has_written && transaction.has_gone_further;
+        Some((transaction, is_lasting))
     }
 
     /// PostgreSQL answers `ROLLBACK` if the transaction had failed. We do only if that is true.
-    pub(super) fn commit(&mut self) -> &'static str {
+    pub(super) async fn commit(&mut self) -> Result<&'static str> {
         self.end_implicit(true);
-        let Some(mut transaction) = self.transaction.take() else { return "COMMIT" };
-        self.has_queried = false;
-        let has_written = transaction.forget(0) || self.progress.lock().changed;
+        let Some((transaction, has_written)) = self.end() else { return Ok("COMMIT") };
+        let has_dropped = !transaction.drops.changes.is_empty();
         if transaction.failed {
             self.last_cursor_kept = Some(transaction.cursors);
-        }
-        if transaction.failed && !has_written {
-            self.variables = transaction.after_rollback;
-            return "ROLLBACK";
+            if has_dropped || !has_written {
+                return self.undo(transaction, has_written).await;
+            }
         }
         self.variables = transaction.after_commit;
-        "COMMIT"
+        if has_dropped {
+            self.commit_drops(transaction.drops).await?;
+        }
+        Ok("COMMIT")
     }
 
-    pub(super) fn rollback(&mut self) -> Result<&'static str> {
+    pub(super) async fn rollback(&mut self) -> Result<&'static str> {
         self.end_implicit(false);
-        let Some(mut transaction) = self.transaction.take() else { return Ok("ROLLBACK") };
-        self.has_queried = false;
-        let has_written = transaction.forget(0) || self.progress.lock().changed;
-        self.variables = transaction.after_rollback;
-        self.last_cursor_kept = Some(transaction.cursors);
+        let Some((transaction, has_written)) = self.end() else { return Ok("ROLLBACK") };
+        self.undo(transaction, has_written).await
+    }
+
+    async fn undo(&mut self, mut ended: Transaction, has_written: bool) -> Result<&'static str> {
+        self.variables = ended.after_rollback;
+        self.last_cursor_kept = Some(ended.cursors);
+        ended.drops.undo(0).await;
         if !has_written {
             return Ok("ROLLBACK");
         }
         Err(ErrorKind::InvalidTransaction
             .error("cannot roll back: this transaction's writes were saved as they were made")
-            .with_hint("The transaction has ended. To correct a row, write its key again."))
+            .with_hint("The transaction has ended, and dropped no table. To correct a row, write its key again."))
     }
 
     pub(super) fn savepoint(&mut self, name: &str) -> Result<&'static str> {
@@ -185,7 +222,8 @@ impl Session {
             name: name.into(),
             variables: self.variables.clone(),
             after_commit: transaction.after_commit.clone(),
-            read_only: transaction.read_only,
+            read_only: transaction.modes.read_only,
+            drops: transaction.drops.changes.len(),
             cursors: self.cursors,
             follows_a_write: std::mem::take(&mut self.progress.lock().changed),
         });
@@ -199,13 +237,12 @@ impl Session {
         Ok("RELEASE")
     }
 
-    pub(super) fn rollback_to(&mut self, name: &str) -> Result<&'static str> {
+    pub(super) async fn rollback_to(&mut self, name: &str) -> Result<&'static str> {
         let transaction =
             self.transaction.as_mut().ok_or_else(|| outside("ROLLBACK TO SAVEPOINT"))?;
         let place = transaction.find(name)?;
-        let mut progress = self.progress.lock();
-        progress.changed |= transaction.forget(place + 1);
-        if progress.changed {
+        self.progress.lock().changed |= transaction.forget(place + 1);
+        if self.progress.lock().changed {
             let message = format!(
                 "cannot roll back: the writes since savepoint \"{name}\" were saved as they were made"
             );
@@ -217,7 +254,8 @@ impl Session {
         self.variables = savepoint.variables.clone();
         self.last_cursor_kept = Some(savepoint.cursors);
         transaction.after_commit = savepoint.after_commit.clone();
-        (transaction.read_only, transaction.failed) = (savepoint.read_only, false);
+        (transaction.modes.read_only, transaction.failed) = (savepoint.read_only, false);
+        transaction.drops.undo(savepoint.drops).await;
         Ok("ROLLBACK")
     }
 }

@@ -46,6 +46,17 @@ pub enum Token<'a> {
     End,
 }
 
+impl Token<'_> {
+    /// The name that it stands for, if it can be one.
+    pub fn name(&self) -> Option<String> {
+        match self {
+            Self::Word(word) => Some(word.to_ascii_lowercase()),
+            Self::Quoted(name) if !name.is_empty() => Some(name.to_string()),
+            _ => None,
+        }
+    }
+}
+
 /// A place in some SQL. Copy it to look ahead.
 #[derive(Clone, Copy, Debug)]
 pub struct Lexer<'a> {
@@ -164,12 +175,14 @@ impl<'a> Lexer<'a> {
     /// A name, in lower case unless it is quoted.
     pub fn name(&mut self) -> Result<String> {
         let before = *self;
-        let name = match self.next()? {
-            Token::Word(word) => word.to_ascii_lowercase(),
-            Token::Quoted(name) if !name.is_empty() => name.into_owned(),
-            _ => return Err(before.expected("a name")),
-        };
+        let name = self.next()?.name().ok_or_else(|| before.expected("a name"))?;
         trefoil_model::check_name(&name).map(|()| name)
+    }
+
+    /// All the names and keywords from here on, in lower case unless they are quoted.
+    pub fn names(mut self) -> impl Iterator<Item = String> {
+        let tokens = std::iter::from_fn(move || self.next().ok().filter(|it| *it != Token::End));
+        tokens.filter_map(|token| token.name())
     }
 
     /// The value of an option or a setting: a string, a name or a signed number.

@@ -7,6 +7,7 @@ pub mod blank;
 pub mod failure;
 pub mod lexer;
 pub mod literal;
+pub mod modes;
 mod query;
 mod reactor;
 mod search_path;

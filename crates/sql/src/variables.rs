@@ -13,6 +13,7 @@ use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
 use crate::lexer::mentions;
+use crate::modes::{Isolation, Modes};
 
 const MAX_VALUE_BYTES: usize = 1024;
 const MAX_CUSTOM: usize = 64;
@@ -24,12 +25,14 @@ const READERS_TIMEOUT: &str = "5min";
 enum Rule {
     /// It describes the server.
     Fixed,
-    /// Drivers set it, and nothing here depends on it.
+    /// It tunes something of PostgreSQL's that Trefoil lacks, such as locks, so it can change no result.
     Remembered,
     /// Values that pass the test describe what Trefoil does anyway.
     Only(fn(&str) -> bool),
     /// Applies a value, and returns it as `SHOW` spells it.
     Applied(fn(&mut Variables, &str) -> Result<String>),
+    /// It is one of the modes of the transaction, which the first shows and the second changes.
+    OfTransaction(fn(Modes) -> &'static str, fn(&mut Modes, &str) -> Result<String>),
 }
 
 /// Each variable's name, its default and its rule.
@@ -43,8 +46,12 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("trefoil.plan_cache", "on", Rule::Applied(plan_cache)),
     ("trefoil.distribute", "auto", Rule::Applied(distribute)),
     ("TimeZone", "UTC", Rule::Applied(time_zone)),
-    ("statement_timeout", "0", Rule::Applied(statement_timeout)),
-    ("default_transaction_read_only", "off", Rule::Applied(read_only)),
+    ("statement_timeout", "0", Rule::Applied(|it, value| limit(&mut it.statement_timeout, value))),
+    (
+        "default_transaction_read_only",
+        "off",
+        Rule::Applied(|it, value| read_only(&mut it.defaults, value)),
+    ),
     ("client_encoding", "UTF8", Rule::Only(|it| literal::names_utf8(it) || it == "sql_ascii")),
     ("DateStyle", "ISO, MDY", Rule::Applied(date_style)),
     ("IntervalStyle", "postgres", Rule::Only(|it| it == "postgres")),
@@ -54,18 +61,30 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("search_path", "public", Rule::Applied(search_path)),
     ("extra_float_digits", "1", Rule::Only(|it| ["1", "2", "3"].contains(&it))),
     ("client_min_messages", "notice", Rule::Remembered),
-    ("default_transaction_isolation", "read committed", Rule::Remembered),
+    (
+        "default_transaction_isolation",
+        "read committed",
+        Rule::Applied(|it, value| isolation(&mut it.defaults, value)),
+    ),
     ("synchronous_commit", "on", Rule::Remembered),
     ("lock_timeout", "0", Rule::Remembered),
-    ("idle_in_transaction_session_timeout", "0", Rule::Remembered),
+    (
+        "idle_in_transaction_session_timeout",
+        "0",
+        Rule::Applied(|it, value| limit(&mut it.idle_transaction_timeout, value)),
+    ),
     ("work_mem", "4MB", Rule::Remembered),
     ("password_encryption", "scram-sha-256", Rule::Only(|it| it == "scram-sha-256")),
     ("jit", "off", Rule::Remembered),
-    ("idle_session_timeout", "0", Rule::Remembered),
+    (
+        "idle_session_timeout",
+        "0",
+        Rule::Applied(|it, value| limit(&mut it.idle_session_timeout, value)),
+    ),
     ("row_security", "on", Rule::Remembered),
     ("synchronize_seqscans", "on", Rule::Remembered),
-    ("lc_messages", "C", Rule::Remembered),
-    ("lc_monetary", "C", Rule::Remembered),
+    ("lc_messages", "C", Rule::Only(|it| is_c_locale(it) || it.starts_with("en"))),
+    ("lc_monetary", "C", Rule::Only(is_c_locale)),
     ("geqo", "on", Rule::Remembered),
     ("lc_collate", "C", Rule::Fixed),
     ("lc_ctype", "C", Rule::Fixed),
@@ -80,7 +99,12 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("integer_datetimes", "on", Rule::Fixed),
     ("in_hot_standby", "off", Rule::Fixed),
     ("max_identifier_length", "63", Rule::Fixed),
-    ("transaction_isolation", "read committed", Rule::Fixed),
+    (
+        "transaction_isolation",
+        "read committed",
+        Rule::OfTransaction(|it| it.isolation.name(), isolation),
+    ),
+    ("transaction_read_only", "off", Rule::OfTransaction(|it| on_or_off(it.read_only), read_only)),
 ];
 
 const POLICIES: [(&str, Policy); 3] = [
@@ -94,10 +118,16 @@ const POLICIES: [(&str, Policy); 3] = [
 pub struct Variables {
     /// Those that queries run under.
     pub settings: Settings,
-    /// Zero for none.
+    /// Each time-out is zero for none.
     pub statement_timeout: Duration,
-    /// Whether writes are refused.
-    pub read_only: bool,
+    /// `idle_in_transaction_session_timeout`.
+    pub idle_transaction_timeout: Duration,
+    /// `idle_session_timeout`.
+    pub idle_session_timeout: Duration,
+    /// What a transaction begins with.
+    pub defaults: Modes,
+    /// A copy of those of the one that is open, to be shown.
+    pub in_transaction: Option<Modes>,
     /// What `SHOW` says about those that have been set.
     shown: BTreeMap<&'static str, String>,
     /// Those that an application has made up, with a dot in their names, as PostgreSQL allows.
@@ -132,6 +162,9 @@ impl Variables {
             Rule::Only(_) => Err(invalid(value, "its default")),
             Rule::Remembered => Ok(value.into()),
             Rule::Applied(apply) => apply(self, value),
+            Rule::OfTransaction(_, apply) => {
+                apply(self.in_transaction.get_or_insert(self.defaults), value)
+            }
         };
         let shown = shown.map_err(|error| error.context(format_args!("setting \"{name}\"")))?;
         self.shown.insert(name, shown);
@@ -173,6 +206,11 @@ impl Variables {
         settings
     }
 
+    /// Those of the transaction that a statement would now run in.
+    pub fn modes(&self) -> Modes {
+        self.in_transaction.unwrap_or(self.defaults)
+    }
+
     /// The session's time zone.
     pub fn zone(&self) -> Tz {
         self.settings.time_zone.parse().expect("a zone is checked when it is set")
@@ -180,9 +218,12 @@ impl Variables {
 
     fn show(
         &self,
-        &(name, default, _): &(&'static str, &'static str, Rule),
+        &(name, default, rule): &(&'static str, &'static str, Rule),
     ) -> (&'static str, &str) {
-        (name, self.shown.get(name).map_or(default, String::as_str))
+        match rule {
+            Rule::OfTransaction(show, _) => (name, show(self.modes())),
+            _ => (name, self.shown.get(name).map_or(default, String::as_str)),
+        }
     }
 }
 
@@ -191,17 +232,17 @@ pub fn exists(name: &str) -> bool {
     VARIABLES.iter().any(|(known, ..)| known.eq_ignore_ascii_case(name))
 }
 
+/// Whether a variable belongs to one transaction, and not to the connection.
+pub fn is_of_transaction(name: &str) -> bool {
+    matches!(find(name), Ok((.., Rule::OfTransaction(..))))
+}
+
 fn find(name: &str) -> Result<&'static (&'static str, &'static str, Rule)> {
     VARIABLES.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name)).ok_or_else(|| {
         if ["session_authorization", "role", "is_superuser"].contains(&&*name.to_lowercase()) {
             return ErrorKind::Unsupported
                 .error(format!("the setting \"{name}\" is not supported"))
                 .with_hint("SELECT current_user names the user who is connected.");
-        }
-        if name.eq_ignore_ascii_case("transaction_read_only") {
-            return ErrorKind::Unsupported
-                .error(format!("the setting \"{name}\" is not supported"))
-                .with_hint("Use BEGIN READ ONLY, or default_transaction_read_only.");
         }
         ErrorKind::UndefinedObject
             .error(format!("there is no setting \"{}\"", excerpt(name.as_bytes())))
@@ -258,13 +299,28 @@ fn plan_cache(variables: &mut Variables, value: &str) -> Result<String> {
     switch(&mut variables.settings.plan_cache, value)
 }
 
-fn read_only(variables: &mut Variables, value: &str) -> Result<String> {
-    switch(&mut variables.read_only, value)
+fn isolation(modes: &mut Modes, value: &str) -> Result<String> {
+    let level = Isolation::ALL.into_iter().find(|it| it.name().eq_ignore_ascii_case(value));
+    modes.isolation =
+        level.ok_or_else(|| invalid(value, "read committed, repeatable read or serializable"))?;
+    Ok(modes.isolation.name().into())
+}
+
+fn read_only(modes: &mut Modes, value: &str) -> Result<String> {
+    switch(&mut modes.read_only, value)
 }
 
 fn switch(flag: &mut bool, value: &str) -> Result<String> {
     *flag = literal::boolean(value).map_err(|_| invalid(value, "on or off"))?;
-    Ok(if *flag { "on" } else { "off" }.into())
+    Ok(on_or_off(*flag).into())
+}
+
+fn on_or_off(flag: bool) -> &'static str {
+    if flag { "on" } else { "off" }
+}
+
+fn is_c_locale(name: &str) -> bool {
+    matches!(name, "c" | "posix" | "c.utf8" | "c.utf-8")
 }
 
 fn time_zone(variables: &mut Variables, value: &str) -> Result<String> {
@@ -312,8 +368,8 @@ fn search_path(variables: &mut Variables, value: &str) -> Result<String> {
     Ok(value.into())
 }
 
-fn statement_timeout(variables: &mut Variables, value: &str) -> Result<String> {
-    variables.statement_timeout = literal::duration(value, "ms")?;
+fn limit(limit: &mut Duration, value: &str) -> Result<String> {
+    *limit = literal::duration(value, "ms")?;
     Ok(value.into())
 }
 

@@ -238,6 +238,9 @@ impl Typer<'_> {
                     if ignores_case { "*" } else { "" }
                 );
                 return match (any, super::calls::only_argument_of("all", pattern)) {
+                    (true, _) | (_, Some(_)) if escape_char.is_some() => {
+                        Err(refusal("ESCAPE after ANY or ALL", "Escape with backslashes."))
+                    }
                     (true, _) => self.quantified("any", bind(expr)?, &operator, bind(pattern)?),
                     (_, Some(patterns)) => {
                         self.quantified("all", bind(expr)?, &operator, bind(patterns)?)

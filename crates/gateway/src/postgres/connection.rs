@@ -1,6 +1,7 @@
 //! One connection's conversation: the simple protocol, the extended one, and `COPY` in both.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use arrow::datatypes::SchemaRef;
@@ -20,6 +21,7 @@ use trefoil_sql::statement::{Named, Statement};
 use super::batch::Pipeline;
 use super::cancel::Registration;
 use super::inbox::{Frame, Inbox, protocol};
+use super::inventory;
 use super::outbox::Outbox;
 use super::portal::{ByName, Portal, Prepared, Stage};
 use super::request::{Formats, Reader, Request, Subject};
@@ -79,8 +81,14 @@ impl<'a> Connection<'a> {
 
         // After an error in the extended protocol, everything up to the next Sync is ignored.
         let mut skipping = false;
+        let mut is_ready = true;
         loop {
-            let frame = self.next_unless_pause().await?;
+            let frame = match self.session.idle_limit().filter(|_| is_ready) {
+                None => self.next_unless_pause().await?,
+                Some((limit, error)) => Some(
+                    tokio::time::timeout(limit, self.inbox.next()).await.map_err(|_| error)??,
+                ),
+            };
             // A pause in a batch of inserts is taken as a Flush.
             let tag = frame.as_ref().map_or(b'H', |frame| frame.tag);
             let outcome = match (tag, frame) {
@@ -97,7 +105,8 @@ impl<'a> Connection<'a> {
                 self.report(error, registration).await;
                 skipping = true;
             }
-            if matches!(tag, b'S' | b'Q' | b'F') {
+            is_ready = matches!(tag, b'S' | b'Q' | b'F');
+            if is_ready {
                 skipping = false;
                 self.ready().await?;
             } else if tag == b'H' || skipping || (self.outbox.is_full() && !self.is_batching()) {
@@ -291,6 +300,8 @@ impl<'a> Connection<'a> {
         let types = prepared.map_or(&[][..], |prepared| &prepared.signature.parameters);
         // Only a statement that was prepared first has a snapshot to share.
         let arrived = prepared.map_or_else(Instant::now, |_| self.inbox.last_arrival());
+        self.session.take_inventory(statement, || inventory::list(&self.statements, &self.portals));
+        prepared.inspect(|it| _ = it.runs.fetch_add(1, Relaxed));
         let was_in_transaction = self.session.transaction_status() != TransactionStatus::Idle;
         let zone = self.session.zone();
         let execute = self.session.execute(statement, parameters, types, arrived);

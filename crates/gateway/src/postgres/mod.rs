@@ -12,6 +12,7 @@ pub(crate) mod encode;
 #[cfg(test)]
 mod fuzz;
 mod inbox;
+mod inventory;
 mod login;
 mod named;
 mod numeric;
@@ -100,6 +101,7 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
         let login = login::log_in(logins, &slot, user, encryption, &mut reader, &mut outbox);
         let (client, limit) = Box::pin(login).await?;
         logins.admit(&slot, &client)?;
+        startup.check_database()?;
         let registration = door.registry.register(&client, limit)?;
         let dropped = until_dropped(&door.shared, client.clone());
         let mut session = door.shared.session(client);

@@ -12,6 +12,7 @@ use trefoil_model::{ErrorKind, Result};
 use trefoil_sql::statement::{Arguments, Direction, Named, Statement};
 
 use super::connection::Connection;
+use super::inventory::Origin;
 use super::portal::{Prepared, Stage};
 use super::request::Formats;
 use super::{spelling, types};
@@ -27,14 +28,15 @@ impl Connection<'_> {
             Named::Fetch { name, direction, .. } => {
                 return self.fetch(&name, direction, None).await.map(|()| None);
             }
-            Named::Prepare { name, types, statement } => {
+            Named::Prepare { name, text, types, statement } => {
                 let mut given = Vec::new();
                 if let Some(types) = types {
                     let columns = self.session.prepare(&types, &[]).await?.schema;
                     let fields = columns.iter().flat_map(|columns| columns.fields());
                     given.extend(fields.map(|field| Some(types::of_column(field))));
                 }
-                let prepared = Prepared::of(&self.session, statement, given).await?;
+                let prepared =
+                    Prepared::of(&self.session, statement, given, Origin::new(&text, true)).await?;
                 self.statements.insert(&name, Arc::new(prepared))?;
                 "PREPARE"
             }

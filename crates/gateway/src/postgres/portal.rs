@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
@@ -18,6 +18,7 @@ use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::{Declaration, Statement};
 
 use super::inbox::protocol;
+use super::inventory::{self, Origin};
 use super::request::{Bind, Formats};
 use super::results::{Cursor, check_width};
 use super::{parameter, spelling, types};
@@ -31,6 +32,8 @@ pub(super) struct Prepared {
     pub parameters: Vec<Type>,
     /// The types that the client itself gave.
     given: Vec<Option<Type>>,
+    pub origin: Origin,
+    pub runs: AtomicU32,
 }
 
 impl Prepared {
@@ -45,7 +48,7 @@ impl Prepared {
         let Some(statement) = statements.pop() else { return Ok(Self::default()) };
 
         let given = oids.iter().map(|&oid| Type::from_oid(oid).filter(|ty| *ty != Type::UNKNOWN));
-        Self::of(session, statement, given.collect()).await
+        Self::of(session, statement, given.collect(), Origin::new(sql, false)).await
     }
 
     /// Prepares a statement that has been parsed. `given` holds the types that the client gave.
@@ -53,6 +56,7 @@ impl Prepared {
         session: &Session,
         statement: Statement,
         given: Vec<Option<Type>>,
+        origin: Origin,
     ) -> Result<Self> {
         let declared: Vec<_> = given.iter().map(|ty| types::arrow(ty.as_ref()?)).collect();
         let signature = session.prepare(&statement, &declared).await?;
@@ -69,7 +73,14 @@ impl Prepared {
             (_, inferred) => inferred.map_or(Type::TEXT, types::postgres),
         };
         let parameters = (0..given.len().max(signature.parameters.len())).map(parameter).collect();
-        Ok(Self { statement: Some(statement), signature, parameters, given })
+        Ok(Self {
+            statement: Some(statement),
+            signature,
+            parameters,
+            given,
+            origin,
+            runs: 0.into(),
+        })
     }
 
     /// The type that an argument of `EXECUTE` is converted to, and whether that is just a column's.
@@ -189,6 +200,7 @@ pub(super) struct Portal {
     pub hold: bool,
     /// Its [number](Session::cursors_declared) if it was declared, and otherwise 0.
     pub number: u64,
+    pub created: i64,
 }
 
 pub(super) enum Stage {
@@ -230,7 +242,7 @@ impl Portal {
         let bytes = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let values = off_the_reactor(bytes, || (0..given).map(decode).collect::<Result<_>>())?;
         let (formats, stage) = (bind.result_formats, Stage::Bound(values));
-        Ok(Self { prepared, formats, stage, hold: false, number: 0 })
+        Ok(Self { prepared, formats, stage, hold: false, number: 0, created: inventory::now() })
     }
 
     /// The portal of a query that `DECLARE` has started.
@@ -243,8 +255,16 @@ impl Portal {
         let (schema, formats) = (answer.schema.clone(), Formats(vec![declaration.binary]));
         let stage = Stage::Reading(Cursor::new(answer, &schema, zone)?);
         let signature = Signature { parameters: Vec::new(), schema: Some(schema) };
-        let prepared = Arc::new(Prepared { signature, ..Prepared::default() });
-        Ok(Self { prepared, formats, stage, hold: declaration.hold, number })
+        let origin = Origin::new(&declaration.text, true);
+        let prepared = Arc::new(Prepared { signature, origin, ..Prepared::default() });
+        Ok(Self {
+            prepared,
+            formats,
+            stage,
+            hold: declaration.hold,
+            number,
+            created: inventory::now(),
+        })
     }
 }
 
@@ -273,6 +293,7 @@ impl Kept for Arc<Prepared> {
         let Signature { parameters, schema } = &self.signature;
         let fields = schema.iter().flat_map(|schema| schema.fields());
         size_of::<Prepared>()
+            + self.origin.bytes()
             + self.statement.as_ref().map_or(0, Statement::kept_bytes)
             + size_of_val(&**parameters)
             + size_of_val(&*self.parameters)
@@ -342,6 +363,11 @@ impl<T: Kept> ByName<T> {
         let missing =
             || -> Error { self.missing.error(format!("{} \"{name}\" does not exist", self.noun)) };
         self.entries.get_mut(name).map(|(entry, _)| entry).ok_or_else(missing)
+    }
+
+    /// All but the one with no name.
+    pub fn named(&self) -> impl Iterator<Item = (&str, &T)> {
+        self.entries.iter().map(|(name, (entry, _))| (&**name, entry)).filter(|it| !it.0.is_empty())
     }
 
     pub fn remove(&mut self, name: &str) {

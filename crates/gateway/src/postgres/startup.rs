@@ -10,6 +10,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use trefoil_auth::{Stream, Tls};
 use trefoil_model::{ErrorKind, FIRST_USER, Protocol, Result};
+use trefoil_pgcatalog::DATABASE;
+use trefoil_scalar::text::excerpt;
 
 use super::cancel::Key;
 use super::inbox::{hung_up, protocol};
@@ -47,6 +49,7 @@ pub(super) enum Greeting {
 /// What a client asks for when it connects.
 pub(super) struct Startup {
     pub user: String,
+    database: String,
     /// The settings that the connection is to begin with.
     pub settings: Vec<(String, String)>,
     minor_version: u16,
@@ -128,11 +131,20 @@ impl Opening {
 impl Startup {
     fn decode(minor_version: u16, mut body: Reader) -> Result<Self> {
         let (mut user, mut settings, mut extensions) = (FIRST_USER, Vec::new(), Vec::new());
+        let mut database = String::new();
         loop {
             match body.string()? {
-                "" => return Ok(Self { user: user.into(), settings, minor_version, extensions }),
+                "" => {
+                    return Ok(Self {
+                        user: user.into(),
+                        database,
+                        settings,
+                        minor_version,
+                        extensions,
+                    });
+                }
                 "user" => user = body.string()?,
-                "database" => drop(body.string()?),
+                "database" => database = body.string()?.into(),
                 "options" => settings.extend(options(body.string()?)?),
                 name if name.starts_with("_pq_.") => {
                     body.string()?;
@@ -141,6 +153,17 @@ impl Startup {
                 name => settings.push((name.to_owned(), body.string()?.to_owned())),
             }
         }
+    }
+
+    /// Fails if the client wants another database than the one that there is. Those that have been told
+    /// of none ask for their user's name, or for `postgres`.
+    pub fn check_database(&self) -> Result<()> {
+        if [DATABASE, "", "postgres", &self.user].contains(&&*self.database) {
+            return Ok(());
+        }
+        Err(ErrorKind::UndefinedDatabase
+            .error(format!("database \"{}\" does not exist", excerpt(&self.database)))
+            .with_hint(format!("The only database is \"{DATABASE}\".")))
     }
 
     /// Tells a client that asked for more than version 3.0 that this is all there is.

@@ -70,6 +70,8 @@ pub(crate) fn rows(relation: &Relation, catalog: &Catalog) -> Vec<Row> {
         "pg_language" => server::pg_language,
         "pg_collation" => server::pg_collation,
         "pg_settings" => server::pg_settings,
+        "pg_prepared_statements" => server::pg_prepared_statements,
+        "pg_cursors" => server::pg_cursors,
         "pg_roles" => server::pg_roles,
         "pg_user" => server::pg_user,
         "pg_auth_members" => server::pg_auth_members,

@@ -1,9 +1,9 @@
 //! What `pg_catalog` says of the server as a whole: its types, schemas, settings and users.
 
-use trefoil_model::Role;
+use trefoil_model::{InventoryKind, Role};
 
 use super::procedures::oid_of;
-use super::{Rows, row};
+use super::{Rows, array, row};
 use crate::DATABASE;
 use crate::catalog::{Catalog, OWNER, PG_CATALOG, SCHEMAS, role_oid};
 use crate::types::{self, Alias, PSEUDO_TYPES, TYPES, Ty};
@@ -79,6 +79,27 @@ pub(super) fn pg_collation(rows: &mut Rows, _: &Catalog) {
 pub(super) fn pg_settings(rows: &mut Rows, catalog: &Catalog) {
     for (name, value) in &catalog.database.settings {
         row!(rows, name: &**name, setting: &**value, vartype: "string", pending_restart: false);
+    }
+}
+
+pub(super) fn pg_prepared_statements(rows: &mut Rows, catalog: &Catalog) {
+    for it in &catalog.database.inventory {
+        if let InventoryKind::Statement { parameters, from_sql, runs } = &it.kind {
+            // PostgreSQL counts a plan as generic if there is no parameter to plan with.
+            let generic = if parameters.is_empty() { *runs } else { 0 };
+            row!(rows, name: &*it.name, statement: it.text.as_deref(), prepare_time: it.created,
+                parameter_types: array(parameters.iter().map(|&oid| i64::from(oid))),
+                from_sql: *from_sql, generic_plans: i64::from(generic), custom_plans: i64::from(runs - generic));
+        }
+    }
+}
+
+pub(super) fn pg_cursors(rows: &mut Rows, catalog: &Catalog) {
+    for it in &catalog.database.inventory {
+        if let InventoryKind::Cursor { hold, binary } = it.kind {
+            row!(rows, name: &*it.name, statement: it.text.as_deref(), creation_time: it.created,
+                is_holdable: hold, is_binary: binary, is_scrollable: false);
+        }
     }
 }
 

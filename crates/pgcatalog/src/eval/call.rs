@@ -35,7 +35,11 @@ impl Binder {
         let list = match &call.args {
             FunctionArguments::None => return self.function(&name, Vec::new()),
             FunctionArguments::Subquery(query) if name == "array" => return self.array_from(query),
-            FunctionArguments::List(list) if call.within_group.is_empty() => list,
+            FunctionArguments::List(list)
+                if call.within_group.is_empty() && call.null_treatment.is_none() =>
+            {
+                list
+            }
             _ => return Err(unsupported(call)),
         };
         if let Some(hoisted) = self.aggregate_or_window(&name, call, list)? {

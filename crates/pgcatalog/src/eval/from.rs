@@ -204,7 +204,14 @@ impl Binder {
         factor: &'a TableFactor,
     ) -> Result<(Plan, String, &'a Option<TableAlias>)> {
         let (name, given, is_numbered, alias) = match factor {
-            TableFactor::Table { name, alias, args: None, sample: None, .. } => {
+            TableFactor::Table {
+                name,
+                alias,
+                args: None,
+                sample: None,
+                with_ordinality: false,
+                ..
+            } => {
                 let (schema, name) = relation_name(name);
                 let cte = schema.is_none().then(|| self.cte(&name)).flatten();
                 return Ok((
@@ -220,9 +227,14 @@ impl Binder {
                 self.scope().columns.extend(hidden);
                 return Ok((plan, String::new(), alias));
             }
-            TableFactor::Table { name, alias, args: Some(args), with_ordinality, .. } => {
-                (function_name(name), arguments(&args.args)?, with_ordinality, alias)
-            }
+            TableFactor::Table {
+                name,
+                alias,
+                args: Some(args),
+                with_ordinality,
+                sample: None,
+                ..
+            } => (function_name(name), arguments(&args.args)?, with_ordinality, alias),
             TableFactor::Function { name, args, with_ordinality, alias, .. } => {
                 (function_name(name), arguments(args)?, with_ordinality, alias)
             }

@@ -264,6 +264,9 @@ impl Binder {
     }
 
     fn limits(&mut self, query: &Query) -> Result<(Option<Scalar>, Option<Scalar>)> {
+        if let Some(lock) = query.locks.first() {
+            return Err(unsupported(lock));
+        }
         let (offset, limit) = match &query.limit_clause {
             None => (None, None),
             Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {

@@ -84,6 +84,10 @@ impl Planning<'_> {
         self.reports.send(Ok(report)).await.map_err(unheard)
     }
 
+    async fn snapshot(&self, freshness: Freshness) -> Result<Snapshot> {
+        Ok(self.settings.view(self.node.snapshot(freshness).await?))
+    }
+
     fn planner<'a>(&'a self, snapshot: Option<&'a Snapshot>) -> Planner<'a> {
         Planner::new(&self.states, &*self.node, snapshot).for_connection(&self.settings)
     }
@@ -97,7 +101,7 @@ impl Planning<'_> {
         evaluate: impl FnOnce(&ast::Query, Database) -> Result<T>,
     ) -> Result<Option<T>> {
         let Some(query) = pg_catalog::query(admitted) else { return Ok(None) };
-        let snapshot = self.node.snapshot(Freshness::AsSet).await?;
+        let snapshot = self.snapshot(Freshness::AsSet).await?;
         let database = pg_catalog::database(&snapshot, &*self.node, &self.settings);
         if database.hides_the_catalog_from(query) {
             return Ok(None);
@@ -178,7 +182,7 @@ impl Planning<'_> {
             self.query.shape.as_ref().filter(|_| rehearse.is_some() && admitted.reads_table)
         {
             let snapshot =
-                execution.snapshot.insert(self.node.snapshot(Freshness::AsSet).await?).clone();
+                execution.snapshot.insert(self.snapshot(Freshness::AsSet).await?).clone();
             match self.rehearse(shape, parameters, &snapshot, &mut execution).await? {
                 Rehearsed::Answer(answer) => return self.send(answer).await,
                 Rehearsed::Declined => {}
@@ -299,8 +303,8 @@ impl Planning<'_> {
         let snapshot = match needs {
             _ if taken.is_some() => taken,
             Needs::Nothing => None,
-            Needs::Catalog => self.node.snapshot(Freshness::CurrentIfPrompt).await.ok(),
-            Needs::Snapshot => Some(self.node.snapshot(Freshness::AsSet).await?),
+            Needs::Catalog => self.snapshot(Freshness::CurrentIfPrompt).await.ok(),
+            Needs::Snapshot => Some(self.snapshot(Freshness::AsSet).await?),
         };
         let (plan, _) = match (&snapshot, unstamped) {
             (None, Some(unstamped)) => unstamped,
@@ -310,7 +314,7 @@ impl Planning<'_> {
         match plan.map_err(from_datafusion) {
             // An old snapshot may be older than the table.
             Err(error) if error.kind == ErrorKind::UndefinedTable && may_be_old => {
-                let fresh = self.node.snapshot(Freshness::Current).await?;
+                let fresh = self.snapshot(Freshness::Current).await?;
                 plan_at(Some(&fresh)).0.map_err(from_datafusion)
             }
             planned => planned,

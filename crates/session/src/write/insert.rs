@@ -115,7 +115,8 @@ pub(crate) async fn parameter_types(
     let mut types = declared.to_vec();
     types.resize(declared.len().max(values.parameters), None);
     if types.contains(&None) {
-        let (_, table) = find_table(&engine.cluster().snapshot(None).await?, &target.table)?;
+        let (_, table) =
+            find_table(&settings.view(engine.cluster().snapshot(None).await?), &target.table)?;
         let columns = target_columns(&table, &target.columns, values.width)?;
         let mut expressions = off_the_reactor(values.bytes(), || {
             values.for_each(|cell| {
@@ -275,6 +276,7 @@ pub(crate) async fn query(
     ingest.finish().await
 }
 
+/// The settings, with the load's snapshot unless they have their transaction's.
 fn at_snapshot_of(load: &Load, settings: &Settings) -> Settings {
-    Settings { snapshot: Some(load.snapshot.stamp), ..settings.clone() }
+    Settings { snapshot: settings.snapshot.or(Some(load.snapshot.stamp)), ..settings.clone() }
 }

@@ -36,6 +36,7 @@ pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 use parking_lot::Mutex;
 pub use refusals::Refusals;
+use trefoil_catalog::Uncommitted;
 use trefoil_cluster::{Cluster, Recency, Snapshot, find_table, require};
 use trefoil_model::{
     Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, OnConflict, PART_BYTES, Result,
@@ -146,6 +147,7 @@ pub(super) struct Load {
     skipped: usize,
     progress: Arc<Mutex<Progress>>,
     recency: Recency,
+    uncommitted: Vec<Uncommitted>,
 }
 
 impl Load {
@@ -173,6 +175,7 @@ impl Load {
             skipped: 0,
             progress,
             recency: session.variables.settings.recency.clone(),
+            uncommitted: session.variables.settings.uncommitted.clone(),
         })
     }
 
@@ -211,7 +214,7 @@ impl Load {
 
     /// Takes a fresh snapshot, in which the table must still have its name, and the user its role.
     async fn refresh(&mut self) -> Result<()> {
-        self.snapshot = self.cluster.snapshot_to_write().await?;
+        self.snapshot = self.cluster.snapshot_to_write().await?.with_uncommitted(&self.uncommitted);
         self.snapshot_taken = Instant::now();
         require(&self.snapshot.catalog, &self.client, Some(Role::Writer))?;
         if find_table(&self.snapshot, &self.name)?.0 != self.id {

@@ -70,6 +70,9 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
             || invalid("ATTEMPT is 16 random hexadecimal digits, a slash and a number".into());
         Attempt::parse(&text).ok_or_else(wrong)
     });
+    if !from && options.keys().any(|name| matches!(&**name, "force_null" | "force_not_null")) {
+        return Err(invalid("FORCE_NULL and FORCE_NOT_NULL are only for COPY FROM".into()));
+    }
     let format = format(options)?;
     if from {
         let mut lexer = start;

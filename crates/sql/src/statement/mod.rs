@@ -26,7 +26,7 @@ pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Nam
 pub use placeholders::number_placeholders;
 pub use query::parse as parse_query;
 pub use secrets::{beginning, discreet, redact, without_secrets};
-use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, TableChanges};
+use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, TableChanges, cut_name};
 pub use values::{Cell, Plain, Values};
 
 use self::backup::Verb;
@@ -37,6 +37,7 @@ pub(super) use self::trash::TrashCommand;
 use super::off_the_reactor;
 use crate::Query;
 use crate::lexer::{Lexer, Token};
+use crate::modes::{GivenModes, Isolation};
 
 const MAX_STATEMENTS: usize = 10_000;
 
@@ -77,12 +78,9 @@ pub enum Command {
     },
     Reset(Option<String>),
     Show(Option<String>),
-    Begin {
-        read_only: Option<bool>,
-    },
-    SetTransaction {
-        read_only: Option<bool>,
-    },
+    Begin(GivenModes),
+    SetTransaction(GivenModes),
+    SetCharacteristics(GivenModes),
     Commit,
     Rollback,
     Savepoint(String),
@@ -298,12 +296,27 @@ impl Statement {
         }
     }
 
+    /// Whether a name or a keyword in its query, or in the rows of its `VALUES`, passes a test.
+    pub fn has_name(&self, test: impl Fn(&str) -> bool) -> bool {
+        let is_in = |text| Lexer::new(text).names().any(|name| test(cut_name(&name)));
+        off_the_reactor(self.2, || match &*self.0 {
+            Command::InsertValues(_, rows) => is_in(rows.text()),
+            _ => self.query().is_some_and(|query| is_in(&query.text)),
+        })
+    }
+
     /// Whether its only effect is on the connection's later statements.
     pub fn is_about_the_connection(&self) -> bool {
         use Command::*;
         matches!(
             *self.0,
-            Set { .. } | Reset(_) | Begin { .. } | SetTransaction { .. } | Commit | Rollback
+            Set { .. }
+                | Reset(_)
+                | Begin(_)
+                | SetTransaction(_)
+                | SetCharacteristics(_)
+                | Commit
+                | Rollback
         ) || matches!(*self.0, Savepoint(_) | Release(_) | RollbackTo(_) | Declare(..) | Named(_))
     }
 }
@@ -402,7 +415,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "show" => Command::Show(all_or(lexer, setting_name)?),
         "begin" | "start" => {
             lexer.any_of(&["work", "transaction"]);
-            Command::Begin { read_only: transaction_modes(lexer) }
+            Command::Begin(transaction_modes(lexer)?)
         }
         "commit" | "end" => end_transaction(lexer, Command::Commit)?,
         "rollback" | "abort" => end_transaction(lexer, Command::Rollback)?,
@@ -418,11 +431,11 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "unlisten" if lexer.symbol(b'*') || lexer.name().is_ok() => {
             Command::ClearNothing("UNLISTEN")
         }
-        "declare" => return named::declare(lexer, allowance),
+        "declare" => return named::declare(sql, lexer, allowance),
         "fetch" => Command::Named(named::fetch(lexer, false)?),
         "move" => Command::Named(named::fetch(lexer, true)?),
         "close" => Command::Named(Named::Close(all_or(lexer, Lexer::name)?)),
-        "prepare" => return named::prepare(lexer, allowance).map(Command::Named),
+        "prepare" => return named::prepare(sql, lexer, allowance).map(Command::Named),
         "execute" => Command::Named(named::execute(lexer, allowance)?),
         "deallocate" => Command::Named(named::deallocate(lexer)?),
         "checkpoint" => Command::Checkpoint,
@@ -478,17 +491,10 @@ fn set(lexer: &mut Lexer) -> Result<Command> {
         return Ok(Command::Set { name, value, local: true });
     }
     if lexer.keywords("transaction") {
-        return Ok(Command::SetTransaction { read_only: transaction_modes(lexer) });
+        return Ok(Command::SetTransaction(transaction_modes(lexer)?));
     }
     if lexer.keywords("session characteristics as transaction") {
-        let Some(read_only) = transaction_modes(lexer) else {
-            return Ok(Command::SetTransaction { read_only: None });
-        };
-        return Ok(Command::Set {
-            name: "default_transaction_read_only".into(),
-            value: Some(read_only.to_string()),
-            local: false,
-        });
+        return Ok(Command::SetCharacteristics(transaction_modes(lexer)?));
     }
     let local = lexer.any_of(&["session", "local"]) == Some("local");
     let needs_no_sign = { *lexer }.any_of(&["time zone", "names", "schema"]).is_some();
@@ -529,26 +535,21 @@ fn all_or<'a>(
     if lexer.keywords("all") { Ok(None) } else { name(lexer).map(Some) }
 }
 
-/// Reads the modes of a transaction, and says whether it is read-only, if they say. The rest change nothing.
-fn transaction_modes(lexer: &mut Lexer) -> Option<bool> {
-    const MODES: &[&str] = &[
-        "read only",
-        "read write",
-        "deferrable",
-        "not deferrable",
-        "isolation level serializable",
-        "isolation level repeatable read",
-        "isolation level read committed",
-        "isolation level read uncommitted",
-    ];
-    let mut read_only = None;
+/// `DEFERRABLE` is passed over. It asks for a snapshot that can cause no failure, which any is.
+fn transaction_modes(lexer: &mut Lexer) -> Result<GivenModes> {
+    const MODES: &[&str] =
+        &["read only", "read write", "deferrable", "not deferrable", "isolation level"];
+    let mut given = GivenModes::default();
     while let Some(mode) = lexer.any_of(MODES) {
         if mode.starts_with("read") {
-            read_only = Some(mode == "read only");
+            given.read_only = Some(mode == "read only");
+        } else if mode == "isolation level" {
+            let level = Isolation::ALL.into_iter().find(|it| lexer.keywords(it.name()));
+            given.isolation = Some(level.ok_or_else(|| lexer.expected("a level of isolation"))?);
         }
         lexer.symbol(b',');
     }
-    read_only
+    Ok(given)
 }
 
 fn end_transaction(lexer: &mut Lexer, command: Command) -> Result<Command> {
@@ -603,7 +604,10 @@ mod tests {
             ("SET TIME ZONE 'UTC'", "set session timezone to 'UTC'"),
             ("SET TIME ZONE LOCAL", "set timezone = default"),
             ("SET trefoil.layout = By_Time", "set trefoil.layout to 'by_time'"),
-            ("START TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY", "begin read only"),
+            (
+                "START TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY",
+                "begin read only isolation level serializable",
+            ),
             ("DROP TABLE trefoil.public.T CASCADE", "drop table public.\"t\""),
             ("END WORK", "commit"),
         ] {

@@ -26,6 +26,8 @@ pub enum Named {
     Prepare {
         /// Its name.
         name: String,
+        /// All of its text.
+        text: Arc<str>,
         /// A query whose columns have the types that were given for the parameters.
         types: Option<Statement>,
         /// What is prepared.
@@ -99,6 +101,8 @@ pub enum Direction {
 pub struct Declaration {
     /// Its name.
     pub name: String,
+    /// All of the statement's text.
+    pub text: Arc<str>,
     /// Whether it outlives its transaction.
     pub hold: bool,
     /// Whether a `FETCH` in the simple protocol gives binary values.
@@ -114,7 +118,7 @@ impl Direction {
     }
 }
 
-pub(super) fn declare(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Command> {
+pub(super) fn declare(sql: &str, lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Command> {
     const OPTIONS: &[&str] = &["binary", "insensitive", "asensitive", "no scroll", "scroll"];
     let (name, mut binary) = (lexer.name()?, false);
     while let Some(option) = lexer.any_of(OPTIONS) {
@@ -126,7 +130,10 @@ pub(super) fn declare(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Co
     lexer.expect_keywords("cursor")?;
     let hold = lexer.any_of(&["with hold", "without hold"]) == Some("with hold");
     lexer.expect_keywords("for")?;
-    Ok(Command::Declare(Declaration { name, hold, binary }, allowance.parse(lexer.rest())?))
+    Ok(Command::Declare(
+        Declaration { name, text: sql.into(), hold, binary },
+        allowance.parse(lexer.rest())?,
+    ))
 }
 
 pub(super) fn fetch(lexer: &mut Lexer, skips: bool) -> Result<Named> {
@@ -158,7 +165,7 @@ fn count(lexer: &mut Lexer) -> Result<Option<usize>> {
     }
 }
 
-pub(super) fn prepare(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Named> {
+pub(super) fn prepare(sql: &str, lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Named> {
     if { *lexer }.keywords("transaction") {
         return Err(ErrorKind::Unsupported.error("prepared transactions are not supported"));
     }
@@ -171,7 +178,7 @@ pub(super) fn prepare(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Na
         return Err(lexer.expected("a query, an INSERT or a DELETE"));
     }
     let statement = Statement::new(command(lexer.rest(), allowance)?, lexer.rest());
-    Ok(Named::Prepare { name, types, statement })
+    Ok(Named::Prepare { name, text: sql.into(), types, statement })
 }
 
 pub(super) fn execute(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Named> {

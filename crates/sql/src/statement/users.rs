@@ -178,6 +178,10 @@ fn setting(name: &str, value: Option<String>) -> Result<UserEdit> {
     let name = variables.get(name)?.0.to_owned();
     let Some(value) = value else { return Ok(UserEdit::Reset(Some(name))) };
     variables.set(&name, &value)?;
+    if variables.in_transaction.is_some() {
+        let error = ErrorKind::InvalidParameter.error(format!("{name} is one transaction's"));
+        return Err(error.with_hint(format!("Set default_{name}.")));
+    }
     if variables.settings.snapshot.is_some() {
         return Err(ErrorKind::InvalidParameter.error("a user cannot be pinned to a snapshot"));
     }

@@ -76,6 +76,11 @@ fn is_written_as_shown(number: &str) -> bool {
 }
 
 impl Values {
+    /// The rows, as they were written.
+    pub(super) fn text(&self) -> &str {
+        &self.text
+    }
+
     /// Reads the rows that follow `VALUES`. `None` if they go on as a query, with `ORDER BY`, say.
     pub(super) fn parse(lexer: &mut Lexer) -> Result<Option<Self>> {
         let mut parameters = 0;

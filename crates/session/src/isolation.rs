@@ -1,0 +1,104 @@
+//! `REPEATABLE READ` and `SERIALIZABLE`: one snapshot for all of a transaction's queries.
+//!
+//! A write is saved at once, after that snapshot, so no later query could see both it and the snapshot.
+//! Whatever would have to is refused. Writes that come before any table has been read are no trouble,
+//! since the snapshot is then taken after them.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use trefoil_cluster::{Settings, recency};
+use trefoil_model::{ErrorKind, Result, Stamp, cut_name};
+use trefoil_sql::modes::Isolation;
+use trefoil_sql::statement::{Command, Statement};
+
+use super::Session;
+
+/// Once a transaction has written more tables than this, it counts as having written all.
+const MAX_WRITTEN: usize = 100;
+
+/// The snapshot that a transaction keeps, and what it has changed since.
+#[derive(Default)]
+pub(super) struct HeldSnapshot {
+    stamp: Option<Stamp>,
+    /// Whether a table has been read at it, so that no later one can take its place.
+    has_read: bool,
+    written: BTreeSet<String>,
+    /// Whether a query of any table may lack something, as one of the catalog lacks a new table.
+    lacks_more: bool,
+}
+
+impl HeldSnapshot {
+    /// Takes note of a statement that is about to run, or refuses it.
+    fn admit(&mut self, statement: &Statement, level: Isolation) -> Result<()> {
+        use Command::*;
+        let refuse = |what| {
+            let message = format!("{what} is not supported in {}", level.name().to_uppercase());
+            Err(ErrorKind::Unsupported.error(message).with_hint(
+                "Writes are saved at once, outside the snapshot. COMMIT first, or use READ COMMITTED.",
+            ))
+        };
+        let reads = || statement.has_name(|word| matches!(word, "from" | "table"));
+        let is_written = |name: &str| self.written.contains(name);
+        if (self.lacks_more || !self.written.is_empty() && statement.has_name(is_written))
+            && reads()
+        {
+            return refuse("reading what was changed after the transaction's first read");
+        }
+        let written = match &*statement.0 {
+            Query(_) | CopyOut(..) | Declare(..) => {
+                self.has_read = self.has_read || reads();
+                return Ok(());
+            }
+            Delete(_) if self.has_read => return refuse("a deletion after a read"),
+            InsertValues(to, _) | InsertQuery(to, _) | CopyIn(to, ..) => Some(&to.table),
+            Delete(_) | CreateTable { .. } | AlterTable { .. } | Trash(_) => None,
+            Backup(request) if matches!(request.action, trefoil_backup::Action::Restore { .. }) => {
+                None
+            }
+            _ => return Ok(()),
+        };
+        match written {
+            _ if !self.has_read => self.stamp = None,
+            // Nothing could tell whether the rows that were read have changed since.
+            Some(_) if level == Isolation::Serializable => return refuse("a write after a read"),
+            Some(table) if self.written.len() < MAX_WRITTEN => {
+                self.written.insert(cut_name(table).into());
+            }
+            _ => self.lacks_more = true,
+        }
+        Ok(())
+    }
+}
+
+impl Session {
+    /// Whether the statement that comes next belongs to a transaction that keeps one snapshot.
+    pub(super) fn is_isolated(&self) -> bool {
+        let level = self.open().map_or(self.variables.defaults.isolation, |it| it.modes.isolation);
+        level >= Isolation::RepeatableRead
+    }
+
+    /// Lets a statement into such a transaction. Its first query takes the snapshot.
+    pub(super) async fn isolate(&mut self, statement: &Statement) -> Result<()> {
+        let transaction = self.current();
+        transaction.held.admit(statement, transaction.modes.isolation)?;
+        if transaction.held.stamp.is_none() && statement.is_query() && statement.query().is_some() {
+            let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);
+            let stamp = snapshot.await?.stamp;
+            self.current().held.stamp = Some(stamp);
+        }
+        Ok(())
+    }
+
+    /// The settings, with the transaction's snapshot unless the client has pinned one itself.
+    pub(super) fn at_held_snapshot<'a>(
+        &self,
+        mut settings: Cow<'a, Settings>,
+    ) -> Cow<'a, Settings> {
+        let held = self.open().and_then(|it| it.held.stamp);
+        if held.is_some() && settings.snapshot.is_none() {
+            settings.to_mut().snapshot = held;
+        }
+        settings
+    }
+}

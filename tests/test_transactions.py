@@ -1,0 +1,212 @@
+"""A transaction keeps its snapshot if it is told to, and drops no table before it commits."""
+
+import itertools
+
+import pandas
+import pytest
+import sqlalchemy
+from psycopg import errors
+
+from harness import eventually, wait_until
+from harness.conversation import assert_goes_as_with
+
+COLUMNS = "(time timestamptz, k int, PRIMARY KEY (time, k))"
+OTHER_COLUMNS = "(time timestamptz, k int, note text, PRIMARY KEY (time, k))"
+_names = itertools.count()
+
+
+@pytest.fixture
+def node(shared_cluster):
+    return shared_cluster.node(1)
+
+
+@pytest.fixture
+def other(shared_cluster):
+    return shared_cluster.node(2)
+
+
+@pytest.fixture
+def connection(node):
+    with node.connect() as connection:
+        yield connection
+
+
+def new_table(server):
+    name = f"units_{next(_names)}_"
+    server.sql(f"CREATE TABLE {name} {COLUMNS}; {insert(name, 1)}")
+    return name
+
+
+@pytest.fixture
+def table(node):
+    """It has one row, whose key is 1."""
+    return new_table(node)
+
+
+def insert(table, key):
+    return f"INSERT INTO {table} VALUES ('2026-03-04', {key})"
+
+
+def keys(connection, table):
+    return [k for (k,) in connection.execute(f"SELECT k FROM {table} ORDER BY k")]
+
+
+def tables_like(server, table):
+    rows = server.sql("SELECT tablename FROM pg_tables WHERE starts_with(tablename, %s)", [table])
+    return [name for (name,) in rows]
+
+
+@pytest.mark.parametrize(
+    "begin",
+    [
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "START TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE",
+        "BEGIN | SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+        "BEGIN | SET transaction_isolation = serializable",
+        "SET default_transaction_isolation = 'repeatable read' | BEGIN",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE | BEGIN",
+    ],
+)
+def test_all_queries_read_the_snapshot_of_the_first(connection, other, table, begin):
+    for sql in begin.split("|"):
+        connection.execute(sql)
+    other.sql(insert(table, 2))
+    connection.execute("SELECT 1")
+    seen = set()
+    for key, step in enumerate(["SAVEPOINT a", "ROLLBACK TO a", "RESET ALL", "RELEASE a"], 3):
+        other.sql(f"{insert(table, key)}; ALTER TABLE {table} ADD c{key} int")
+        connection.execute(step)
+        assert keys(connection, table) == [1, 2]
+        with connection.cursor("c") as cursor:
+            rows = cursor.execute(f"SELECT *, now() FROM {table} WHERE k > %s", [1]).fetchall()
+        seen |= set(rows)
+    assert len(seen) == 1
+    connection.execute("COMMIT")
+    assert keys(connection, table) == [1, 2, 3, 4, 5, 6]
+
+
+def test_read_committed_sees_each_new_row(connection, other, table):
+    connection.execute("BEGIN")
+    assert keys(connection, table) == [1]
+    other.sql(insert(table, 2))
+    assert keys(connection, table) == [1, 2]
+
+
+def test_a_query_sees_its_transactions_writes_or_is_refused(connection, other, table):
+    copy = new_table(other)
+    connection.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; {insert(table, 2)}")
+    assert keys(connection, table) == [1, 2]
+    other.sql(insert(table, 3))
+    connection.execute(f"INSERT INTO {copy} SELECT time, k + 10 FROM {table}")
+    connection.execute(insert(copy, f"(SELECT max(k) + 20 FROM {table})"))
+    assert keys(connection, table) == [1, 2]
+    subquery = insert(table, f"(SELECT max(k) FROM {copy})")
+    for sql in [f"TABLE {copy}", subquery, f"DELETE FROM {table}"]:
+        with pytest.raises(errors.FeatureNotSupported), connection.transaction():
+            connection.execute(sql)
+    connection.execute("COMMIT")
+    assert (keys(connection, table), keys(connection, copy)) == ([1, 2, 3], [1, 11, 12, 22])
+
+
+def test_serializable_refuses_a_write_after_a_read(connection, table):
+    connection.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE {table}")
+    with pytest.raises(errors.FeatureNotSupported):
+        connection.execute(insert(table, 2))
+    connection.execute("ROLLBACK")
+    assert keys(connection, table) == [1]
+
+
+MODES = "SHOW transaction_isolation | SELECT current_setting('transaction_read_only')"
+LOOK = """SAVEPOINT look | TABLE t | ROLLBACK TO look
+    | SELECT column_name FROM information_schema.columns WHERE table_name = 't' ORDER BY 1"""
+CREATE = f"CREATE TABLE t {COLUMNS} | {insert('t', 1)} | TABLE t | TABLE t | BEGIN"
+REPLACE = f"DROP TABLE t | {LOOK} | CREATE TABLE t {OTHER_COLUMNS} | {insert('t', 2)} | {LOOK}"
+END = f"BEGIN | {LOOK} | COMMIT | DROP TABLE IF EXISTS t"
+CONVERSATIONS = {
+    "modes": f"""{MODES} | BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY | {MODES} | COMMIT | {MODES}
+        | SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY, ISOLATION LEVEL REPEATABLE READ
+        | {MODES} | BEGIN | SET transaction_read_only = off | {MODES} | COMMIT | {MODES}""",
+    "too late": """BEGIN | SELECT 1 | SET TRANSACTION ISOLATION LEVEL READ COMMITTED
+        | SET TRANSACTION ISOLATION LEVEL SERIALIZABLE | ROLLBACK | BEGIN | DISCARD ALL | ROLLBACK
+        | BEGIN READ ONLY | SELECT 1 | SET TRANSACTION READ WRITE | ROLLBACK""",
+    "drop undone": f"{CREATE} | DROP TABLE t | {LOOK} | {insert('t', 2)} | ROLLBACK | {END}",
+    "drop committed": f"{CREATE} | DROP TABLE t | DROP TABLE IF EXISTS t | COMMIT | {END}",
+    "drop fails": f"{CREATE} | DROP TABLE t | DROP TABLE t | COMMIT | {END}",
+    "savepoint": f"""{CREATE} | SAVEPOINT a | DROP TABLE t | CREATE TABLE t {OTHER_COLUMNS}
+        | ROLLBACK TO a | {LOOK} | COMMIT | {END}""",
+    "replacement undone": f"{CREATE} | {REPLACE} | CREATE TABLE t {COLUMNS} | ROLLBACK | {END}",
+    "replacement committed": f"""{CREATE} | {REPLACE} | {REPLACE} | ALTER TABLE t ADD more int
+        | {insert("t", 3)} | DELETE FROM t WHERE k = 2 | RESET ALL | {LOOK} | COMMIT | {END}""",
+}
+
+
+@pytest.mark.parametrize("binary", [False, True], ids=["simple", "extended"])
+@pytest.mark.parametrize("name", CONVERSATIONS)
+def test_a_transaction_goes_as_with_postgres(node, postgres, name, binary):
+    assert_goes_as_with(postgres, node, CONVERSATIONS[name], binary=binary)
+    assert tables_like(node, "t_") == []
+
+
+def test_pandas_failure_to_replace_a_table_leaves_it(node, connection, table):
+    engine = sqlalchemy.create_engine(node.url.replace("postgres:", "postgresql+psycopg:"))
+    with pytest.raises(Exception, match="primary key"):
+        pandas.DataFrame({"k": [2]}).to_sql(table, engine, if_exists="replace", index=False)
+    engine.dispose()
+    assert keys(connection, table) == [1]
+
+
+def begin_to_replace(connection, table):
+    connection.execute(f"BEGIN; DROP TABLE {table}; CREATE TABLE {table} {OTHER_COLUMNS}")
+    connection.cursor().executemany(insert(table, "%s"), [["7"], ["8"]])
+    with connection.cursor().copy(f"COPY {table} (time, k) FROM STDIN") as copy:
+        copy.write_row(["2026-03-04", 9])
+
+
+def test_others_use_the_old_table_until_the_commit(shared_cluster, connection, other, table):
+    begin_to_replace(connection, table)
+    with other.connect() as bystander:
+        bystander.execute(insert(table, 2))
+        assert (keys(connection, table), keys(bystander, table)) == ([7, 8, 9], [1, 2])
+        before = other.value("SELECT trefoil_snapshot()")
+        connection.execute("COMMIT")
+        bystander.execute(insert(table, 3))
+        assert keys(bystander, table) == [3, 7, 8, 9]
+    assert other.value(f"SELECT count(*) FROM {table}", snapshot=before) == 2
+    assert (f"COMMIT of DROP TABLE {table}",) in other.sql("SELECT action FROM system.audit")
+    shared_cluster.verify()
+
+
+def test_a_client_that_hangs_up_replaces_nothing(node, connection, table):
+    leaving = node.connect()
+    begin_to_replace(leaving, table)
+    leaving.close()
+    wait_until(lambda: tables_like(node, table) == [table], "the new table is dropped")
+    assert keys(connection, table) == [1]
+
+
+def test_a_node_that_is_killed_replaces_nothing(cluster):
+    table, doomed = new_table(cluster), cluster.node(1).connect()
+    begin_to_replace(doomed, table)
+    cluster.node(1).kill()
+    doomed.close()
+    assert eventually(lambda: cluster.node(2).sql(f"SELECT k FROM {table}")) == [(1,)]
+
+
+@pytest.mark.parametrize("end", ["ROLLBACK", "COMMIT"])
+def test_a_failure_keeps_the_table_and_owns_up_to_a_write(connection, table, end):
+    with pytest.raises(errors.DivisionByZero):
+        connection.execute(f"BEGIN; {insert(table, 2)}; DROP TABLE {table}; SELECT 1 / 0")
+    with pytest.raises(errors.InvalidTransactionState):
+        connection.execute(end)
+    assert keys(connection, table) == [1, 2]
+
+
+def test_an_admin_who_has_lost_the_role_commits_no_drop(node, connection, table):
+    node.sql("CREATE USER brief PASSWORD 'a-long-secret' IN ROLE admin")
+    with node.connect(user="brief", password="a-long-secret") as brief:
+        begin_to_replace(brief, table)
+        node.sql("REVOKE admin FROM brief")
+        with pytest.raises(errors.InsufficientPrivilege):
+            brief.execute("COMMIT")
+    wait_until(lambda: tables_like(node, table) == [table], "the new table is dropped")
+    assert keys(connection, table) == [1]
