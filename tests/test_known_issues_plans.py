@@ -1,7 +1,5 @@
 """Queries whose outcome is still not PostgreSQL's. Each test fails, and will say so once it no longer does."""
 
-import contextlib
-
 import psycopg
 import pytest
 
@@ -28,9 +26,3 @@ def test_any_earlier_test_protects_a_correlated_subquery(shared_cluster, case):
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidArgumentForLogarithm, reason="a call with a null is not folded away")
 def test_an_operand_beside_a_constant_null_is_not_computed(shared_cluster):
     assert shared_cluster.sql("SELECT div(log(n::numeric, 2), array_lower(ARRAY[1], 2)) FROM generate_series(0, 1) n")
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="once it has a value, the parameter is a double")
-def test_a_decimal_parameter_whose_product_is_beyond_a_double_is_answered_or_refused(shared_cluster):
-    with shared_cluster.connect() as connection, contextlib.suppress(psycopg.errors.FeatureNotSupported):
-        connection.execute("SELECT %s * 1024.125", ["1e308"])

@@ -117,7 +117,7 @@ class Maker:
         """The type, or sometimes another that converts to it."""
         lesser = NUMBERS[: NUMBERS.index(type)] if type in NUMBERS else []
         lesser += {"timestamptz": ["date", "timestamp"], "timestamp": ["date"], "text": ["varchar"]}.get(type, [])
-        lesser += ["decimal"] * (type == "float8")
+        lesser += ["decimal"] * (type in ("numeric", "float8"))
         return self.random.choice(lesser) if lesser and self.chance(0.3 * self.variety) else type
 
     def special_values(self, signature):

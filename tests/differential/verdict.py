@@ -14,7 +14,7 @@ import psycopg
 
 NUMERIC, REAL, DOUBLE = 1700, 700, 701
 NUMERIC_ARRAY, DOUBLE_ARRAY = 1231, 1022
-#: Trefoil holds decimal literals and means as doubles, where PostgreSQL has a `numeric`.
+#: Trefoil holds means and what `extract` gives as doubles, where PostgreSQL has a `numeric`.
 HELD_AS_DOUBLE = {(DOUBLE, NUMERIC), (DOUBLE_ARRAY, NUMERIC_ARRAY)}
 #: How far, as a share of the value, a double may lie from the `numeric` that it stands for.
 DOUBLE_PRECISION = 1e-12

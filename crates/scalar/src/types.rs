@@ -20,7 +20,7 @@ pub enum Type {
     Int8,
     /// `oid`, which the tables of `pg_catalog` use.
     Oid,
-    /// What is a `numeric` in PostgreSQL but is held as a double here, such as the literal `0.1`.
+    /// What is a `numeric` in PostgreSQL but is held as a double here, such as what `extract` gives.
     /// It chooses functions and rounds as a `numeric` does. Clients see a `double precision`.
     Decimal,
     /// `numeric`, which is exact. See [`Numeric`](crate::Numeric) for how Arrow holds it.

@@ -32,7 +32,7 @@ impl Blank {
     }
 }
 
-/// The double that a decimal literal is held as. It has none, and stays exact, if the double would
+/// The double that can stand for a decimal literal. It has none if the double would
 /// compare otherwise with some `bigint`.
 pub fn as_double(digits: &str) -> Option<f64> {
     let float = trefoil_scalar::number::parse_float::<f64>(digits).ok()?;

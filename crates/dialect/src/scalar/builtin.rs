@@ -11,10 +11,11 @@ use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
-    Volatility, lit,
+    Case, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    TypeSignature, Volatility, lit,
 };
-use trefoil_scalar::{Argument, Function, Type};
+use trefoil_scalar::number::parse_float;
+use trefoil_scalar::{Argument, Function, Numeric, Type};
 use trefoil_sql::failure::into_datafusion;
 
 /// The functions, for a connection in this time zone.
@@ -103,7 +104,14 @@ impl ScalarUDFImpl for Builtin {
 
     /// `tag = ANY ($1)` becomes a list once its parameter is bound, so that it prunes. A value that
     /// can be null is left alone, since DataFusion's simplifications of lists forget nulls.
+    ///
+    /// A `CASE` that chooses among decimal constants, and is then made a float, chooses among floats.
     fn simplify(&self, args: Vec<Expr>, info: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        if let ("float8", [Expr::Case(case)]) = (self.sql_name, &args[..])
+            && let Some(case) = among_doubles(case.clone())
+        {
+            return Ok(ExprSimplifyResult::Simplified(Expr::Case(case)));
+        }
         if let [value, Expr::Literal(ScalarValue::List(list), _), operator] = &args[..]
             && let ("any", Some("=")) | ("all", Some("<>")) =
                 (self.sql_name, operator.as_literal().and_then(|it| it.try_as_str()?))
@@ -145,6 +153,15 @@ impl ScalarUDFImpl for Builtin {
             values.into()
         })
     }
+}
+
+/// The same choice among doubles, if all its results are constant numerics that a double has room for.
+fn among_doubles(mut case: Case) -> Option<Case> {
+    for result in case.when_then_expr.iter_mut().map(|it| &mut it.1).chain(&mut case.else_expr) {
+        let ScalarValue::LargeBinary(Some(bytes)) = result.as_literal()? else { return None };
+        **result = lit(parse_float::<f64>(&Numeric::decode(bytes).to_string()).ok()?);
+    }
+    Some(case)
 }
 
 /// Whether a function is one of the table's.

@@ -1,9 +1,10 @@
 //! The functions that the binder builds subqueries, frames, samples and set-returning functions from.
 
+use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, ListArray,
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, LargeBinaryArray, ListArray,
     TimestampMicrosecondArray,
 };
 use arrow::buffer::OffsetBuffer;
@@ -17,7 +18,7 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use trefoil_model::ErrorKind;
-use trefoil_scalar::{Interval, Zone, time};
+use trefoil_scalar::{Interval, Numeric, Zone, time};
 use trefoil_sql::failure::into_datafusion;
 
 /// The most values that the series for one batch of rows may have.
@@ -209,23 +210,51 @@ fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayR
             let [starts, ends] =
                 [starts, ends].map(|it| it.as_primitive::<TimestampMicrosecondType>());
             let steps = steps.as_primitive::<IntervalMonthDayNanoType>();
-            let sign = |step: IntervalMonthDayNano| Interval::from(step).length().signum() as f64;
-            let add = |time, step: IntervalMonthDayNano| time::shift(time, step.into(), zone).ok();
-            let (lengths, values) = walk(starts.iter().zip(ends).zip(steps), sign, add)?;
+            let sign = |&step: &IntervalMonthDayNano| Interval::from(step).length().signum() as f64;
+            let add = |&time: &i64, &step: &IntervalMonthDayNano| {
+                time::shift(time, step.into(), zone).ok()
+            };
+            let (lengths, values) =
+                walk(starts.iter().zip(ends).zip(steps), sign, add, i64::partial_cmp)?;
             (lengths, Arc::new(TimestampMicrosecondArray::from(values).with_data_type(ty.clone())))
+        }
+        DataType::LargeBinary => {
+            let [starts, ends, steps] = [starts, ends, steps]
+                .map(|it| it.as_binary::<i64>().iter().map(|it| it.map(Numeric::decode)));
+            if starts
+                .clone()
+                .chain(ends.clone())
+                .chain(steps.clone())
+                .flatten()
+                .any(|it| it.scale().is_none())
+            {
+                return fail(
+                    ErrorKind::InvalidParameter,
+                    "a series cannot have NaN or an infinity",
+                );
+            }
+            let add = |value: &Numeric, step: &Numeric| value.plus(step).ok();
+            let compare = |one: &Numeric, other: &Numeric| Some(one.compare(other));
+            let (lengths, values) =
+                walk(starts.zip(ends).zip(steps), |it| it.sign().to_float(), add, compare)?;
+            (
+                lengths,
+                Arc::new(LargeBinaryArray::from_iter_values(values.iter().map(Numeric::encode))),
+            )
         }
         // These stand for decimals, in which 0.1 is exact. So each sum is rounded to 15 digits.
         DataType::Float64 => {
             let [starts, ends, steps] =
                 [starts, ends, steps].map(|it| it.as_primitive::<Float64Type>());
-            let add = |value: f64, step: f64| {
+            let add = |&value: &f64, &step: &f64| {
                 let places = 14 - value.abs().max(step.abs()).log10().floor() as i32;
                 format!("{:.*}", places.clamp(0, 300) as usize, value + step)
                     .parse()
                     .ok()
                     .map(|sum: f64| sum + 0.0)
             };
-            let (lengths, values) = walk(starts.iter().zip(ends).zip(steps), |step| step, add)?;
+            let (lengths, values) =
+                walk(starts.iter().zip(ends).zip(steps), |&step| step, add, f64::partial_cmp)?;
             (lengths, Arc::new(Float64Array::from(values)))
         }
         _ => {
@@ -233,8 +262,12 @@ fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayR
             let (starts, ends, steps) = (starts?, ends?, steps?);
             let [starts, ends, steps] =
                 [&starts, &ends, &steps].map(|it| it.as_primitive::<Int64Type>());
-            let (lengths, values) =
-                walk(starts.iter().zip(ends).zip(steps), |step| step as f64, i64::checked_add)?;
+            let (lengths, values) = walk(
+                starts.iter().zip(ends).zip(steps),
+                |&step| step as f64,
+                |value, &step| value.checked_add(step),
+                i64::partial_cmp,
+            )?;
             (lengths, cast(&Int64Array::from(values), ty)?)
         }
     };
@@ -242,22 +275,23 @@ fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayR
 }
 
 /// The length of each row's series, and all their values. A null gives an empty series.
-fn walk<T: Copy + PartialOrd, Step: Copy>(
+fn walk<T, Step>(
     rows: impl Iterator<Item = ((Option<T>, Option<T>), Option<Step>)>,
-    sign: impl Fn(Step) -> f64,
-    add: impl Fn(T, Step) -> Option<T>,
+    sign: impl Fn(&Step) -> f64,
+    add: impl Fn(&T, &Step) -> Option<T>,
+    compare: impl Fn(&T, &T) -> Option<Ordering>,
 ) -> Result<(Vec<usize>, Vec<T>)> {
     let (mut lengths, mut values) = (Vec::new(), Vec::new());
     for row in rows {
         let before = values.len();
         if let ((Some(start), Some(end)), Some(step)) = row {
-            let direction = sign(step);
+            let direction = sign(&step);
             if direction == 0.0 {
                 return fail(ErrorKind::InvalidParameter, "step size cannot equal zero");
             }
-            let all = std::iter::successors(Some(start), |&value| add(value, step));
-            let within =
-                all.take_while(|value| if direction > 0.0 { *value <= end } else { *value >= end });
+            let all = std::iter::successors(Some(start), |value| add(value, &step));
+            let is_within = if direction > 0.0 { Ordering::is_le } else { Ordering::is_ge };
+            let within = all.take_while(|value| compare(value, &end).is_some_and(is_within));
             values.extend(within.take(MAX_SERIES + 1 - before));
             if values.len() > MAX_SERIES {
                 let message =

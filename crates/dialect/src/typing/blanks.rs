@@ -51,10 +51,10 @@ impl Typer<'_> {
             Blank::Text => (Type::Unknown, DataType::Utf8),
             Blank::Integer => (Type::Int4, DataType::Int32),
             Blank::Bigint => (Type::Int8, DataType::Int64),
-            Blank::Decimal => (Type::Decimal, DataType::Float64),
+            Blank::Decimal => (Type::Numeric, self.arrow(Type::Numeric)),
         };
-        let digits = (blank == Blank::Decimal).then(String::new);
-        Some(Typed { digits, ..Typed::new(placeholder(name.into(), arrow, false), ty) })
+        let may_be_double = blank == Blank::Decimal;
+        Some(Typed { may_be_double, ..Typed::new(placeholder(name.into(), arrow, false), ty) })
     }
 
     /// A blank whose literal is to be read as a value of a type.

@@ -229,7 +229,6 @@ impl Typer<'_> {
             return Err(error(ErrorKind::DatatypeMismatch, message));
         }
         match keeps_fractions && to.is_integer() && value.ty.is_number() {
-            true if value.digits.is_some() => self.cast(value, Type::Numeric),
             true => Ok(value),
             false => self.cast(value, to),
         }

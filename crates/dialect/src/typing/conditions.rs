@@ -13,7 +13,7 @@ use trefoil_model::ErrorKind;
 use trefoil_scalar::Type;
 use trefoil_sql::failure::into_datafusion;
 
-use super::{Label, Names, Typed, Typer, builtin, error, refusal};
+use super::{Label, Names, Typed, Typer, builtin, error, refusal, types_of};
 
 /// The comparison that an operator is, if it is one.
 pub(super) fn comparison(name: &str) -> Option<Operator> {
@@ -189,8 +189,11 @@ impl Typer<'_> {
                 }
             }
         }
-        let types = value.iter().chain(rows.iter().filter(|row| is_constant(row)).flatten());
-        let common = trefoil_scalar::common_type("IN", types.map(|it| it.ty)).ok();
+        let constants = rows.iter().filter(|row| is_constant(row)).flatten();
+        let fit_doubles = value.iter().all(|it| it.ty.is_integer())
+            && constants.clone().all(|it| it.may_be_double || it.ty == Type::Int4);
+        let types = types_of(value.iter().chain(constants), fit_doubles);
+        let common = trefoil_scalar::common_type("IN", types).ok();
         let is_list = value.len() == 1
             && value.iter().chain(rows.iter().flatten()).all(|it| it.label.is_none())
             && rows.iter().filter(|row| is_constant(row)).count() > 1;

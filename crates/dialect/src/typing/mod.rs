@@ -49,15 +49,15 @@ pub struct Typed {
     pub ty: Type,
     /// Its Arrow type, unless that is the usual one for `ty`.
     held_as: Option<DataType>,
-    /// A decimal literal as it was written, in case it is wanted as an exact `numeric`.
-    digits: Option<String>,
+    /// Whether it is a decimal literal that a double [can stand for](as_double).
+    may_be_double: bool,
     /// Its type in PostgreSQL, if that is one which is held as text.
     pub label: Option<Label>,
 }
 
 impl Typed {
     fn new(expr: Expr, ty: Type) -> Self {
-        Self { expr, ty, held_as: None, digits: None, label: None }
+        Self { expr, ty, held_as: None, may_be_double: false, label: None }
     }
 
     /// An expression that has been bound already, and has this Arrow type.
@@ -98,6 +98,20 @@ impl Typed {
     fn literal(&self) -> Option<&str> {
         self.expr.as_literal().filter(|_| self.ty == Type::Unknown)?.try_as_str()?
     }
+}
+
+/// The types by which some operands choose a signature, or the type that they share.
+///
+/// A decimal literal is a `numeric`, and would make one of the other operands in every row. So it counts as a
+/// [`Type::Decimal`] beside one, and also beside an integer if it is `only_compared` with that.
+fn types_of<'a>(
+    operands: impl IntoIterator<Item = &'a Typed> + Clone,
+    only_compared: bool,
+) -> Vec<Type> {
+    let suits = |it: &Typed| it.ty == Type::Decimal || only_compared && it.ty.is_integer();
+    let is_by_doubles = operands.clone().into_iter().any(suits);
+    let ty = |it: &Typed| if is_by_doubles && it.may_be_double { Type::Decimal } else { it.ty };
+    operands.into_iter().map(ty).collect()
 }
 
 /// Gives the expression that a name stands for.
@@ -166,7 +180,7 @@ impl<'a> Typer<'a> {
     /// The values, converted to the type that they have in common. `what` names their place.
     fn unified(&self, what: &str, values: Vec<Typed>) -> Result<Vec<Typed>> {
         values.iter().try_for_each(Typed::check_is_text)?;
-        let ty = trefoil_scalar::common_type(what, values.iter().map(|value| value.ty));
+        let ty = trefoil_scalar::common_type(what, types_of(&values, false));
         let ty = ty.map_err(into_datafusion)?;
         values.into_iter().map(|value| self.cast(value, ty)).collect()
     }
@@ -257,23 +271,23 @@ impl<'a> Typer<'a> {
         } else if from.coercion(to).is_none() {
             return Err(error(ErrorKind::CannotCoerce, format!("cannot cast type {from} to {to}")));
         }
-        if let Some(blank) = blanks::name_of(&value.expr)
-            && (from == Unknown || value.digits.is_some() && matches!(to, Numeric | Float4))
+        // A constant is read straight as the float, so that its plan is that of a float's literal.
+        let is_rounded = from == Numeric && matches!(to, Decimal | Float4 | Float8);
+        if let Some(blank) = blanks::name_of(&value.expr).filter(|_| from == Unknown || is_rounded)
         {
             return self.blank_as(blank, from, to);
-        } else if let Some(text) =
-            value.literal().or(value.digits.as_deref().filter(|_| to != Float8))
-            && (from == Unknown || matches!(to, Numeric | Float4))
-        {
+        } else if let Some(text) = value.literal() {
             return self.read(text, to);
-        } else if value.digits.is_some() && (to.is_integer() || to.is_string()) {
-            return self.cast(self.cast(value, Numeric)?, to);
+        } else if is_rounded
+            && let Some(ScalarValue::LargeBinary(Some(bytes))) = value.expr.as_literal()
+            && let Ok(float) = self.read(&trefoil_scalar::Numeric::decode(bytes).to_string(), to)
+        {
+            return Ok(float);
         } else if value.is_marked() && to == Text {
             // The text is then another expression, and yet a `GROUP BY` finds the value within it.
             return Ok(Typed::new(cast(value.expr, arrow), to));
         } else if value.held_as.clone().unwrap_or_else(|| self.arrow(from)) == arrow {
-            let digits = value.digits.filter(|_| to == Decimal);
-            return Ok(Typed { digits, ..Typed::new(value.expr, to) });
+            return Ok(Typed::new(value.expr, to));
         }
         // Arrow's casts are used only where they cannot fail or differ, since the optimiser can see
         // through those.
@@ -335,7 +349,10 @@ impl<'a> Typer<'a> {
     /// Chooses the signature of a function or an operator, and converts the arguments to it.
     fn resolve(&self, name: &str, arguments: Vec<Typed>) -> Result<(Call, Vec<Expr>)> {
         let resolve = |arguments: &[Typed]| {
-            trefoil_scalar::resolve(name, &Vec::from_iter(arguments.iter().map(|it| it.ty)))
+            trefoil_scalar::resolve(
+                name,
+                &types_of(arguments, conditions::comparison(name).is_some()),
+            )
         };
         // Some drivers declare every string that they bind as text, whatever it stands for. And a
         // double may be a numeric in PostgreSQL, so it is accepted by `round(x, 2)` and the like.
@@ -343,7 +360,9 @@ impl<'a> Typer<'a> {
             let loosen = |it: &Typed| match () {
                 _ if blanks::is_parameter(&it.expr) && it.ty.is_string() => Typed::unknown(""),
                 _ if it.ty == Type::Float8 => Typed::new(Expr::default(), Type::Decimal),
-                _ => Typed::new(Expr::default(), it.ty),
+                _ => {
+                    Typed { may_be_double: it.may_be_double, ..Typed::new(Expr::default(), it.ty) }
+                }
             };
             resolve(&Vec::from_iter(arguments.iter().map(loosen))).map_err(|_| failure)
         });

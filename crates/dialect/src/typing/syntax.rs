@@ -303,19 +303,15 @@ impl Typer<'_> {
         })
     }
 
-    /// A whole number has the narrowest of `integer`, `bigint` and `numeric` that holds it.
+    /// A whole number has the narrowest of `integer`, `bigint` and `numeric` that holds it. Any other
+    /// is a `numeric`.
     fn number(&self, digits: &str) -> Result<Typed> {
         if !digits.contains(['.', 'e', 'E']) {
             let read = |ty| self.read(digits, ty);
             return read(Type::Int4).or_else(|_| read(Type::Int8)).or_else(|_| read(Type::Numeric));
         }
-        match as_double(&digits.replace('_', "")) {
-            Some(float) => Ok(Typed {
-                digits: Some(digits.into()),
-                ..Typed::new(lit(float + 0.0), Type::Decimal)
-            }),
-            None => self.read(digits, Type::Numeric),
-        }
+        let may_be_double = as_double(&digits.replace('_', "")).is_some();
+        Ok(Typed { may_be_double, ..self.read(digits, Type::Numeric)? })
     }
 
     fn unary(&self, operator: &UnaryOperator, operand: &ast::Expr, names: Names) -> Result<Typed> {

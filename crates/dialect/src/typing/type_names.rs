@@ -135,10 +135,7 @@ impl Typer<'_> {
         };
         let modifiers = match (target.ty, &target.modifiers[..]) {
             // It would otherwise be the same expression as a decimal, which rounds differently.
-            (ty, [])
-                if ty.element().unwrap_or(ty) == Type::Float8
-                    && (is_decimal || ty == Type::Float8 && value.expr.as_literal().is_some()) =>
-            {
+            (ty, []) if ty.element().unwrap_or(ty) == Type::Float8 && is_decimal => {
                 return Ok(Typed::new(cast(value.expr, self.arrow(ty)), ty));
             }
             (_, []) if units.is_none() => return Ok(value),

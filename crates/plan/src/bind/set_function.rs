@@ -87,10 +87,9 @@ impl Binder<'_> {
         } else {
             let ty = match self.common_type(&[start, end, step])? {
                 DataType::Int16 | DataType::Int32 => DataType::Int32,
-                ty @ (DataType::Int64 | DataType::Float64) => ty,
+                ty @ (DataType::Int64 | DataType::LargeBinary | DataType::Float64) => ty,
                 _ => {
-                    let instead =
-                        "Cast its arguments to integer, bigint, double precision or timestamptz.";
+                    let instead = "Cast its arguments to integer, bigint, numeric or timestamptz.";
                     return Err(refusal("generate_series of this type", instead));
                 }
             };
