@@ -33,35 +33,6 @@ def test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported(shared_clus
     compare(shared_cluster, postgres, sql)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner takes the catalog's names for texts")
-def test_the_planner_cuts_a_literal_that_shares_a_type_with_a_name_of_the_catalog(shared_cluster, postgres):
-    answers = []
-    for server, kind in ((shared_cluster, ""), (postgres, "TEMPORARY")):
-        with server.connect() as connection:
-            connection.execute(f"CREATE {kind} TABLE {'z' * 63} (time timestamptz, site text, PRIMARY KEY (time, site))")
-            sql = f"SELECT count(*) FROM pg_class WHERE relname = coalesce('{'z' * 70}', relname) AND NOT EXISTS (SELECT FROM {'z' * 63})"
-            answers.append(connection.execute(sql).fetchall())
-    assert answers[0] == answers[1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a declared varchar is held as a declared text is")
-def test_a_varchar_parameter_before_a_name_is_cut(shared_cluster):
-    with shared_cluster.connect() as connection:
-        sql = b"SELECT length(coalesce($1, nspname)) FROM pg_namespace"
-        assert connection.pgconn.exec_params(sql, [b"x" * 70], [1043]).get_value(0, 0) == b"63"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parameter's decoder cuts a name without the catalog")
-def test_a_table_with_a_long_name_is_found_by_a_parameter_of_type_name(shared_cluster):
-    name = "w" * 72
-    with shared_cluster.connect() as connection:
-        connection.execute(f"CREATE TABLE {name} (time timestamptz PRIMARY KEY) WITH (shards = 1)")
-        found = connection.pgconn.exec_params(b"SELECT relname FROM pg_class WHERE relname = $1", [name.encode()], [19])
-    if found.error_message:
-        raise ValueError(found.error_message)
-    assert found.ntuples == 1
-
-
 @pytest.mark.xfail(strict=True, raises=BadCopyFileFormat, reason="the CR is taken for a part of the line's end")
 def test_a_line_of_text_may_end_in_an_escaped_cr(shared_cluster):
     with shared_cluster.connect() as connection:

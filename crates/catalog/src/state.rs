@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    Filter, MemberId, NodeId, PartitionId, ShardMap, Stamp, Table, TableId, TimeRange,
+    Filter, MemberId, NodeId, PartitionId, ShardMap, Stamp, Table, TableId, TimeRange, find_named,
 };
 
 use crate::{AuditLog, Epoch, Phase, Requests, Secrets, Timekeeping, Trash, Users};
@@ -207,6 +207,17 @@ impl Catalog {
     /// The table that a snapshot at `stamp` knows by this name.
     pub fn table_at(&self, name: &str, stamp: Stamp) -> Option<&Arc<TableEntry>> {
         self.tables.values().find(|entry| entry.name_at(stamp) == Some(name))
+    }
+
+    /// The table that a client [means](find_named) by a name, at `stamp`.
+    pub fn table_meant(&self, name: &str, stamp: Stamp) -> Option<&Arc<TableEntry>> {
+        find_named(self.tables.values().filter_map(|it| Some((it.name_at(stamp)?, it))), name)
+    }
+
+    /// Whether a table or a column has just this name at `stamp`.
+    pub fn stores_name(&self, name: &str, stamp: Stamp) -> bool {
+        self.table_at(name, stamp).is_some()
+            || self.tables_at(stamp).flat_map(|it| &it.table.columns).any(|it| it.name == name)
     }
 
     /// Every partition that nodes keep, including those in the trash.

@@ -43,7 +43,7 @@ impl Snapshot {
 
 /// The table that has this name at a snapshot.
 pub fn find_table(snapshot: &Snapshot, name: &str) -> Result<(TableId, Arc<Table>)> {
-    match snapshot.catalog.table_at(name, snapshot.stamp) {
+    match snapshot.catalog.table_meant(name, snapshot.stamp) {
         Some(entry) => Ok((entry.id, entry.table.clone())),
         None => Err(ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"))),
     }

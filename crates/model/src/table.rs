@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 use crate::stamp::micros;
-use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange, check_name};
+use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange, check_name, find_named};
 
 pub(crate) const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;
@@ -279,9 +279,16 @@ impl Table {
         Arc::new(Schema::new(self.columns.iter().enumerate().map(field).collect::<Vec<_>>()))
     }
 
+    /// The name that SQL knows its primary key by.
+    pub fn key_name(&self) -> String {
+        const SUFFIX: &str = "_pkey";
+        [&self.name[..self.name.floor_char_boundary(crate::NAME_BYTES - SUFFIX.len())], SUFFIX]
+            .concat()
+    }
+
     /// The position of the column with this name.
     pub fn column(&self, name: &str) -> Option<usize> {
-        self.columns.iter().position(|column| column.name == name)
+        find_named(self.columns.iter().map(|column| &*column.name).zip(0..), name)
     }
 
     /// What the column at this position is to the table.
@@ -365,7 +372,7 @@ fn resolve(columns: &[Column], names: &[String], place: &str) -> Result<Vec<usiz
         return Err(invalid(format!("{place} names \"{twice}\" twice")));
     }
     let position = |name: &String| {
-        columns.iter().position(|column| &column.name == name).ok_or_else(|| {
+        find_named(columns.iter().map(|column| &*column.name).zip(0..), name).ok_or_else(|| {
             ErrorKind::UndefinedColumn
                 .error(format!("column \"{name}\" named in {place} does not exist"))
         })

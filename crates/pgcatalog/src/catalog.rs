@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use trefoil_model::{ErrorKind, FIRST_USER, Namespace, Result, Role, Table, TableId};
+use trefoil_model::{
+    ErrorKind, FIRST_USER, NAME_BYTES, Namespace, Result, Role, Table, TableId, cut_name,
+};
 use trefoil_scalar::Type;
 
 use crate::Database;
@@ -25,8 +27,6 @@ pub(crate) const SCHEMAS: [(i64, &str); 4] = [
 ];
 /// The first user, who is shown as the owner of everything.
 pub(crate) const OWNER: i64 = 10;
-/// As much of a text as PostgreSQL keeps in a `name`.
-pub const NAME_BYTES: usize = 63;
 const FIRST_VIEW: i64 = 12_000;
 /// Tools take the oids below this one for the system's own.
 const FIRST_TABLE: i64 = 16_384;
@@ -102,7 +102,7 @@ impl Relation {
             not_null: columns.iter().map(|at| kind == Kind::Table && key.contains(at)).collect(),
             table: Some(table.clone()),
         };
-        let index = relation(1, format!("{}_pkey", table.name), Kind::Index, &key);
+        let index = relation(1, table.key_name(), Kind::Index, &key);
         [relation(0, table.name.clone(), Kind::Table, &all), index]
     }
 
@@ -190,6 +190,24 @@ pub(crate) fn name_parts(written: &str) -> Vec<String> {
     parts
 }
 
+/// Cuts the long names that tables of format 12 can have, but for those that could not then be told apart.
+fn cut_long_names(tables: &mut [(TableId, Arc<Table>)]) {
+    fn cuts<'a>(names: impl Iterator<Item = &'a str> + Clone) -> Vec<(usize, usize)> {
+        let is_alone =
+            |name| names.clone().filter(|it| cut_name(it) == cut_name(name)).count() == 1;
+        let long = names.clone().enumerate().filter(|it| it.1.len() > NAME_BYTES && is_alone(it.1));
+        long.map(|(at, name)| (at, cut_name(name).len())).collect()
+    }
+    for (at, length) in cuts(tables.iter().map(|it| &*it.1.name)) {
+        Arc::make_mut(&mut tables[at].1).name.truncate(length);
+    }
+    for (_, table) in tables {
+        for (at, length) in cuts(table.columns.iter().map(|it| &*it.name)) {
+            Arc::make_mut(table).columns[at].name.truncate(length);
+        }
+    }
+}
+
 /// Everything that one query can see.
 pub(crate) struct Catalog {
     pub database: Database,
@@ -200,7 +218,8 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(database: Database) -> Self {
+    pub fn new(mut database: Database) -> Self {
+        cut_long_names(&mut database.tables);
         let system =
             database.system_tables.iter().zip(SYSTEM + 1..).map(|((name, schema), oid)| {
                 let column = |field: &Arc<arrow::datatypes::Field>| {
@@ -224,8 +243,8 @@ impl Catalog {
         Self { database, own, long_names: OnceCell::new() }
     }
 
-    /// A text as a `name`. It is cut as in PostgreSQL, unless a relation or a column is called so:
-    /// ours can have longer names, and tools must find them.
+    /// A text as a `name`. It is cut as in PostgreSQL, unless it is one of the few that are
+    /// [listed whole](cut_long_names).
     pub fn as_name<'a>(&self, text: &'a str) -> &'a str {
         let long_names = || {
             let columns = self.own.iter().flat_map(|it| &it.columns).map(|it| &it.name);
@@ -235,10 +254,10 @@ impl Catalog {
         if text.len() <= NAME_BYTES || self.long_names.get_or_init(long_names).contains(text) {
             return text;
         }
-        &text[..text.floor_char_boundary(NAME_BYTES)]
+        cut_name(text)
     }
 
-    pub fn relations(&self) -> impl Iterator<Item = &Relation> {
+    pub fn relations(&self) -> impl Iterator<Item = &Relation> + Clone {
         BUILT_IN.iter().chain(&self.own)
     }
 
@@ -284,8 +303,12 @@ impl Catalog {
         let (name, schema) = (parts.last().map_or("", String::as_str), parts.iter().rev().nth(1));
         let (found, noun) = match object {
             Object::Relation => {
+                let listed = trefoil_model::find_named(
+                    self.relations().map(|it| (&*it.name, &it.name)),
+                    name,
+                );
                 let is_it = |it: &&Relation| {
-                    it.name == name
+                    Some(&it.name) == listed
                         && schema.map_or_else(
                             || self.is_visible(it),
                             |schema| schema == it.schema_name(),

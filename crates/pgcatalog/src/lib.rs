@@ -17,7 +17,7 @@ mod functions;
 mod reach;
 mod types;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -28,10 +28,9 @@ use trefoil_model::{ErrorKind, Result};
 use trefoil_scalar::{Type, to_array};
 
 use catalog::Catalog;
-pub use catalog::NAME_BYTES;
 pub use database::{Database, User};
 use eval::{Binder, Column, Env, Parameter, Plan};
-pub use reach::{is_catalog_relation, reads_only_the_catalog};
+pub use reach::{holds_names, is_catalog_relation, reads_only_the_catalog};
 
 /// The name of the one database.
 pub const DATABASE: &str = "trefoil";
@@ -77,14 +76,6 @@ pub fn relation(schema: Option<&str>, name: &str, database: Database) -> Result<
     // A planner would keep an alias through expressions that make it untrue.
     plan.columns.iter_mut().for_each(|column| column.ty.alias = None);
     collect(&plan, &binder.finish())
-}
-
-/// The names of all users, relations and columns.
-pub fn names(database: Database) -> HashSet<String> {
-    let catalog = Catalog::new(database);
-    let columns = catalog.relations().flat_map(|it| &it.columns).map(|it| it.name.to_string());
-    let users = catalog.database.users.iter().map(|it| it.name.to_string());
-    catalog.relations().map(|it| it.name.to_string()).chain(columns).chain(users).collect()
 }
 
 fn schema(columns: &[Column], zone: &Arc<str>) -> SchemaRef {

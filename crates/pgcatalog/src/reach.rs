@@ -16,6 +16,12 @@ pub fn is_catalog_relation(schema: Option<&str>, name: &str) -> bool {
     built_in(schema, name).is_some()
 }
 
+/// Whether a column of such a relation is of the type `name`.
+pub fn holds_names(schema: Option<&str>, relation: &str, column: &str) -> bool {
+    let mut columns = built_in(schema, relation).into_iter().flat_map(|it| &it.columns);
+    columns.any(|it| it.name == column && it.ty.alias == Some(Alias::Name))
+}
+
 pub(crate) fn built_in(schema: Option<&str>, name: &str) -> Option<&'static Relation> {
     let is_in =
         |it: &Relation| schema.map_or(it.schema == PG_CATALOG, |schema| schema == it.schema_name());

@@ -71,7 +71,8 @@ pub enum Needs {
 pub struct Planner<'a> {
     states: &'a ZoneStates,
     system: &'a dyn SystemTables,
-    snapshot: Option<&'a Snapshot>,
+    /// The one that it plans at.
+    pub snapshot: Option<&'a Snapshot>,
     /// Those of the connection, without which `pg_catalog` cannot be read.
     settings: Option<&'a Settings>,
     /// How dates and names are read.
@@ -188,7 +189,7 @@ impl<'a> Planner<'a> {
     fn user_table(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
         self.need(Needs::Snapshot);
         let snapshot = self.snapshot?;
-        let entry = snapshot.catalog.table_at(name, snapshot.stamp)?.as_of(snapshot.stamp);
+        let entry = snapshot.catalog.table_meant(name, snapshot.stamp)?.as_of(snapshot.stamp);
         Some(Arc::new(UserTable::new(entry, snapshot.stamp, self.states.zone.clone())))
     }
 

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 
 /// One of PostgreSQL's types.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Type {
     /// A quoted literal, a bare `NULL` or an undeclared parameter, which takes its type from its use.
+    #[default]
     Unknown,
     /// `boolean`.
     Bool,

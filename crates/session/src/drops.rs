@@ -35,9 +35,9 @@ impl Drops {
     /// Whether giving up all the changes undoes this command too.
     pub fn would_undo(&self, command: &Command) -> bool {
         let is_replaced = |table: &str| {
-            self.changes
-                .iter()
-                .any(|it| matches!(it, Uncommitted::Replace { name, .. } if name == table))
+            self.changes.iter().any(
+                |it| matches!(it, Uncommitted::Replace { name, .. } if name == cut_name(table)),
+            )
         };
         match command {
             Command::DropTables { .. } => true,

@@ -16,6 +16,7 @@ mod transaction;
 mod write;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -31,13 +32,13 @@ use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind};
 use trefoil_cluster::{Answer, CutLease, Snapshot, find_table, recency};
-use trefoil_model::{Client, Error, ErrorKind, InventoryItem, NodeId, Result, Table};
+use trefoil_model::{Client, Error, ErrorKind, InventoryItem, NodeId, Result, Table, cut_name};
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::Query;
 use trefoil_sql::modes::{GivenModes, Modes};
 use trefoil_sql::statement::{
-    Command, CopyFormat, Declaration, Named, Statement, TableName, Target, Values,
+    Command, CopyFormat, Declaration, Named, Statement, Target, Values, long_names,
 };
 use trefoil_sql::variables::{self, Variables};
 pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Reservation, convert};
@@ -175,7 +176,7 @@ impl Session {
 
     /// Applies a setting that came with the connection. `RESET` keeps it.
     pub async fn configure(&mut self, name: &str, value: &str) -> Result<()> {
-        match trefoil_sql::variables::is_of_transaction(name) {
+        match variables::is_of_transaction(name) {
             true => self.set(&format!("default_{name}"), value, false).await?,
             false => self.set(name, value, false).await?,
         }
@@ -232,6 +233,20 @@ impl Session {
         let may_ask = next.query().is_some_and(|it| trefoil_sql::lexer::mentions(&it.text, "pg_"))
             && next.has_name(|name| matches!(name, "pg_cursors" | "pg_prepared_statements"));
         self.variables.settings.inventory = if may_ask { list() } else { Vec::new() };
+    }
+
+    /// A notice for each name that a definition gives, or uses, and that is not kept whole.
+    pub fn names_cut_in(&self, statement: &Statement) -> BTreeSet<String> {
+        let is_heard = || !matches!(self.setting("client_min_messages"), Ok("warning" | "error"));
+        let Some(text) = statement.definition().filter(|_| is_heard()) else {
+            return BTreeSet::new();
+        };
+        let catalog = self.engine.cluster().catalog();
+        let cut = long_names(text).filter(|name| !catalog.stores_name(name, catalog.changed));
+        cut.map(|name| {
+            format!("identifier \"{name}\" will be truncated to \"{}\"", cut_name(&name))
+        })
+        .collect()
     }
 
     /// Records that a statement has failed or was stopped, and returns the error for the client.
@@ -698,15 +713,12 @@ impl Session {
     ) -> Result<()> {
         let cluster = self.engine.cluster();
         let (id, table) = find_table(&self.fresh_snapshot().await?, name)?;
-        for (column, &is_optional) in
+        for (mut column, &is_optional) in
             std::mem::take(&mut changes.added_columns).into_iter().zip(if_not_exists)
         {
-            match table
-                .columns
-                .iter()
-                .chain(&changes.added_columns)
-                .any(|it| it.name == column.name)
-            {
+            let is_taken = table.column(&column.name).is_some();
+            column.name = cut_name(&column.name).into();
+            match is_taken || changes.added_columns.iter().any(|it| it.name == column.name) {
                 false => changes.added_columns.push(column),
                 true if is_optional => {}
                 true => return Err(table.has_column_already(&column.name)),
@@ -765,7 +777,7 @@ impl Session {
     async fn set(&mut self, name: &str, value: &str, local: bool) -> Result<()> {
         let mut changed = self.variables.clone();
         changed.set(name, value)?;
-        if trefoil_sql::variables::is_of_transaction(name) {
+        if variables::is_of_transaction(name) {
             let Modes { isolation, read_only } = changed.modes();
             return self
                 .set_modes(GivenModes { isolation: Some(isolation), read_only: Some(read_only) });

@@ -34,6 +34,9 @@ fn convert(
 ) -> Result<ScalarValue> {
     if let Some(Some(text)) = value.try_as_str() {
         literal::text(text.as_bytes())?;
+        if *ty == DataType::LargeUtf8 {
+            return Ok(ScalarValue::LargeUtf8(Some(text.into())));
+        }
     }
     if let &ScalarValue::IntervalMonthDayNano(Some(span)) = value
         && span.nanoseconds % 1000 != 0

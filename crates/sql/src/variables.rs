@@ -60,7 +60,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("application_name", "", Rule::Remembered),
     ("search_path", "public", Rule::Applied(search_path)),
     ("extra_float_digits", "1", Rule::Only(|it| ["1", "2", "3"].contains(&it))),
-    ("client_min_messages", "notice", Rule::Remembered),
+    ("client_min_messages", "notice", Rule::Applied(|_, level| Ok(level.to_lowercase()))),
     (
         "default_transaction_isolation",
         "read committed",

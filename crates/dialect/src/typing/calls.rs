@@ -173,7 +173,10 @@ impl Typer<'_> {
             }
             ("greatest" | "least", 1..) => {
                 let label = self.label_among(&arguments)?;
-                self.marked(self.call(name, self.unified(&name.to_uppercase(), arguments)?)?, label)
+                let arguments = self.unified(&name.to_uppercase(), arguments)?.into_iter();
+                let arguments =
+                    arguments.map(|it| self.marked(it, label)).collect::<Result<_>>()?;
+                self.marked(self.call(name, arguments)?, label)
             }
             ("date_bin" | "time_bucket", 2 | 3) => self.bucket(name, arguments),
             ("between symmetric", 3) => {

@@ -12,7 +12,7 @@ use arrow_flight::sql::{
     Command, CommandGetPrimaryKeys, Nullable, Searchable, SqlInfo, SqlSupportedTransaction,
     XdbcDataType,
 };
-use trefoil_model::{ColumnType, ErrorKind, Result, Table};
+use trefoil_model::{ColumnType, ErrorKind, Result, Table, find_named};
 use trefoil_session::Session;
 
 use super::results::portable_field;
@@ -158,10 +158,9 @@ fn primary_key(
     command: &CommandGetPrimaryKeys,
     tables: &[Arc<Table>],
 ) -> Result<RecordBatch, FlightError> {
-    let is_named = |table: &&Arc<Table>| {
-        table.name == command.table && is_ours(&command.catalog, &command.db_schema)
-    };
-    let columns = tables.iter().filter(is_named).flat_map(|table| {
+    let table = find_named(tables.iter().map(|it| (&*it.name, it)), &command.table);
+    let table = table.filter(|_| is_ours(&command.catalog, &command.db_schema));
+    let columns = table.iter().flat_map(|table| {
         [&table.time].into_iter().chain(&table.tags).map(|&column| &table.columns[column].name)
     });
     let columns = StringArray::from_iter_values(Vec::from_iter(columns));
@@ -173,7 +172,7 @@ fn primary_key(
         ("table_name", repeated(&command.table), false),
         ("column_name", Arc::new(columns), false),
         ("key_sequence", Arc::new(Int32Array::from_iter_values(1..=count as i32)), false),
-        ("key_name", repeated(&format!("{}_pkey", command.table)), true),
+        ("key_name", repeated(&table.map(|it| it.key_name()).unwrap_or_default()), true),
     ])?)
 }
 

@@ -302,6 +302,7 @@ impl<'a> Connection<'a> {
         let arrived = prepared.map_or_else(Instant::now, |_| self.inbox.last_arrival());
         self.session.take_inventory(statement, || inventory::list(&self.statements, &self.portals));
         prepared.inspect(|it| _ = it.runs.fetch_add(1, Relaxed));
+        self.session.names_cut_in(statement).into_iter().for_each(|it| self.outbox.name_is_cut(it));
         let was_in_transaction = self.session.transaction_status() != TransactionStatus::Idle;
         let zone = self.session.zone();
         let execute = self.session.execute(statement, parameters, types, arrived);

@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::Message;
-use pgwire::messages::response::{CommandComplete, ErrorResponse};
+use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
 use tokio::io::AsyncWriteExt;
 use trefoil_auth::WriteHalf;
 use trefoil_model::{Error, Result};
@@ -49,6 +49,17 @@ impl Outbox {
         self.send(ErrorResponse::new(
             fields.map(|(code, text)| (code, text.replace('\0', " "))).into(),
         ));
+    }
+
+    /// Sends the notice that a name is too long.
+    pub fn name_is_cut(&mut self, message: String) {
+        let fields = [
+            (b'S', "NOTICE".into()),
+            (b'V', "NOTICE".into()),
+            (b'C', "42622".into()),
+            (b'M', message),
+        ];
+        self.send(NoticeResponse::new(fields.into()));
     }
 
     /// The bytes that have been gathered since the last flush.

@@ -10,7 +10,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_cluster::Answer;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, Result, cut_name};
 use trefoil_resources::Budget;
 use trefoil_scalar::TimeStyle;
 use trefoil_session::{Session, Signature};
@@ -58,7 +58,7 @@ impl Prepared {
         given: Vec<Option<Type>>,
         origin: Origin,
     ) -> Result<Self> {
-        let declared: Vec<_> = given.iter().map(|ty| types::arrow(ty.as_ref()?)).collect();
+        let declared: Vec<_> = given.iter().map(|ty| types::declared(ty.as_ref()?)).collect();
         let signature = session.prepare(&statement, &declared).await?;
         signature.schema.as_deref().map(check_width).transpose()?;
         check_lacking_types(&statement, &given, &signature)?;
@@ -148,7 +148,7 @@ async fn check_lends_no_type(
         return Ok(());
     }
     let stand_in = if ty.name().starts_with('_') { &Type::BOOL_ARRAY } else { &Type::BOOL };
-    let declare = |at| types::arrow(if is_one(at) { stand_in } else { given[at].as_ref()? });
+    let declare = |at| types::declared(if is_one(at) { stand_in } else { given[at].as_ref()? });
     let declared = Vec::from_iter((0..given.len()).map(declare));
     let lends = match session.prepare(statement, &declared).await {
         Ok(other) => {
@@ -336,6 +336,7 @@ impl<T: Kept> ByName<T> {
     }
 
     pub fn insert(&mut self, name: &str, entry: T) -> Result<()> {
+        let name = cut_name(name);
         let (noun, bytes) = (self.noun, name.len() + entry.bytes());
         if name.is_empty() {
             self.remove(name);
@@ -362,7 +363,7 @@ impl<T: Kept> ByName<T> {
     pub fn get(&mut self, name: &str) -> Result<&mut T> {
         let missing =
             || -> Error { self.missing.error(format!("{} \"{name}\" does not exist", self.noun)) };
-        self.entries.get_mut(name).map(|(entry, _)| entry).ok_or_else(missing)
+        self.entries.get_mut(cut_name(name)).map(|(entry, _)| entry).ok_or_else(missing)
     }
 
     /// All but the one with no name.
@@ -371,7 +372,7 @@ impl<T: Kept> ByName<T> {
     }
 
     pub fn remove(&mut self, name: &str) {
-        let freed = self.entries.remove(name).map_or(0, |(_, bytes)| bytes);
+        let freed = self.entries.remove(cut_name(name)).map_or(0, |(_, bytes)| bytes);
         self.set_bytes(self.bytes - freed);
     }
 

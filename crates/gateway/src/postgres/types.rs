@@ -104,6 +104,11 @@ pub(crate) fn arrow(ty: &Type) -> Option<DataType> {
     })
 }
 
+/// The same, for the planner. It must tell a `varchar` from a `text`, since only that gives way to a `name`.
+pub(super) fn declared(ty: &Type) -> Option<DataType> {
+    if *ty == Type::VARCHAR { Some(DataType::LargeUtf8) } else { arrow(ty) }
+}
+
 /// The type of an array's elements.
 pub(super) fn element(ty: &Type) -> Option<&'static Type> {
     ARRAYS.iter().find(|(_, array)| array == ty).map(|(element, _)| element)

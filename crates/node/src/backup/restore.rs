@@ -339,7 +339,10 @@ fn narrow(backup: &mut Backup, table: &str, name: String) -> Result<()> {
     }
     trefoil_model::check_name(&name)?;
     (backup.users, backup.decoys) = Default::default();
-    backup.tables.retain(|it| it.table.name == table);
+    let names = backup.tables.iter().map(|it| (&*it.table.name, &it.table.name));
+    let stored = trefoil_model::find_named(names, table).cloned().unwrap_or_default();
+    backup.tables.retain(|it| it.table.name == stored);
+    let name = if name == table { stored } else { trefoil_model::cut_name(&name).into() };
     let missing =
         || ErrorKind::UndefinedTable.error(format!("the backup has no table \"{table}\""));
     let only = backup.tables.first_mut().ok_or_else(missing)?;

@@ -27,8 +27,8 @@ fn is_text(ty: Ty) -> bool {
 impl Scalar {
     /// A parameter that was declared as a text is read like a literal, but it is a text where it may meet a name.
     pub(super) fn with_declared_type(self, may_meet_name: bool) -> Self {
-        if may_meet_name && self.is_declared == Some(true) && self.ty.is_unknown() {
-            return Self { ty: Ty { base: Type::Text, ..self.ty }, ..self };
+        if let Some(base) = self.declared.filter(|_| may_meet_name && self.ty.is_unknown()) {
+            return Self { ty: Ty { base, ..self.ty }, ..self };
         }
         self
     }

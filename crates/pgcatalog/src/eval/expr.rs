@@ -6,12 +6,11 @@ use sqlparser::ast::{
     AccessExpr, BinaryOperator, CaseWhen, CastKind, DataType, Expr, Query, Subscript,
     TrimWhereField, UnaryOperator, Value as Literal, ValueWithSpan,
 };
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{ErrorKind, NAME_BYTES, Result, cut_name};
 use trefoil_scalar::Type;
 
 use super::convert::shown;
 use super::{Binder, Origin, Plan, Scalar};
-use crate::catalog::NAME_BYTES;
 use crate::reach::{folded, relation_name};
 use crate::types::{Alias, Collation, Ty, TypeName};
 use crate::{Value, unsupported};
@@ -63,11 +62,7 @@ fn cut_beside(scalar: &Scalar, other: &Scalar) -> Scalar {
                 && other.ty.alias == Some(Alias::Name)
                 && name.text().len() <= NAME_BYTES =>
         {
-            let text = literal.text();
-            Scalar::constant(
-                scalar.ty,
-                text[..text.floor_char_boundary(NAME_BYTES)].to_owned().into(),
-            )
+            Scalar::constant(scalar.ty, cut_name(literal.text()).to_owned().into())
         }
         _ => scalar.clone(),
     }
@@ -305,13 +300,13 @@ impl Binder {
         let parameter = self.parameters.get(index).ok_or_else(missing)?;
         let value = parameter.value.clone().unwrap_or(Value::Null);
         let scalar = Scalar::constant(parameter.ty.unwrap_or(Type::Unknown), value);
-        let scalar = Scalar { is_declared: Some(parameter.is_declared), ..scalar };
+        let scalar = Scalar { declared: Some(parameter.declared), ..scalar };
         let is_open = self.is_preparing && parameter.ty.is_none();
         Ok(if is_open { Scalar { origin: Origin::Parameter(index), ..scalar } } else { scalar })
     }
 
     fn cast_as(&mut self, scalar: Scalar, written: &DataType) -> Result<Scalar> {
-        let scalar = Scalar { is_declared: None, ..scalar };
+        let scalar = Scalar { declared: None, ..scalar };
         // A length would cut text short, and `char` alone has the length 1.
         let name = TypeName::parse(&written.to_string());
         let name = name.filter(|name| !name.is_modified && name.entry.name != "bpchar");
@@ -382,7 +377,7 @@ impl Binder {
         let items = match left.ty {
             // An untyped parameter is an array of names here, though it was described as one of texts.
             ty if ty.alias == Some(Alias::Name)
-                && items.is_declared == Some(false)
+                && items.declared == Some(Type::Unknown)
                 && items.ty.base == Type::Text.array()
                 && comparison(operator).is_some() =>
             {

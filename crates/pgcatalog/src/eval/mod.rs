@@ -125,8 +125,8 @@ impl Plan {
 struct Scalar {
     ty: Ty,
     origin: Origin,
-    /// If it is a parameter, whether the client gave it a type of text.
-    is_declared: Option<bool>,
+    /// If it is a parameter, its [`Parameter::declared`].
+    declared: Option<Type>,
     compute: Compute<Value>,
 }
 
@@ -142,12 +142,7 @@ enum Origin {
 
 impl Scalar {
     fn new(ty: impl Into<Ty>, compute: impl Fn(&Env) -> Result<Value> + 'static) -> Self {
-        Self {
-            ty: ty.into(),
-            origin: Origin::Computed,
-            is_declared: None,
-            compute: Rc::new(compute),
-        }
+        Self { ty: ty.into(), origin: Origin::Computed, declared: None, compute: Rc::new(compute) }
     }
 
     fn constant(ty: impl Into<Ty>, value: Value) -> Self {
@@ -211,19 +206,21 @@ pub(crate) struct Parameter {
     ty: Option<Type>,
     value: Option<Value>,
     inferred: Option<Type>,
-    /// Whether the client gave it a type of text, or of an array of texts.
-    is_declared: bool,
+    /// The type of text that the client gave it or its elements, or else `unknown`.
+    declared: Type,
 }
 
 impl Parameter {
     pub fn new(arrow: Option<&DataType>, value: Option<Value>) -> Self {
         // A text that was inferred is held otherwise.
-        let is_declared = match arrow {
-            Some(DataType::List(element)) => *element.data_type() == DataType::Utf8,
-            other => other == Some(&DataType::Utf8),
+        let declared = match arrow {
+            Some(DataType::List(element)) if *element.data_type() == DataType::Utf8 => Type::Text,
+            Some(DataType::Utf8) => Type::Text,
+            Some(DataType::LargeUtf8) => Type::Varchar,
+            _ => Type::Unknown,
         };
         let ty = arrow.and_then(Type::of).filter(|ty| !ty.is_string() && *ty != Type::Unknown);
-        Self { ty, value, inferred: None, is_declared }
+        Self { ty, value, inferred: None, declared }
     }
 }
 

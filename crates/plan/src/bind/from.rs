@@ -10,6 +10,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast;
 use trefoil_dialect::SAMPLE;
+use trefoil_dialect::typing::Label;
 use trefoil_model::{ErrorKind, Namespace};
 use trefoil_scalar::Type;
 
@@ -182,6 +183,9 @@ impl Binder<'_> {
             let scan =
                 self.scan(&alias.map_or(name.clone(), |alias| folded(&alias.name)), table)?;
             for column in scan.plan.schema().columns() {
+                if is_of_catalog && trefoil_pgcatalog::holds_names(schema, &name, &column.name) {
+                    self.labels.get_mut().insert(column.clone().into(), Label::Name);
+                }
                 match is_of_catalog {
                     true => self.typer.collation.give(&column),
                     false => self.typer.collation.define(&column, None),

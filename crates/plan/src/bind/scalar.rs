@@ -181,9 +181,12 @@ impl Binder<'_> {
         }
     }
 
-    /// Fails unless there are arrays of an expression's type.
+    /// Fails unless there are arrays of an expression's type. Tools gather the catalog's names, which become texts.
     pub(super) fn check_can_be_element(&self, expr: &Expr) -> Result<()> {
-        self.label_of(expr).map_or(Ok(()), |label| Err(label.in_an_array()))
+        let is_gathered = |label: &Label| *label == Label::Name && self.planner.reads_catalog.get();
+        self.label_of(expr)
+            .filter(|it| !is_gathered(it))
+            .map_or(Ok(()), |label| Err(label.in_an_array()))
     }
 
     /// An expression as a value of another type.

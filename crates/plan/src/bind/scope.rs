@@ -3,7 +3,7 @@
 use datafusion::common::{Column, ExprSchema, Result};
 use datafusion::logical_expr::{Expr, SortExpr};
 use datafusion::sql::sqlparser::ast;
-use trefoil_model::ErrorKind;
+use trefoil_model::{ErrorKind, find_named};
 
 use super::subquery::Subquery;
 use super::{Binder, error, folded, foreign, replace};
@@ -98,7 +98,8 @@ impl Scope {
 
 /// The one of `columns` that has a name, if any has.
 pub(super) fn find<'a>(columns: &'a [Named], name: &str) -> Result<Option<&'a Named>> {
-    let mut found = columns.iter().filter(|column| column.name == name);
+    let stored = find_named(columns.iter().map(|it| (&*it.name, &it.name)), name);
+    let mut found = columns.iter().filter(|column| Some(&column.name) == stored);
     let first = found.next();
     if found.any(|other| first.is_some_and(|first| first.expr != other.expr)) {
         let message = format!("column reference \"{name}\" is ambiguous");

@@ -130,7 +130,9 @@ impl SystemTables for System {
             };
             let usage = "trefoil_verify takes the name of one table, as a literal, or nothing";
             let name = name.ok_or_else(|| ErrorKind::InvalidParameter.error(usage))?;
-            tables.retain(|entry| entry.table.name == name);
+            let meant =
+                trefoil_model::find_named(tables.iter().map(|it| (&*it.table.name, it.id)), name);
+            tables.retain(|entry| Some(entry.id) == meant);
             if tables.is_empty() {
                 let message = format!("table \"{name}\" does not exist");
                 return Err(ErrorKind::UndefinedTable.error(message));

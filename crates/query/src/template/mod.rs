@@ -47,7 +47,7 @@ use trefoil_plan::subqueries;
 use trefoil_plan::table::{UserTable, scans_of};
 use trefoil_scan::meter;
 use trefoil_sql::Shape;
-use trefoil_sql::statement::parse_query;
+use trefoil_sql::statement::{parse_query, with_cut_names};
 
 /// A node repeats no rehearsal that took more processor time than this.
 const MAX_REHEARSAL: Duration = Duration::from_millis(50);
@@ -87,7 +87,7 @@ impl Draft {
     /// The plans for a shape, if it can have a template. `planner` must be a generic one.
     pub fn of(shape: &Shape, values: &[ScalarValue], planner: &Planner) -> Option<Self> {
         let began = meter::thread_time();
-        let query = parse_query(&shape.text).ok()?;
+        let query = parse_query(&with_cut_names(&shape.text, planner.snapshot?)).ok()?;
         let admitted = statement::admit(&query).ok().filter(|it| it.reads_table)?;
         let plan = planner.plan(admitted.query, &parameters::types_of(values)).ok()?;
         let tables = tables_of(&plan)?;

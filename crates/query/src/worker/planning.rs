@@ -19,7 +19,7 @@ use trefoil_plan::statement::{self, Admitted};
 use trefoil_plan::{deletion, pg_catalog};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::from_datafusion;
-use trefoil_sql::statement::{discreet, parse_query};
+use trefoil_sql::statement::{discreet, long_names, parse_query, with_cut_names};
 use trefoil_sql::{Query, Shape};
 
 use super::columns::{decode_scalars, decode_types, encode_schema, encode_types, next_piece};
@@ -70,7 +70,6 @@ struct Planned {
     snapshot: Option<Snapshot>,
     /// As in [`Planner`].
     first_uses: HashMap<String, DataType>,
-    reads_catalog: bool,
 }
 
 /// An error quotes no text that may hold a password.
@@ -114,23 +113,17 @@ impl Planning<'_> {
         outcome.map(Some)
     }
 
-    /// Gives a plan its parameters. `catalog` is its snapshot, if it reads `pg_catalog`.
-    fn bind(
-        &self,
-        plan: LogicalPlan,
-        parameters: &[ScalarValue],
-        catalog: Option<&Snapshot>,
-    ) -> Result<LogicalPlan> {
-        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
-        if let Some(snapshot) = catalog {
-            let database = || pg_catalog::database(snapshot, &*self.node, &self.settings);
-            pg_catalog::check_long_texts(&plan, parameters, database)?;
+    /// The query's syntax. Only a long name makes that depend on the tables.
+    async fn tree(&self) -> Result<Box<ast::Statement>> {
+        let text = &self.query.text;
+        if long_names(text).next().is_none() {
+            return parse(text);
         }
-        Ok(plan)
+        parse(&with_cut_names(text, &self.snapshot(Freshness::AsSet).await?))
     }
 
     async fn describe(&self, declared: &[Option<DataType>]) -> Result<()> {
-        let tree = parse(&self.query.text)?;
+        let tree = self.tree().await?;
         let admitted = statement::admit(&tree)?;
         let describe = |query: &_, database| trefoil_pgcatalog::describe(query, declared, database);
         if let Some((types, columns)) = self.if_of_catalog(admitted, declared, describe).await? {
@@ -159,7 +152,7 @@ impl Planning<'_> {
         rehearse: Option<Rewrites>,
         native: bool,
     ) -> Result<()> {
-        let tree = parse(&self.query.text)?;
+        let tree = self.tree().await?;
         let admitted = statement::admit(&tree)?;
         let types = parameters::types_of(parameters);
         let evaluate = |query: &_, database| pg_catalog::answer(query, parameters, database);
@@ -189,9 +182,9 @@ impl Planning<'_> {
                 Rehearsed::Unfit => unfit_at = Some(snapshot.stamp),
             }
         }
-        let Planned { plan, snapshot, reads_catalog, .. } =
+        let Planned { plan, snapshot, .. } =
             self.plan(admitted, &types, execution.snapshot.take()).await?;
-        let plan = self.bind(plan, parameters, snapshot.as_ref().filter(|_| reads_catalog))?;
+        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
         // Only now is it known that this was not for want of a table, which may yet be created.
         if unfit_at.is_some() && unfit_at == snapshot.as_ref().map(|it| it.stamp) {
             self.report(Report::Rehearsed(None)).await?;
@@ -201,16 +194,15 @@ impl Planning<'_> {
     }
 
     async fn plan_deletion(&self, parameters: &[ScalarValue]) -> Result<()> {
-        let (tree, types) = (parse(&self.query.text)?, parameters::types_of(parameters));
+        let (tree, types) = (self.tree().await?, parameters::types_of(parameters));
         let admitted = statement::admit(&tree)?;
-        let Planned { mut plan, snapshot, reads_catalog, .. } =
-            self.plan(admitted, &types, None).await?;
+        let Planned { mut plan, snapshot, .. } = self.plan(admitted, &types, None).await?;
         // That may be only for a subquery's guard. The query that finds the series keeps its guards.
         if deletion::reads_target_twice(&plan)? {
             let planner = self.planner(snapshot.as_ref()).without_guards();
             plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
         }
-        let plan = self.bind(plan, parameters, snapshot.as_ref().filter(|_| reads_catalog))?;
+        let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
         let target = deletion::target(&plan)?;
         let execution = Execution {
             host: self.node.clone(),
@@ -294,7 +286,6 @@ impl Planning<'_> {
                 plan,
                 snapshot: snapshot.cloned(),
                 first_uses: planner.first_uses.take(),
-                reads_catalog: planner.reads_catalog.get(),
             });
             (planned, planner.needs())
         };

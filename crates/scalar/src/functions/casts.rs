@@ -2,7 +2,7 @@
 //! [`Type::coercion`] says which exist. One that reads dates in another order than the usual has that at
 //! the end of its name, so that it means the same on any node.
 
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{ErrorKind, Result, cut_name};
 
 use super::{Table, named};
 use crate::function::Context;
@@ -38,10 +38,6 @@ pub fn cast_target(name: &str) -> Option<Type> {
     name.strip_suffix("_array").map_or(Type::named(name), |it| Some(Type::named(it)?.array()))
 }
 
-fn as_name(text: &str) -> &str {
-    &text[..text.floor_char_boundary(63)]
-}
-
 pub(super) fn add_to(table: &mut Table) {
     for ty in Type::scalars().filter(|&ty| ty != Type::Decimal).map(Type::name) {
         let signatures = format!("{ty}(any) {ty}; {ty}_array(any) {ty}[]");
@@ -57,10 +53,10 @@ pub(super) fn add_to(table: &mut Table) {
         table.strict(&signatures, |a, cx| convert(&a[0], Type::Decimal, cx.result, TimeStyle::UTC));
     }
 
-    table.strict("as_name(text) text", |a, _| Ok(as_name(a[0].text()).into()));
+    table.strict("as_name(text) text", |a, _| Ok(cut_name(a[0].text()).into()));
     table.strict("as_names(text[]) text[]", |a, _| {
         let cut = |it: &Value| {
-            it.non_null().map_or(Value::Null, |it| Value::from(as_name(it.text())).owned())
+            it.non_null().map_or(Value::Null, |it| Value::from(cut_name(it.text())).owned())
         };
         Ok(Value::Array(a[0].items().iter().map(cut).collect()))
     });

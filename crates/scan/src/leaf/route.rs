@@ -403,10 +403,12 @@ impl fmt::Debug for Dispatcher {
 }
 
 fn layout_named(table: &Table, name: &str) -> Result<usize> {
-    table.layouts.iter().position(|layout| layout.name == name).ok_or_else(|| {
-        let names: Vec<_> = table.layouts.iter().map(|layout| layout.name.as_str()).collect();
-        ErrorKind::UndefinedObject
-            .error(format!("table \"{}\" has no layout \"{name}\"", table.name))
-            .with_hint(format!("Set trefoil.layout to auto, or one of: {}.", names.join(", ")))
-    })
+    trefoil_model::find_named(table.layouts.iter().map(|it| &*it.name).zip(0..), name).ok_or_else(
+        || {
+            let names: Vec<_> = table.layouts.iter().map(|layout| layout.name.as_str()).collect();
+            ErrorKind::UndefinedObject
+                .error(format!("table \"{}\" has no layout \"{name}\"", table.name))
+                .with_hint(format!("Set trefoil.layout to auto, or one of: {}.", names.join(", ")))
+        },
+    )
 }

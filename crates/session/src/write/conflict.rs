@@ -25,7 +25,7 @@ pub(super) fn rule(table: &Table, conflict: &Conflict) -> Result<OnConflict> {
 fn check_is_primary_key(table: &Table, arbiter: &Arbiter) -> Result<()> {
     let key = BTreeSet::from_iter(table.tags.iter().copied().chain([table.time]));
     let error = match arbiter {
-        Arbiter::Constraint(name) if *name == format!("{}_pkey", table.name) => return Ok(()),
+        Arbiter::Constraint(name) if *name == table.key_name() => return Ok(()),
         Arbiter::Constraint(name) => ErrorKind::UndefinedObject
             .error(format!("table \"{}\" has no constraint \"{name}\"", table.name)),
         Arbiter::Columns(names) => {

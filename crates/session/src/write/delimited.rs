@@ -27,9 +27,11 @@ impl DelimitedReader {
     pub fn new(format: &Delimited, builder: &RowsBuilder) -> Result<Self> {
         let mut nullable = vec![[true, false]; builder.width()];
         let position = |name: &String| {
-            (0..builder.width()).find(|&position| builder.name(position) == name).ok_or_else(|| {
-                ErrorKind::UndefinedColumn.error(format!("column \"{name}\" is not being copied"))
-            })
+            trefoil_model::find_named((0..builder.width()).map(|at| (builder.name(at), at)), name)
+                .ok_or_else(|| {
+                    ErrorKind::UndefinedColumn
+                        .error(format!("column \"{name}\" is not being copied"))
+                })
         };
         if let Some(quoting) = &format.quoting {
             for name in &quoting.force_not_null {

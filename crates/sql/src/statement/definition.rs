@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trefoil_model::{
-    Column, ColumnType, Error, ErrorKind, Result, Table, TableChanges, TableDefinition,
+    Column, ColumnType, Error, ErrorKind, Result, Table, TableChanges, TableDefinition, cut_name,
 };
 
 use super::{Command, table_name};
@@ -75,6 +75,12 @@ pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
         })?;
     }
 
+    let TableDefinition { name: own, columns, layouts, grains, .. } = &mut definition;
+    let of_layouts =
+        layouts.iter_mut().map(|it| &mut it.0).chain(grains.iter_mut().map(|it| &mut it.0));
+    for name in columns.iter_mut().map(|it| &mut it.name).chain(of_layouts).chain([own]) {
+        name.truncate(cut_name(name).len());
+    }
     let table = Table::new(definition)?;
     if let Some(&value) = table.values.iter().find(|value| not_null.contains(*value)) {
         let name = &table.columns[value].name;

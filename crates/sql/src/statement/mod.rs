@@ -8,6 +8,7 @@ mod definition;
 mod delete;
 mod grammar;
 mod listing;
+mod long_names;
 mod named;
 mod placeholders;
 mod query;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 pub use conflict::{Arbiter, Conflict};
 pub use copy::{CopyFormat, Delimited, Quoting};
+pub use long_names::{long_names, with_cut_names};
 pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Named};
 pub use placeholders::number_placeholders;
 pub use query::parse as parse_query;
@@ -305,6 +307,14 @@ impl Statement {
         })
     }
 
+    /// Its text, if it can give names to tables or columns.
+    pub fn definition(&self) -> Option<&str> {
+        use Command::*;
+        self.1
+            .as_deref()
+            .filter(|_| matches!(*self.0, CreateTable { .. } | AlterTable { .. } | Trash(_)))
+    }
+
     /// Whether its only effect is on the connection's later statements.
     pub fn is_about_the_connection(&self) -> bool {
         use Command::*;
@@ -419,7 +429,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         }
         "commit" | "end" => end_transaction(lexer, Command::Commit)?,
         "rollback" | "abort" => end_transaction(lexer, Command::Rollback)?,
-        "savepoint" => Command::Savepoint(lexer.name()?),
+        "savepoint" => Command::Savepoint(cut_name(&lexer.name()?).into()),
         "release" => Command::Release(savepoint_name(lexer)?),
         "discard" => match lexer.any_of(&["all", "plans", "sequences", "temp", "temporary"]) {
             Some("all") => Command::DiscardAll,
@@ -572,7 +582,7 @@ fn savepoint_name(lexer: &mut Lexer) -> Result<String> {
     if ahead.keywords("savepoint") && ahead.peek()? != Token::End {
         *lexer = ahead;
     }
-    lexer.name()
+    Ok(cut_name(&lexer.name()?).into())
 }
 
 fn touches_files() -> Error {

@@ -1,15 +1,17 @@
 //! `RESTORE` and `PURGE`: the commands that take things out of the trash.
 
+use std::collections::BTreeSet;
+
 use trefoil_catalog::{Change, TrashItem};
 use trefoil_cluster::{Snapshot, find_table};
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, Result, cut_name, find_named};
 
 use crate::lexer::Lexer;
 
 #[derive(Debug)]
 pub enum TrashCommand {
     /// `RESTORE TABLE name [AS other]`, for the table of that name that was dropped last.
-    RestoreTable { name: String, new_name: String },
+    RestoreTable { name: String, new_name: Option<String> },
     /// `RESTORE WINDOWS OF name`.
     RestoreWindows(String),
     /// `PURGE TRASH [OF name]`.
@@ -30,7 +32,7 @@ pub(super) fn restore(lexer: &mut Lexer) -> Result<TrashCommand> {
         return Err(lexer.expected("TABLE or WINDOWS OF"));
     }
     let name = table_name(lexer)?;
-    let new_name = if lexer.keywords("as") { table_name(lexer)? } else { name.clone() };
+    let new_name = lexer.keywords("as").then(|| table_name(lexer)).transpose()?;
     Ok(TrashCommand::RestoreTable { name, new_name })
 }
 
@@ -53,12 +55,17 @@ impl TrashCommand {
     /// The change that it asks for, given the trash of a fresh snapshot.
     pub fn change(&self, snapshot: &Snapshot) -> Result<Change> {
         let trash = snapshot.catalog.trash();
-        let of = |name: &str| Vec::from_iter(trash.iter().filter(|it| it.entry.table.name == name));
+        let names = BTreeSet::from_iter(trash.iter().map(|it| &*it.entry.table.name));
+        let of = |name: &str| {
+            let name = find_named(names.iter().map(|&it| (it, it)), name);
+            Vec::from_iter(trash.iter().filter(|it| Some(&*it.entry.table.name) == name))
+        };
         match self {
             Self::RestoreTable { name, new_name } => {
                 let dropped = of(name).into_iter().rfind(|item| item.window.is_none());
-                let table = dropped.ok_or_else(|| none_in_trash("dropped table", name))?.entry.id;
-                Ok(Change::RestoreTable { table, name: new_name.clone() })
+                let entry = &dropped.ok_or_else(|| none_in_trash("dropped table", name))?.entry;
+                let name = new_name.as_deref().map_or(&*entry.table.name, cut_name).into();
+                Ok(Change::RestoreTable { table: entry.id, name })
             }
             Self::RestoreWindows(name) => Ok(Change::RestoreWindows(find_table(snapshot, name)?.0)),
             Self::Purge(None) => Ok(Change::Purge(trash.iter().map(TrashItem::key).collect())),
