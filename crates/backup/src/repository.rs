@@ -61,7 +61,7 @@ impl Repository {
                 ))
                 .with_hint(
                     "Take new backups in another, empty place. To get at the old rows, restore them with \
-                     the version that wrote them, and move them with `trefoil export` and `trefoil import`.",
+                     the version that wrote them, and copy them with `trefoil migrate --from URL`.",
                 )),
         }
     }
