@@ -37,6 +37,19 @@ def test_varied_panels_are_all_answered_and_pass_both_checks(cluster):
     assert cluster.value(offsets) > 100
 
 
+def test_mixed_panels_and_studies_of_every_kind_are_answered_and_pass_both_checks(cluster):
+    mixed = ["--panels=mixed", *VARIED[1:], "--seed=3", "--duration=20s", "--analyst-rate=3"]
+    done = trefoil("bench", "--url", cluster.url, *mixed)
+    report = json.loads(done.stdout)
+    assert report["valid"] and report["misses"] == [] and "not compared" not in done.stderr, done.stderr
+    rows = report["classes"] + report["kinds"]
+    checked = {row["class"] for row in rows if row["checked"] and row["compared_with_scan"]}
+    panels = {"events", "latest", "beyond", "overlay", "totals", "calendar", "joins"}
+    for kinds in [panels, {"daily_peaks", "quantiles", "extract", "episodes", "after_events"}]:
+        # Only one panel in five is sampled, and an empty answer names no snapshot.
+        assert kinds <= {row["class"] for row in rows if row["count"]} and len(kinds & checked) >= 3
+
+
 def test_varied_panels_void_the_run_when_somebody_changes_the_assets_behind_its_back(cluster):
     with ThreadPoolExecutor() as threads:
         run = threads.submit(trefoil, "bench", "--url", cluster.url, *VARIED, "--duration=10s", "--seed=1", check=False)

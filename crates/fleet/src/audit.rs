@@ -44,22 +44,19 @@ pub fn check_answers(
     }
     classes.values_mut().for_each(|answers| Chance::new(0).dice().shuffle(answers));
     let deadline = clock::now() + clock::micros(allowed);
-    let scanned = stages.iter().flat_map(|answers| answers.iter()).filter_map(Kept::against_scan);
-    let unlike_scans = scanned.filter_map(|(sample, verdict)| {
-        complaint(verdict, sample.span, &sample.panel.sql(fleet, sample.due))
+    let unlike_scans = stages.iter().flat_map(|answers| answers.iter()).filter_map(|kept| {
+        let verdict = kept.against_scan.as_ref()?;
+        let (span, sql) = kept.evidence.asked(fleet);
+        complaint(verdict, span, &sql)
     });
     let wrong = on_all_cores(classes.into_values().collect(), deadline, |kept| {
-        let (verdict, span, sql) = match &kept.evidence {
-            Evidence::Panel(panel) => {
-                (check(fleet, ledger, panel), panel.span, panel.query.sql(fleet, panel.due))
-            }
-            Evidence::Varied(sample) => {
-                (sample.check(fleet, ledger), sample.span, sample.panel.sql(fleet, sample.due))
-            }
-            Evidence::Study(study) => {
-                (study.check(fleet, ledger), study.span, study.study.sql(fleet))
-            }
+        let verdict = match &kept.evidence {
+            Evidence::Panel(panel) => check(fleet, ledger, panel),
+            Evidence::Varied(sample) => sample.check(fleet, ledger),
+            Evidence::Mixed(sample) => sample.check(fleet, ledger),
+            Evidence::Study(study) => study.check(fleet, ledger),
         };
+        let (span, sql) = kept.evidence.asked(fleet);
         complaint(kept.verdict.get_or_init(|| verdict), span, &sql)
     });
     unlike_scans.chain(wrong).collect()

@@ -19,6 +19,7 @@ use crate::options::{BenchOptions, Clocks, Panels, Setup};
 use crate::pace::Pace;
 use crate::report::{Phase, Report, Run, Sent, Write};
 use crate::scenario::Scenario;
+use crate::traffic::mixed::Mixer;
 use crate::traffic::varied::{ASSETS, Grammar, asset_statements};
 use crate::writers::{Receipt, Writers};
 
@@ -46,7 +47,7 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         "the table readings exists, and answers can be checked only on a new one; \
          --replace drops it first"
     );
-    let is_varied = setup.panels == Panels::Varied;
+    let is_varied = setup.panels != Panels::Fixed;
     if is_varied {
         let drop = options.replace.then(|| format!("DROP TABLE IF EXISTS {ASSETS}"));
         for statement in drop.into_iter().chain(asset_statements(&fleet, clock::now())) {
@@ -80,11 +81,13 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
     let history = Phase::new(&std::mem::take(&mut *writes.lock()), &usage);
 
     let (since, asked) = (first_second * SECOND, 0.into());
+    let mixer =
+        (setup.panels == Panels::Mixed).then(|| Mixer::new(fleet.clone(), setup.seed).into());
     let conductor = Conductor {
         setup: &setup,
         cluster: &cluster,
         pool: &pool,
-        desk: Desk { fleet: fleet.clone(), seed: setup.seed, since, asked },
+        desk: Desk { fleet: fleet.clone(), seed: setup.seed, mixer, since, asked },
         grammar: is_varied.then(|| Grammar::new(fleet.clone(), setup.seed, since).into()),
         ingester: &ingester,
         ledger: &ledger,

@@ -80,6 +80,11 @@ impl Dice {
         range.start + (self.unit() * (range.end - range.start) as f64) as i64
     }
 
+    /// One of the choices, each as likely as any other.
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.below(choices.len())]
+    }
+
     pub fn shuffle<T>(&mut self, items: &mut [T]) {
         for last in (1..items.len()).rev() {
             items.swap(last, self.below(last + 1));

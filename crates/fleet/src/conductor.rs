@@ -13,7 +13,7 @@ use crate::capacity::{LOWEST, Search};
 use crate::check::Ledger;
 use crate::client::{Cluster, Ingester, Pool, system};
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
-use crate::load::{self, Desk, Fault, Outcomes, Period, Resent, Viewers};
+use crate::load::{self, Desk, Fault, Outcomes, Period, Resent, Subject, Viewers};
 use crate::monitor::{self, Rebuild, Usage};
 use crate::options::{Profile, Setup};
 use crate::pace::{Outage, Pace};
@@ -21,7 +21,7 @@ use crate::report::{StageReport, Write};
 use crate::routing::{self, Choice};
 use crate::scenario::{self, Event, FLAT_OUT, Role, Scenario, Stage};
 use crate::traffic::varied::{self, Grammar};
-use crate::traffic::{Class, Dashboard, Mix, dashboards_of, look_back};
+use crate::traffic::{Dashboard, Mix, dashboards_of, look_back};
 
 const ANALYST_CONNECTIONS: usize = 300;
 
@@ -72,7 +72,7 @@ pub struct Played {
     pub outcomes: Arc<Outcomes>,
     pub usage: [Usage; 2],
     /// The classes that have a panel whose window is longer than the history.
-    pub unfilled: BTreeSet<Class>,
+    pub unfilled: BTreeSet<Subject>,
     pub aftermath: Aftermath,
 }
 
@@ -115,7 +115,7 @@ impl Conductor<'_> {
         eprintln!("{} {}", scenario.name(), settings.join(" "));
         let clients = Clients {
             viewers: Viewers::new(fleet.clone(), cluster, setup.connections, &settings)?
-                .with_pages(self.grammar.clone(), setup.pools),
+                .with_pages(self.grammar.clone(), self.desk.mixer.clone(), setup.pools),
             analysts: Pool::new(cluster.clone(), ANALYST_CONNECTIONS)
                 .with_settings(&settings)
                 .into(),
@@ -252,20 +252,23 @@ impl Conductor<'_> {
     }
 
     /// The classes that have a panel whose window begins before the history does.
-    fn unfilled(&self, dashboards: &[Dashboard], now: Micros) -> BTreeSet<Class> {
-        let fixed = dashboards.iter().flat_map(|dashboard| &dashboard.panels);
-        let fixed =
-            fixed.filter_map(|(class, query)| Some((*class, now - query.window?.seconds * SECOND)));
-        let pages =
-            dashboards.iter().filter_map(|d| Some(self.grammar.as_ref()?.panels_of(d, now)));
-        let varied = pages
-            .flatten()
-            .filter_map(|panel| Some((panel.class, panel.window?.literal_bounds(now).0)));
-        fixed
-            .chain(varied)
-            .filter(|&(_, from)| from < self.desk.since)
-            .map(|(class, _)| class)
-            .collect()
+    fn unfilled(&self, dashboards: &[Dashboard], now: Micros) -> BTreeSet<Subject> {
+        let mut unfilled = BTreeSet::new();
+        let start = |window: Option<varied::Window>| Some(window?.literal_bounds(now).0);
+        for dashboard in dashboards {
+            let mut page = self.grammar.as_ref().map_or(vec![], |it| it.panels_of(dashboard, now));
+            let mixed = self.desk.mixer.as_ref().map(|it| it.replace(dashboard.number, &mut page));
+            let fixed = dashboard.panels.iter().map(|(class, query)| {
+                (Subject::Panel(*class), query.window.map(|it| now - it.seconds * SECOND))
+            });
+            let varied = page.iter().map(|it| (Subject::Panel(it.class), start(it.window)));
+            let mixed =
+                mixed.iter().flatten().map(|it| (Subject::Mixed(it.category), start(it.window)));
+            let is_unfilled =
+                |(_, from): &(_, Option<Micros>)| from.is_some_and(|it| it < self.desk.since);
+            unfilled.extend(fixed.chain(varied).chain(mixed).filter(is_unfilled).map(|it| it.0));
+        }
+        unfilled
     }
 
     /// How much of the run's room for answers a stage may take.

@@ -124,6 +124,8 @@ pub enum Profile {
     Wide,
     /// 40 turbines, 90 days of history, 300 panels a second, some over a day, a week or 90 days
     Deep,
+    /// 625 turbines in one shard, a day of history, 150 panels a second
+    Day,
 }
 
 /// What the dashboards ask.
@@ -134,6 +136,8 @@ pub enum Panels {
     Fixed,
     /// Panels drawn from a grammar, on pages that are also opened and zoomed
     Varied,
+    /// The same, but a third have joins, `lag`, latest values, local days and the like; and more kinds of study
+    Mixed,
 }
 
 /// How turbines time their readings.
@@ -201,11 +205,12 @@ impl Setup {
             Profile::Shard => (1_000, 72, 12, 300.0, 0.0, 1),
             Profile::Wide => (40_000, 400, 64, 1_200.0, ANALYST_RATE, 1),
             Profile::Deep => (40, 24, 4, 300.0, 0.0, 90 * 24),
+            Profile::Day => (625, 6, 1, 150.0, 0.0, 24),
         };
         let turbines = options.turbines.unwrap_or(turbines);
         let panel_rate = options.panel_rate.unwrap_or(panel_rate);
-        let is_varied = options.panels == Panels::Varied;
-        ensure!(is_varied || options.pools.is_none(), "--pools is for --panels varied");
+        let is_varied = options.panels != Panels::Fixed;
+        ensure!(is_varied || options.pools.is_none(), "--pools is for --panels varied or mixed");
         let pools = ((panel_rate / PANEL_RATE_PER_POOL).ceil() as usize).max(1);
         let setup = Self {
             panels: options.panels,
@@ -251,8 +256,8 @@ impl Setup {
             "--pools is from 1 to 10000"
         );
         ensure!(
-            self.panels == Panels::Varied || !self.scenarios.contains(&Scenario::Opening),
-            "opening is played only with --panels varied"
+            self.panels != Panels::Fixed || !self.scenarios.contains(&Scenario::Opening),
+            "opening is played only with --panels varied or mixed"
         );
         ensure!(self.duration.min(self.step).as_secs() > 0, "--duration and --step are 1s or more");
         if let Some(scenario) = self.scenarios.iter().find(|scenario| scenario.needs_faults()) {

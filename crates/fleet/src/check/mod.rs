@@ -6,7 +6,7 @@
 //!
 //! `ledger` is the record of writes, `reference` works out what each choice would give, `claim`
 //! holds one group against the answer, and `search` looks for the choice. `studies` checks the
-//! analysts' answers and `varied` those of the varied panels, from the same `scan` of what was sent.
+//! analysts' answers, and `varied` and `mixed` those of such panels, from the same `scan` of what was sent.
 //!
 //! Not checked here: that two answers at one stamp are equal, and whether a write that was refused
 //! stays invisible, since the driver sends every write until it is saved.
@@ -15,6 +15,7 @@ mod answer;
 mod cell;
 mod claim;
 mod ledger;
+mod mixed;
 mod reference;
 mod scan;
 mod search;
@@ -29,6 +30,7 @@ use std::ops::RangeInclusive;
 pub use self::answer::Answer;
 pub use self::cell::Cell;
 pub use self::ledger::{Ledger, Span};
+pub use self::mixed::{Cells, MixedSample};
 pub use self::studies::Inquiry;
 pub use self::varied::{Sample, Table};
 use crate::clock::{self, Micros, SECOND};

@@ -2,10 +2,13 @@
 
 use std::ops::RangeInclusive;
 
-use super::ledger::{Ledger, SiteLedger};
+use super::ledger::{Ledger, SiteLedger, Span, in_flight};
 use crate::clock::{Micros, SECOND};
 use crate::data::{Fleet, SENSORS, Version};
 use crate::traffic::Scope;
+
+/// Time, turbine, sensor and value.
+pub type Row = (Micros, usize, usize, f64);
 
 pub struct SiteScan<'a> {
     fleet: &'a Fleet,
@@ -66,6 +69,41 @@ impl<'a> SiteScan<'a> {
         let first = (times.start() - offset + SECOND - 1).div_euclid(SECOND);
         first.max(self.first_second)
             ..=(newest - offset).min(times.end() - least_offset).div_euclid(SECOND)
+    }
+
+    /// A bound on the rows in these times that a reader may have seen.
+    pub fn most_rows(&self, times: &RangeInclusive<Micros>, reader: Span) -> usize {
+        self.series() * self.seconds(times, in_flight(&self.written.spans, reader).end).count()
+    }
+
+    /// Shows `visit` the rows that a reader must have seen, whichever writes in flight it saw. Returns
+    /// each different thing that the others can be, after some prefix of those writes.
+    pub fn split(
+        &self,
+        times: &RangeInclusive<Micros>,
+        reader: Span,
+        mut visit: impl FnMut(Row),
+    ) -> Vec<Vec<Row>> {
+        let open = in_flight(&self.written.spans, reader);
+        let show = |seconds: &[i64], writes, visit: &mut dyn FnMut(Row)| {
+            for &second in seconds {
+                let version = self.version(second, writes);
+                self.rows(second, times, version, |time, turbine, sensor, value| {
+                    visit((time, turbine, sensor, value));
+                });
+            }
+        };
+        let (settled, in_doubt): (Vec<i64>, Vec<i64>) = (self.seconds(times, open.end))
+            .partition(|&s| self.version(s, open.start) == self.version(s, open.end));
+        show(&settled, open.start, &mut visit);
+        let outcome = |writes| {
+            let mut rows = vec![];
+            show(&in_doubt, writes, &mut |row| rows.push(row));
+            rows
+        };
+        let mut outcomes: Vec<_> = (open.start..=open.end).map(outcome).collect();
+        outcomes.dedup();
+        outcomes
     }
 
     /// What the table holds of this second after so many of the site's writes.

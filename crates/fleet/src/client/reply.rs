@@ -94,6 +94,8 @@ fn cells<'a>(columns: &[Column], mut row: &'a [u8]) -> Option<Vec<Cell<'a>>> {
         let word = || raw.try_into().ok().map(i64::from_be_bytes);
         Some(match column.binary.map_or(Some(Type::TEXT), Type::from_oid)? {
             Type::TEXT | Type::VARCHAR => Cell::Text(str::from_utf8(raw).ok()?),
+            Type::INT4 => Cell::Integer(i32::from_be_bytes(raw.try_into().ok()?).into()),
+            Type::NUMERIC => Cell::Float(numeric(raw)?),
             Type::INT8 => Cell::Integer(word()?),
             Type::FLOAT8 => Cell::Float(f64::from_bits(word()? as u64)),
             Type::TIMESTAMPTZ => Cell::Time(word()?.checked_add(POSTGRES_EPOCH)?),
@@ -101,4 +103,14 @@ fn cells<'a>(columns: &[Column], mut row: &'a [u8]) -> Option<Vec<Cell<'a>>> {
         })
     };
     columns.iter().map(cell).collect()
+}
+
+/// The double that is nearest to a finite `numeric`, whose digits are in base 10,000.
+fn numeric(mut raw: &[u8]) -> Option<f64> {
+    let mut word = || raw.try_get_i16().ok();
+    let (count, weight, sign, _scale) = (word()?, word()?, word()?, word()?);
+    let sign = [(0, '+'), (0x4000, '-')].into_iter().find(|it| it.0 == sign)?.1;
+    let digits: String =
+        (0..count).map(|_| Some(format!("{:04}", word()?))).collect::<Option<_>>()?;
+    format!("{sign}0.{digits}e{}", 4 * (i32::from(weight) + 1)).parse().ok()
 }

@@ -8,9 +8,11 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::check::{Exchange, Inquiry, Sample, Span, Verdict};
+use crate::check::{Exchange, Inquiry, MixedSample, Sample, Span, Verdict};
 use crate::client::{Failure, Pool, Reply, Request, Trip};
 use crate::clock::{self, Micros};
+use crate::data::Fleet;
+use crate::traffic::mixed::Category;
 use crate::traffic::{Class, Kind, STUDY_TARGET};
 
 /// Messages can hold numbers, so there is no end to the different ones.
@@ -20,6 +22,7 @@ const MOST_REASONS: usize = 100;
 pub enum Subject {
     Panel(Class),
     Study(Kind),
+    Mixed(Category),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,12 +54,15 @@ pub struct Kept {
     pub subject: Subject,
     pub evidence: Evidence,
     pub verdict: OnceLock<Verdict>,
+    /// How it compared with a scan at the same snapshot, if one was made.
+    pub against_scan: Option<Verdict>,
 }
 
 pub enum Evidence {
     Panel(Exchange),
     Study(Inquiry),
     Varied(Sample),
+    Mixed(MixedSample),
 }
 
 pub struct Outcomes {
@@ -75,26 +81,32 @@ impl Subject {
         match self {
             Self::Panel(class) => class.name(),
             Self::Study(kind) => kind.name(),
+            Self::Mixed(category) => category.name(),
         }
     }
 
     pub fn is_panel(self) -> bool {
-        matches!(self, Self::Panel(_))
+        matches!(self, Self::Panel(_)) || matches!(self, Self::Mixed(it) if it.is_panel())
     }
 
     pub fn target(self) -> Micros {
         match self {
             Self::Panel(class) => class.target(),
             Self::Study(_) => STUDY_TARGET,
+            Self::Mixed(category) => category.target(),
         }
     }
 }
 
-impl Kept {
-    /// How a varied panel compared with a scan at its snapshot, if one was made.
-    pub fn against_scan(&self) -> Option<(&Sample, &Verdict)> {
-        let Evidence::Varied(sample) = &self.evidence else { return None };
-        Some((sample, sample.against_scan.as_ref()?))
+impl Evidence {
+    /// When its query was asked, and as what SQL.
+    pub fn asked(&self, fleet: &Fleet) -> (Span, String) {
+        match self {
+            Self::Panel(it) => (it.span, it.query.sql(fleet, it.due)),
+            Self::Study(it) => (it.span, it.study.sql(fleet)),
+            Self::Varied(it) => (it.span, it.panel.sql(fleet, it.due)),
+            Self::Mixed(it) => (it.span, it.query.sql(fleet, it.due)),
+        }
     }
 }
 
@@ -168,6 +180,11 @@ impl Outcomes {
     }
 
     pub fn keep(&self, subject: Subject, evidence: Evidence) {
-        self.kept.lock().push(Kept { subject, evidence, verdict: OnceLock::new() });
+        self.kept.lock().push(Kept {
+            subject,
+            evidence,
+            verdict: OnceLock::new(),
+            against_scan: None,
+        });
     }
 }

@@ -1,4 +1,4 @@
-//! Asks again for the varied panels that were kept, at their own snapshots and without shortcuts.
+//! Asks again for the varied and mixed queries that were kept, at their own snapshots and without shortcuts.
 //!
 //! This is done between acts, where it slows no panel that is timed. It cannot wait for the end of
 //! the run, because a snapshot is kept for only ten minutes.
@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::{Evidence, Outcomes};
 use crate::chance::Chance;
-use crate::check::{Sample, Table, Verdict};
+use crate::check::{Cells, Table, Verdict};
 use crate::client::{Pool, Request, Trip};
 use crate::clock::{self, Micros, SECOND};
 use crate::data::Fleet;
@@ -23,9 +23,7 @@ pub async fn rescan(fleet: &Fleet, pool: &Pool, outcomes: &Outcomes, deadline: M
     Chance::new(0).dice().shuffle(&mut kept);
     let scans = stream::iter(kept.iter_mut().enumerate());
     let scans = scans.for_each_concurrent(SCANS_IN_FLIGHT, |(client, kept)| async move {
-        if let Evidence::Varied(sample) = &mut kept.evidence {
-            sample.against_scan = compare(fleet, (pool, client), sample).await;
-        }
+        kept.against_scan = compare(fleet, (pool, client), &kept.evidence).await;
     });
     let _ = timeout(clock::until(deadline), scans).await;
     *outcomes.kept.lock() = kept;
@@ -34,15 +32,26 @@ pub async fn rescan(fleet: &Fleet, pool: &Pool, outcomes: &Outcomes, deadline: M
 async fn compare(
     fleet: &Fleet,
     (pool, client): (&Pool, usize),
-    sample: &Sample,
+    evidence: &Evidence,
 ) -> Option<Verdict> {
-    let answer = sample.answer.as_ref().ok()?;
-    let (snapshot, _) = answer.as_of.filter(|_| clock::now() - sample.due < OLDEST_SNAPSHOT)?;
-    let sql = sample.panel.sql(fleet, sample.due);
+    let (snapshot, _) = match evidence {
+        Evidence::Varied(sample) => sample.answer.as_ref().ok()?.as_of?,
+        Evidence::Mixed(sample) => sample.answer.as_of()?,
+        Evidence::Panel(_) | Evidence::Study(_) => return None,
+    };
+    let (_, sql) =
+        Some(evidence.asked(fleet)).filter(|it| clock::now() - it.0.sent < OLDEST_SNAPSHOT)?;
     let sql = format!("SET trefoil.shortcuts = off; SET trefoil.snapshot = {snapshot}; {sql}");
     let reply = pool.query(client, Request::Simple(&sql), &mut Trip::default()).await;
     let reply =
         reply.inspect_err(|why| eprintln!("not compared with a scan: {why}: {sql}")).ok()?;
-    let scanned = Table::parse(fleet, &sample.panel, reply.rows());
-    Some(scanned.map_or_else(Verdict::Wrong, |scanned| answer.compare(&scanned)))
+    match evidence {
+        Evidence::Varied(sample) => {
+            let (answer, scanned) =
+                (sample.answer.as_ref().ok()?, Table::parse(fleet, &sample.panel, reply.rows()));
+            Some(scanned.map_or_else(Verdict::Wrong, |scanned| answer.compare(&scanned)))
+        }
+        Evidence::Mixed(sample) => Some(sample.answer.compare(&Cells::new(reply.rows()))),
+        Evidence::Panel(_) | Evidence::Study(_) => None,
+    }
 }

@@ -18,12 +18,13 @@ use tokio_util::task::TaskTracker;
 
 use super::{Evidence, Outcomes, Period, Subject, Timed};
 use crate::chance::Chance;
-use crate::check::{Answer, Exchange, Sample, Table};
+use crate::check::{Answer, Cells, Exchange, MixedSample, Sample, Table};
 use crate::client::{Cluster, Pool, Request};
 use crate::clock::{self, Micros};
 use crate::data::Fleet;
+use crate::traffic::mixed::{self, Mixer};
 use crate::traffic::varied::{Grammar, Panel};
-use crate::traffic::{Class, Dashboard, Protocol, Query, REFRESH};
+use crate::traffic::{Dashboard, Protocol, Query, REFRESH};
 
 /// One for each so many cores of the driver's machine.
 const CORES_PER_LANE: usize = 8;
@@ -37,6 +38,7 @@ const POOL_CONNECTIONS: usize = 100;
 pub struct Viewers {
     fleet: Arc<Fleet>,
     grammar: Option<Arc<Grammar>>,
+    mixer: Option<Arc<Mixer>>,
     /// Each is a limit on the connections that its dashboards use at once, whatever their lanes.
     pools: Arc<[Semaphore]>,
     lanes: Arc<[Lane]>,
@@ -53,6 +55,7 @@ struct Lane {
 /// The dashboards of one stage.
 struct Audience {
     grammar: Option<Arc<Grammar>>,
+    mixer: Option<Arc<Mixer>>,
     pools: Arc<[Semaphore]>,
     fleet: Arc<Fleet>,
     lanes: Arc<[Lane]>,
@@ -68,6 +71,7 @@ struct Audience {
 enum Shown<'a> {
     Fixed(&'a Query),
     Varied(&'a Panel),
+    Mixed(&'a mixed::Query),
 }
 
 impl Viewers {
@@ -88,13 +92,18 @@ impl Viewers {
             Ok(lane)
         };
         let lanes = (0..lanes).map(lane).collect::<Result<_>>()?;
-        Ok(Self { fleet, grammar: None, pools: Arc::default(), lanes })
+        Ok(Self { fleet, grammar: None, mixer: None, pools: Arc::default(), lanes })
     }
 
-    /// The same, with any grammar that draws the dashboards' pages, and any pools that they share.
-    pub fn with_pages(self, grammar: Option<Arc<Grammar>>, pools: Option<usize>) -> Self {
+    /// The same, with any grammars that draw the dashboards' pages, and any pools that they share.
+    pub fn with_pages(
+        self,
+        grammar: Option<Arc<Grammar>>,
+        mixer: Option<Arc<Mixer>>,
+        pools: Option<usize>,
+    ) -> Self {
         let pools = (0..pools.unwrap_or(0)).map(|_| Semaphore::new(POOL_CONNECTIONS)).collect();
-        Self { grammar, pools, ..self }
+        Self { grammar, mixer, pools, ..self }
     }
 
     /// Makes every refresh that is due in the period, and returns once all have ended. About this
@@ -111,6 +120,7 @@ impl Viewers {
         let (grammar, pools) = (self.grammar.clone(), self.pools.clone());
         let audience = Audience {
             grammar,
+            mixer: self.mixer.clone(),
             pools,
             fleet,
             lanes,
@@ -179,19 +189,22 @@ impl Audience {
     }
 
     async fn refresh(self: Arc<Self>, index: usize, due: Micros) {
-        let dashboard @ Dashboard { panels, .. } = &self.dashboards[index];
-        let page =
+        let dashboard @ Dashboard { panels, number, .. } = &self.dashboards[index];
+        let mut page =
             self.grammar.as_ref().map_or(vec![], |grammar| grammar.panels_of(dashboard, due));
+        let mixed = self.mixer.as_ref().map_or(vec![], |mixer| mixer.replace(*number, &mut page));
         let fixed = panels.iter().map(|(class, query)| (*class, Shown::Fixed(query)));
         let panels = fixed.chain(page.iter().map(|panel| (panel.class, Shown::Varied(panel))));
+        let panels = (panels.map(|(class, panel)| (Subject::Panel(class), panel)))
+            .chain(mixed.iter().map(|query| (Subject::Mixed(query.category), Shown::Mixed(query))));
         let slowest = match self.lane(index).0.room.try_acquire() {
             Ok(_room) => {
                 let waits = join_all(panels.map(|panel| self.show(index, panel, due)));
                 waits.await.into_iter().max().unwrap_or_default()
             }
             Err(_) => {
-                for (class, _) in panels {
-                    let panel = Timed::dropped(Subject::Panel(class), due);
+                for (subject, _) in panels {
+                    let panel = Timed::dropped(subject, due);
                     self.outcomes.record(panel, Some("too many were waiting in the driver"));
                 }
                 self.outcomes.timeout
@@ -204,14 +217,15 @@ impl Audience {
     async fn show(
         self: &Arc<Self>,
         index: usize,
-        (class, panel): (Class, Shown<'_>),
+        (subject, panel): (Subject, Shown<'_>),
         due: Micros,
     ) -> Micros {
         let Dashboard { number, protocol, .. } = self.dashboards[index];
-        let subject = Subject::Panel(class);
         let (sql, times) = match (protocol, panel) {
             (Protocol::Simple, Shown::Fixed(query)) => (query.sql(&self.fleet, due), vec![]),
             (Protocol::Simple, Shown::Varied(panel)) => (panel.sql(&self.fleet, due), vec![]),
+            (Protocol::Simple, Shown::Mixed(query)) => (query.sql(&self.fleet, due), vec![]),
+            (Protocol::Extended, Shown::Mixed(query)) => query.statement(&self.fleet, due),
             (Protocol::Extended, Shown::Fixed(query)) => query.statement(&self.fleet, due),
             (Protocol::Extended, Shown::Varied(panel)) => panel.statement(&self.fleet, due),
         };
@@ -239,10 +253,21 @@ impl Audience {
                     let panel = panel.clone();
                     self.keep(subject, move |fleet| {
                         let answer = Table::parse(fleet, &panel, reply.rows());
-                        Evidence::Varied(Sample { panel, due, span, answer, against_scan: None })
+                        Evidence::Varied(Sample { panel, due, span, answer })
                     });
                 }
-                Shown::Varied(_) => {}
+                Shown::Mixed(query) if query.is_sampled => {
+                    let query = query.clone();
+                    self.keep(subject, move |_| {
+                        Evidence::Mixed(MixedSample {
+                            query,
+                            due,
+                            span,
+                            answer: Cells::new(reply.rows()),
+                        })
+                    });
+                }
+                Shown::Varied(_) | Shown::Mixed(_) => {}
             }
         }
         self.outcomes.wait(&timed)

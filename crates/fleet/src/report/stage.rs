@@ -1,6 +1,7 @@
 //! The figures of one stage.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use serde::Serialize;
 
@@ -127,7 +128,7 @@ impl StageReport {
         let class = |subject: Subject| ClassReport {
             class: subject.name(),
             target_ms: milliseconds(subject.target()),
-            window_filled: !played.unfilled.iter().any(|&class| subject == Subject::Panel(class)),
+            window_filled: !played.unfilled.contains(&subject),
             queries: of(&|other| other == subject),
         };
 
@@ -162,6 +163,9 @@ impl StageReport {
             true => varied.collect(),
             false => Class::MIX.map(|(own, _)| own).into_iter().chain(long).collect(),
         };
+        let subjects = queries.iter().map(|query| query.subject);
+        let (mixed_panels, mixed_studies): (BTreeSet<_>, BTreeSet<_>) =
+            subjects.filter(|it| matches!(it, Subject::Mixed(_))).partition(|it| it.is_panel());
         let refused = panels().filter(|panel| panel.ending == Ending::Refused);
         let mut misses: Vec<_> = outcomes.reasons.lock().clone().into_iter().collect();
         misses.sort_by_key(|&(_, count)| Reverse(count));
@@ -175,9 +179,19 @@ impl StageReport {
             holds_targets: [Class::SiteSensor, Class::FleetSensor].into_iter().all(holds)
                 && studies.waits.p95_ms <= milliseconds(STUDY_TARGET)
                 && write_waits.p99_ms <= milliseconds(WRITE_TARGET),
-            classes: classes.into_iter().map(|own| class(Subject::Panel(own))).collect(),
+            classes: classes
+                .into_iter()
+                .map(Subject::Panel)
+                .chain(mixed_panels)
+                .map(class)
+                .collect(),
             dashboards: outcomes.dashboards.lock().iter().copied().collect(),
-            kinds: Kind::ALL.map(|kind| class(Subject::Study(kind))).to_vec(),
+            kinds: Kind::ALL
+                .map(Subject::Study)
+                .into_iter()
+                .chain(mixed_studies)
+                .map(class)
+                .collect(),
             goodput: panels().filter(|panel| panel.is_on_target()).count() as f64
                 / clock::seconds(end - start),
             refusals: refused.clone().map(|panel| panel.done - panel.due).collect(),
@@ -214,7 +228,7 @@ impl Queries {
             partly_checked: verdicts().filter(|&verdict| *verdict == Verdict::Undecided).count(),
             compared_with_scan: kept
                 .iter()
-                .filter(|k| includes(k.subject) && k.against_scan().is_some())
+                .filter(|k| includes(k.subject) && k.against_scan.is_some())
                 .count(),
             share_checked: checked as f64 / answered.max(1) as f64,
         }

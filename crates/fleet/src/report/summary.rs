@@ -8,7 +8,7 @@ use super::figures::{Bar, Figure};
 use super::stage::Queries;
 use super::{Report, StageReport, TrialReport};
 use crate::monitor::Sample;
-use crate::options::Clocks;
+use crate::options::{Clocks, Panels};
 use crate::scenario::Role;
 
 /// A summary that would be longer leaves out the stages that are only there to compare with, and
@@ -45,7 +45,8 @@ impl Report {
             format_duration(setup.duration),
         );
         if let Some(pools) = setup.pools {
-            text += &format!(", varied panels in {pools} x 100 connections");
+            let panels = if setup.panels == Panels::Mixed { "mixed" } else { "varied" };
+            text += &format!(", {panels} panels in {pools} x 100 connections");
         }
         if setup.clocks == Clocks::Uneven {
             text += ", uneven clocks";

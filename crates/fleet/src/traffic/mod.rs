@@ -3,6 +3,7 @@
 mod analysts;
 mod dashboards;
 mod mix;
+pub(crate) mod mixed;
 mod popularity;
 mod query;
 pub(crate) mod varied;

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use foldhash::HashMap;
 
+use crate::check::scan::Row;
 use crate::check::tally::quotient;
 use crate::clock::{Micros, SECOND};
 use crate::data::Fleet;
@@ -16,9 +17,6 @@ const TOLERANCE: f64 = 1e-9;
 
 /// Of an approximate percentile, as `docs/sql.md` promises.
 const SKETCH_TOLERANCE: f64 = 0.02;
-
-/// Time, turbine, sensor and value.
-pub type Row = (Micros, usize, usize, f64);
 
 /// The value of each key: a time, or the number of a tag's value. Unused places are zero.
 pub type Group = [i64; MOST_KEYS];

@@ -13,9 +13,9 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 
-use self::evaluate::{Accumulator, Evaluator, Expected, Group, Row};
-use super::ledger::{Ledger, Span, in_flight};
-use super::scan::SiteScan;
+use self::evaluate::{Accumulator, Evaluator, Expected, Group};
+use super::ledger::{Ledger, Span};
+use super::scan::{Row, SiteScan};
 use super::{CLOCK_LEAD, Cell, Verdict, plausible_now};
 use crate::clock::{Micros, SECOND};
 use crate::data::{Fleet, SENSORS};
@@ -35,8 +35,6 @@ pub struct Sample {
     pub span: Span,
     /// The answer, or what made it unreadable.
     pub answer: Result<Table, String>,
-    /// How it compared with a scan at the same snapshot, if one was made.
-    pub against_scan: Option<Verdict>,
 }
 
 /// An answer with every cell as a number: a time in microseconds, and a tag by its value's number.
@@ -122,22 +120,8 @@ impl Sample {
         verdict.unwrap_or_else(Verdict::Wrong)
     }
 
-    /// The times that it covered, and whether those are exact. An answer with no rows cannot give
-    /// `now()`, and is held to the times that it covered by any plausible clock.
     fn times(&self, now: Option<Micros>) -> (RangeInclusive<Micros>, bool) {
-        match self.panel.window {
-            None => (0..=Micros::MAX, true),
-            Some(Window::Moving { length, delay, edges: Edges::Relative }) => {
-                let earliest = now.unwrap_or(self.span.sent - CLOCK_LEAD);
-                let latest = now.unwrap_or(self.span.done + CLOCK_LEAD);
-                let end = if delay == 0 { Micros::MAX } else { earliest - delay };
-                (latest - delay - length + 1..=end, now.is_some())
-            }
-            Some(window) => {
-                let (from, to) = window.literal_bounds(self.due);
-                (from..=to, true)
-            }
-        }
+        covered_times(self.panel.window, self.due, self.span, now)
     }
 
     /// None if there are too many rows.
@@ -155,49 +139,49 @@ impl Sample {
         };
         let sensors: Vec<usize> = (0..SENSORS).filter(|&sensor| selects(true, 0, sensor)).collect();
         let scans = SiteScan::of(fleet, ledger, |turbine| selects(false, turbine, 0), &sensors);
-        let seconds =
-            |scan: &SiteScan| scan.seconds(times, in_flight(&scan.written.spans, self.span).end);
-        if scans.iter().map(|scan| scan.series() * seconds(scan).count()).sum::<usize>() > MOST_ROWS
-        {
+        if scans.iter().map(|scan| scan.most_rows(times, self.span)).sum::<usize>() > MOST_ROWS {
             return None;
         }
 
         let mut covered = Covered::default();
+        let grouped = |row| Some((evaluator.group(row)?, row));
         for scan in &scans {
-            let open = in_flight(&scan.written.spans, self.span);
-            let visit = |second, writes, visit: &mut dyn FnMut(Group, Row)| {
-                scan.rows(
-                    second,
-                    times,
-                    scan.version(second, writes),
-                    |time, turbine, sensor, value| {
-                        let row = (time, turbine, sensor, value);
-                        evaluator.group(row).into_iter().for_each(|group| visit(group, row));
-                    },
-                );
-            };
-            let (settled, in_doubt): (Vec<i64>, Vec<i64>) = seconds(scan)
-                .partition(|&s| scan.version(s, open.start) == scan.version(s, open.end));
-            for second in settled {
-                visit(second, open.start, &mut |group, row| {
-                    evaluator.add(
-                        covered.settled.entry(group).or_insert_with(|| evaluator.empty()),
-                        row,
-                    );
-                });
-            }
-            let outcome = |writes| {
-                let mut rows = vec![];
-                for &second in &in_doubt {
-                    visit(second, writes, &mut |group, row| rows.push((group, row)));
+            let outcomes = scan.split(times, self.span, |row| {
+                if let Some(group) = evaluator.group(row) {
+                    let settled = covered.settled.entry(group);
+                    evaluator.add(settled.or_insert_with(|| evaluator.empty()), row);
                 }
-                rows
-            };
-            let mut outcomes: Vec<_> = (open.start..=open.end).map(outcome).collect();
+            });
+            let outcomes =
+                outcomes.into_iter().map(|it| Vec::from_iter(it.into_iter().filter_map(grouped)));
+            let mut outcomes = Vec::from_iter(outcomes);
             outcomes.dedup();
             covered.in_doubt.push(outcomes);
         }
         Some(covered)
+    }
+}
+
+/// The times that a window covered, and whether those are exact. An answer with no rows cannot give
+/// `now()`, and is held to the times that it covered by any plausible clock.
+pub(super) fn covered_times(
+    window: Option<Window>,
+    due: Micros,
+    span: Span,
+    now: Option<Micros>,
+) -> (RangeInclusive<Micros>, bool) {
+    match window {
+        None => (0..=Micros::MAX, true),
+        Some(Window::Moving { length, delay, edges: Edges::Relative }) => {
+            let earliest = now.unwrap_or(span.sent - CLOCK_LEAD);
+            let latest = now.unwrap_or(span.done + CLOCK_LEAD);
+            let end = if delay == 0 { Micros::MAX } else { earliest - delay };
+            (latest - delay - length + 1..=end, now.is_some())
+        }
+        Some(window) => {
+            let (from, to) = window.literal_bounds(due);
+            (from..=to, true)
+        }
     }
 }
 

@@ -38,13 +38,7 @@ fn right_answers_pass_both_checks_and_damaged_ones_fail_both() {
     ];
     let mut damaged = 0;
     for panel in (0..30).flat_map(|number| grammar.page(number, NOW)) {
-        let mut sample = Sample {
-            panel,
-            due: NOW,
-            span: QUICK,
-            answer: Ok(Table::default()),
-            against_scan: None,
-        };
+        let mut sample = Sample { panel, due: NOW, span: QUICK, answer: Ok(Table::default()) };
         let right = answer(fleet, &sample, &rows);
         sample.answer = Ok(right.clone());
         assert_eq!(sample.check(fleet, &world.ledger), Verdict::Right, "{:?}", sample.panel);
@@ -76,8 +70,7 @@ fn with_too_many_writes_in_flight_a_chart_is_still_checked_in_its_older_buckets(
         top: Top::Running(Running::Total),
         is_sampled: true,
     };
-    let mut sample =
-        Sample { panel, due: NOW, span, answer: Ok(Table::default()), against_scan: None };
+    let mut sample = Sample { panel, due: NOW, span, answer: Ok(Table::default()) };
     let mut table = answer(fleet, &sample, &world.acknowledged());
     sample.answer = Ok(table.clone());
     assert_eq!(sample.check(fleet, &world.ledger), Verdict::Undecided);

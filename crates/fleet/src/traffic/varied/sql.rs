@@ -112,6 +112,16 @@ impl Panel {
 }
 
 impl Selection {
+    /// What it adds to `FROM readings`, and to `WHERE`.
+    pub fn clauses(&self, fleet: &Fleet) -> (String, Option<String>) {
+        self.sql(fleet)
+    }
+
+    /// The condition that finds its turbines in the table of [`ASSETS`].
+    pub fn of_assets(&self) -> String {
+        among(self.tag.label_column(), self.members.iter().map(|&member| self.tag.label(member)))
+    }
+
     /// What it adds to `FROM`, and to `WHERE`.
     fn sql(&self, fleet: &Fleet) -> (String, Option<String>) {
         let Self { tag, members, form } = self;
@@ -141,6 +151,21 @@ impl Selection {
 }
 
 impl Tag {
+    /// Its column in `readings`.
+    pub fn column_name(self) -> &'static str {
+        self.column()
+    }
+
+    /// Its column in the table of [`ASSETS`].
+    pub fn asset_column(self) -> &'static str {
+        self.label_column()
+    }
+
+    /// What that column calls a member.
+    pub fn asset_name(self, member: usize) -> String {
+        self.label(member).replace('\'', "")
+    }
+
     fn column(self) -> &'static str {
         match self {
             Self::Region => "region",
