@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trefoil_model::format::{Until15, since_15};
 use trefoil_model::{Error, ErrorKind, Result, Stamp, Table, TableId};
 
 use crate::stamps::LEASE;
@@ -57,35 +58,40 @@ impl ReadStamps {
     }
 }
 
-/// What kind of disks a recovery was made from. Where they differ, the later kind here counts.
+/// What a disk is to a recovery. Where a recovery's disks differ, the later kind here counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Basis {
-    /// Only disks that an operator had trusted. Their originals may still be in use.
+    /// A copy that an operator has trusted, to replace the cluster that it came from.
     #[default]
     Copies,
-    /// A disk that the earlier epoch was running on, so that epoch is over.
+    /// A disk that the earlier epoch was running on.
     Originals,
-    /// Copies that an operator has said are only for a rehearsal.
-    Rehearsal,
+    /// A copy that an operator has trusted, to begin a cluster of its own.
+    Clone,
 }
 
 /// An epoch, as the random ids of the recoveries that led to it. A new cluster has had none.
 ///
 /// A count would not do: two recoveries that were made from the same copy would have the same one.
-/// Beside them are the ids of the first user's passwords, for those recoveries that rested on nothing else, and
-/// the basis of each recovery.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Epoch(Vec<u64>, Vec<u64>, Vec<Basis>);
+pub struct Epoch {
+    ids: Vec<u64>,
+    passwords: Until15<Vec<u64>>,
+    bases: Vec<Basis>,
+    /// When the last recovery was made, by its nodes' clocks, but always after the one before it.
+    #[serde(deserialize_with = "since_15")]
+    began: i64,
+}
 
 impl Epoch {
     /// How many recoveries led to it.
     pub fn number(&self) -> usize {
-        self.0.len()
+        self.ids.len()
     }
 
     /// Tells it from every other epoch of its cluster.
     pub fn id(&self) -> u64 {
-        self.0.last().copied().unwrap_or(0)
+        self.ids.last().copied().unwrap_or(0)
     }
 
     /// The id that a cluster has in this epoch, given the one that it was `founded` with.
@@ -97,13 +103,13 @@ impl Epoch {
 
     /// Whether one or more recoveries led from the `earlier` epoch to this one.
     pub fn follows(&self, earlier: &Self) -> bool {
-        self != earlier && self.0.starts_with(&earlier.0)
+        self != earlier && self.ids.starts_with(&earlier.ids)
     }
 
     /// The first epoch has the even stamps, and each later one a share of the odd ones that its id picks.
     pub fn read_stamps(&self) -> ReadStamps {
         let mut taken = Vec::new();
-        for &id in &self.0 {
+        for &id in &self.ids {
             let recent = &taken[taken.len().saturating_sub(EPOCHS_AVOIDED)..];
             let free = || (1..READ_STEP).step_by(2).filter(|it| !recent.contains(it));
             let chosen = free().nth((id % free().count() as u64) as usize);
@@ -115,11 +121,10 @@ impl Epoch {
 
     /// The epoch that a recovery with this random id begins.
     pub fn next(&self, id: u64) -> Self {
-        Self(
-            [&self.0[..], &[id]].concat(),
-            self.1.clone(),
-            [&self.2[..], &[Basis::default()]].concat(),
-        )
+        let mut next = self.clone();
+        next.ids.push(id);
+        next.bases.push(Basis::default());
+        next
     }
 
     /// An id for the next epoch, close to a `random` one, whose stamps to read at have been out of use for
@@ -135,27 +140,45 @@ impl Epoch {
         ids.max_by_key(idle_for).expect("there are some")
     }
 
-    /// Notes what the last recovery was made from.
-    pub fn note_basis(&mut self, basis: Basis) {
-        self.2.last_mut().into_iter().for_each(|last| *last = basis);
+    /// Notes what the last recovery was made from, and when.
+    pub fn note_recovery(&mut self, basis: Basis, now: i64) {
+        self.bases.last_mut().into_iter().for_each(|last| *last = basis);
+        self.began = self.began.max(now);
     }
 
-    /// The basis of the recovery that led here from an `earlier` epoch. All that follows a rehearsal is one too.
-    pub fn basis_after(&self, earlier: &Self) -> Basis {
-        let since = self.2.get(earlier.number()..).unwrap_or_default();
-        let rehearsal = since.iter().find(|&&it| it == Basis::Rehearsal);
-        rehearsal.or(since.first()).copied().unwrap_or_default()
+    /// The id of the recovery that cloned its cluster, if one did.
+    fn cloning(&self) -> Option<u64> {
+        self.bases.iter().rposition(|&it| it == Basis::Clone).map(|at| self.ids[at])
     }
 
-    /// Notes which of the first user's passwords the last recovery was ordered with.
-    pub fn note_password(&mut self, password_id: u64) {
-        self.1.push(password_id);
+    /// Whether its cluster began as a clone of another.
+    pub fn is_clone(&self) -> bool {
+        self.cloning().is_some()
     }
 
-    /// Whether a recovery that led here from the epoch of `catalog` was ordered with a password which that
-    /// catalog has replaced. A thief can do so on a node that has missed the change.
-    pub fn rests_on_replaced_password(&self, catalog: &Catalog) -> bool {
-        self.1.iter().skip(catalog.epoch.1.len()).any(|&id| catalog.users.has_replaced(id))
+    /// Whether a clone was made on the way from either epoch to the other.
+    pub fn is_stranger_to(&self, other: &Self) -> bool {
+        self.cloning() != other.cloning()
+    }
+
+    /// Whether the nodes of the `other` epoch must give way to this one.
+    ///
+    /// Of any two that are no strangers, just one replaces the other, whatever the clocks said. They only choose
+    /// between separate recoveries, of which the later is taken for what the operator wants.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let rank = |it: &Self| (it.began, it.number(), it.id());
+        !self.is_stranger_to(other) && rank(self) > rank(other)
+    }
+
+    /// Whether a cluster that was `founded` with one id has the `named` one, or has replaced the one that had it.
+    pub fn succeeds(&self, founded: ClusterId, named: ClusterId) -> bool {
+        let up_to = |number: usize| Self {
+            ids: self.ids[..number].to_vec(),
+            bases: self.bases[..number].to_vec(),
+            ..Self::default()
+        };
+        let mut line = (0..=self.number()).map(up_to).filter(|it| !it.is_stranger_to(self));
+        line.any(|epoch| epoch.cluster_id(founded) == named)
     }
 }
 
@@ -183,6 +206,7 @@ impl Catalog {
             nodes_version: _,
             // These hold as they are.
             removed_addresses: _,
+            former_addresses: _,
             expected_nodes: _,
             partitions_placed: _,
             users: _,
@@ -408,5 +432,32 @@ mod tests {
         assert!(one.follows(&first) && other.next(9).follows(&first));
         assert!(!one.follows(&one) && !first.follows(&one));
         assert!(!one.follows(&other) && !other.next(9).follows(&one));
+    }
+
+    #[test]
+    fn of_two_epochs_just_one_replaces_the_other_unless_a_clone_lies_between_them() {
+        let after = |epoch: &Epoch, id, basis, now| {
+            let mut next = epoch.next(id);
+            next.note_recovery(basis, now);
+            next
+        };
+        let first = Epoch::default();
+        let restored = after(&first, 9, Basis::Copies, 100);
+        let with_slow_clocks = after(&restored, 8, Basis::Originals, 50);
+        let restored_again = after(&first, 7, Basis::Copies, 200);
+        let clone = after(&restored, 6, Basis::Clone, 300);
+        let lines = [
+            vec![after(&first, 4, Basis::Clone, 500)],
+            vec![clone.clone(), after(&clone, 5, Basis::Copies, 400)],
+            vec![first, restored, with_slow_clocks, restored_again],
+        ];
+        let all =
+            || (0..).zip(&lines).flat_map(|(line, it)| (0..).zip(it).map(move |it| (line, it)));
+        for (line, (place, epoch)) in all() {
+            for (other_line, (other_place, other)) in all() {
+                let expected = line == other_line && place > other_place;
+                assert_eq!(epoch.replaces(other), expected, "{epoch} and {other}");
+            }
+        }
     }
 }

@@ -30,9 +30,7 @@ impl Catalog {
                 .with_hint(format!("Run `trefoil drain {node}` first.")));
         }
         let Addresses { peer, .. } = std::mem::take(&mut Arc::make_mut(entry).addresses);
-        if !peer.is_empty() {
-            self.removed_addresses.insert(node, peer);
-        }
+        self.former_addresses.retain(|it| *it != peer);
         self.nodes_version = self.version + 1;
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_model::format::{Until15, since_15};
 use trefoil_model::{
     Filter, MemberId, NodeId, PartitionId, ShardMap, Stamp, Table, TableId, TimeRange, find_named,
 };
@@ -46,8 +47,11 @@ pub struct Catalog {
     pub capacities: BTreeMap<NodeId, u64>,
     /// The epoch that this catalog belongs to. Its version means nothing in any other.
     pub epoch: Epoch,
-    /// The peer address that each node had when it was last removed. Join lists may still name it.
-    pub removed_addresses: BTreeMap<NodeId, String>,
+    /// Only format 12 has these.
+    pub removed_addresses: Until15<BTreeMap<NodeId, String>>,
+    /// Where the nodes of the epochs that this one has replaced were, and may turn up again.
+    #[serde(deserialize_with = "since_15")]
+    pub former_addresses: Vec<String>,
     /// The stamp of the last forced recovery. No snapshot up to it can be read.
     pub recovered: Stamp,
     /// The stamp of the last change.

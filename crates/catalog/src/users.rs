@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_model::format::Until15;
 use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Result, Role, Secret, UserId, Verifier};
 
 /// Every node holds all users, and saves them with each change to the catalog.
 const MAX_USERS: usize = 10_000;
-/// So many of the first user's replaced passwords are known for what they are.
-const REPLACED_KEPT: usize = 100;
 /// As in PostgreSQL.
 pub const MAX_USER_NAME_BYTES: usize = 63;
 
@@ -17,8 +16,7 @@ pub const MAX_USER_NAME_BYTES: usize = 63;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
     by_name: BTreeMap<String, Arc<User>>,
-    /// The ids of the first user's earlier passwords, which a node that has been away may still take.
-    replaced: Vec<u64>,
+    replaced_passwords: Until15<Vec<u64>>,
 }
 
 /// The cluster's random keys. With them, nothing that a stranger sees or makes depends on a password alone.
@@ -87,7 +85,10 @@ pub enum UserEdit {
 impl Default for Users {
     fn default() -> Self {
         let first = User { roles: [Role::Admin].into(), ..User::new(UserId::default()) };
-        Self { by_name: [(FIRST_USER.into(), first.into())].into(), replaced: Vec::new() }
+        Self {
+            by_name: [(FIRST_USER.into(), first.into())].into(),
+            replaced_passwords: Until15::default(),
+        }
     }
 }
 
@@ -137,16 +138,6 @@ impl Users {
         })
     }
 
-    /// The id of the first user's password.
-    pub fn first_password_id(&self) -> u64 {
-        self.by_name[FIRST_USER].password_id
-    }
-
-    /// Whether this is the id of a password that the first user has had, and has no more.
-    pub fn has_replaced(&self, password_id: u64) -> bool {
-        self.replaced.contains(&password_id)
-    }
-
     /// Every user, in the order of their names.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Arc<User>)> {
         self.by_name.iter().map(|(name, user)| (name.as_str(), user))
@@ -181,10 +172,6 @@ impl Users {
             }
         }
         users.check_first_user(self)?;
-        if users.first_password_id() != self.first_password_id() {
-            users.replaced.insert(0, self.first_password_id());
-            users.replaced.truncate(REPLACED_KEPT);
-        }
         Ok(users)
     }
 

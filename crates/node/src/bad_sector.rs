@@ -16,17 +16,16 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Epoch, why_needed};
+use trefoil_catalog::{ClusterId, why_needed};
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, NodeId, Result, Severity};
 
-use crate::acquaintances::Acquaintances;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::Disk;
-use crate::join::{Identity, call_seed, which_cluster};
+use crate::identity::{self, Identity};
+use crate::join::{call_seed, which_cluster};
 use crate::net::call::{Call, Handlers};
-use crate::net::lane::ClusterId;
 use crate::net::peers::Peers;
 use crate::report::{Notices, Report};
 use crate::threads::blocking;
@@ -38,12 +37,12 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// What a node cannot start without, besides its log. Starting afresh replaces each.
-const SMALL_FILES: [&str; 8] =
-    ["identity", "catalog", HOSTED, "voter", "disk", "format", "apart", "retired"];
+const SMALL_FILES: [&str; 7] =
+    ["identity", "catalog", HOSTED, "voter", "disk", "format", "retired"];
 
-/// Asks any node whether its cluster can do without a disk that is in an epoch. An error says why not.
+/// Asks any node whether its cluster can do without a disk of the cluster with this id. An error says why not.
 #[derive(Serialize, Deserialize)]
-struct MayGo(Name, KnownEpoch);
+struct MayGo(Name, ClusterId);
 
 /// Either file that names a disk may be the one with the bad sector, or both.
 #[derive(Serialize, Deserialize)]
@@ -55,38 +54,7 @@ enum Name {
     Place {
         address: String,
         node: Option<NodeId>,
-        cluster: Option<ClusterId>,
     },
-}
-
-/// The list of peers, which is not on the disk, has only the number of its epoch.
-#[derive(Serialize, Deserialize)]
-enum KnownEpoch {
-    Whole(Epoch),
-    Number(u64),
-}
-
-impl KnownEpoch {
-    fn of(disk: &Disk, noted: Option<&Acquaintances>) -> Option<Self> {
-        if let Ok(copy) = CatalogCopy::load(disk) {
-            return Some(Self::Whole(copy.get().epoch.clone()));
-        }
-        // A node that has joined since the last recovery has no plan of it.
-        match (recovery::last_epoch(disk), noted.map_or(0, Acquaintances::epoch_number)) {
-            (Ok(epoch), noted) if epoch.number() as u64 >= noted => Some(Self::Whole(epoch)),
-            (_, 0) => None,
-            (_, noted) => Some(Self::Number(noted)),
-        }
-    }
-
-    fn check_is(&self, peers: &Epoch) -> Result<()> {
-        let own = match self {
-            Self::Whole(own) if own != peers => own.to_string(),
-            Self::Number(own) if *own != peers.number() as u64 => format!("epoch {own}"),
-            _ => return Ok(()),
-        };
-        Err(ErrorKind::Unavailable.error(format!("a peer is in {peers}, and this disk in {own}")))
-    }
 }
 
 impl Call for MayGo {
@@ -95,16 +63,21 @@ impl Call for MayGo {
 }
 
 pub(crate) fn serve(client: Arc<CatalogClient>, peers: Arc<Peers>, handlers: &mut Handlers) {
-    handlers.serve(&Arc::new((client, peers)), |parts, MayGo(name, epoch)| async move {
+    handlers.serve(&Arc::new((client, peers)), |parts, MayGo(name, cluster)| async move {
         let (client, peers) = &*parts;
         // A stamp comes with the latest catalog.
         client.stamp().await?;
         let catalog = client.copy.get();
-        epoch.check_is(&catalog.epoch)?;
+        if cluster != peers.cluster_id() {
+            let (epoch, own) = (&catalog.epoch, peers.cluster_id());
+            let other =
+                format!("a peer is in {epoch} as cluster {own}, and this disk in {cluster}");
+            return Err(ErrorKind::Unavailable.error(other));
+        }
         let member = match name {
             Name::Identity(it) => Some(it.member).filter(|&member| catalog.is_current(member)),
             Name::DiskId(id) => catalog.node_with_disk(id).map(|entry| entry.member),
-            Name::Place { address, node, .. } => {
+            Name::Place { address, node } => {
                 let here = catalog.nodes.values().find(|entry| entry.addresses.peer == address);
                 here.map(|entry| entry.member).filter(|it| node.is_none_or(|node| node == it.node))
             }
@@ -127,15 +100,10 @@ pub(crate) fn serve(client: Arc<CatalogClient>, peers: Arc<Peers>, handlers: &mu
 /// blocks until the sector can be read, which gives `Restart`, or until the disk may go, which gives `StaleDisk`.
 pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Error {
     let verdict = || {
-        let noted = renew::noted_peers(config, disk).ok().flatten();
         let name = match (Identity::load(disk), disk.load("disk")) {
             (Ok(identity), _) => Name::Identity(identity?),
             (Err(_), Ok(Some(id))) => Name::DiskId(id),
-            (Err(_), _) => Name::Place {
-                address: config.advertise.peer.clone(),
-                node: config.id,
-                cluster: noted.as_ref().map(|noted| noted.cluster),
-            },
+            (Err(_), _) => Name::Place { address: config.advertise.peer.clone(), node: config.id },
         };
         // A disk that waits for a recovery has no running cluster that could do without it.
         if recovery::is_suspended(disk) != Ok(false) || seeds(config, disk).is_empty() {
@@ -144,7 +112,12 @@ pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Erro
         let mut files = Vec::from(SMALL_FILES.map(|name| disk.root().join(name)));
         files.extend(renew::entries_named(&disk.log(), "").into_iter().chain([disk.log()]));
         let file = files.into_iter().find(|file| read_error(file).is_some())?;
-        let question = MayGo(name, KnownEpoch::of(disk, noted.as_ref())?);
+        // A disk of format 12 has no label.
+        let unlabelled = || {
+            let founded = Identity::load(disk).ok()??.cluster;
+            Some(CatalogCopy::load(disk).ok()?.get().epoch.cluster_id(founded))
+        };
+        let question = MayGo(name, identity::cluster_of(disk.root()).or_else(unlabelled)?);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
         let passed = runtime.block_on(wait_out(config, disk, &question, file));
         if let (Err(_), Name::Place { .. }) = (&passed, &question.0) {
@@ -162,11 +135,11 @@ pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Erro
 pub(crate) async fn keep_watching(
     config: Config,
     disk: Arc<Disk>,
-    (identity, epoch): (Identity, Epoch),
+    (identity, cluster): (Identity, ClusterId),
     log: Arc<Log>,
     notices: Arc<Notices>,
 ) -> Result<()> {
-    let question = MayGo(Name::Identity(identity), KnownEpoch::Whole(epoch));
+    let question = MayGo(Name::Identity(identity), cluster);
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let Some(file) = log.take_unreadable() else { continue };
@@ -222,20 +195,13 @@ async fn wait_out(
 
 async fn ask(config: &Config, seed: &str, question: &MayGo) -> Result<()> {
     let tls = config.tls.as_ref();
-    let cluster = match question.0 {
-        Name::Identity(identity) => Some(identity.cluster),
-        // No other cluster knows that id.
-        Name::DiskId(_) => which_cluster(seed, None, tls).await?.cluster,
-        Name::Place { cluster, .. } => which_cluster(seed, cluster, tls).await?.cluster,
-    };
+    let cluster = which_cluster(seed, tls).await?.cluster;
     let cluster = cluster.ok_or_else(|| ErrorKind::Unavailable.error("a peer has no cluster"))?;
     call_seed(seed, cluster, tls, question).await?
 }
 
 fn seeds(config: &Config, disk: &Disk) -> Vec<String> {
     let mut seeds = [renew::saved_peers(disk), config.join.clone()].concat();
-    seeds
-        .extend(renew::noted_peers(config, disk).into_iter().flatten().flat_map(|it| it.addresses));
     seeds.retain(|seed| *seed != config.advertise.peer && !seed.is_empty());
     seeds
 }

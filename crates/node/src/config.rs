@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_auth::Tls;
-use trefoil_catalog::Addresses;
+use trefoil_catalog::{Addresses, ClusterId};
 use trefoil_model::NodeId;
 
 /// A node's configuration.
@@ -19,13 +19,10 @@ pub struct Config {
     pub advertise: Addresses,
     /// The peer addresses of a few nodes of the cluster. A node with an empty disk joins through
     /// them, and any node looks there for peers that have moved.
-    ///
-    /// If the list is empty, or starts with an address of this node and no other node on it has a
-    /// cluster, the node founds one.
+    /// A node that runs alone admits others only if this names one.
     pub join: Vec<String>,
-    /// A file off the data disk in which it notes its peers, so that it founds no second cluster if
-    /// it loses that disk. By default it keeps one in `mark_dir`, and one beside `data_dir`.
-    pub peers_file: Option<PathBuf>,
+    /// The cluster that it belongs to. It runs in no other, except one that has replaced this one.
+    pub cluster: Option<ClusterId>,
     /// The rows in each block that its replicas write.
     pub block_rows: Option<usize>,
     /// The size at which a replica's buffer is flushed.

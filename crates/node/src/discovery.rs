@@ -9,12 +9,13 @@
 //! The voters may also all have been replaced while a node was away. If no majority of those that it knows
 //! answers, it copies the catalog of any node that has a later one with other voters.
 //!
-//! Introductions are the only thing that passes between epochs. They are how a node that has missed
-//! a forced recovery learns of it, and it then [decides](crate::apart) whether its disk is out of date.
+//! Introductions are the only thing that passes between epochs, and each tells both nodes the other's. A node
+//! that hears of one which [replaces](Epoch::replaces) its own *gives way*: it stops serving at once, and
+//! [retires](crate::renew) its disk.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -22,11 +23,10 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use trefoil_catalog::{Applicant, Catalog, Epoch};
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId};
 
-use crate::apart::{Apart, describe_rival};
 use crate::catalog::client::{CatalogClient, Past};
 use crate::catalog::copy::{Update, Whole};
 use crate::catalog::voter::Voter;
@@ -43,10 +43,17 @@ const MOST_SOUGHT: usize = 16;
 const MOST_HINTS: usize = 4096;
 
 /// Tells whoever is at an address who is calling, and asks the same.
-#[derive(Serialize, Deserialize)]
-struct Introduce {
-    node: NodeId,
-    address: String,
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Introduce {
+    pub node: NodeId,
+    pub address: String,
+    pub epoch: Epoch,
+}
+
+impl From<&Introduction> for Introduce {
+    fn from(it: &Introduction) -> Self {
+        Self { node: it.member.node, address: it.address.clone(), epoch: it.epoch.clone() }
+    }
 }
 
 impl Call for Introduce {
@@ -76,12 +83,8 @@ pub(crate) struct Introduction {
     pub leads_catalog: bool,
     /// Whether it is waiting for a [forced recovery](crate::recovery).
     pub is_suspended: bool,
-    /// Whether it waits as a copy that an operator has trusted only for a rehearsal.
-    pub is_rehearsal: bool,
-    /// Whether this process has looked for a later epoch, found none, and heard from a leader of its own.
-    pub has_served: bool,
-    /// The later epochs for which it is waiting for an operator.
-    pub disputed: Vec<Epoch>,
+    /// Whether it waits as a copy that an operator has trusted for a clone.
+    pub is_cloning: bool,
     /// The nodes with unknown disks that have just asked it for admission.
     pub applicants: Vec<(Applicant, Past)>,
     /// Where it has found other nodes, and where it expects the catalog's voters.
@@ -99,9 +102,9 @@ pub(crate) struct Discovery {
     /// Where nodes are said to be. Each hint is tried once.
     hints: Mutex<BTreeSet<(NodeId, String)>>,
     hinted: Notify,
-    has_looked: AtomicBool,
-    is_rehearsal: bool,
-    pub apart: Apart,
+    pub is_cloning: bool,
+    /// A node of an epoch that has replaced this one.
+    successor: SetOnce<Introduce>,
 }
 
 impl Discovery {
@@ -110,11 +113,11 @@ impl Discovery {
         peers: Arc<Peers>,
         client: Arc<CatalogClient>,
         voter: Arc<Voter>,
-        (apart, is_rehearsal): (Apart, bool),
+        is_cloning: bool,
         handlers: &mut Handlers,
     ) -> Arc<Self> {
         let (address, seeds) = (config.advertise.peer.clone(), config.join.clone());
-        let (found, hints, hinted, has_looked) = Default::default();
+        let (found, hints, hinted, successor) = Default::default();
         let discovery = Arc::new(Self {
             peers,
             client,
@@ -124,12 +127,12 @@ impl Discovery {
             found,
             hints,
             hinted,
-            has_looked,
-            is_rehearsal,
-            apart,
+            is_cloning,
+            successor,
         });
-        handlers.serve(&discovery, |discovery, Introduce { node, address }| async move {
-            discovery.note_hint(node, address);
+        handlers.serve(&discovery, |discovery, caller: Introduce| async move {
+            discovery.gives_way_to(&caller);
+            discovery.note_hint(caller.node, caller.address);
             discovery.introduction()
         });
         handlers.serve(&discovery, |discovery, CopyCatalog(epoch, voters)| async move {
@@ -155,13 +158,37 @@ impl Discovery {
             version: catalog.version,
             leads_catalog: self.voter.role().1,
             is_suspended,
-            is_rehearsal: self.is_rehearsal,
-            has_served: self.has_looked.load(Relaxed)
-                && self.client.copy.settled().borrow().is_some(),
-            disputed: self.apart.disputed(),
+            is_cloning: self.is_cloning,
             applicants: self.client.applicants(),
             hints: hints.into_iter().collect(),
         }
+    }
+
+    /// Gives way if the `other` node's epoch replaces this one, and says whether it does. A node that waits for a
+    /// recovery serves nobody, and may be about to enter that epoch.
+    pub fn gives_way_to(&self, other: &Introduce) -> bool {
+        let gives_way =
+            other.epoch.replaces(&self.client.copy.get().epoch) && !self.client.is_suspended();
+        if gives_way {
+            let replaced = superseded_by(&other.epoch).message;
+            self.client.withhold(Some(ErrorKind::Unavailable.error(replaced)));
+            let _ = self.successor.set(other.clone());
+        }
+        gives_way
+    }
+
+    fn own_call(&self) -> Introduce {
+        // What is to become a clone has nothing to tell the cluster that it came from.
+        let epoch =
+            if self.is_cloning { Epoch::default() } else { self.client.copy.get().epoch.clone() };
+        Introduce { node: self.peers.me.node, address: self.address.clone(), epoch }
+    }
+
+    /// Whether the join list has more than this node, under whichever name.
+    pub async fn has_other_seeds(&self) -> bool {
+        let [only] = &self.seeds[..] else { return self.seeds.len() > 1 };
+        let answer = self.peers.call_at(only, &self.own_call()).await;
+        *only != self.address && !answer.is_ok_and(|it| it.address == self.address)
     }
 
     fn note_hint(&self, node: NodeId, address: String) {
@@ -198,18 +225,42 @@ impl Discovery {
         let addresses: BTreeSet<String> =
             addresses.filter(|address| !address.is_empty() && *address != self.address).collect();
         let ask = |address: String| async move {
-            let call = Introduce { node: self.peers.me.node, address: self.address.clone() };
-            let answer = self.peers.call_at(&address, &call).await.ok()?;
+            let answer = self.peers.call_at(&address, &self.own_call()).await.ok()?;
             (answer.address != self.address).then_some((address, answer))
         };
         FuturesUnordered::from_iter(addresses.into_iter().map(ask)).filter_map(std::future::ready)
     }
 
-    /// Looks for every node when it starts, and later for the silent ones. Fails once the cluster
-    /// turns out to have been recovered without this node.
-    pub async fn keep_looking(&self) -> Error {
+    /// Keeps looking for nodes, until it meets one whose epoch has replaced this one.
+    pub async fn until_replaced(&self) -> Introduce {
+        tokio::select! {
+            biased;
+            successor = self.successor.wait() => successor.clone(),
+            never = self.keep_looking() => match never {},
+            never = self.keep_calling_the_replaced() => match never {},
+        }
+    }
+
+    /// Old machines may know none of the addresses of the cluster that has replaced theirs.
+    async fn keep_calling_the_replaced(&self) -> Infallible {
+        let mut catalog = self.client.copy.get();
+        while !catalog.former_addresses.is_empty() {
+            let is_vacant = |it: &&String| {
+                catalog.nodes.values().all(|node| node.disk == 0 || node.addresses.peer != **it)
+            };
+            if is_voter(&catalog, self.peers.me.node) {
+                let vacant = catalog.former_addresses.iter().filter(is_vacant).cloned();
+                self.ask(Vec::from_iter(vacant).into_iter()).count().await;
+            }
+            tokio::time::sleep(IDLE_PAUSE).await;
+            catalog = self.client.copy.get();
+        }
+        std::future::pending().await
+    }
+
+    /// Looks for every node when it starts, and later for the silent ones.
+    async fn keep_looking(&self) -> Infallible {
         let (mut pause, mut sought) = (SHORTEST_PAUSE, None);
-        let mut rivals = BTreeSet::new();
         loop {
             let catalog = self.client.copy.get();
             let mut silent = match sought {
@@ -218,12 +269,8 @@ impl Discovery {
             };
             silent.sort_by_key(|&node| (!is_voter(&catalog, node), node));
             silent.truncate(MOST_SOUGHT);
-            if let Err(superseded) = self.look_for(&silent, &catalog, &mut rivals).await {
-                return superseded;
-            }
-            self.has_looked.store(!self.apart.is_waiting(), Relaxed);
-            let is_idle = silent.is_empty() || self.apart.is_waiting();
-            let longest = if is_idle { IDLE_PAUSE } else { LONGEST_PAUSE };
+            self.look_for(&silent, &catalog).await;
+            let longest = if silent.is_empty() { IDLE_PAUSE } else { LONGEST_PAUSE };
             let is_as_before = sought.as_ref() == Some(&silent);
             pause = if is_as_before { (pause * 2).min(longest) } else { SHORTEST_PAUSE };
             sought = Some(silent);
@@ -232,12 +279,7 @@ impl Discovery {
         }
     }
 
-    async fn look_for(
-        &self,
-        nodes: &[NodeId],
-        catalog: &Catalog,
-        rivals: &mut BTreeSet<u64>,
-    ) -> Result<()> {
+    async fn look_for(&self, nodes: &[NodeId], catalog: &Catalog) {
         let mut is_orphan = self.knows_too_few_voters(catalog);
         let mut hinted = self.take_hints(|node| is_orphan || nodes.contains(&node));
         if is_orphan {
@@ -249,41 +291,22 @@ impl Discovery {
         if nodes.iter().any(|&node| is_voter(catalog, node)) {
             expected.extend(self.seeds());
         }
-        let mut answers = self.ask(expected.iter().cloned().chain(hinted));
-        let (mut is_split, was_waiting) = (false, self.apart.is_waiting());
+        let mut answers = self.ask(expected.into_iter().chain(hinted));
         while let Some((address, answer)) = answers.next().await {
-            let Introduction { member: MemberId { node, .. }, epoch, .. } = &answer;
-            if *epoch == catalog.epoch {
-                // A copy of a node's disk may have been started elsewhere, and must not replace it.
-                if !answer.is_suspended {
-                    self.note(&answer);
-                    if !answer.disputed.is_empty() && !self.apart.is_waiting() {
-                        self.apart.judge(self, None).await?;
-                    }
-                    if self.peers.is_suspect(*node) {
-                        self.peers.relocate(answer.member, &answer.address);
-                    }
-                    if is_orphan && answer.version > catalog.version {
-                        is_orphan = !self.copy_catalog(&address, catalog).await;
-                    }
+            if !answer.is_cloning {
+                self.gives_way_to(&(&answer).into());
+            }
+            // A copy of a node's disk may have been started elsewhere, and must not replace it.
+            if answer.epoch == catalog.epoch && !answer.is_suspended {
+                self.note(&answer);
+                if self.peers.is_suspect(answer.member.node) {
+                    self.peers.relocate(answer.member, &answer.address);
                 }
-            } else if epoch.follows(&catalog.epoch) {
-                // Nor may a cluster that was restored from such copies end the one that they are of.
-                if expected.contains(&address) {
-                    self.apart.judge(self, Some((&address, *node, epoch))).await?;
-                    is_split = true;
+                if is_orphan && answer.version > catalog.version {
+                    is_orphan = !self.copy_catalog(&address, catalog).await;
                 }
-            } else if !catalog.epoch.follows(epoch) && rivals.insert(epoch.id()) {
-                tracing::error!("{}", describe_rival(*node, epoch, &catalog.epoch));
             }
         }
-        if !is_split {
-            self.apart.note_silence();
-        }
-        if was_waiting {
-            self.apart.judge(self, None).await?;
-        }
-        Ok(())
     }
 
     fn knows_too_few_voters(&self, catalog: &Catalog) -> bool {

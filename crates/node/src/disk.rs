@@ -3,6 +3,8 @@
 //! ```text
 //! lock          held while the node runs
 //! disk          the directory's random id, drawn before the node first joins
+//! cluster-ID    empty; its name has the cluster's id
+//! founding      the order of `trefoil init`, until the node has carried it out
 //! identity      its cluster and its name there, once it has joined
 //! catalog       its latest copy of the catalog, to find its peers and replicas after a restart
 //! hosted        a copy that may be later, saved before a replica of a new partition was started
@@ -13,7 +15,7 @@
 //! backups/      hard links to the files that a backup has yet to send
 //! suspended     present while the node waits for a forced recovery
 //! recovery      the plan of the last forced recovery
-//! apart         the later epochs that the node has refused to give way to, or disputes
+//! allow-recovery  put there by `trefoil recover --data-dir`, while it runs
 //! retired       present from when the disk is found old or damaged until the node has a new name
 //! former-*/     what the disk held before that, until the cluster is known to have it all
 //! apply-delay   put there by an operator, to rehearse lag

@@ -17,7 +17,7 @@ use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result, Severity};
 
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, remove_dir_if_present};
-use crate::join::Identity;
+use crate::identity::Identity;
 use crate::renew::entries_named;
 use crate::report::Notices;
 use crate::threads::blocking;
@@ -224,7 +224,7 @@ mod tests {
     use trefoil_model::Stamp;
 
     use super::*;
-    use crate::net::lane::ClusterId;
+    use trefoil_catalog::ClusterId;
 
     #[test]
     fn an_earlier_disk_is_deleted_only_where_the_cluster_has_gone_on_from_it_without_a_loss() {
@@ -235,7 +235,7 @@ mod tests {
         let addresses = Addresses::default();
         let node = Applicant { node: None, disk: 7, addresses, zone: None, expected_nodes: 1 };
         let alone = after(&Catalog::default(), Change::Join(node));
-        let identity = Identity { cluster: ClusterId(1), member: alone.voters[0] };
+        let identity = Identity { cluster: ClusterId(1), member: alone.voters[0], named: None };
         let mut first = alone.clone();
         first.voters.push(MemberId { node: trefoil_model::NodeId(2), incarnation: 0 });
         let (later, recovered) = (after(&first, Change::Expire), after(&first, Change::Recover));

@@ -7,8 +7,7 @@
 //! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, and with it each
 //! partition's threshold, and its rows from `replica`.
 
-mod acquaintances;
-mod apart;
+mod admit;
 mod backup;
 mod bad_sector;
 mod catalog;
@@ -22,6 +21,8 @@ mod discovery;
 mod disk;
 mod fence;
 mod former;
+mod found;
+mod identity;
 mod join;
 mod net;
 mod public_folder;
@@ -31,7 +32,6 @@ mod reinstate;
 mod renew;
 mod replica;
 mod report;
-mod rival;
 mod room;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
@@ -43,7 +43,6 @@ mod vital;
 mod write;
 
 use std::net::TcpListener;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,8 +56,6 @@ pub use trefoil_log::is_panic_foreseen;
 use trefoil_model::{Error, PartitionId, Result};
 use trefoil_resources::Share;
 
-use crate::acquaintances::Acquaintances;
-use crate::apart::Apart;
 pub use crate::backup::check_place;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
@@ -70,14 +67,16 @@ pub use crate::config::Config;
 use crate::cuts::Cuts;
 use crate::discovery::Discovery;
 use crate::disk::Disk;
-use crate::join::Identity;
+pub use crate::found::init;
+use crate::identity::Identity;
+pub use crate::identity::cluster_of;
 use crate::net::call::Handlers;
 use crate::net::door::Door;
 use crate::net::leaders::Leaders;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
+pub use crate::recovery::{NEW_ID, RecoveryPermit};
 use crate::recovery::{Parts, Recovery};
-use crate::renew::Renewal;
 pub use crate::renew::{finish_retiring, trust_disk};
 use crate::replica::host::{Host, Workshop};
 use crate::replica::scrub::keep_scrubbing;
@@ -182,40 +181,35 @@ async fn assemble(
     new_engine: NewEngine<'_>,
 ) -> Result<(Arc<dyn Cluster>, Arc<Log>, Arc<Door>)> {
     let recalled = upgrade::recall(&disk);
-    let renewal = renew::renew_if_retired(&config, &disk).await?;
+    identity::check_is_named(&config, &disk)?;
+    let is_renewed = renew::renew_if_retired(&config, &disk).await?;
     // That file may be why the disk was retired, and a new member has prepared for nothing.
-    if renewal != Renewal::Done {
+    if !is_renewed {
         recalled?;
     }
     // A disk that already has an id may be known to the cluster, however little else is on it.
-    let new_disk = renewal == Renewal::Done || (!join::has_disk_id(&disk)? && !disk.has_log()?);
-    let applicant = join::applicant(&config, join::disk_id(&disk)?);
+    let new_disk = is_renewed || (!identity::has_disk_id(&disk)? && !disk.has_log()?);
+    let applicant = join::applicant(&config, identity::disk_id(&disk)?);
     let known = Identity::load(&disk)?;
+    let order = if known.is_none() { disk.load(found::FILE)? } else { None };
     let door = Door::open(
         listener,
         config.tls.clone(),
         applicant.disk,
         known.map(|identity| identity.cluster),
+        order.is_some(),
     )?;
     let identity = match known {
         Some(identity) => identity,
-        None => join::enter(&config, &disk, &door, &applicant).await?,
+        None => join::enter(&config, &disk, &door, &applicant, order).await?,
     };
+    disk.forget(found::FILE)?;
     door.belong_to(identity.cluster);
     let me = identity.member;
 
     let copy = CatalogCopy::load(&disk)?;
     let is_founding = copy.get().founder.is_none();
     let applicant = join::as_founder_if_first(applicant, &config, &copy.get());
-    let peers_files = join::peers_files(&config)?;
-    if recovery::is_restored(&disk)? {
-        // An operator has said that the disk is old, so a later list has nothing to tell.
-        peers_files.iter().for_each(|file| _ = std::fs::remove_file(file));
-    }
-    let known_peers = Acquaintances::latest(&peers_files, identity.cluster);
-    for file in peers_files.clone() {
-        vitals.spawn("noting peers", acquaintances::keep_noting(file, identity, copy.clone()));
-    }
     let peers =
         Peers::new(me, identity.cluster, config.tls.clone(), copy.watch(), threads.queries.clone());
     let mark = renew::mark(&config, &disk, applicant.disk)?;
@@ -235,12 +229,14 @@ async fn assemble(
     vitals.spawn("the log", log.failed().map(Err));
     let log = Arc::new(log);
 
-    let footing =
-        Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone(), peers_files };
+    let footing = Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
     let (cluster, handlers) =
-        take_part(&config, &applicant, footing, known_peers, threads, cores, vitals).await?;
+        take_part(&config, &applicant, footing, threads, cores, vitals).await?;
     let notices = cluster.reporter.notices.clone();
-    let name = (identity, cluster.catalog.copy.get().epoch.clone());
+    if let Err(error) = identity::label(&disk, peers.cluster_id()) {
+        tracing::warn!("cannot label the disk with its cluster's id: {error}");
+    }
+    let name = (identity, peers.cluster_id());
     let watching =
         bad_sector::keep_watching(config.clone(), disk.clone(), name, log.clone(), notices);
     vitals.spawn("the disk", watching);
@@ -253,12 +249,6 @@ async fn assemble(
         tolerated_wait: config.tolerated_wait.unwrap_or(DEFAULT_TOLERATED_WAIT),
         slow_query: config.slow_query,
     };
-    if config.join.len() <= 1 {
-        let notices = cluster.reporter.notices.clone();
-        let may_give_way = renewal != Renewal::TurnedDown;
-        let listening = rival::listen(door.clone(), catalog.clone(), disk, notices, may_give_way);
-        vitals.spawn("the disk", listening);
-    }
     let leaders = cluster.leaders.clone();
     let cluster = Arc::new(cluster);
     let engine = {
@@ -284,7 +274,6 @@ struct Footing {
     copy: Arc<CatalogCopy>,
     peers: Arc<Peers>,
     log: Arc<Log>,
-    peers_files: Vec<PathBuf>,
 }
 
 /// Starts all that lies below SQL, and returns it with the calls that it serves.
@@ -292,14 +281,12 @@ async fn take_part(
     config: &Config,
     applicant: &Applicant,
     footing: Footing,
-    known_peers: Option<Acquaintances>,
     threads: &Threads,
     cores: usize,
     vitals: &Vitals,
 ) -> Result<(ClusterHandle, Arc<Handlers>)> {
     let suspension = recovery::prepare(&footing).await?;
-    let Footing { disk, copy, peers, log, peers_files } = footing;
-    let remainders = recovery::past_epochs::note(&peers_files, peers.cluster, &copy.get().epoch);
+    let Footing { disk, copy, peers, log } = footing;
     tracing::info!("this is node {} of cluster {}", peers.me.node, peers.cluster_id());
     if suspension.is_none() {
         // Before any replica starts, since none may go on until these have checked the disk.
@@ -314,22 +301,18 @@ async fn take_part(
     let catalog =
         CatalogClient::start(copy.clone(), leaders.clone(), refusal, group, &mut handlers, vitals);
     let notices = Arc::<Notices>::default();
-    let apart = Apart::serve(
-        (catalog.clone(), config.join.clone()),
-        (disk.clone(), notices.clone()),
-        &mut handlers,
-    )?;
-    let stance = (apart, suspension.is_some_and(recovery::Suspension::is_rehearsal));
+    let is_cloning = suspension.is_some_and(recovery::Suspension::is_cloning);
     let discovery = Discovery::serve(
         config,
         peers.clone(),
         catalog.clone(),
         voter.clone(),
-        stance,
+        is_cloning,
         &mut handlers,
     );
-    let remembered = (known_peers, discovery.clone());
-    let inquiry = Inquiry::serve(config, remembered, (log.clone(), catalog.clone()), &mut handlers);
+    admit::serve(catalog.clone(), discovery.clone(), &mut handlers);
+    let inquiry =
+        Inquiry::serve(config, discovery.clone(), (log.clone(), catalog.clone()), &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
@@ -361,7 +344,6 @@ async fn take_part(
         host: host.clone(),
         discovery,
         applicant: applicant.clone(),
-        remainders,
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
     upgrade::serve(&disk, &mut handlers);

@@ -6,8 +6,11 @@
 //! replicas are rebuilt like those of any new node.
 //!
 //! Nothing is deleted on the way. The old files stay where they are until a majority without this
-//! node has admitted the new incarnation, and are then [set aside](crate::former). And such a
-//! node never founds a cluster: if all nodes go back in time together, they all wait for an operator.
+//! node has admitted the new incarnation, and are then [set aside](crate::former). If all
+//! nodes go back in time together, they all wait for an operator.
+//!
+//! A disk whose epoch has been replaced goes the same way. Its node applies only to the successor, and
+//! meanwhile passes the news on to its old peers.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -17,25 +20,28 @@ use std::{fs, io};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Applicant, FORMER_DISKS};
+use trefoil_catalog::{Basis, ClusterId, FORMER_DISKS};
 use trefoil_log::Log;
+use trefoil_model::format::{Until15, since_15};
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
 
-use crate::acquaintances::Acquaintances;
+use crate::admit::{Join, Wanted};
 use crate::catalog::client::Past;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
+use crate::discovery::{Introduce, superseded_by};
 use crate::disk::{Disk, exists};
+use crate::identity::{self, Identity};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::{Config, former, join, public_folder, recovery};
 
 const FILE: &str = "retired";
-const DISOWN_EVERY: Duration = Duration::from_millis(500);
+const TELL_EVERY: Duration = Duration::from_millis(500);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 const MOST_PEERS: usize = 16;
 const STATE: [&str; 7] = ["identity", "disk", "catalog", HOSTED, "voter", "log", "replicas"];
 /// What the next incarnation takes over, unless it cannot be read.
-const INHERITED: [&str; 2] = ["format", "apart"];
+const INHERITED: [&str; 1] = ["format"];
 
 #[derive(Serialize, Deserialize)]
 struct Retirement {
@@ -43,19 +49,10 @@ struct Retirement {
     next_disk_id: u128,
     /// The nodes that the old catalog knew of.
     peers: Vec<String>,
-    /// The number that another cluster has called it by, if that is all that is wrong with the disk.
-    called_as: Option<NodeId>,
-}
-
-/// What has come of a disk's retirement.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Renewal {
-    /// It was not retired.
-    Needless,
-    /// The node has a new name and an empty disk.
-    Done,
-    /// The cluster that it [gave way](crate::rival) to has no place for it after all, so it keeps its own.
-    TurnedDown,
+    called_as: Until15<Option<NodeId>>,
+    /// The node that it has given way to, with the id that their cluster was founded with.
+    #[serde(deserialize_with = "since_15")]
+    successor: Option<(ClusterId, Introduce)>,
 }
 
 /// Retires the disk if `error` is its fault. The error is then `StaleDisk`: start the node again, after
@@ -65,7 +62,9 @@ pub(crate) fn retire_if_at_fault(disk: &Disk, error: Error) -> Error {
         return error;
     }
     // The process must not go on with this disk while it waits for room.
-    let _ = retire(disk, &error.message);
+    if !matches!(disk.load::<Retirement>(FILE), Ok(Some(_))) {
+        let _ = retire(disk, &error.message, None);
+    }
     Error { kind: ErrorKind::StaleDisk, ..error }
 }
 
@@ -74,7 +73,7 @@ pub(crate) fn retire_if_at_fault(disk: &Disk, error: Error) -> Error {
 pub fn finish_retiring(config: &Config, why: &str) -> Result<()> {
     let attempt = || {
         let disk = Disk::open(&config.data_dir)?;
-        if exists(&disk.root().join(FILE))? { Ok(()) } else { retire(&disk, why) }
+        if exists(&disk.root().join(FILE))? { Ok(()) } else { retire(&disk, why, None) }
     };
     let mut has_waited = false;
     loop {
@@ -90,12 +89,17 @@ pub fn finish_retiring(config: &Config, why: &str) -> Result<()> {
     }
 }
 
-fn retire(disk: &Disk, why: &str) -> Result<()> {
-    let peers = saved_peers(disk);
-    disk.save(
-        FILE,
-        &Retirement { why: why.into(), next_disk_id: rand::random(), peers, called_as: None },
-    )
+/// Retires a disk whose epoch has been replaced, and returns the reason for its node to start over.
+pub(crate) fn give_way(disk: &Disk, founded: ClusterId, successor: Introduce) -> Error {
+    let error = superseded_by(&successor.epoch);
+    // If there is no room, the next process retires it.
+    let _ = retire(disk, &error.message, Some((founded, successor)));
+    error
+}
+
+fn retire(disk: &Disk, why: &str, successor: Option<(ClusterId, Introduce)>) -> Result<()> {
+    let (why, peers, called_as) = (why.into(), saved_peers(disk), Until15::default());
+    disk.save(FILE, &Retirement { why, next_disk_id: rand::random(), peers, called_as, successor })
 }
 
 /// The addresses of some nodes in the saved catalog, if that can be read.
@@ -107,24 +111,6 @@ pub(crate) fn saved_peers(disk: &Disk) -> Vec<String> {
     nodes.iter().take(MOST_PEERS).map(|entry| entry.addresses.peer.clone()).collect()
 }
 
-/// The list of peers of the disk's cluster, or of the one that last ran here if the disk cannot be read.
-pub(crate) fn noted_peers(config: &Config, disk: &Disk) -> Result<Option<Acquaintances>> {
-    let files = join::peers_files(config)?;
-    let cluster = match disk.load::<join::Identity>("identity") {
-        Err(error) if error.kind == ErrorKind::Io => {
-            files.iter().find_map(|file| Some(Acquaintances::load(file).ok()??.cluster))
-        }
-        identity => identity.ok().flatten().map(|it| it.cluster),
-    };
-    Ok(cluster.and_then(|cluster| Acquaintances::latest(&files, cluster)))
-}
-
-/// Retires a sound disk, so that the node's next process takes the place of `node` in the cluster of `peer`.
-pub(crate) fn retire_to_join(disk: &Disk, why: String, node: NodeId, peer: String) -> Result<()> {
-    let (peers, called_as) = (vec![peer], Some(node));
-    disk.save(FILE, &Retirement { why, next_disk_id: rand::random(), peers, called_as })
-}
-
 /// Gives a retired disk more nodes to apply to. One from before the others joined knows of none.
 pub(crate) fn add_seeds(disk: &Disk, seeds: Vec<String>) -> Result<()> {
     let retirement = disk.load::<Retirement>(FILE)?.filter(|_| !seeds.is_empty());
@@ -133,35 +119,42 @@ pub(crate) fn add_seeds(disk: &Disk, seeds: Vec<String>) -> Result<()> {
     disk.save(FILE, &retirement)
 }
 
-/// If the disk is retired, gets the node a new name and an empty disk.
-pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<Renewal> {
-    let Some(Retirement { why, next_disk_id, peers, called_as }) = disk.load(FILE)? else {
-        return Ok(Renewal::Needless);
+/// If the disk is retired, gets the node a new name and an empty disk, and says so.
+pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<bool> {
+    let Some(Retirement { why, next_disk_id, mut peers, successor, .. }) = disk.load(FILE)? else {
+        return Ok(false);
     };
     tracing::warn!(
         "this disk can neither vote nor answer ({why}), so the node asks to start afresh; \
          if it holds the best copy that is left, stop it and see `trefoil recover --help`"
     );
-    let noted = noted_peers(config, disk)?;
-    let peers = [peers, noted.map(|noted| noted.addresses).unwrap_or_default()].concat();
-    let peers = if recovery::may_be_rehearsal(config, disk).await { Vec::new() } else { peers };
-    let seeds = || [&config.join[..], &peers].concat();
-    let applicant =
-        Applicant { node: called_as.or(config.id), ..join::applicant(config, next_disk_id) };
-    let past = match called_as {
-        Some(_) => Past::Rival,
-        None if recovery::is_suspended(disk)? => Past::DamagedCopy,
-        None => Past::Nothing,
-    };
-    let joined = join::find_cluster(seeds, None, None, (&applicant, past), config.tls.as_ref());
-    let (identity, catalog) = match joined.await {
-        Err(refusal) if past == Past::Rival => {
-            tracing::warn!(
-                "the node keeps its own cluster, since the other has turned it down: {refusal}"
-            );
-            return disk.forget(FILE).map(|()| Renewal::TurnedDown);
+    let wanted = match &successor {
+        Some((founded, it)) => Wanted::Successor(*founded, it.epoch.clone()),
+        None if recovery::is_cloning(disk) => Wanted::Clone,
+        None => {
+            identity::cluster_of(disk.root()).or(config.cluster).map_or(Wanted::Any, Wanted::Named)
         }
-        outcome => outcome?,
+    };
+    peers.splice(..0, config.join.iter().cloned());
+    peers.extend(successor.iter().map(|(_, it)| it.address.clone()));
+    let past = if recovery::is_suspended(disk)? { Past::DamagedCopy } else { Past::Nothing };
+    let join = Join { applicant: join::applicant(config, next_disk_id), past, wanted };
+    let tell_peers = async || {
+        let Some((founded, news)) = &successor else { return };
+        let tell = |peer| join::call_seed(peer, *founded, config.tls.as_ref(), news);
+        let others = peers.iter().filter(|peer| **peer != config.advertise.peer);
+        join_all(others.map(String::as_str).map(tell)).await;
+    };
+    let keep_telling = async {
+        loop {
+            tokio::time::sleep(TELL_EVERY).await;
+            tell_peers().await;
+        }
+    };
+    tell_peers().await;
+    let (identity, catalog) = tokio::select! {
+        joined = join::find_cluster(config, || peers.clone(), &join, None) => joined?,
+        never = keep_telling => never,
     };
 
     let former = disk.root().join(format!("{}{next_disk_id:032x}", former::PREFIX));
@@ -177,9 +170,9 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<Ren
     // Saving the next file makes the old names' removal durable.
     fs::File::open(&former)?.sync_all()?;
     fs::create_dir_all(disk.replicas())?;
-    join::set_disk_id(disk, next_disk_id)?;
+    identity::set_disk_id(disk, next_disk_id)?;
     identity.save(disk, &catalog)?;
-    disk.forget(FILE).map(|()| Renewal::Done)
+    disk.forget(FILE).map(|()| true)
 }
 
 /// Tells a voter of the catalog that a member's node has come back with another disk.
@@ -213,7 +206,7 @@ pub(crate) async fn keep_disowning(copy: Arc<CatalogCopy>, peers: Arc<Peers>) ->
         for news in &news {
             join_all(voters().map(|voter| peers.call(voter.node, news))).await;
         }
-        tokio::time::sleep(DISOWN_EVERY).await;
+        tokio::time::sleep(TELL_EVERY).await;
     }
 }
 
@@ -281,24 +274,19 @@ fn is_taken(mark: &Path, error: &io::Error) -> bool {
         || public_folder::check_is_own(mark).is_err_and(|it| it.kind() == PermissionDenied)
 }
 
-/// A file of this data directory's, in the place that its mark is kept in, if there is one.
-pub(crate) fn beside_mark(config: &Config, name: &str) -> Result<Option<PathBuf>> {
-    Ok(marks(config)?
-        .map(|(dir, prefix)| dir.join(prefix.trim_end_matches('-')).with_extension(name)))
-}
-
 /// Has a stopped node take its disk as it is, although it is known to be old.
 ///
 /// This is for restoring a cluster from copies of its disks. The node then waits for the others, and
 /// they begin a new epoch with the most that any of them has. What was saved later than that is lost.
-/// The copies of a rehearsal deal only with one another, and no other node gives way to them.
-pub fn trust_disk(config: &Config, is_rehearsal: bool) -> Result<()> {
+/// That epoch replaces the one that they came from, unless it `is_clone`.
+pub fn trust_disk(config: &Config, is_clone: bool) -> Result<()> {
     let disk = Disk::open(&config.data_dir)?;
-    if join::Identity::load(&disk)?.is_none() {
+    let Some(identity) = Identity::load(&disk)? else {
         let empty = format!("{} holds no node's data", config.data_dir.display());
         return Err(ErrorKind::InvalidParameter.error(empty));
-    }
-    recovery::suspend(&disk, is_rehearsal)?;
+    };
+    recovery::suspend(&disk, if is_clone { Basis::Clone } else { Basis::Copies })?;
+    disk.save("identity", &Identity { named: config.cluster, ..identity })?;
     disk.forget(FILE)
 }
 

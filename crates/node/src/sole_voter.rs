@@ -1,8 +1,8 @@
 //! What a group's only voter does at a start, before it trusts itself.
 //!
 //! Its disk may be a copy from before the others joined. Its log then names nobody to ask, so it holds the
-//! member, and the node looks further: in its list of [peers](crate::acquaintances), its seeds and the
-//! catalog. It asks each what it has heard of this disk, and the log judges the answer. Meanwhile the group's
+//! member, and the node looks further: in the catalog and on its join list, without which it
+//! [admits](crate::admit) nobody. It asks each what it has heard of this disk, and the log judges the answer. Meanwhile the group's
 //! other members, if it has any, may call and give the disk away themselves.
 
 use std::collections::BTreeSet;
@@ -16,13 +16,12 @@ use trefoil_catalog::{Catalog, Epoch, PartitionKey};
 use trefoil_log::{Group, Hold, Log, RunMark};
 use trefoil_model::{MemberId, Result};
 
-use crate::acquaintances::Acquaintances;
 use crate::catalog::client::CatalogClient;
-use crate::discovery::Discovery;
+use crate::discovery::{Discovery, Introduce};
 use crate::net::call::{Call, Handlers};
 use crate::{Config, join};
 
-/// After a reboot, a cluster that has gone on without this disk is given this long to call.
+/// After a reboot, a cluster that has gone on without this disk is given this long to call, if nobody is waited for.
 const LISTEN_FOR: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
@@ -42,20 +41,18 @@ pub(crate) struct Inquiry {
     client: Arc<CatalogClient>,
     address: String,
     seeds: Vec<String>,
-    /// What the node had noted of its cluster when it started.
-    known: Option<Acquaintances>,
     discovery: Arc<Discovery>,
 }
 
 impl Inquiry {
     pub fn serve(
         config: &Config,
-        (known, discovery): (Option<Acquaintances>, Arc<Discovery>),
+        discovery: Arc<Discovery>,
         (log, client): (Arc<Log>, Arc<CatalogClient>),
         handlers: &mut Handlers,
     ) -> Arc<Self> {
         let (address, seeds) = (config.advertise.peer.clone(), config.join.clone());
-        let inquiry = Arc::new(Self { log, client, address, seeds, known, discovery });
+        let inquiry = Arc::new(Self { log, client, address, seeds, discovery });
         handlers.serve(&inquiry, |it, Recall(member)| async move {
             let (me, epoch) = (it.client.peers().me, it.client.copy.get().epoch.clone());
             Ok((me, epoch, it.log.heard_from(member).await?))
@@ -66,13 +63,13 @@ impl Inquiry {
     /// Lets the catalog's member go, if it is held. Fails if the disk turns out to be old.
     pub async fn release_catalog(&self, group: &Group) -> Result<()> {
         let Some(hold) = group.status().borrow().hold else { return Ok(()) };
-        let not_before = Instant::now() + LISTEN_FOR * u32::from(hold == Hold::InDoubt);
         let needed = |catalog: &Catalog| self.witnesses_of(catalog, hold);
-        let remedy = "stop this node and run `trefoil recover --trust-disk`";
-        // Whoever can be reached is asked, though only some are waited for.
-        let noted = self.known.iter().flat_map(|known| &known.addresses);
+        let remedy = "take them off the join list, or run `trefoil recover --lost`";
         let mut all = needed(&self.client.copy.get());
-        all.extend(self.seeds.iter().chain(noted).cloned());
+        let listens = hold == Hold::InDoubt && all.is_empty();
+        let not_before = Instant::now() + LISTEN_FOR * u32::from(listens);
+        // Whoever can be reached is asked, though only some are waited for.
+        all.extend(self.seeds.iter().cloned());
         let asked = all.iter().map(|address| self.ask(address));
         tokio::try_join!(try_join_all(asked), self.hear_from_all(group, needed, remedy))?;
         sleep_until(not_before).await;
@@ -97,17 +94,14 @@ impl Inquiry {
 
     /// Where there is a sign of a node that may have been given a vote in the catalog.
     fn witnesses_of(&self, catalog: &Catalog, hold: Hold) -> BTreeSet<String> {
-        let noted = self.known.iter().filter(|known| known.is_ahead_of(catalog));
-        let mut addresses: BTreeSet<_> = noted.flat_map(|known| known.addresses.clone()).collect();
-        if hold == Hold::InDoubt {
-            addresses.extend(self.addresses_of(catalog, catalog.voters.iter().copied()));
-            // Later on, a seed that is silent may be a node that has left.
-            if self.seeds.len() > 1 && catalog.nodes.len() <= 1 && catalog.epoch.number() == 0 {
-                let own = self.client.peers().address_of(self.client.peers().me.node);
-                addresses.extend(self.seeds.iter().filter(|&it| Some(it) != own.as_ref()).cloned());
-            }
+        if hold != Hold::InDoubt {
+            return BTreeSet::new();
         }
-        addresses
+        // Once the disk knows of others, a seed that is silent may be a node that has left.
+        match catalog.nodes.len() {
+            ..=1 => self.seeds.iter().filter(|seed| **seed != self.address).cloned().collect(),
+            _ => self.addresses_of(catalog, catalog.nodes.values().map(|entry| entry.member)),
+        }
     }
 
     /// Leaves out this node, and disks that are known to be gone.
@@ -169,13 +163,11 @@ impl Inquiry {
         let Ok(Ok((peer, epoch, heard))) = peers.call_at(address, &Recall(peers.me)).await else {
             return Ok(false);
         };
-        let own = self.client.copy.get().epoch.clone();
-        if epoch == own {
+        if epoch == self.client.copy.get().epoch {
             self.log.check_against(peer, heard).await?;
-        } else if epoch.follows(&own) && !self.client.is_suspended() {
-            self.discovery.apart.judge(&self.discovery, Some((address, peer.node, &epoch))).await?;
         }
-        Ok(true)
+        let other = Introduce { node: peer.node, address: address.into(), epoch };
+        Ok(!self.discovery.gives_way_to(&other))
     }
 
     /// Whether the node at `address` has no disk of this cluster's, and so remembers nothing.
@@ -188,7 +180,7 @@ impl Inquiry {
             return false;
         }
         let peers = self.client.peers();
-        let answer = join::which_cluster(address, Some(peers.cluster), peers.tls.as_ref()).await;
-        answer.is_ok_and(|answer| answer.cluster.is_none())
+        let answer = join::which_cluster(address, peers.tls.as_ref()).await;
+        answer.is_ok_and(|answer| answer.cluster != Some(peers.cluster))
     }
 }

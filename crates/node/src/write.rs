@@ -410,10 +410,10 @@ mod tests {
     use crate::catalog::copy::{CatalogCopy, Update};
     use crate::delete::LOGGED_AT_ONCE;
     use crate::net::call::Handlers;
-    use crate::net::lane::ClusterId;
     use crate::net::leaders::Rebuff;
     use crate::net::peers::Peers;
     use crate::vital::Vitals;
+    use trefoil_catalog::ClusterId;
 
     const ME: MemberId = MemberId { node: NodeId(1), incarnation: 0 };
 

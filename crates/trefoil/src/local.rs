@@ -2,7 +2,7 @@
 //!
 //! Node `i` lives in `DIR/node-i/` and is started as `trefoil node --config DIR/node-i/config.toml`.
 //! That file says everything about it, so starting a dead node again by hand gives the same node.
-//! The file is written once and never again: edits to it survive a resume.
+//! The file is written once, so edits to it survive a resume. Only a lone node's join list grows with the cluster.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -26,7 +26,7 @@ use trefoil_auth::{Certificates, Login, Stream};
 use crate::client::{self, Client};
 use crate::display::{self, counted};
 use crate::settings::{DEFAULT_BASE_PORT, Ports, Service, Settings, Size, Tuning};
-use crate::{claim, logging, memory};
+use crate::{claim, init, logging, memory};
 
 /// Replicas of a partition, and so the size of a cluster unless one is given.
 const DEFAULT_NODES: usize = 3;
@@ -50,6 +50,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The folder of a secure cluster's certificates, and the one host in it.
 const CERTS: &str = "certs";
 const HOST: &str = "localhost";
+const DATA: &str = "data";
 
 /// The cluster that is wanted. What it leaves open is as in the directory, or else the default.
 pub struct Plan {
@@ -151,8 +152,21 @@ impl LocalCluster {
         if plan.secure && existing == 0 && !certificates.exists() {
             certificates.create(&[vec![HOST.into()]])?;
         }
+        let first_file = config_file(&folder(1));
+        let first = match existing {
+            0 => Settings { data_dir: Some(folder(1).join(DATA)), ..Settings::default() },
+            _ => Settings::read(&first_file)?,
+        };
+        let cluster = match trefoil_node::cluster_of(first.data_dir()) {
+            Some(id) => Some(id.to_string()),
+            None if existing == 0 => Some(init::found(&first.config()?).await?.to_string()),
+            None => first.cluster,
+        };
+        if let (1, [(_, added), ..]) = (existing, &new[..]) {
+            replace_join_list(&first_file, &first.join, &added.join)?;
+        }
         for (folder, settings) in new {
-            write_config(&folder, &settings)
+            write_config(&folder, &Settings { cluster: cluster.clone(), ..settings })
                 .with_context(|| format!("cannot write in {}", folder.display()))?;
         }
         for node in &mut nodes {
@@ -297,11 +311,10 @@ impl Plan {
         let memory = self.tuning.memory.or(Some(memory::default_for_one_of(count)));
         Ok(Settings {
             id: NonZeroU32::new(number.try_into()?),
-            data_dir: Some("data".into()),
+            data_dir: Some(DATA.into()),
             listen: Some(postgres.ip()),
             base_port: Some(postgres.port()),
             join: (1..=count.min(SEEDS)).map(peer).collect::<Result<_>>()?,
-            peers_file: Some("peers".into()),
             tls_dir: self
                 .secure
                 .then(|| Certificates::at(&Path::new("..").join(CERTS)).host_dir(HOST)),
@@ -436,6 +449,16 @@ pub fn ports_of(number: usize, base_port: u16) -> Result<Ports> {
 
 fn config_file(folder: &Path) -> PathBuf {
     folder.join("config.toml")
+}
+
+/// A node that runs alone admits others only if its join list names one.
+fn replace_join_list(file: &Path, old: &[String], new: &[String]) -> Result<()> {
+    let line = |list: &[String]| format!("join = {}", toml::Value::from(list.to_vec()));
+    let text = std::fs::read_to_string(file)?.replace(&line(old), &line(new));
+    let draft = file.with_added_extension("new");
+    std::fs::write(&draft, text)?;
+    std::fs::File::open(&draft)?.sync_all()?;
+    Ok(std::fs::rename(draft, file)?)
 }
 
 fn write_config(folder: &Path, settings: &Settings) -> Result<()> {

@@ -19,6 +19,7 @@ mod drain;
 mod export;
 mod file_format;
 mod import;
+mod init;
 mod inspect;
 mod loader;
 mod local;
@@ -59,6 +60,8 @@ enum Command {
     Demo(demo::Options),
     /// Run a cluster of node processes on this host, in the foreground.
     Up(Box<up::Options>),
+    /// Found a new cluster on its first node's empty disk, and print the cluster's id.
+    Init(Box<init::Options>),
     /// Run one node.
     Node(Box<node::Options>),
     /// Make or renew the certificates and the first password of a cluster.
@@ -115,6 +118,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Demo(options) => on_all_cores(demo::run(options)),
         Command::Up(options) => on_this_thread(up::run(*options)),
+        Command::Init(options) => on_this_thread(init::run(*options)),
         Command::Node(options) => on_this_thread(node::run(*options)),
         Command::Certs(options) => certs::run(options),
         Command::Status(options) => on_this_thread(status::run(options)),

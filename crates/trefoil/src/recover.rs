@@ -6,14 +6,18 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use console::style;
 use serde_json::json;
+use trefoil_node::{NEW_ID, RecoveryPermit};
 
 use crate::client::{self, Client};
 use crate::settings::Settings;
 
 const RESTART_PATIENCE: Duration = Duration::from_secs(120);
+/// The flags that are meant for a running node.
+const RUNNING: [&str; 3] = ["lost", "lost_partitions", "data_dir"];
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true).multiple(true))]
+#[command(group = clap::ArgGroup::new("purpose").requires("trust_disk"))]
 pub struct Options {
     /// Nodes that are gone for good. Every partition that is waiting for them carries on from its
     /// most advanced survivor, and writes that only they held are lost. One that returns after all
@@ -27,14 +31,26 @@ pub struct Options {
     lost_partitions: Vec<u64>,
 
     /// The config file of a stopped node whose disk is known to be old, and is to be used all the
-    /// same. For restoring a cluster from copies; writes that no copy holds are lost.
-    #[arg(long, group = "what", value_name = "FILE", conflicts_with_all = ["lost", "lost_partitions"])]
+    /// same. For restoring a cluster from copies; writes that no copy holds are lost. It needs
+    /// --replace or --clone.
+    #[arg(long, group = "what", value_name = "FILE", requires = "purpose")]
+    #[arg(conflicts_with_all = RUNNING)]
     trust_disk: Option<PathBuf>,
 
-    /// With --trust-disk, for every copy: these are only to rehearse a restore. They deal only with
-    /// one another, and the cluster that they came from never gives way to them or waits for them.
-    #[arg(long, requires = "trust_disk", conflicts_with_all = ["lost", "lost_partitions"])]
-    rehearsal: bool,
+    /// The copies succeed the cluster that they came from. Any node of that one which they meet stops
+    /// serving, and sets its disk aside.
+    #[arg(long, group = "purpose", conflicts_with_all = RUNNING)]
+    replace: bool,
+
+    /// The copies become a cluster of their own, which has nothing to do with the original. For
+    /// rehearsing a restore, or for reading an old disk.
+    #[arg(long, alias = "rehearsal", group = "purpose", conflicts_with_all = RUNNING)]
+    clone: bool,
+
+    /// The data directory of the node at --url, on this machine. Without the catalog's majority, a
+    /// cluster that has passwords is recovered only by someone who may write there.
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
 
     #[command(flatten)]
     client: client::Options,
@@ -61,21 +77,32 @@ fn clause(keyword: &str, numbers: &[impl ToString]) -> String {
 }
 
 pub async fn run(
-    Options { lost, lost_partitions, trust_disk, rehearsal, client: options }: Options,
+    Options { lost, lost_partitions, trust_disk, replace: _, clone, data_dir, client: options }: Options,
 ) -> Result<()> {
     let done: Vec<String> = match trust_disk {
         Some(file) => {
             let config = Settings::read(&file)?.config()?;
-            trefoil_node::trust_disk(&config, rehearsal)?;
-            vec![format!("the node will start from {} as it is", config.data_dir.display())]
+            trefoil_node::trust_disk(&config, clone)?;
+            let (dir, kind) =
+                (config.data_dir.display(), if clone { "clone" } else { "replacement" });
+            vec![format!("the node will start from {dir} as it is, as part of a {kind}")]
         }
         None => {
             let (nodes, partitions) =
                 (clause("NODE", &lost), clause("PARTITION", &lost_partitions));
             let statement = format!("RECOVER WITHOUT{nodes}{partitions}");
-            let answer = Client::connect(&options.url).await?.run(&statement).await?;
-            until_serving(&options.url).await?;
-            answer.rows.into_iter().flatten().flatten().collect()
+            let _permit = data_dir.as_deref().map(RecoveryPermit::grant).transpose()?;
+            let client = Client::connect(&options.url).await?;
+            let before = client.cluster_id().await?;
+            let answer = client.run(&statement).await?;
+            let mut done = Vec::from_iter(answer.rows.into_iter().flatten().flatten());
+            let renamed = done.iter().find_map(|line| line.strip_prefix(NEW_ID));
+            // The URL may name the cluster.
+            until_serving(&options.url.replace(&before, renamed.unwrap_or(&before))).await?;
+            if renamed.is_some() {
+                done.push("clients that set trefoil.cluster need the new id".into());
+            }
+            done
         }
     };
     if options.json {

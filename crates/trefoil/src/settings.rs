@@ -52,14 +52,18 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_ADVERTISE", value_name = "HOST")]
     pub advertise: Option<String>,
 
-    /// Peer addresses of a few nodes of the cluster. Give every node the same list: the first one
-    /// on it founds the cluster. With no list, this node founds one of its own.
+    /// The id of the node's cluster, as `trefoil init` prints it. The node joins no other, and refuses
+    /// another's disk [default: that of its disk, or of its seeds]
+    #[arg(long, env = "TREFOIL_CLUSTER", value_name = "ID")]
+    pub cluster: Option<String>,
+
+    /// Peer addresses of a few nodes of the cluster. Give every node the same list. A first node
+    /// without one runs alone, and admits no others.
     #[arg(long, env = "TREFOIL_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
     pub join: Vec<String>,
 
-    /// A file off the data disk in which the node notes its peers, so that it founds no second
-    /// cluster if it loses that disk [default: none with --join, and otherwise one in --mark-dir]
-    #[arg(long, env = "TREFOIL_PEERS_FILE", value_name = "FILE")]
+    /// Has no effect. The configs that came with folders of format 12 have it.
+    #[arg(long, hide = true)]
     pub peers_file: Option<PathBuf>,
 
     /// The rack or data centre that this node may fail together with. A partition's replicas are
@@ -225,7 +229,7 @@ impl Settings {
         "TREFOIL_BASE_PORT",
         "TREFOIL_ADVERTISE",
         "TREFOIL_JOIN",
-        "TREFOIL_PEERS_FILE",
+        "TREFOIL_CLUSTER",
         "TREFOIL_TLS_DIR",
         "TREFOIL_PID_FILE",
         "TREFOIL_LOG_FILE",
@@ -242,7 +246,6 @@ impl Settings {
         settings.data_dir.get_or_insert_with(|| DEFAULT_DIR.into());
         let paths = [
             &mut settings.data_dir,
-            &mut settings.peers_file,
             &mut settings.mark_dir,
             &mut settings.tls_dir,
             &mut settings.pid_file,
@@ -261,7 +264,8 @@ impl Settings {
             base_port: self.base_port.or(fallback.base_port),
             advertise: self.advertise.or(fallback.advertise),
             join: if self.join.is_empty() { fallback.join } else { self.join },
-            peers_file: self.peers_file.or(fallback.peers_file),
+            cluster: self.cluster.or(fallback.cluster),
+            peers_file: None,
             zone: self.zone.or(fallback.zone),
             mark_dir: self.mark_dir.or(fallback.mark_dir),
             tls_dir: self.tls_dir.or(fallback.tls_dir),
@@ -335,7 +339,7 @@ impl Settings {
                 peer: advertised(Service::Peer),
             },
             join,
-            peers_file: self.peers_file.clone(),
+            cluster: self.cluster.as_deref().map(str::parse).transpose().context("--cluster")?,
             block_rows: tuning.block_rows.map(|rows| rows.get().into()),
             buffer_bytes: tuning.buffer.map(|size| size.0.try_into()).transpose()?,
             query_memory_bytes: tuning.query_memory.map(|size| size.0.try_into()).transpose()?,

@@ -73,6 +73,7 @@ struct Replica {
 
 /// The three tables, as one node gave them.
 struct Status {
+    cluster: String,
     nodes: Vec<Value>,
     replicas: Vec<Value>,
     problems: Vec<Problem>,
@@ -119,6 +120,7 @@ impl Status {
     async fn ask(client: &Client) -> Result<Self> {
         let replicas = "SELECT * FROM system.replicas ORDER BY table_name, \"partition\", node";
         Ok(Self {
+            cluster: client.cluster_id().await?,
             nodes: client.records("SELECT * FROM system.nodes ORDER BY node").await?,
             replicas: client.records(replicas).await?,
             problems: problems(client).await?,
@@ -142,6 +144,7 @@ impl Status {
 
         if as_json {
             let report = json!({
+                "cluster": self.cluster,
                 "healthy": is_healthy,
                 "can_lose_a_node": self.can_lose_a_node(),
                 "warnings": warnings,
@@ -153,6 +156,7 @@ impl Status {
             return Ok(());
         }
 
+        say!("{} {}\n", style("Cluster").bold(), self.cluster);
         say!("{}\n{}\n", style("Nodes").bold(), node_listing(&nodes));
         if !replicas.is_empty() {
             say!("{}\n{}\n", style("Layouts").bold(), layout_listing(&replicas));

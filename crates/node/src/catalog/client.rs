@@ -14,7 +14,7 @@ use trefoil_catalog::{
     Applicant, Catalog, Change, Fate, Ledger, PROXY_TIERS, Partition, Request, Subjects,
     Transition, request_is_too_old,
 };
-use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result, Stamp, TableId};
+use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TableId};
 
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
@@ -24,7 +24,6 @@ use crate::net::lane::Lane;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
 use crate::net::peers::{Peers, Ping};
 use crate::renew::Emptied;
-use crate::rival;
 use crate::vital::Vitals;
 
 pub(super) const QUEUE: usize = 1 << 14;
@@ -39,10 +38,6 @@ const APPLICANT_WAITS_FOR: Duration = Duration::from_secs(15);
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 const MOST_APPLICANTS: usize = 64;
 
-/// Asks any node of a cluster to have the catalog admit the caller.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Join(pub Applicant, pub Past);
-
 /// What an applicant's machine has besides its new disk.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Past {
@@ -50,13 +45,6 @@ pub(crate) enum Past {
     Nothing,
     /// A disk that was to take part in a forced recovery, and has turned out to be damaged.
     DamagedCopy,
-    /// An empty cluster of its own, which it gives up only for a place that this one keeps at its address.
-    Rival,
-}
-
-impl Call for Join {
-    type Reply = Result<Catalog>;
-    const NAME: &'static str = "join";
 }
 
 /// Has a node bring its copy of the catalog up to a version at once.
@@ -77,7 +65,7 @@ pub(crate) struct CatalogClient {
     pub ledger: RwLock<Ledger>,
     /// What every request is told, once the node is waiting for a forced recovery.
     refusal: Mutex<Option<Error>>,
-    /// What they are told while the node [cannot know](crate::apart) whether its cluster has been replaced.
+    /// What they are told once the node [has heard](crate::discovery) that its cluster has been replaced.
     withheld: Mutex<Option<Error>>,
     /// Who has asked to be admitted, and when.
     applicants: Mutex<VecDeque<(Applicant, Past, Instant)>>,
@@ -123,77 +111,10 @@ impl CatalogClient {
             reopeners,
         });
         batch::serve(&client, handlers);
-        handlers.serve(&client, |client, Join(mut applicant, past)| async move {
-            // The catalog takes its first node for the founder of its group. Another node in that
-            // place would elect itself, and lead a second catalog.
-            if client.copy.get().nodes.is_empty() {
-                return Err(ErrorKind::Unavailable.error("it has yet to enter its own catalog"));
-            }
-            if past == Past::Rival {
-                rival::spell_address_as_listed(&mut applicant, &client.copy.get()).await;
-            }
-            let catalog = client.copy.get();
-            let is_new = catalog.node_with_disk(applicant.disk).is_none();
-            let predecessor = catalog.predecessor_of(&applicant);
-            let was_there =
-                |old: MemberId| catalog.nodes[&old.node].addresses.peer == applicant.addresses.peer;
-            if past == Past::Rival && is_new && !predecessor.is_some_and(was_there) {
-                return Err(
-                    ErrorKind::InvalidParameter.error("it has no such node at that address")
-                );
-            }
-            // To a recovery, its disk is as empty as any.
-            client
-                .note_applicant(&applicant, if past == Past::Rival { Past::Nothing } else { past });
-            client.check_may_ask()?;
-            // A replacement that asks for a node's number at a new address says the same of that node's disk.
-            let holder = applicant.node.and_then(|node| catalog.nodes.get(&node));
-            let displaced = holder.filter(|_| is_new).map(|holder| holder.member);
-            if let Some(old) = displaced.filter(|_| predecessor.is_none())
-                && client.leaders.peers.call(old.node, &Ping).await.is_err()
-            {
-                client.tell_voters(&catalog, &Emptied(old)).await;
-            }
-            if let Some(old) = predecessor {
-                if client.leaders.peers.has_moved(old.node) {
-                    let moved = format!("node {} has yet to give its new address", old.node);
-                    return Err(ErrorKind::Unavailable.error(moved));
-                }
-                // The request may be a late one, from an empty disk that has been taken away since.
-                if client.leaders.peers.call(old.node, &Ping).await.is_ok() {
-                    let running = format!("node {} is running on another disk", old.node);
-                    return Err(ErrorKind::Unavailable.error(running));
-                }
-                client.copy.successors.expect(&applicant, old);
-                client.tell_voters(&catalog, &Emptied(old)).await;
-            }
-            match (client.change(Change::Join(applicant.clone())).await, holder) {
-                // A replaced machine or container has its number, an empty disk and a new address. The
-                // node's entry is moved there, so that the next attempt is that of any emptied disk.
-                (Err(taken), Some(holder))
-                    if taken.kind == ErrorKind::InvalidParameter
-                        && past != Past::Rival
-                        && client.leaders.peers.call(holder.member.node, &Ping).await.is_err() =>
-                {
-                    client
-                        .change(Change::Join(Applicant { disk: holder.disk, ..applicant }))
-                        .await?;
-                    let silent =
-                        format!("{taken}, and does not answer, so this one will replace it");
-                    return Err(ErrorKind::Unavailable.error(silent));
-                }
-                (outcome, _) => outcome?,
-            }
-            Ok(Catalog::clone(&client.copy.get()))
-        });
         handlers.serve(&client, |client, CatchUp(version)| async move {
             if client.copy.get().version < version {
                 // Any stamp brings the changes below it. A node that gets none follows when it can.
                 let _ = client.write_stamps(None, 1).await;
-            }
-            if client.copy.get().version >= version {
-                let _ = tokio::time::timeout(CatchUp::TIMEOUT, client.copy.until_password_saved())
-                    .await;
             }
         });
         {
@@ -234,6 +155,55 @@ impl CatalogClient {
     pub(super) fn check_may_ask(&self) -> Result<()> {
         let refusal = self.refusal.lock().clone();
         refusal.or_else(|| self.withheld.lock().clone()).map_or(Ok(()), Err)
+    }
+
+    /// Has the catalog take in an applicant that has come to the [right cluster](crate::admit).
+    pub async fn admit(&self, applicant: Applicant, past: Past) -> Result<Catalog> {
+        // The catalog takes its first node for the founder of its group. Another node in that
+        // place would elect itself, and lead a second catalog.
+        if self.copy.get().nodes.is_empty() {
+            return Err(ErrorKind::Unavailable.error("it has yet to enter its own catalog"));
+        }
+        let catalog = self.copy.get();
+        let is_new = catalog.node_with_disk(applicant.disk).is_none();
+        let predecessor = catalog.predecessor_of(&applicant);
+        self.note_applicant(&applicant, past);
+        self.check_may_ask()?;
+        // A replacement that asks for a node's number at a new address says the same of that node's disk.
+        let holder = applicant.node.and_then(|node| catalog.nodes.get(&node));
+        let displaced = holder.filter(|_| is_new).map(|holder| holder.member);
+        if let Some(old) = displaced.filter(|_| predecessor.is_none())
+            && self.leaders.peers.call(old.node, &Ping).await.is_err()
+        {
+            self.tell_voters(&catalog, &Emptied(old)).await;
+        }
+        if let Some(old) = predecessor {
+            if self.leaders.peers.has_moved(old.node) {
+                let moved = format!("node {} has yet to give its new address", old.node);
+                return Err(ErrorKind::Unavailable.error(moved));
+            }
+            // The request may be a late one, from an empty disk that has been taken away since.
+            if self.leaders.peers.call(old.node, &Ping).await.is_ok() {
+                let running = format!("node {} is running on another disk", old.node);
+                return Err(ErrorKind::Unavailable.error(running));
+            }
+            self.copy.successors.expect(&applicant, old);
+            self.tell_voters(&catalog, &Emptied(old)).await;
+        }
+        match (self.change(Change::Join(applicant.clone())).await, holder) {
+            // A replaced machine or container has its number, an empty disk and a new address. The
+            // node's entry is moved there, so that the next attempt is that of any emptied disk.
+            (Err(taken), Some(holder))
+                if taken.kind == ErrorKind::InvalidParameter
+                    && self.leaders.peers.call(holder.member.node, &Ping).await.is_err() =>
+            {
+                self.change(Change::Join(Applicant { disk: holder.disk, ..applicant })).await?;
+                let silent = format!("{taken}, and does not answer, so this one will replace it");
+                return Err(ErrorKind::Unavailable.error(silent));
+            }
+            (outcome, _) => outcome?,
+        }
+        Ok(Catalog::clone(&self.copy.get()))
     }
 
     /// The nodes that are asking this one for admission.

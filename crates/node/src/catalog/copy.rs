@@ -148,16 +148,6 @@ impl CatalogCopy {
         self.settled.subscribe()
     }
 
-    /// Waits until a restart would not bring back an earlier password of the first user, who may then recover.
-    pub async fn until_password_saved(&self) {
-        let now = self.get();
-        let has_it = |saved: &Arc<Catalog>| {
-            saved.version >= now.version
-                || saved.users.first_password_id() == now.users.first_password_id()
-        };
-        drop(self.settled().wait_for(|saved| saved.as_ref().is_some_and(has_it)).await);
-    }
-
     /// What a copy at `version` lacks of this one.
     pub fn since(&self, version: u64) -> Update {
         let recent = self.recent.lock();

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,13 +15,14 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::transport::Server;
 use trefoil_auth::{Limits, Listener, Slot, Stream, Tls};
+use trefoil_catalog::ClusterId;
 use trefoil_cluster::QueryService;
 use trefoil_log::Log;
 use trefoil_model::Protocol;
 use trefoil_wire::Service;
 
 use super::call::Handlers;
-use super::lane::{self, Affiliation, ClusterId, Ends, Greeting, Lane};
+use super::lane::{self, Affiliation, Ends, Greeting, Lane};
 use super::packets::Inbox;
 use super::peers::{Peers, Ping};
 
@@ -37,12 +37,10 @@ pub(crate) struct Door {
     tls: Option<Arc<Tls>>,
     cluster: OnceLock<ClusterId>,
     disk: u128,
-    /// Whether this node is about to found a cluster.
-    pub is_founding: AtomicBool,
+    /// Whether this node has an order to found a cluster.
+    is_founding: bool,
     /// The addresses of members who came for this node before it had a cluster, or that its catalog lacks.
     callers: Mutex<BTreeSet<String>>,
-    /// The last call from a member of another cluster.
-    foreign_calls: watch::Sender<Option<Ends>>,
     lanes: watch::Sender<Option<Arc<Lanes>>>,
 }
 
@@ -63,8 +61,9 @@ impl Door {
         tls: Option<Arc<Tls>>,
         disk: u128,
         cluster: Option<ClusterId>,
+        is_founding: bool,
     ) -> io::Result<Arc<Self>> {
-        let door = Arc::new(Self { tls, disk, ..Self::default() });
+        let door = Arc::new(Self { tls, disk, is_founding, ..Self::default() });
         if let Some(cluster) = cluster {
             door.belong_to(cluster);
         }
@@ -83,10 +82,6 @@ impl Door {
 
     pub fn callers(&self) -> Vec<String> {
         self.callers.lock().iter().cloned().collect()
-    }
-
-    pub fn foreign_calls(&self) -> watch::Receiver<Option<Ends>> {
-        self.foreign_calls.subscribe()
     }
 
     pub fn belong_to(&self, cluster: ClusterId) {
@@ -152,8 +147,7 @@ impl Door {
         // Only strangers are limited.
         drop(slot);
         let Greeting::Open { cluster, lane, ends } = greeting else {
-            let (cluster, is_founding) =
-                (self.cluster.get().copied(), self.is_founding.load(SeqCst));
+            let (cluster, is_founding) = (self.cluster.get().copied(), self.is_founding);
             let affiliation = Affiliation { cluster, disk: self.disk, is_founding };
             return lane::say(&mut stream, &affiliation).await;
         };
@@ -165,9 +159,6 @@ impl Door {
         let lanes = ready.wait_for(Option::is_some).await.map_err(io::Error::other)?.clone();
         let lanes = lanes.expect("it was waited for");
         if self.cluster.get() != Some(&cluster) {
-            if ends.is_some() {
-                self.foreign_calls.send_replace(ends);
-            }
             return Err(io::Error::other("it belongs to another cluster"));
         }
         if let Some(Ends { from, to, epoch, ref address }) = ends {

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tonic::transport::{Channel, Endpoint};
 use trefoil_auth::{Stream, Tls};
-pub(crate) use trefoil_catalog::ClusterId;
+use trefoil_catalog::ClusterId;
 use trefoil_model::{MemberId, format};
 use trefoil_wire::Caller;
 
@@ -90,10 +90,11 @@ pub(crate) struct Ends {
 /// The answer to [`Greeting::WhichCluster`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Affiliation {
+    /// The id that its cluster was founded with.
     pub cluster: Option<ClusterId>,
     /// The id of its data directory, by which a node knows itself under any name.
     pub disk: u128,
-    /// Whether it is about to found a cluster.
+    /// Whether it has an order to found a cluster.
     pub is_founding: bool,
 }
 

@@ -18,12 +18,12 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::transport::Channel;
 use trefoil_auth::Tls;
-use trefoil_catalog::{Catalog, NodeEntry};
+use trefoil_catalog::{Catalog, ClusterId, NodeEntry};
 use trefoil_model::{MemberId, NodeId};
 use trefoil_wire::{Caller, Inflow};
 
 use super::call::{self, Call, Handlers, NoReply};
-use super::lane::{self, ClusterId, Ends, Greeting, Lane};
+use super::lane::{self, Ends, Greeting, Lane};
 use super::peer::{PING_TIMEOUT, Peer};
 use super::vigil::{SMALL_CLUSTER, Signs, Vigil};
 use crate::clock::{Reading, RunningClock};
@@ -67,6 +67,7 @@ impl Call for Relay {
 pub(crate) struct Peers {
     pub me: MemberId,
     pub running_clock: RunningClock,
+    /// The id that the cluster was founded with.
     pub cluster: ClusterId,
     pub tls: Option<Arc<Tls>>,
     catalog: watch::Receiver<Arc<Catalog>>,

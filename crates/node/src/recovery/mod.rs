@@ -17,7 +17,7 @@
 mod adopt;
 mod partitions;
 mod party;
-pub(crate) mod past_epochs;
+mod permit;
 mod plan;
 mod sides;
 mod survey;
@@ -30,25 +30,26 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
-use trefoil_catalog::{Applicant, Basis, Catalog, Epoch};
+use trefoil_catalog::{Applicant, Basis, Catalog};
 use trefoil_log::Log;
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result};
 
 pub(crate) use self::adopt::prepare;
 use self::party::{Losses, Party};
+pub use self::permit::RecoveryPermit;
 use self::plan::Plan;
 use self::survey::Holdings;
-use crate::Config;
 use crate::catalog::client::CatalogClient;
-use crate::catalog::copy::CatalogCopy;
 use crate::catalog::voter::Voter;
 use crate::discovery::{Discovery, Introduction};
 use crate::disk::Disk;
-use crate::join::Identity;
 use crate::net::call::{Call, Handlers};
+use crate::renew;
 use crate::replica::host::Host;
 use crate::threads::{blocking, finish};
 
+/// How the line of a recovery's outcome begins that gives the cluster's new id.
+pub const NEW_ID: &str = "the cluster's new id is ";
 /// The small files of a recovery. The plan stays, for members of the party that have yet to fetch it.
 pub(crate) const FILES: [&str; 2] = [SUSPENSION, PLAN];
 const SUSPENSION: &str = "suspended";
@@ -71,12 +72,8 @@ pub(crate) struct Suspension {
 }
 
 impl Suspension {
-    fn is_restored(self) -> bool {
-        self.basis != Basis::Originals
-    }
-
-    pub fn is_rehearsal(self) -> bool {
-        self.basis == Basis::Rehearsal
+    pub fn is_cloning(self) -> bool {
+        self.basis == Basis::Clone
     }
 
     /// What the node's clients are told until it knows more.
@@ -86,8 +83,7 @@ impl Suspension {
 }
 
 /// Has the node wait for a recovery when it next starts.
-pub(crate) fn suspend(disk: &Disk, is_rehearsal: bool) -> Result<()> {
-    let basis = if is_rehearsal { Basis::Rehearsal } else { Basis::Copies };
+pub(crate) fn suspend(disk: &Disk, basis: Basis) -> Result<()> {
     disk.save(SUSPENSION, &Suspension { ticket: rand::random(), is_surveyed: false, basis })
 }
 
@@ -101,25 +97,9 @@ pub(crate) fn is_suspended(disk: &Disk) -> Result<bool> {
     crate::disk::exists(&disk.root().join(SUSPENSION))
 }
 
-/// The epoch that began with the last recovery in which the disk took part, or the first.
-pub(crate) fn last_epoch(disk: &Disk) -> Result<Epoch> {
-    Ok(disk.load::<Plan>(PLAN)?.map(|plan| plan.catalog.epoch.clone()).unwrap_or_default())
-}
-
-/// Whether the disk may be a copy in a rehearsal, which must keep away from the nodes in its catalog.
-pub(crate) async fn may_be_rehearsal(config: &Config, disk: &Disk) -> bool {
-    match disk.load(SUSPENSION).map(|it: Option<Suspension>| it.map(|it| it.basis)) {
-        Ok(None | Some(Basis::Originals)) => return false,
-        Ok(Some(Basis::Rehearsal)) => return true,
-        Ok(Some(Basis::Copies)) | Err(_) => {}
-    }
-    let (Ok(Some(Identity { member, .. })), Ok(copy)) =
-        (disk.load("identity"), CatalogCopy::load(disk))
-    else {
-        return true;
-    };
-    let (me, seeds) = ((member.node, &*config.advertise.peer), config.join.iter().cloned());
-    !waiting::is_in_place(&copy.get(), me, seeds).await
+/// Whether an operator has trusted the disk for a clone that it has yet to enter.
+pub(crate) fn is_cloning(disk: &Disk) -> bool {
+    disk.load(SUSPENSION).is_ok_and(|it| it.is_some_and(Suspension::is_cloning))
 }
 
 /// Whom a call by address is meant for. One that arrives late must not begin a second recovery.
@@ -194,8 +174,6 @@ pub(crate) struct Parts {
     pub discovery: Arc<Discovery>,
     /// What this node tells the catalog about itself.
     pub applicant: Applicant,
-    /// What this machine remembers of [earlier epochs](past_epochs).
-    pub remainders: Vec<i64>,
 }
 
 /// This node's side of forced recoveries.
@@ -243,22 +221,29 @@ impl Recovery {
 
     /// Ends only with the reason for the node to start over.
     pub async fn run(self: Arc<Self>) -> Result<()> {
-        let mut stage = self.stage.subscribe();
+        let (mut stage, Parts { disk, discovery, .. }) = (self.stage.subscribe(), &self.parts);
+        let give_way = |successor| Err(renew::give_way(disk, discovery.peers.cluster, successor));
         tokio::select! {
             biased;
             _ = stage.wait_for(|now| !matches!(now, Stage::Running)) => {}
-            superseded = self.parts.discovery.keep_looking() => return Err(superseded),
+            successor = discovery.until_replaced() => return give_way(successor),
         }
         tokio::select! {
             biased;
             _ = stage.wait_for(|now| matches!(now, Stage::Restarting(_))) => {}
-            superseded = self.keep_trying() => return Err(superseded),
+            successor = self.keep_trying() => return give_way(successor),
         }
         tokio::time::sleep(RESTART_AFTER).await;
         Err(ErrorKind::Restart.error(match &*stage.borrow() {
             Stage::Restarting(Some(plan)) => format!("entering {}", plan.catalog.epoch),
             _ => "the other nodes have all that this disk may have forgotten".into(),
         }))
+    }
+
+    /// Fails unless a recovery may be ordered here by a user whose password no majority has confirmed.
+    pub fn check_is_permitted(&self) -> Result<()> {
+        let Parts { disk, client, .. } = &self.parts;
+        permit::check(disk, &client.copy.get(), client.peers().tls.is_some())
     }
 
     /// `trefoil recover --lost`. Returns what it did, in words.
@@ -269,20 +254,12 @@ impl Recovery {
     ) -> Result<Vec<String>> {
         let Parts { client, discovery, .. } = &self.parts;
         let mut search = waiting::Search::new(client.copy.get());
-        let is_restored =
-            matches!(*self.stage.borrow(), Stage::Suspended(own) if own.is_restored());
-        let password_id = (!is_restored).then(|| search.catalog.users.first_password_id());
         // The first rounds may only tell of more nodes, or of their new addresses.
-        for _ in 0..1 + usize::from(self.is_confined(&search)) {
+        for _ in 0..1 + usize::from(discovery.is_cloning) {
             self.gather(&mut search).await?;
         }
-        let losses = Losses { nodes: lost.to_vec(), partitions: emptied.to_vec(), password_id };
+        let losses = Losses { nodes: lost.to_vec(), partitions: emptied.to_vec() };
         let party = self.gather(&mut search).await?;
-        if password_id.is_some_and(|id| search.catalog.users.has_replaced(id)) {
-            return Err(ErrorKind::LoginRefused
-                .error("another node knows that the first user has been given a new password")
-                .with_hint("Log in at that node, with the new password."));
-        }
         let party = party.without(losses, &search.catalog)?;
         let is_enough = party.check_is_enough_for(&search.catalog);
         let has_leader =
@@ -297,7 +274,7 @@ impl Recovery {
                     .context(format!("{done} partitions carry on, but {stuck} needs all nodes")));
             }
         } else {
-            is_enough.map_err(|error| self.explain(error, &search))?;
+            is_enough.map_err(|error| self.explain(error))?;
         }
         self.carry_out(party, &search.catalog).await
     }
@@ -338,7 +315,10 @@ impl Recovery {
         party.check_is_enough_for(plan::latest_catalog(&holdings))?;
         let id = rand::random();
         let losses = party.losses.clone();
-        let plan = Arc::new(blocking(move || Plan::make(&holdings, &losses, id)).await?);
+        let mut plan = blocking(move || Plan::make(&holdings, &losses, id)).await?;
+        let cluster = plan.catalog.epoch.cluster_id(self.parts.discovery.peers.cluster);
+        plan.summary.push(format!("{NEW_ID}{cluster}"));
+        let plan = Arc::new(plan);
         self.clone().accept(plan.clone()).await?;
         plan.summary.iter().for_each(|line| tracing::warn!("forced recovery: {line}"));
 

@@ -23,8 +23,6 @@ pub(super) struct Party {
 pub(super) struct Losses {
     pub nodes: Vec<NodeId>,
     pub partitions: Vec<PartitionId>,
-    /// The id of the first user's password, unless the operator has also shown that it holds the disks.
-    pub password_id: Option<u64>,
 }
 
 impl Losses {
@@ -259,9 +257,7 @@ mod tests {
             version: 0,
             leads_catalog: member.node == NodeId(3),
             is_suspended: restored.contains(&member.node.0),
-            is_rehearsal: false,
-            has_served: false,
-            disputed: Vec::new(),
+            is_cloning: false,
             applicants: Vec::new(),
             hints: Vec::new(),
         };

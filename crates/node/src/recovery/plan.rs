@@ -28,6 +28,9 @@ use super::sides;
 use super::survey::{Holding, Holdings};
 use crate::replica::holding::Fitness;
 
+/// Several times the catalog's voters, without most of whom an old cluster cannot serve.
+const FORMER_ADDRESSES: usize = 16;
+
 /// The beginning of an epoch.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Plan {
@@ -67,7 +70,7 @@ pub(super) fn latest_catalog(all: &[Holdings]) -> &Arc<Catalog> {
 }
 
 impl Plan {
-    /// `id` is drawn at random, and leads to the new epoch's. Fails if that would give up more than these `losses`.
+    /// `id` is drawn at random, and is the new epoch's. Fails if that would give up more than these `losses`.
     pub fn make(all: &[Holdings], losses: &Losses, id: u64) -> Result<Self> {
         // Such a disk may adopt the earlier plan at any moment, and would then have missed this one.
         let earlier = BTreeSet::from_iter(all.iter().flat_map(|it| &it.earlier_tickets));
@@ -114,6 +117,8 @@ impl Plan {
         }));
         losses.check_has(&catalog, lacking, &details)?;
         let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
+        let basis = all.iter().map(|it| it.basis).max().unwrap_or_default();
+        leave_addresses(&mut catalog, basis);
         let written_off = seat(&mut catalog, all, ceiling);
         let mut recalled = Vec::new();
         for (id, wider) in widened {
@@ -129,16 +134,8 @@ impl Plan {
             let holders = holders.get(&partition.id).map_or(&[][..], Vec::as_slice);
             partitions.insert(partition.id, refound(partition, holders, all, term));
         }
-        // A disk that is not a copy speaks only for its own epoch.
-        let counted = all
-            .iter()
-            .filter(|it| it.basis != Basis::Originals || it.catalog.epoch == catalog.epoch);
-        let basis = counted.map(|it| it.basis).max().unwrap_or_default();
-        let id =
-            catalog.epoch.next_id(id, &Vec::from_iter(all.iter().map(|it| &it.remainders[..])));
         catalog.begin_epoch(id, ceiling, clocks[clocks.len() / 2]);
-        catalog.epoch.note_basis(basis);
-        losses.password_id.into_iter().for_each(|id| catalog.epoch.note_password(id));
+        catalog.epoch.note_recovery(basis, clocks[clocks.len() / 2]);
 
         let mut summary = vec![format!("the catalog carries on in {}", catalog.epoch)];
         summary.extend(written_off.iter().map(|node| format!("node {node}'s disk is written off")));
@@ -160,6 +157,22 @@ impl Plan {
     }
 }
 
+/// A clone forgets where the original's nodes are. A replacement remembers, so as to tell any that turn up.
+fn leave_addresses(catalog: &mut Catalog, basis: Basis) {
+    let mut nodes = Vec::from_iter(catalog.nodes.values());
+    nodes.sort_by_key(|entry| !catalog.voters.contains(&entry.member));
+    let mut former = Vec::from_iter(nodes.iter().map(|entry| entry.addresses.peer.clone()));
+    former.append(&mut catalog.former_addresses);
+    if basis == Basis::Clone {
+        let entries = catalog.nodes.values_mut().map(Arc::make_mut);
+        return entries.for_each(|entry| entry.addresses = Default::default());
+    }
+    let mut seen = BTreeSet::from([String::new()]);
+    former.retain(|address| seen.insert(address.clone()));
+    former.truncate(FORMER_ADDRESSES);
+    catalog.former_addresses = former;
+}
+
 /// Makes the catalog's nodes and voters those that take part. Returns the nodes that it wrote off.
 fn seat(catalog: &mut Catalog, all: &[Holdings], stamp: Stamp) -> Vec<NodeId> {
     let is_absent = |entry: &&Arc<NodeEntry>| {
@@ -168,15 +181,6 @@ fn seat(catalog: &mut Catalog, all: &[Holdings], stamp: Stamp) -> Vec<NodeId> {
     let absent: Vec<_> = catalog.nodes.values().filter(is_absent).map(|it| it.member).collect();
     let write_off = Change::Repair(absent.iter().copied().map(Step::WriteOff).collect());
     catalog.apply(stamp, &write_off).expect("repairs never fail");
-    // The copies of a rehearsal must not go on to call on the nodes that they were started without.
-    let has_moved = |it: &Holdings| {
-        let entry = catalog.nodes.get(&it.member.node);
-        entry.is_none_or(|entry| entry.addresses.peer != it.applicant.addresses.peer)
-    };
-    if all.iter().all(has_moved) {
-        let entries = catalog.nodes.values_mut().map(Arc::make_mut);
-        entries.for_each(|entry| entry.addresses = Default::default());
-    }
     for Holdings { member, applicant, .. } in all {
         catalog.reseat(*member, applicant);
     }
@@ -439,7 +443,6 @@ mod tests {
             catalog_term: Term::default(),
             ceiling: Stamp::default(),
             catalog_log: Outline::default(),
-            remainders: Vec::new(),
             clock: 0,
             replicas: BTreeMap::new(),
         }

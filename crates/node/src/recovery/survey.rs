@@ -34,8 +34,6 @@ pub(super) struct Holdings {
     pub catalog_log: Outline,
     /// The highest stamp that it knows may have been issued.
     pub ceiling: Stamp,
-    /// Those of the stamps at which its machine's [epochs](super::past_epochs) have read.
-    pub remainders: Vec<i64>,
     /// What its wall clock says.
     pub clock: i64,
     pub replicas: BTreeMap<PartitionId, Holding>,
@@ -74,7 +72,6 @@ pub(super) async fn take(parts: &Parts, suspension: Suspension) -> Result<Holdin
         tentative: None,
         catalog_term: Term::default(),
         catalog_log: Outline::default(),
-        remainders: parts.remainders.clone(),
         clock: voter.times().0,
         replicas: BTreeMap::new(),
     };

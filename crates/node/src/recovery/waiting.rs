@@ -4,21 +4,19 @@
 //! majority of every group without it, and it catches up, or else starts afresh because the cluster is
 //! in a later epoch. Or enough nodes answer, and it has them recover.
 
-use std::collections::{BTreeSet, HashMap};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::join_all;
-use trefoil_catalog::{Basis, Catalog};
-use trefoil_model::{Error, ErrorKind, NodeId, Result};
+use trefoil_catalog::Catalog;
+use trefoil_model::{Error, ErrorKind, Result};
 
 use super::party::Party;
 use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Parts, Recovery, Stage, Suspension};
-use crate::discovery::{Introduction, least_pause, superseded_by};
+use crate::discovery::{Introduce, Introduction, least_pause};
 use crate::report::Report;
-use crate::threads::blocking;
 
 /// A survey reads every log, so one that led to no plan is not made again at once.
 const SURVEY_PAUSE: Duration = Duration::from_secs(1);
@@ -30,16 +28,11 @@ pub(super) struct Search {
     /// Whether the node that this disk is a copy of is still running. The cluster around that one is
     /// then left alone, and only the join list says where to look.
     has_original: bool,
-    /// Whether a restored node knows that it is meant for the cluster which its catalog describes.
-    ///
-    /// Until then it may be part of a rehearsal beside that cluster. So it calls only on its join list and
-    /// on other suspended nodes, and takes a running node into account only if the list names it.
-    pub is_at_home: bool,
 }
 
 impl Search {
     pub fn new(catalog: Arc<Catalog>) -> Self {
-        Self { catalog, has_original: false, is_at_home: false }
+        Self { catalog, has_original: false }
     }
 }
 
@@ -48,35 +41,20 @@ pub(super) fn refusal(why: impl std::fmt::Display) -> Error {
     ErrorKind::Unavailable.error(format!("this node is waiting for a forced recovery: {why}"))
 }
 
-/// Whether a node is at the address that its catalog has for it, and its `seeds` are all nodes of that catalog.
-pub(super) async fn is_in_place(
-    catalog: &Catalog,
-    (node, address): (NodeId, &str),
-    seeds: impl Iterator<Item = String>,
-) -> bool {
-    if catalog.nodes.get(&node).is_none_or(|own| own.addresses.peer != address) {
-        return false;
+/// Whether two nodes may take part in one recovery. Copies that are to be a clone deal only with one another,
+/// and with the clone that the others have begun.
+fn belong_together(one: &Introduction, other: &Introduction) -> bool {
+    let are_strangers = one.epoch.is_stranger_to(&other.epoch);
+    match (one.is_cloning, other.is_cloning) {
+        (true, false) => are_strangers && other.epoch.follows(&one.epoch),
+        (false, true) => belong_together(other, one),
+        _ => !are_strangers,
     }
-    let listed = BTreeSet::from_iter(catalog.nodes.values().map(|it| it.addresses.peer.clone()));
-    let aliases = Vec::from_iter(seeds.filter(|seed| !listed.contains(seed)));
-    let resolve = |name: &String| name.to_socket_addrs().into_iter().flatten();
-    aliases.is_empty()
-        || blocking(move || {
-            let listed: BTreeSet<SocketAddr> = listed.iter().flat_map(resolve).collect();
-            aliases.iter().all(|alias| resolve(alias).any(|it| listed.contains(&it)))
-        })
-        .await
-}
-
-/// Whether a `node` is part of a declared rehearsal that the `other` has not entered.
-fn rehearses(node: &Introduction, other: &Introduction) -> bool {
-    let (epoch, earlier) = (&node.epoch, &other.epoch);
-    node.is_rehearsal || (epoch.follows(earlier) && epoch.basis_after(earlier) == Basis::Rehearsal)
 }
 
 impl Recovery {
-    /// Ends only if the cluster has gone on without this disk.
-    pub(super) async fn keep_trying(self: &Arc<Self>) -> Error {
+    /// Ends only if the cluster has gone on without this disk, with one of its nodes.
+    pub(super) async fn keep_trying(self: &Arc<Self>) -> Introduce {
         let mut search = Search::new(self.parts.client.copy.get());
         let (mut complete_since, mut said) = (None, None);
         loop {
@@ -84,7 +62,7 @@ impl Recovery {
                 return std::future::pending().await;
             };
             match self.try_once(own, &mut search, &mut complete_since).await {
-                Ok(Some(superseded)) => return superseded,
+                Ok(Some(successor)) => return successor,
                 Ok(None) => {}
                 Err(obstacle) if said.as_ref() != Some(&obstacle) => {
                     let refusal = Error { hint: obstacle.hint.clone(), ..refusal(&obstacle) };
@@ -98,13 +76,13 @@ impl Recovery {
         }
     }
 
-    /// Returns the reason to start afresh, if there is one, and fails with what it is waiting for.
+    /// Returns a node to give way to, if there is one, and fails with what it is waiting for.
     async fn try_once(
         self: &Arc<Self>,
         own: Suspension,
         search: &mut Search,
         complete_since: &mut Option<Instant>,
-    ) -> Result<Option<Error>> {
+    ) -> Result<Option<Introduce>> {
         let was_complete_since = complete_since.take();
         let party = self.gather(search).await?;
         let epoch = self.parts.client.copy.get().epoch.clone();
@@ -118,12 +96,12 @@ impl Recovery {
         if (successor.is_some() || !own.is_surveyed) && self.is_spare(&party, &search.catalog).await
         {
             return match successor {
-                Some(successor) => Ok(Some(superseded_by(&successor.epoch))),
+                Some(successor) => Ok(Some(successor.into())),
                 None => self.resume().await.map(|()| None),
             };
         }
 
-        party.check_is_enough_for(&search.catalog).map_err(|error| self.explain(error, search))?;
+        party.check_is_enough_for(&search.catalog).map_err(|error| self.explain(error))?;
         let since = *complete_since.insert(was_complete_since.unwrap_or_else(Instant::now));
         let is_due =
             party.nodes.iter().all(|node| node.is_suspended) || since.elapsed() > ELECTION_PATIENCE;
@@ -150,18 +128,12 @@ impl Recovery {
         })
     }
 
-    /// Whether this is a restored node that keeps to its join list.
-    pub(super) fn is_confined(&self, search: &Search) -> bool {
-        let Stage::Suspended(own) = *self.stage.borrow() else { return false };
-        own.is_rehearsal() || (own.is_restored() && !search.is_at_home)
-    }
-
     /// Adds to the advice about a missing node, if that may only not have been looked for.
-    pub(super) fn explain(&self, mut error: Error, search: &Search) -> Error {
-        if self.is_confined(search) {
+    pub(super) fn explain(&self, mut error: Error) -> Error {
+        if self.parts.discovery.is_cloning {
             let advice = error.hint.take().unwrap_or_default();
-            let more = "A restored node calls on a running one only if its join list leads there, and copies \
-                that were trusted with --rehearsal deal only with one another.";
+            let more =
+                "Each node of a clone must be trusted with --clone, and be on the join list.";
             return error.with_hint(format!("{advice} {more}"));
         }
         error
@@ -170,27 +142,15 @@ impl Recovery {
     /// Finds the nodes that could take part in a recovery, and the latest catalog among them.
     pub(super) async fn gather(&self, search: &mut Search) -> Result<Party> {
         let discovery = &self.parts.discovery;
-        if self.is_confined(search) {
-            let Parts { client, applicant, .. } = &self.parts;
-            let me = (discovery.peers.me.node, &*applicant.addresses.peer);
-            search.is_at_home = is_in_place(&client.copy.get(), me, discovery.seeds()).await;
-        }
-        let is_confined = self.is_confined(search);
         let listed = search.catalog.nodes.values().map(|entry| entry.addresses.peer.clone());
-        let mut addresses = Vec::from_iter(listed.filter(|_| !search.has_original && !is_confined));
+        let mut addresses =
+            Vec::from_iter(listed.filter(|_| !search.has_original && !discovery.is_cloning));
         addresses.extend(discovery.seeds().chain(discovery.take_hints(|_| true)));
         let answers: Vec<_> = discovery.ask(addresses.into_iter()).collect().await;
 
         let me = discovery.introduction();
-        let is_surveyed = matches!(*self.stage.borrow(), Stage::Suspended(own) if own.is_surveyed);
-        let counts = |(address, other): &(String, Introduction)| {
-            let may_have_plan = is_surveyed && other.epoch.follows(&me.epoch);
-            let is_seed = || discovery.seeds().any(|seed| seed == *address);
-            (!is_confined || other.is_suspended || may_have_plan || is_seed())
-                && rehearses(other, &me) == rehearses(&me, other)
-                && !discovery.apart.keeps_from(&other.epoch)
-        };
-        let mut answers = Vec::from_iter(answers.into_iter().filter(counts).map(|(_, it)| it));
+        let mut answers = Vec::from_iter(answers.into_iter().map(|(_, it)| it));
+        answers.retain(|other| belong_together(&me, other));
         let is_me = |other: &Introduction| other.member.node == me.member.node;
         let original = answers.iter().find(|other| is_me(other) && !other.is_suspended);
         if let Some(Introduction { address, epoch, .. }) = original.cloned() {
@@ -206,7 +166,6 @@ impl Recovery {
         if (&foremost.epoch, foremost.version) != (&search.catalog.epoch, search.catalog.version) {
             search.catalog = self.ask(foremost, &FetchCatalog).await?;
         }
-        search.is_at_home |= party.nodes.iter().any(|node| !node.is_suspended);
         Ok(party)
     }
 }

@@ -23,17 +23,18 @@ use super::network::Socket;
 use super::weather::{any, ms, up_to};
 use super::world::{new_runtime, run_what_is_ready, world};
 use super::{ambient, failing_calls, recoveries};
-use crate::catalog::client::{Join, Past};
+use crate::admit::{Join, Wanted};
+use crate::catalog::client::Past;
 use crate::catalog::copy::CatalogCopy;
 use crate::cluster::ClusterHandle;
 use crate::disk::Disk;
-use crate::join::{self, Identity};
+use crate::identity::{self, Identity};
 use crate::net::call::{self, Call, Handlers, NoReply};
-use crate::net::lane::ClusterId;
 use crate::net::peers::Peers;
 use crate::threads::Threads;
 use crate::vital::Vitals;
-use crate::{Config, Footing, take_part};
+use crate::{Config, Footing, join, take_part};
+use trefoil_catalog::ClusterId;
 
 const CLUSTER: ClusterId = ClusterId(0);
 
@@ -241,14 +242,14 @@ impl Machine {
             ..Config::default()
         };
         let disk = Arc::new(Disk::open(&self.dir)?);
-        let applicant = join::applicant(&config, join::disk_id(&disk)?);
+        let applicant = join::applicant(&config, identity::disk_id(&disk)?);
         let me = match Identity::load(&disk)? {
             Some(identity) => identity.member,
             None => {
                 let founder = (MemberId { node: self.id, incarnation: 0 }, Catalog::default());
                 let (member, catalog) =
                     if may_found { founder } else { self.join(&applicant).await };
-                Identity { cluster: CLUSTER, member }.save(&disk, &catalog)?.member
+                Identity { cluster: CLUSTER, member, named: None }.save(&disk, &catalog)?.member
             }
         };
 
@@ -263,11 +264,11 @@ impl Machine {
 
         let (log, copy, runtime) = (Arc::new(log), CatalogCopy::load(&disk)?, Handle::current());
         let peers = Peers::new(me, CLUSTER, None, copy.watch(), runtime.clone());
-        let footing = Footing { disk, copy, peers, log: log.clone(), peers_files: Vec::new() };
+        let footing = Footing { disk, copy, peers, log: log.clone() };
         let applicant = join::as_founder_if_first(applicant, &config, &footing.copy.get());
         let threads = Threads::only(&runtime);
         let (cluster, handlers) =
-            take_part(&config, &applicant, footing, None, &threads, 1, vitals).await?;
+            take_part(&config, &applicant, footing, &threads, 1, vitals).await?;
         let catalog = cluster.catalog.clone();
         tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
         *self.node.lock() = Some(Arc::new(RunningNode { me, cluster, handlers, log, runtime }));
@@ -277,7 +278,8 @@ impl Machine {
     async fn join(&self, applicant: &Applicant) -> (MemberId, Catalog) {
         let seeds: Vec<NodeId> = world().machines.iter().map(|machine| machine.id).collect();
         loop {
-            let join = call::encode(&Join(applicant.clone(), Past::Nothing));
+            let (past, wanted) = (Past::Nothing, Wanted::Named(CLUSTER));
+            let join = call::encode(&Join { applicant: applicant.clone(), past, wanted });
             let reply = world().call((self.id, any(&seeds)), None, Join::NAME, join);
             if let Ok(Ok(reply)) = timeout(Join::TIMEOUT, reply).await
                 && let Ok(Ok(catalog)) = call::decode::<Join>(&reply)

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use trefoil_catalog::{Catalog, Epoch, Partition, REPLICAS};
+use trefoil_catalog::{Basis, Catalog, Epoch, Partition, REPLICAS};
 use trefoil_cluster::Cluster;
 use trefoil_log::SimulatedDisk;
 use trefoil_model::{Deletion, Error, ErrorKind, MemberId, NodeId, PartitionId, Stamp};
@@ -398,7 +398,7 @@ impl Story {
         latest.map(|backup| backup.epoch.clone()).unwrap_or_default()
     }
 
-    /// Puts a copy on a machine that has crashed, mostly its latest, and does `recover --trust-disk`.
+    /// Puts a copy on a machine that has crashed, mostly its latest, and does `recover --trust-disk --replace`.
     fn restore(&self, machine: &Machine) -> Option<Arc<Backup>> {
         let backups = self.backups.lock().get(&machine.id).cloned().unwrap_or_default();
         let backup = if rand::random() { backups.last() } else { backups.choose(&mut rand::rng()) };
@@ -408,7 +408,7 @@ impl Story {
             *machine.log_disk.lock() = log.copy().into();
         }
         machine.reboot();
-        crate::recovery::suspend(&Disk::open(&machine.dir).unwrap(), false).unwrap();
+        crate::recovery::suspend(&Disk::open(&machine.dir).unwrap(), Basis::Copies).unwrap();
         EXPENDABLE.lock().insert(machine.id);
         backup.cloned()
     }

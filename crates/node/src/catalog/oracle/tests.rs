@@ -12,9 +12,9 @@ use super::*;
 use crate::catalog::copy::CatalogCopy;
 use crate::clock::Running;
 use crate::disk::Disk;
-use crate::net::lane::ClusterId;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
+use trefoil_catalog::ClusterId;
 
 /// Far behind the wall clock, which the leader therefore leaves alone.
 const CEILING: Stamp = Stamp(1_000_000_000);

@@ -1,0 +1,38 @@
+//! `trefoil init`: the only way in which a new cluster begins.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use trefoil_catalog::ClusterId;
+use trefoil_node::Config;
+
+use crate::claim;
+use crate::settings::Settings;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The first node's config file. Flags override it, as they do for `trefoil node`.
+    #[arg(long, env = "TREFOIL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// Prints only the id, so that a script can pass it on.
+pub async fn run(options: Options) -> Result<()> {
+    let from_file = options.config.as_deref().map(Settings::read).transpose()?;
+    let config = options.settings.or(from_file.unwrap_or_default()).config()?;
+    say!("{}", found(&config).await?);
+    Ok(())
+}
+
+/// Founds a cluster on a stopped node's empty disk.
+pub async fn found(config: &Config) -> Result<ClusterId> {
+    let Some(_claimed) = claim::directory(&config.data_dir).await? else {
+        bail!("{} is in use by a node that is still running", config.data_dir.display());
+    };
+    // If the folder stays open to others, the node says so when it starts.
+    let _ = claim::keep_private(&config.data_dir);
+    Ok(trefoil_node::init(config)?)
+}
