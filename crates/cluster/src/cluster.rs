@@ -215,6 +215,12 @@ pub trait Cluster: Send + Sync + 'static {
         Box::pin(async move { Ok(()) })
     }
 
+    /// The id by which clients may name this cluster.
+    fn id(&self) -> trefoil_catalog::ClusterId;
+
+    /// Fails unless a recovery may be ordered at this node by a user whose password no majority has confirmed.
+    fn check_may_recover_alone(&self) -> Result<()>;
+
     /// Writes off the disks of nodes that are gone for good, and has every group that was waiting
     /// for them carry on from its most advanced survivor. Writes that only they held are lost.
     /// Returns what it did, a line for each group.

@@ -251,6 +251,14 @@ impl Cluster for ClusterHandle {
         Box::pin(self.catalog.change(Change::Drain { node, draining }))
     }
 
+    fn id(&self) -> trefoil_catalog::ClusterId {
+        self.catalog.peers().cluster_id()
+    }
+
+    fn check_may_recover_alone(&self) -> Result<()> {
+        self.recovery.check_is_permitted()
+    }
+
     fn recover<'a>(
         &'a self,
         lost: &'a [NodeId],

@@ -141,7 +141,10 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
     let join = Join { applicant: join::applicant(config, next_disk_id), past, wanted };
     let tell_peers = async || {
         let Some((founded, news)) = &successor else { return };
-        let tell = |peer| join::call_seed(peer, *founded, config.tls.as_ref(), news);
+        let tell = |peer| {
+            let call = join::call_seed(peer, *founded, config.tls.as_ref(), news);
+            tokio::time::timeout(Introduce::TIMEOUT, call)
+        };
         let others = peers.iter().filter(|peer| **peer != config.advertise.peer);
         join_all(others.map(String::as_str).map(tell)).await;
     };

@@ -102,8 +102,9 @@ pub enum Outcome {
 impl Session {
     /// A new connection of a client that has logged in. All those of one node share the memory for `loads`.
     pub fn new(engine: Arc<Engine>, loads: Budget, client: Arc<Client>) -> Self {
-        let variables =
+        let mut variables =
             Variables::of(&client, engine.cluster().catalog().users.of(&client).map(|it| &**it));
+        variables.connect_to(engine.cluster().id());
         let progress = Arc::default();
         // A clone, so that `RESET ALL` keeps the connection's recency.
         let initial = variables.clone();

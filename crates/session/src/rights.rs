@@ -74,14 +74,20 @@ impl Session {
     }
 
     /// A node without a majority cannot know who has been dropped meanwhile, and a recovery would make its
-    /// own list of users the cluster's. So there it is left to the one user who is an admin for ever.
+    /// own list of users the cluster's. So there it is left to the one user who is an admin for ever. Nor can it
+    /// know whether that one's password has been replaced, so it asks for more than the password.
     pub(super) async fn check_may_recover(&self) -> Result<()> {
-        if self.client.user != FIRST_USER && self.engine.cluster().snapshot(None).await.is_err() {
-            let refusal = ErrorKind::Forbidden
+        let alone = match self.client.user == FIRST_USER {
+            true => self.engine.cluster().check_may_recover_alone(),
+            false => Err(ErrorKind::Forbidden
                 .error(format!(
                     "permission denied: without the catalog's majority, only user \"{FIRST_USER}\" may recover"
                 ))
-                .with_hint(format!("Log in as {FIRST_USER}."));
+                .with_hint(format!("Log in as {FIRST_USER}."))),
+        };
+        if let Err(refusal) = alone
+            && self.engine.cluster().snapshot(None).await.is_err()
+        {
             self.engine.audit().denied(&self.client, "RECOVER", &refusal);
             return Err(refusal);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::timezone::Tz;
-use trefoil_catalog::User;
+use trefoil_catalog::{ClusterId, User};
 use trefoil_cluster::{Distribute, Settings};
 use trefoil_model::{Client, DateOrder, Error, ErrorKind, Result, Role, Stamp};
 use trefoil_router::Policy;
@@ -37,6 +37,7 @@ enum Rule {
 
 /// Each variable's name, its default and its rule.
 const VARIABLES: &[(&str, &str, Rule)] = &[
+    ("trefoil.cluster", "", Rule::Applied(cluster)),
     ("trefoil.snapshot", "", Rule::Applied(snapshot)),
     ("trefoil.max_staleness", "0", Rule::Applied(max_staleness)),
     ("trefoil.layout", "auto", Rule::Applied(layout)),
@@ -116,6 +117,8 @@ const POLICIES: [(&str, Policy); 3] = [
 /// The value of every variable.
 #[derive(Clone, Debug, Default)]
 pub struct Variables {
+    /// The cluster that the connection is to.
+    cluster: Option<ClusterId>,
     /// Those that queries run under.
     pub settings: Settings,
     /// Each time-out is zero for none.
@@ -147,6 +150,12 @@ impl Variables {
             let _ = variables.set(name, value);
         }
         variables
+    }
+
+    /// Tells it which cluster a client may name.
+    pub fn connect_to(&mut self, cluster: ClusterId) {
+        self.cluster = Some(cluster);
+        self.shown.insert("trefoil.cluster", cluster.to_string());
     }
 
     /// Sets a variable, or fails and changes nothing.
@@ -255,6 +264,21 @@ fn snapshot(variables: &mut Variables, value: &str) -> Result<String> {
         || value.trim().parse().map_err(|_| invalid(value, "a stamp from trefoil_snapshot()"));
     variables.settings.snapshot = if value.is_empty() { None } else { Some(Stamp(parse()?)) };
     Ok(value.into())
+}
+
+/// It changes nothing, but fails unless the client is where it means to be.
+fn cluster(variables: &mut Variables, value: &str) -> Result<String> {
+    let Some(own) = variables.cluster else {
+        return Err(ErrorKind::InvalidParameter.error("only a connection can name a cluster"));
+    };
+    let parse = || value.parse().map_err(|_| invalid(value, "the id that `trefoil status` shows"));
+    let named = if value.is_empty() { own } else { parse()? };
+    if named != own {
+        return Err(ErrorKind::LoginRefused
+            .error(format!("this is cluster {own}, and not {named}"))
+            .with_hint("Check the address. A forced recovery gives a cluster a new id."));
+    }
+    Ok(own.to_string())
 }
 
 fn max_staleness(variables: &mut Variables, value: &str) -> Result<String> {

@@ -157,7 +157,8 @@ impl LocalCluster {
             0 => Settings { data_dir: Some(folder(1).join(DATA)), ..Settings::default() },
             _ => Settings::read(&first_file)?,
         };
-        let cluster = match trefoil_node::cluster_of(first.data_dir()) {
+        let cluster_of = |number| trefoil_node::cluster_of(&folder(number).join(DATA));
+        let cluster = match (1..=count).find_map(cluster_of) {
             Some(id) => Some(id.to_string()),
             None if existing == 0 => Some(init::found(&first.config()?).await?.to_string()),
             None => first.cluster,

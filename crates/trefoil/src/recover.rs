@@ -93,7 +93,7 @@ pub async fn run(
             let statement = format!("RECOVER WITHOUT{nodes}{partitions}");
             let _permit = data_dir.as_deref().map(RecoveryPermit::grant).transpose()?;
             let client = Client::connect(&options.url).await?;
-            let before = client.cluster_id().await?;
+            let before = client.show("trefoil.cluster").await?;
             let answer = client.run(&statement).await?;
             let mut done = Vec::from_iter(answer.rows.into_iter().flatten().flatten());
             let renamed = done.iter().find_map(|line| line.strip_prefix(NEW_ID));

@@ -120,7 +120,7 @@ impl Status {
     async fn ask(client: &Client) -> Result<Self> {
         let replicas = "SELECT * FROM system.replicas ORDER BY table_name, \"partition\", node";
         Ok(Self {
-            cluster: client.cluster_id().await?,
+            cluster: client.show("trefoil.cluster").await?,
             nodes: client.records("SELECT * FROM system.nodes ORDER BY node").await?,
             replicas: client.records(replicas).await?,
             problems: problems(client).await?,

@@ -14,7 +14,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -25,6 +25,7 @@ use super::ports::{PORTS_OF_NODE, Ports};
 use crate::history::Event;
 use crate::workload::Workload;
 
+const CLUSTER: &str = "fa017ed0fa017ed0fa017ed0fa017ed0";
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How to run nodes.
@@ -73,6 +74,11 @@ impl Cluster {
         let mut cluster = Self { plan, network: Arc::default(), workload, ids, processes, marks };
         for node in cluster.workload.nodes() {
             cluster.install(node, &[1, 2, 3]).await?;
+            if node == 1 {
+                let config = cluster.path(node, "config.toml").display().to_string();
+                let complaint = cluster.command(node, &["init", "--config", &config]).await?;
+                ensure!(complaint.is_none(), "cannot found the cluster: {complaint:?}");
+            }
             cluster.start(node)?;
         }
         Ok(cluster)
@@ -104,7 +110,8 @@ impl Cluster {
         let peer = |&seed: &usize| format!("{address}:{}", self.plan.port(self.ids[seed - 1]) + 3);
         let join: Vec<_> = seeds.iter().map(peer).collect();
         let config = format!(
-            "id = {id}\ndata_dir = 'disk/data'\nlisten = '127.0.0.1'\nbase_port = {port}\n\
+            "cluster = '{CLUSTER}'\n\
+             id = {id}\ndata_dir = 'disk/data'\nlisten = '127.0.0.1'\nbase_port = {port}\n\
              advertise = '{address}'\njoin = {join:?}\n{}\n",
             self.plan.settings.join("\n")
         );

@@ -44,7 +44,10 @@ impl Nemesis<'_> {
             disk::copy(&copy, &self.cluster.path(node, "disk/data"))
                 .and_then(|()| remove(&copy))?;
             let config = self.cluster.path(node, "config.toml").display().to_string();
-            let trusted = self.cluster.command(node, &["recover", "--trust-disk", &config]).await?;
+            let trusted = self
+                .cluster
+                .command(node, &["recover", "--trust-disk", &config, "--replace"])
+                .await?;
             ensure!(trusted.is_none(), "cannot trust the disk of node {node}: {trusted:?}");
         }
         for &node in nodes {

@@ -21,6 +21,8 @@ use crate::{Shared, supervise};
 pub(super) struct Options {
     #[serde(default)]
     precision: Precision,
+    #[serde(rename = "trefoil.cluster")]
+    cluster: Option<String>,
 }
 
 pub(super) async fn write(
@@ -30,11 +32,14 @@ pub(super) async fn write(
     request: Request,
 ) -> Result<Response, Failure> {
     let invalid = |_| ErrorKind::InvalidParameter.error("the precision must be ns, us, ms or s");
-    let Query(Options { precision }) = options.map_err(invalid)?;
+    let Query(Options { precision, cluster }) = options.map_err(invalid)?;
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
     let text = body::read(&head, body, &mut memory).await?;
 
     let mut session = shared.session(client);
+    if let Some(cluster) = cluster {
+        session.configure("trefoil.cluster", &cluster).await?;
+    }
     let outcome = supervise(session.write_points(&text, precision), session.time_out()).await;
     let refusals = outcome.map_err(|error| with_advice(session.fail(error)))?;
     let Some(error) = refusals.error() else { return Ok(StatusCode::NO_CONTENT.into_response()) };

@@ -6,8 +6,8 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use trefoil_catalog::{Catalog, FIRST_USER};
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_catalog::Catalog;
+use trefoil_model::{Error, ErrorKind, FIRST_USER, Result};
 
 use crate::disk::{Disk, exists};
 

@@ -14,7 +14,7 @@ use trefoil_catalog::Catalog;
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::party::Party;
-use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Parts, Recovery, Stage, Suspension};
+use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Recovery, Stage, Suspension};
 use crate::discovery::{Introduce, Introduction, least_pause};
 use crate::report::Report;
 

@@ -295,6 +295,14 @@ impl Cluster for Node {
         )
     }
 
+    fn id(&self) -> trefoil_catalog::ClusterId {
+        trefoil_catalog::ClusterId(1)
+    }
+
+    fn check_may_recover_alone(&self) -> Result<()> {
+        Ok(())
+    }
+
     fn recover<'a>(
         &'a self,
         _: &'a [NodeId],
