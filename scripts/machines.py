@@ -34,6 +34,9 @@ def run_node(options):
     command = [options.binary, "node", "--id", options.id, "--data-dir", options.data]
     command += ["--listen", "0.0.0.0", "--insecure", "--advertise", options.address, "--join", join]
     command += ["--log-file", options.out / "log", "--grace", "10s", *options.rest]
+    if options.address == options.join.split(",")[0]:
+        # Release 0.1 has no such command, and needs none.
+        subprocess.run([options.binary, "init", "--data-dir", options.data], check=False)
     node = subprocess.Popen(command)
     with open(options.out / "machine.jsonl", "w", buffering=1) as samples:
         while node.poll() is None:

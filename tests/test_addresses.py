@@ -88,7 +88,7 @@ def test_a_node_comes_back_with_its_number_on_an_empty_disk_at_a_new_address(clu
 def test_copies_can_be_restored_at_new_addresses(up):
     cluster = stopped_with_rows(up, 4)
     for node in cluster.nodes:
-        trefoil("recover", "--trust-disk", node.dir / "config.toml")
+        trefoil("recover", "--trust-disk", node.dir / "config.toml", "--replace")
         move(node, node.port + 16)
     for node in cluster.nodes:
         start(node, cluster.nodes[:2])
@@ -98,6 +98,7 @@ def test_copies_can_be_restored_at_new_addresses(up):
 
 def test_a_join_list_may_name_the_nodes_otherwise_than_they_name_themselves(unstarted):
     cluster = unstarted(3)
+    cluster.node(1).init()
     for node in cluster.nodes:
         start(node, cluster.nodes, host="localhost")
     eventually(lambda: cluster.sql(readings.create()))
@@ -106,6 +107,7 @@ def test_a_join_list_may_name_the_nodes_otherwise_than_they_name_themselves(unst
 
 def test_nodes_that_each_come_first_on_their_own_lists_found_one_cluster(unstarted):
     cluster = unstarted(3)
+    cluster.node(1).init()
     for turn, node in enumerate(cluster.nodes):
         start(node, cluster.nodes[turn:] + cluster.nodes[:turn])
     for node in cluster.nodes:
@@ -114,7 +116,8 @@ def test_nodes_that_each_come_first_on_their_own_lists_found_one_cluster(unstart
 
 def test_a_cluster_that_cannot_be_founded_says_why(unstarted):
     first, second, third = unstarted(3).nodes
+    first.init()
     start(first, [first, second, third])
     start(second, [first, second, third])
-    wait_until(lambda: f"until 127.0.0.1:{third.peer_port} has said" in first.log(), "the first says whom it awaits")
-    wait_until(lambda: "only the first node on the join list founds" in second.log(), "the second says who founds")
+    wait_until(lambda: f"once 127.0.0.1:{third.peer_port} has said" in first.log(), "the first says whom it awaits")
+    wait_until(lambda: "trefoil init" in second.log(), "the second says how a cluster is founded")

@@ -164,7 +164,7 @@ def test_a_node_deletes_none_of_the_folders_that_its_data_directory_held_before_
     notes, *others = plant(data, "scratch/notes.txt", "former-employees/list.txt")
     with pytest.raises(AssertionError, match="up exited"):
         cluster.start()
-    assert notes.exists() and "a node would empty it" in cluster.node(1).log()
+    assert notes.exists() and "a node would empty it" in cluster.output()
 
     notes.unlink()
     [own] = plant(data, f"former-{1:032x}/replicas/1/manifest")

@@ -20,7 +20,7 @@ def test_up_gives_each_node_its_folder_and_four_ports(cluster):
         (number, "up", True) for number in (1, 2, 3)
     ]
     for node, seen in zip(cluster.nodes, nodes):
-        assert {file.name for file in node.dir.iterdir()} == {"config.toml", "pid", "log", "peers", "data"}
+        assert {file.name for file in node.dir.iterdir()} == {"config.toml", "pid", "log", "data"}
         for offset, name in enumerate(["postgres_address", "http_address", "flight_address", "address"]):
             assert seen[name] == f"127.0.0.1:{cluster.base_port + 4 * (node.number - 1) + offset}"
             socket.create_connection(("127.0.0.1", node.port + offset)).close()
@@ -158,6 +158,7 @@ def test_nodes_started_by_hand_in_any_order_form_one_cluster(unstarted):
         join = {seeds}""")
     second.start()
     variables = [flag[2:].split("=") for flag in flags(first, ",".join(seeds))]
+    first.init()
     first.start("--threads=2", env={f"TREFOIL_{k.upper().replace('-', '_')}": v for k, v in variables})
 
     def sees(count):

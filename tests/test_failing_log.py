@@ -171,11 +171,8 @@ def test_a_node_that_can_read_none_of_its_files_is_rebuilt_without_an_operator(u
 def test_a_founder_that_can_read_none_of_its_old_files_finds_its_peers_and_keeps_the_files(unstarted, fsyncs):
     cluster = unstarted().start(fsyncs.env)
     rows, node = filled(cluster), cluster.node(1)
-    wait_until(lambda: len((node.dir / "peers").read_text().splitlines()) == 3, "it has noted both peers")
     node.kill()
     node.forget_mark()
-    config = node.dir / "config.toml"
-    config.write_text("".join(it for it in config.read_text().splitlines(True) if not it.startswith("join")))
     with fsyncs.failing(f"{node.data}/former-*", "read"):
         with keeping_its_files(fsyncs, node) as admitted, fsyncs.failing(f"{node.data}/[!r]*", "read"):
             revive(cluster, fsyncs)
@@ -224,7 +221,6 @@ def test_nodes_that_missed_a_recovery_do_not_vouch_for_its_survivor(unstarted, f
     cluster.kill(lost)
     recover(survivor, *lost)
     eventually(lambda: readings.copy(survivor, grid(range(25, 26))))
-    wait_until(lambda: (survivor.dir / "peers").read_text().split()[1] == "1", "it has noted the new epoch")
     survivor.kill()
     with fsyncs.failing(f"{survivor.data}/{file}", "read"):
         # The other two are a sound majority of their own epoch, while the survivor cannot start.

@@ -114,7 +114,7 @@ def test_little_is_read_from_a_stranger_by_flight(up):
 def test_connections_leave_a_node_the_descriptors_that_it_needs(unstarted):
     cluster, most = unstarted(1), 1024
     node = cluster.node(1)
-    node.dir.mkdir()
+    node.init()
     arguments = ["node", "--id", 1, "--base-port", node.port, "--data-dir", node.data, "--pid-file", node.dir / "pid", "--threads", 2, "--memory", "1GiB"]
     limit = lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     with open(node.dir / "log", "a") as log:

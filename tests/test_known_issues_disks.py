@@ -1,7 +1,6 @@
 """What old and lost disks can still do. Each test fails until its bug is mended."""
 
 import itertools
-import re
 import shutil
 import signal
 from contextlib import suppress
@@ -13,9 +12,7 @@ from harness import eventually, readings, wait_until
 from harness.readings import grid
 from harness.relays import Relays
 from test_old_disks import (
-    answer_to_an_empty_rival,
     back_up,
-    grow_from_one_node,
     lose_a_write_unnoticed,
     lose_one_and_reboot_the_rest,
     reboot,
@@ -133,28 +130,6 @@ def test_a_snapshot_keeps_its_answer_or_is_refused_when_only_a_partition_loses_a
             found = eventually(lambda: readings.read(ignorant, table, snapshot=pin))
             if found != sorted(grid(10)):
                 raise StillBroken(f"{len(found)} of the snapshot's {len(grid(10))} rows")
-
-
-@known_issue("nothing is left that tells this start from a first one")
-def test_a_founder_without_a_join_list_that_loses_its_list_of_peers_too_founds_no_rival(up):
-    cluster = up(nodes=1)
-    founder, other = cluster.node(1), cluster.add_node()
-    wait_until(lambda: len(cluster.sql("SELECT * FROM system.nodes WHERE catalog_voter")) == 2, "both vote")
-    cluster.kill([founder, other])
-    shutil.rmtree(founder.data)
-    (founder.dir / "peers").unlink()
-    earlier = len(founder.log())
-    reboot([founder])
-    decided = lambda: re.search("founding a new|waiting for a cluster", founder.log()[earlier:])
-    if wait_until(decided, "it has decided")[0] == "founding a new":
-        raise StillBroken("it founded a rival")
-
-
-@known_issue("its cluster takes it for a stranger at an address that was given up")
-def test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_address_of_its_machine(up):
-    cluster, _ = grow_from_one_node(up)
-    if answer_to_an_empty_rival(cluster, "--advertise", "127.0.0.2") == "keeps its own cluster":
-        raise StillBroken("it stays apart until an operator comes")
 
 
 @known_issue("each survivor could be an old disk, and only the lost node could say that it is not")

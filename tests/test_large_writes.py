@@ -138,7 +138,7 @@ def test_a_recovery_from_a_store_that_has_part_of_a_write_and_a_log_that_lacks_i
     shutil.move(node.data / "replicas", earlier)
     shutil.rmtree(node.data)
     shutil.move(earlier, node.data)
-    trefoil("recover", "--trust-disk", node.dir / "config.toml")
+    trefoil("recover", "--trust-disk", node.dir / "config.toml", "--replace")
     node.start()
     query = "SELECT count(*), min(left(note, 3)) FROM t"
     assert tuple(eventually(lambda: node.sql(query))[0]) == (1, "old")

@@ -11,7 +11,6 @@ import signal
 import socket
 import ssl
 import struct
-import sys
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -23,7 +22,6 @@ import pytest
 from harness import PATIENCE, eventually, trefoil, wait_until
 from harness.bucket import bucket
 from harness.clients import TABLE, Refused, User
-from harness.fsync import Fsyncs
 from harness.relays import Relays
 from harness.wire import message
 
@@ -226,26 +224,13 @@ def test_a_replaced_password_recovers_no_survivors_of_which_one_knows_the_new_on
         def is_turned_away():
             with pytest.raises(psycopg.Error) as refusal:
                 thief.execute("RECOVER WITHOUT NODE 1, 2, 3")
-            return "new password" in str(refusal.value)
+            return "a password alone recovers nothing" in str(refusal.value)
 
         wait_until(is_turned_away, "the thief is refused for its password")
     assert not any((node.data / "suspended").exists() for node in (knowing, away))
 
 
-@pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD")
-def test_a_new_password_of_the_first_user_waits_until_every_running_node_has_saved_it(unstarted, tmp_path):
-    """The fourth node is no voter, so after a crash it has only its copy of the catalog to judge a `RECOVER` by."""
-    fsyncs = Fsyncs(tmp_path)
-    cluster = unstarted(4, secure=True).start(fsyncs.env)
-    trefoil("status", "--wait", "--url", cluster.url)
-    [[slow]] = wait_until(lambda: cluster.sql("SELECT node FROM system.nodes WHERE NOT catalog_voter"), "all report")
-    with cluster.connect() as admin, fsyncs.hanging(cluster.node(slow).data / "catalog.new"):
-        began = time.monotonic()
-        admin.execute("ALTER USER trefoil PASSWORD 'replaced'")
-        assert time.monotonic() - began > 1.5, "it gives up on a node only as on one that is down, after 2 s"
-
-
-def test_no_node_gives_way_to_a_recovery_by_a_password_that_it_has_replaced(up):
+def test_a_replaced_password_recovers_no_node_that_has_missed_the_change(up):
     cluster = up(secure=True)
     first, second, away = cluster.nodes
     cluster.sql("CREATE USER boss PASSWORD 'secret' IN ROLE admin")
@@ -262,20 +247,29 @@ def test_no_node_gives_way_to_a_recovery_by_a_password_that_it_has_replaced(up):
 
     away.start()
     eventually(lambda: away.sql("SELECT 1"))
-    trefoil("recover", "--lost", "1,2", "--url", stolen)
-    eventually(lambda: away.sql("SELECT trefoil_snapshot()"))
+    refusal = trefoil("recover", "--lost", "1,2", "--url", stolen, check=False)
+    assert refusal.returncode == 1 and "a password alone recovers nothing" in refusal.stderr
 
-    # Each comes back alone, and so has no majority that has been serving.
-    for node in first, second:
-        node.start()
-        has_retired = lambda: "can neither vote nor answer" in node.log()
-        wait_until(lambda: (node.data / "apart").exists() or has_retired(), f"{node} has met node 3")
-        assert not has_retired()
-        node.kill()
     first.start()
     second.start()
     cluster.password = "replaced"
     assert eventually(lambda: first.value("SELECT count(*) FROM afterwards")) == 1
+
+
+@pytest.mark.parametrize("options", [{"secure": True}, {}], ids=["with TLS", "without"])
+def test_a_recovery_without_a_majority_takes_the_password_and_the_nodes_own_folder(up, options, monkeypatch):
+    cluster = up(**options)
+    survivor, *lost = cluster.nodes
+    cluster.sql("ALTER USER trefoil PASSWORD 'current'")
+    cluster.password = "current"
+    monkeypatch.setenv("PGPASSWORD", "current")
+    cluster.kill(lost)
+    recover = ["recover", "--lost", "2,3", "--url", survivor.url, "--data-dir"]
+
+    assert f"--data-dir {survivor.data}" in trefoil(*recover, lost[0].data, check=False).stderr
+    trefoil(*recover, survivor.data)
+    assert eventually(lambda: survivor.value("SELECT trefoil_snapshot()"))
+    assert not list(cluster.dir.glob("node-*/data/allow-recovery"))
 
 
 def test_a_login_that_is_drawn_out_does_not_outlast_its_password(shared_secure_cluster):

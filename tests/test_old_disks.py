@@ -154,42 +154,25 @@ def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival
     founder.kill()
     eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
     wipe(founder)()
+    founder.configure(join=None)
     founder.start()
     assert eventually(lambda: readings.read(founder)) == sorted(grid(10))
     assert_all_there(cluster, grid(10))
 
 
-@pytest.mark.parametrize("made_by", ["up", "hand", "hand, and rebooted"])
-def test_an_emptied_founder_waits_for_its_peers_even_if_none_of_them_calls(up, made_by):
-    cluster = up(nodes=1)
-    founder = cluster.node(1)
-    if made_by != "up":
-        founder.kill()
-        config = founder.dir / "config.toml"
-        config.write_text(re.sub("peers_file.*", "", config.read_text()) + 'mark_dir = "marks"')
-        founder.start()
-    others = [cluster.add_node(), cluster.add_node()]
-    wait_until(lambda: len(cluster.sql("SELECT * FROM system.nodes WHERE catalog_voter")) == 3, "all vote")
-    cluster.sql(readings.create())
-    readings.copy(cluster, grid(10))
-
-    founder.kill()
-    with others[0].paused(), others[1].paused():
-        wipe(founder)()
-        if made_by == "up":
-            founder.forget_mark()
-        elif made_by == "hand, and rebooted":
-            shutil.rmtree(founder.dir / "marks")
-        else:
-            founder.data.with_suffix(".peers").unlink()
-        earlier = len(founder.log())
-        founder.start()
+@pytest.mark.parametrize("advertise", ["127.0.0.1", "localhost"])
+def test_an_emptied_founder_waits_for_its_peers_even_if_none_of_them_calls(up, advertise):
+    cluster, _ = grow_from_one_node(up)
+    cluster.node(1).configure(advertise=advertise, cluster=None)
+    earlier = len(cluster.node(1).log())
+    with alone_without_a_join_list(cluster, wipe(cluster.node(1))) as founder:
         decided = lambda: re.search("founding a new|waiting for a cluster", founder.log()[earlier:])
         assert wait_until(decided, "it has decided")[0] == "waiting for a cluster"
+    eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
     assert_all_there(cluster, grid(10))
 
 
-@pytest.mark.parametrize("knows_of_others_by", ["their calls", "its peers file", "its join list"])
+@pytest.mark.parametrize("knows_of_others_by", ["their calls", "its join list"])
 def test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone(up, knows_of_others_by):
     cluster = up(nodes=1)
     founder = cluster.node(1)
@@ -204,8 +187,6 @@ def test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone(up, 
     founder.kill()
     restore()
     founder.forget_mark()
-    if knows_of_others_by != "its peers file":
-        (founder.dir / "peers").unlink()
     seeds = [founder, *others] if knows_of_others_by == "its join list" else [founder]
     start = lambda: founder.start(
         "--config", founder.dir / "config.toml", "--join", ",".join(f"127.0.0.1:{node.peer_port}" for node in seeds)
@@ -215,7 +196,6 @@ def test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone(up, 
     else:
         with others[0].paused(), others[1].paused():
             start()
-            # The nodes share a list of peers, which leaves out the one that wrote it last.
             awaited = f"waiting to hear from 127.0.0.1:({others[0].peer_port}|{others[1].peer_port})"
             wait_until(lambda: any(re.search(awaited, it.message) for it in problems(founder)), "it says whom it waits for", 30)
             assert_refuses(founder)
@@ -240,65 +220,14 @@ def grow_from_one_node(up):
 
 
 @contextmanager
-def alone_without_its_list_of_peers(cluster, damage):
+def alone_without_a_join_list(cluster, damage):
     founder, *others = cluster.nodes
     founder.kill()
     with others[0].paused(), others[1].paused():
         damage()
-        (founder.dir / "peers").unlink()
+        founder.configure(join=None)
         reboot([founder])
         yield founder
-
-
-def test_a_founder_that_has_founded_an_empty_rival_gives_it_up_when_its_cluster_calls(up):
-    cluster, _ = grow_from_one_node(up)
-    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
-        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
-    wait_until(lambda: "joined as node 1" in founder.log(), "it has joined the others", 30)
-    assert_all_there(cluster, grid(10))
-
-
-def answer_to_an_empty_rival(cluster, *flags):
-    founder, *others = cluster.nodes
-    founder.kill()
-    with others[0].paused(), others[1].paused():
-        shutil.rmtree(founder.data)
-        (founder.dir / "peers").unlink()
-        founder.forget_mark()
-        founder.start("--config", founder.dir / "config.toml", *flags)
-        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
-    decided = lambda: re.search("keeps its own cluster|joined as node 1", founder.log())
-    return wait_until(decided, "it has been answered")[0]
-
-
-def test_a_founder_gives_up_an_empty_rival_although_it_now_advertises_another_name_for_its_address(up):
-    cluster, _ = grow_from_one_node(up)
-    assert answer_to_an_empty_rival(cluster, "--advertise", "localhost") == "joined as node 1"
-    assert_all_there(cluster, grid(10))
-    listed = lambda: str(eventually(lambda: cluster.node(2).sql("SELECT * FROM system.nodes")))
-    wait_until(lambda: "localhost" in listed(), "the catalog has its new name")
-
-
-def test_a_founder_that_has_saved_rows_in_a_rival_keeps_them_and_says_so_when_its_cluster_calls(up):
-    cluster, _ = grow_from_one_node(up)
-    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
-        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
-        founder.sql(readings.create())
-        eventually(lambda: readings.copy(founder, grid(range(20, 21))))
-    wait_until(lambda: "other_cluster" in [it.kind for it in problems(founder)], "it names the other cluster", 30)
-    assert eventually(lambda: readings.read(founder)) == sorted(grid(range(20, 21)))
-
-
-@pytest.mark.parametrize("change", ["CREATE USER ann", "ALTER USER trefoil"])
-def test_a_new_cluster_that_has_only_users_is_not_given_up_when_an_earlier_one_calls(up, change, monkeypatch):
-    monkeypatch.setenv("PGPASSWORD", "a-long-enough-password")
-    cluster, _ = grow_from_one_node(up)
-    with alone_without_its_list_of_peers(cluster, wipe(cluster.node(1))) as founder:
-        eventually(lambda: founder.value("SELECT trefoil_snapshot()"))
-        eventually(lambda: founder.sql(f"{change} PASSWORD 'a-long-enough-password'"))
-    has_given_way = lambda: "its own cluster is empty" in founder.log()
-    wait_until(lambda: has_given_way() or "other_cluster" in [it.kind for it in problems(founder)], "it has decided")
-    assert not has_given_way(), "it gave up the user or the password that it had saved"
 
 
 @pytest.mark.parametrize("number", [("--id", 1), ()], ids=["numbered", "unnumbered"])
@@ -313,14 +242,14 @@ def test_a_new_cluster_stays_when_its_caller_has_only_missed_that_its_peer_has_m
     new = Node(cluster, 5)
     new.port = former_port
     files = ("--data-dir", new.data, "--pid-file", new.dir / "pid", "--log-file", new.dir / "log")
+    new.init()
     process = new.start("--base-port", new.port, "--threads", 2, *files, *number)
     try:
         eventually(lambda: new.value("SELECT trefoil_snapshot()"))
         with moved.paused(), other.paused():
             late.start()
-            wait_until(lambda: "asks to start afresh" in new.log(), "it has given way")
-        decided = lambda: re.search("keeps its own cluster|cannot go on|joined as node", new.log())
-        assert wait_until(decided, "it has been answered")[0] == "keeps its own cluster"
+            called = "SELECT 1 FROM system.audit WHERE outcome LIKE '%another cluster%'"
+            wait_until(lambda: new.sql(called), "it has been called")
         eventually(lambda: new.value("SELECT trefoil_snapshot()"))
         assert process.poll() is None and new.value("SELECT count(*) FROM system.nodes") == 1
         assert members() == [(1, 0), (2, 0), (3, 0)]
@@ -332,7 +261,7 @@ def test_a_new_cluster_stays_when_its_caller_has_only_missed_that_its_peer_has_m
 
 def test_what_a_founder_has_saved_alone_on_an_early_disk_is_kept_when_it_is_found_out(up):
     cluster, restore = grow_from_one_node(up)
-    with alone_without_its_list_of_peers(cluster, restore) as founder:
+    with alone_without_a_join_list(cluster, restore) as founder:
         eventually(lambda: readings.copy(founder, grid(range(20, 21))))
     wait_until(lambda: "joined as node 1" in founder.log(), "it has started afresh")
     assert_all_there(cluster, grid(10))
@@ -697,7 +626,7 @@ def test_a_cluster_restored_from_copies_waits_until_an_operator_trusts_them(clus
 
     cluster.kill(cluster.nodes)
     for node in cluster.nodes:
-        trefoil("recover", "--trust-disk", node.dir / "config.toml")
+        trefoil("recover", "--trust-disk", node.dir / "config.toml", "--replace")
     for node in cluster.nodes:
         node.start()
     assert_all_there(cluster, grid(5))

@@ -49,8 +49,8 @@ def restore(node):
     trust(node)
 
 
-def trust(node, *flags):
-    trefoil("recover", "--trust-disk", node.dir / "config.toml", *flags)
+def trust(node, purpose="--replace"):
+    trefoil("recover", "--trust-disk", node.dir / "config.toml", purpose)
 
 
 def restore_all(cluster, nodes=None):
@@ -61,8 +61,8 @@ def restore_all(cluster, nodes=None):
         node.start()
 
 
-def recover(through, *lost, check=True):
-    return trefoil("recover", "--lost", ",".join(str(node.number) for node in lost), "--url", through.url, check=check)
+def recover(through, *lost, check=True, url=None):
+    return trefoil("recover", "--lost", ",".join(str(node.number) for node in lost), "--url", url or through.url, check=check)
 
 
 def until_whole(cluster):
@@ -342,12 +342,9 @@ def test_two_recoveries_from_the_same_copy_are_never_mixed(cluster):
     assert_pin_is_refused(restored[0], pin)
 
     rival.start()
-    wait_until(lambda: "separate recoveries" in rival.log(), "it says why it stays apart")
-    assert_refused(rival, "no majority")
-    rival.kill()
-    shutil.rmtree(rival.data)
-    rival.start()
+    wait_until(lambda: "can neither vote nor answer" in rival.log(), "it has given way to the later one")
     assert_everywhere(cluster, rows)
+    assert list(rival.data.glob("former-*"))
 
 
 def test_a_copy_from_before_one_recovery_can_take_part_in_the_next(cluster):
@@ -377,7 +374,7 @@ def test_copies_that_are_started_beside_the_running_cluster_leave_it_alone(up, u
         back_up(node)
         shutil.copytree(node.dir / "copy", copy.data)
         shutil.copy(node.dir / "config.toml", copy.dir)
-        trust(copy)
+        trust(copy, "--clone")
     for copy in rehearsal.nodes:
         copy.start("--config", copy.dir / "config.toml", "--base-port", copy.port, "--join", seeds)
 

@@ -80,12 +80,12 @@ def stop_and_copy(cluster, nodes):
         shutil.copytree(node.data, node.dir / "copy")
 
 
-def start_copy(copy, data, seeds, *flags):
+def start_copy(copy, data, seeds, purpose="--clone"):
     """Trusts a disk and starts it, from a config file that has nothing of its original's."""
     copy.dir.mkdir(exist_ok=True)
     shutil.move(data, copy.data)
     (copy.dir / "config.toml").write_text(f'data_dir = "{copy.data}"\n')
-    trust(copy, *flags)
+    trust(copy, purpose)
     join = ["--join", ",".join(f"127.0.0.1:{port}" for port in seeds)] if seeds else []
     copy.start(
         *("--data-dir", copy.data, "--base-port", copy.port, "--pid-file", copy.dir / "pid"),
@@ -117,8 +117,6 @@ def test_a_rehearsal_leaves_the_running_cluster_alone_also_where_an_original_is_
             assert_refused(copy, "node 1 does not answer")
 
     assert_everywhere(rehearsal, rows + write(rehearsal, day(2)))
-    if absence == "its machine is used":
-        wait_until(lambda: problems(original, "recovered_apart"), "the running cluster has met the copy")
     later += write(original, day(3))
     for node in original.nodes[:3]:
         assert eventually(lambda: readings.read(node)) == sorted(rows + later)
@@ -149,8 +147,6 @@ def test_a_rehearsal_on_a_removed_machine_that_join_lists_still_name_does_not_en
 
     for node in live:
         node.start()
-        wait_until(lambda: re.search("stay apart|without this disk", node.log()), f"{node} has met the copy")
-        assert "without this disk" not in node.log()
     for node in live:
         assert eventually(lambda: readings.read(node)) == sorted(rows + later)
 
@@ -165,7 +161,7 @@ def test_a_damaged_copy_in_a_rehearsal_does_not_join_the_running_cluster(cluster
     assert eventually(lambda: cluster.value("SELECT count(*) FROM system.nodes")) == 3
 
 
-def test_a_node_that_is_recovered_while_cut_off_takes_neither_rows_nor_users_from_the_majority(cluster):
+def test_a_dropped_admin_recovers_no_node_that_is_cut_off(cluster):
     cluster.sql(readings.create())
     cluster.sql("CREATE USER eve PASSWORD 'secret' IN ROLE admin")
     rows = write(cluster, day(0))
@@ -181,19 +177,6 @@ def test_a_node_that_is_recovered_while_cut_off_takes_neither_rows_nor_users_fro
         with eventually(lambda: alone.connect(user="eve", password="secret")) as connection:
             with pytest.raises(psycopg.errors.InsufficientPrivilege):
                 connection.execute("RECOVER WITHOUT NODE 1, 2")
-        recover(alone, first, second)
-
-    for node in (first, second):
-        wait_until(lambda: (node.data / "apart").exists(), f"{node} has met node 3")
-    assert problems(first, "recovered_apart")
-    cluster.kill([first, second])
-    for node in (first, second):
-        node.start()
-    assert eventually(lambda: readings.read(first)) == sorted(rows)
-
-    alone.kill()
-    shutil.rmtree(alone.data)
-    alone.start()
     assert_everywhere(cluster, rows)
 
 
@@ -424,7 +407,7 @@ def test_a_restore_with_wrong_clocks_refuses_earlier_snapshots_and_keeps_the_tra
     assert_pin_is_refused(cluster, pin)
 
 
-def test_a_lone_node_that_has_stayed_apart_from_a_rehearsal_does_so_after_a_restart(up, unstarted):
+def test_a_lone_node_carries_on_beside_a_rehearsal_also_after_a_restart(up, unstarted):
     original, rows = start_with_rows(up, 3)
     until_whole(original)
     lone, *lost = original.nodes
@@ -439,7 +422,8 @@ def test_a_lone_node_that_has_stayed_apart_from_a_rehearsal_does_so_after_a_rest
     copy = unstarted(1).node(1)
     copy.port, copy.peer_port = lost[0].port, lost[0].peer_port
     start_copy(copy, lone.dir / "copy", [copy.peer_port])
-    wait_until(lambda: problems(lone, "recovered_apart"), "it has met the copy")
+    write(copy, day(3))
+    rows += write(lone, day(4))
     lone.kill()
     lone.start()
     assert eventually(lambda: readings.read(lone)) == sorted(rows)
@@ -559,13 +543,6 @@ def test_slow_clocks_that_lead_a_restore_over_forgotten_stamps_bring_back_no_sna
         assert eventually(lambda: readings.read(node, snapshot=stamp() - 1000)) == sorted(rows)
 
 
-def assert_stays_apart(node):
-    earlier = len(node.log())
-    node.start()
-    wait_until(lambda: re.search("stay apart|without this disk", node.log()[earlier:]), f"{node} has met the copy")
-    assert "without this disk" not in node.log()[earlier:]
-
-
 @pytest.mark.parametrize("guest", [1, 3])
 def test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone(up, unstarted, guest):
     original, rows = start_with_rows(up, 3)
@@ -575,11 +552,11 @@ def test_a_rehearsal_at_a_members_address_leaves_a_stopped_cluster_alone(up, uns
     rehearsal = unstarted(3)
     rehearsal.node(guest).port, rehearsal.node(guest).peer_port = away.port, away.peer_port
     for node, copy in zip(original.nodes, rehearsal.nodes):
-        start_copy(copy, node.dir / "copy", [copy.peer_port for copy in rehearsal.nodes], "--rehearsal")
+        start_copy(copy, node.dir / "copy", [copy.peer_port for copy in rehearsal.nodes])
     until_whole(rehearsal)
 
     for node in live:
-        assert_stays_apart(node)
+        node.start()
     later = write(live[0], day(1))
     assert_everywhere(rehearsal, rows)
     rehearsal.kill(rehearsal.nodes)
@@ -601,7 +578,7 @@ def test_a_rehearsal_at_a_lost_members_address_leaves_a_stopped_lone_node_alone(
     copy.port, copy.peer_port = lost[0].port, lost[0].peer_port
     start_copy(copy, lone.dir / "copy", [copy.peer_port])
     eventually(lambda: copy.value("SELECT trefoil_snapshot()"))
-    assert_stays_apart(lone)
+    lone.start()
     assert eventually(lambda: readings.read(lone)) == sorted(rows)
     assert "can neither vote nor answer" not in lone.log()
 
@@ -645,7 +622,7 @@ def test_lost_machines_that_return_give_way_to_a_real_recovery_that_had_a_copy_o
     stop_and_copy(cluster, [copied])
     lost.kill()
     [spare] = unstarted(1).nodes
-    start_copy(spare, copied.dir / "copy", [survivor.peer_port])
+    start_copy(spare, copied.dir / "copy", [survivor.peer_port], "--replace")
     wait_until(lambda: recover(spare, lost, check=False).returncode == 0, "the copy has found the survivor")
     rows += write(survivor, day(1))
 
@@ -653,20 +630,9 @@ def test_lost_machines_that_return_give_way_to_a_real_recovery_that_had_a_copy_o
     for node in (copied, lost):
         earlier = len(node.log())
         cluster.processes.append(spawn("node", "--config", node.dir / "config.toml", output=node.dir / "log"))
-        wait_until(lambda: re.search("stay apart|without this disk", node.log()[earlier:]), f"{node} has met the survivor")
-        assert "stay apart" not in node.log()[earlier:]
+        wait_until(lambda: "without this disk" in node.log()[earlier:], f"{node} has met the survivor")
     for node in (lost, spare, survivor):
         assert eventually(lambda: readings.read(node)) == sorted(rows)
-
-
-def test_restores_of_one_copy_on_the_same_machine_never_read_at_the_same_stamps(up):
-    cluster = up(nodes=1)
-    stop_and_copy(cluster, cluster.nodes)
-    remainders = set()
-    for _ in range(10):
-        restore_all(cluster)
-        remainders.add(eventually(lambda: cluster.value("SELECT trefoil_snapshot()")) % 20)
-    assert len(remainders) == 10
 
 
 @pytest.mark.parametrize("forks_the_catalog", [False, True])

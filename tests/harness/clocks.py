@@ -16,6 +16,7 @@ class Clocks:
     def __init__(self, cluster, *errors):
         self.cluster = cluster
         self._write(errors or [RIGHT] * len(cluster.nodes))
+        cluster.node(1).init()
         self.start(cluster.nodes)
 
     def start(self, nodes):

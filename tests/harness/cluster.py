@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psycopg
 
-from .command import spawn, trefoil
+from .command import has_command, spawn, trefoil
 from .waiting import PATIENCE, wait_until
 
 MOST_SEEDS = 8
@@ -100,6 +100,19 @@ class Node:
         """Ends the process, and waits until it has gone."""
         self._cluster.kill([self], how)
 
+    def configure(self, **settings):
+        """Sets lines of its config file, or removes those that are given as None."""
+        file = self.dir / "config.toml"
+        lines = [line for line in text_of(file).splitlines() if line.split(" =")[0] not in settings]
+        lines += [f"{name} = {json.dumps(value)}" for name, value in settings.items() if value is not None]
+        file.write_text("\n".join(lines) + "\n")
+
+    def init(self, *arguments):
+        """Has it found a cluster when it first starts, and returns the id. Release 0.1 needs no such step."""
+        config = self.dir / "config.toml"
+        arguments = arguments or (("--config", config) if config.exists() else ("--data-dir", self.data))
+        return trefoil("init", *arguments).stdout.strip() if has_command("init") else None
+
     def start(self, *arguments, env=None):
         """Starts it by hand, from its config file unless given arguments, and waits for its ports."""
         self.dir.mkdir(parents=True, exist_ok=True)
@@ -182,6 +195,12 @@ class Cluster:
         """Starts one more node by hand, with the settings of the first, and waits until it has joined."""
         node = Node(self, len(self.nodes) + 1)
         seeds = ",".join(f"127.0.0.1:{seed.peer_port}" for seed in self.nodes[:MOST_SEEDS])
+        if len(self.nodes) == 1:
+            # A lone node admits nobody until its join list names another.
+            [lone] = self.nodes
+            lone.kill(signal.SIGTERM)
+            lone.configure(join=[f"127.0.0.1:{seed.peer_port}" for seed in (lone, node)])
+            lone.start()
         node.start(
             *("--config", self.node(1).dir / "config.toml", "--id", node.number, "--join", seeds),
             *("--base-port", node.port, "--data-dir", node.data, *arguments),

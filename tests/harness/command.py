@@ -1,5 +1,6 @@
 """Running the `trefoil` binary."""
 
+import functools
 import os
 import subprocess
 from pathlib import Path
@@ -23,6 +24,12 @@ def trefoil(*arguments, check=True, env=None, timeout=3 * PATIENCE):
     assert "panicked at" not in done.stderr, done.stderr
     assert not check or done.returncode == 0, done.stdout + done.stderr
     return done
+
+
+@functools.cache
+def has_command(name):
+    """TREFOIL_BIN may be an earlier release."""
+    return trefoil(name, "--help", check=False).returncode == 0
 
 
 def spawn(*arguments, output, env=None):

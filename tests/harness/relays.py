@@ -48,6 +48,7 @@ class Relays:
             self._listeners.append(socket.create_server((host_of(node), node.peer_port)))
             _in_background(self._accept, self._listeners[-1], node)
         seeds = ",".join(f"{host_of(node)}:{node.peer_port}" for node in nodes)
+        nodes[0].init()
         for node in nodes:
             node.start(
                 *("--id", node.number, "--join", seeds, "--advertise", host_of(node)),

@@ -1,0 +1,238 @@
+"""Only `trefoil init` founds a cluster, and whoever names one is served by no other."""
+
+import json
+import re
+import shutil
+import signal
+
+import psycopg
+import pyarrow as pa
+import pytest
+
+from harness import eventually, readings, trefoil, wait_until
+from harness.clients import User
+from harness.cluster import Node
+from harness.readings import grid
+from test_recovery import assert_everywhere, recover, start_with_rows, until_whole
+
+ONE, OTHER = "0123456789abcdef" * 2, "f" * 32
+INSERT = "INSERT INTO t VALUES (now(), 1)"
+
+
+def configure(node, seeds, cluster=None):
+    node.dir.mkdir(exist_ok=True)
+    join = [f"127.0.0.1:{seed.peer_port}" for seed in seeds]
+    node.configure(id=node.number, base_port=node.port, data_dir="data", pid_file="pid", threads=2, join=join)
+    node.configure(cluster=cluster)
+
+
+def start_until_it_waits(node, why):
+    """Fails if the node founds or joins a cluster instead."""
+    earlier = len(node.log())
+    node.start()
+    pattern = f"founding a new|joined as node|{re.escape(why)}"
+    assert wait_until(lambda: re.search(pattern, node.log()[earlier:]), "it has decided")[0] == why
+
+
+def id_of(node):
+    return eventually(lambda: node.value("SHOW trefoil.cluster"))
+
+
+@pytest.mark.parametrize("named", [ONE, None])
+def test_init_prints_the_id_of_the_cluster_that_it_founds(unstarted, named):
+    [node] = unstarted(1).nodes
+    configure(node, [], named)
+    printed = node.init()
+    assert re.fullmatch(named or "[0-9a-f]{32}", printed)
+    node.start()
+    assert id_of(node) == printed
+    assert json.loads(trefoil("status", "--json", "--url", node.url).stdout)["cluster"] == printed
+    assert node.data.stat().st_mode & 0o077 == 0
+
+
+def test_init_refuses_a_bad_id_and_a_disk_that_has_a_cluster(unstarted):
+    [node] = unstarted(1).nodes
+
+    def refusal(*flags):
+        done = trefoil("init", "--config", node.dir / "config.toml", *flags, check=False)
+        assert done.returncode == 1 and not done.stdout
+        return done.stderr
+
+    configure(node, [])
+    assert "32 hexadecimal digits" in refusal("--cluster", "production")
+    founded = node.init()
+    assert founded in refusal()
+    node.start()
+    eventually(lambda: node.sql(readings.create()))
+    readings.copy(node, grid(2))
+    assert "still running" in refusal()
+    node.kill()
+    assert founded in refusal()
+    node.start()
+    assert eventually(lambda: readings.read(node)) == sorted(grid(2))
+
+
+def test_an_empty_node_without_seeds_founds_nothing_and_says_how_to(unstarted):
+    [node] = unstarted(1).nodes
+    configure(node, [])
+    start_until_it_waits(node, "trefoil init")
+
+
+@pytest.mark.parametrize("configs", ["name the cluster", "name none"])
+def test_nodes_that_all_start_without_their_volumes_found_no_rival(up, configs):
+    cluster, rows = start_with_rows(up, 3)
+    cluster.kill(cluster.nodes, signal.SIGTERM)
+    for node in cluster.nodes:
+        node.data.rename(node.dir / "volume")
+        node.forget_mark()
+        if configs == "name none":
+            node.configure(cluster=None)
+    first, *others = cluster.nodes
+    for node in others:
+        node.start()
+    start_until_it_waits(first, "check that the volume is mounted")
+
+    cluster.kill(cluster.nodes)
+    for node in cluster.nodes:
+        shutil.rmtree(node.data)
+        (node.dir / "volume").rename(node.data)
+        node.start()
+    assert_everywhere(cluster, rows)
+
+
+def test_init_on_every_node_founds_one_cluster(unstarted):
+    cluster = unstarted(3)
+    for node in cluster.nodes:
+        configure(node, cluster.nodes, ONE)
+        node.init()
+    for node in cluster.nodes:
+        node.start()
+    until_whole(cluster)
+    assert sum("founding a new" in node.log() for node in cluster.nodes) == 1
+
+
+def test_init_on_a_founder_that_has_lost_its_disk_founds_no_rival(up):
+    cluster, rows = start_with_rows(up, 3)
+    until_whole(cluster)
+    founder, second, third = cluster.nodes
+    founder.kill()
+    shutil.rmtree(founder.data)
+    founder.init()
+    with second.paused(), third.paused():
+        start_until_it_waits(founder, "has said that it is in none")
+    assert_everywhere(cluster, rows)
+
+
+def test_an_empty_node_joins_only_the_cluster_that_it_names(up, unstarted):
+    other, wanted = up(2), up(2)
+    *_, node = unstarted(3).nodes
+    seeds = [other.node(1), wanted.node(1)]
+    for named, why in [(None, "in different clusters"), (ONE, "it is in another cluster")]:
+        configure(node, seeds, named)
+        start_until_it_waits(node, why)
+        node.kill()
+    configure(node, seeds, id_of(wanted))
+    node.start()
+    assert id_of(node) == id_of(wanted)
+    assert other.value("SELECT count(*) FROM system.nodes") == 2
+
+
+def test_a_node_refuses_the_disk_of_another_cluster_than_its_config_names(up):
+    cluster, rows = start_with_rows(up, 1)
+    [node], own = cluster.nodes, id_of(cluster)
+    assert f'cluster = "{own}"' in (node.dir / "config.toml").read_text()
+    node.kill()
+    done = trefoil("node", "--config", node.dir / "config.toml", "--cluster", OTHER, check=False)
+    assert done.returncode == 1 and f"belongs to cluster {own}" in done.stderr
+    node.start()
+    assert eventually(lambda: readings.read(node)) == sorted(rows)
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_a_lone_node_admits_others_only_once_its_join_list_names_one(up, unstarted, host):
+    cluster, rows = start_with_rows(up, 1)
+    [lone], [_, added] = cluster.nodes, unstarted(2).nodes
+    lone.kill()
+    lone.configure(join=[f"{host}:{lone.peer_port}"])
+    lone.start()
+    configure(added, [lone])
+    start_until_it_waits(added, "it runs alone")
+
+    lone.kill()
+    lone.configure(join=[f"{host}:{added.peer_port}"])
+    lone.start()
+    assert eventually(lambda: readings.read(added)) == sorted(rows)
+
+
+def test_up_grows_a_cluster_of_one_node(up):
+    cluster, rows = start_with_rows(up, 1)
+    cluster.stop()
+    cluster.nodes += [Node(cluster, number) for number in (2, 3)]
+    assert_everywhere(cluster.start(), rows)
+
+
+def user(node):
+    return User(node, "ada", "secret")
+
+
+def by_connecting(node, named):
+    with node.connect(options=f"-c trefoil.cluster={named}") as connection:
+        connection.execute(INSERT)
+
+
+def by_set(node, named):
+    node.sql(f"SET trefoil.cluster = '{named}'; {INSERT}")
+
+
+def by_http(node, named):
+    user(node).http(f"/sql?trefoil.cluster={named}", INSERT)
+
+
+def by_line_protocol(node, named):
+    user(node).http(f"/api/v2/write?trefoil.cluster={named}", "t v=1")
+
+
+def by_flight(node, named):
+    header = {"adbc.flight.sql.rpc.call_header.trefoil.cluster": named}
+    login = {"username": "ada", "password": "secret"}
+    with user(node).flight(**login, **header) as connection, connection.cursor() as cursor:
+        cursor.adbc_ingest("t", pa.table({"time": [readings.at(0)], "v": [1.0]}), mode="append")
+
+
+@pytest.mark.parametrize("write", [by_connecting, by_set, by_http, by_line_protocol, by_flight])
+def test_a_client_that_names_a_cluster_is_refused_by_any_other(up, write):
+    [node] = up(1, secure=True).nodes
+    node.sql("CREATE USER ada PASSWORD 'secret' IN ROLE writer")
+    node.sql("CREATE TABLE t (time timestamptz, v float8, PRIMARY KEY (time))")
+    with pytest.raises(Exception, match=f"this is cluster {id_of(node)}, and not {OTHER}"):
+        write(node, OTHER)
+    with pytest.raises(Exception, match="it cannot be"):
+        write(node, "production")
+    assert node.value("SELECT count(*) FROM t") == 0
+    write(node, id_of(node).upper())
+    assert node.value("SELECT count(*) FROM t") == 1
+
+
+def test_no_user_can_be_tied_to_a_cluster(up):
+    cluster = up(1)
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        cluster.sql(f"ALTER USER trefoil SET trefoil.cluster = '{id_of(cluster)}'")
+
+
+def test_a_recovery_gives_clients_a_new_id_while_configs_may_have_either(up):
+    cluster, rows = start_with_rows(up, 3)
+    until_whole(cluster)
+    survivor, *lost = cluster.nodes
+    old = id_of(survivor)
+    cluster.kill(lost)
+    said = recover(survivor, *lost, url=f"{survivor.url}?options=-c%20trefoil.cluster%3D{old}")
+    new = id_of(survivor)
+    assert new != old and new in said.stdout
+    with pytest.raises(psycopg.OperationalError, match=f"this is cluster {new}"):
+        survivor.connect(options=f"-c trefoil.cluster={old}")
+
+    for node, named in zip(lost, [old, new], strict=True):
+        shutil.rmtree(node.data)
+        node.configure(cluster=named)
+        node.start()
+    assert_everywhere(cluster, rows)

@@ -1,0 +1,143 @@
+"""Of a cluster and one that has replaced it, only the second serves once they have met."""
+
+import shutil
+
+import psycopg
+import pytest
+
+from harness import eventually, listing, readings, wait_until
+from harness.command import spawn
+from test_clones import restore_alone, stopped_with_copies
+from test_founding import id_of
+from test_recovery import (
+    assert_everywhere,
+    back_up,
+    day,
+    recover,
+    restore,
+    start_with_rows,
+    trust,
+    until_whole,
+    write,
+)
+from test_recovery_losses import start_copy, until_listening
+
+GIVES_WAY = "can neither vote nor answer (the cluster has been recovered without this disk"
+
+
+def start_old_machine(cluster, node):
+    """One whose number is taken exits, so this does not wait for its ports."""
+    config = node.dir / "config.toml"
+    cluster.processes.append(spawn("node", "--config", config, output=node.dir / "log"))
+
+
+def until_given_way(nodes):
+    wait_until(lambda: all(GIVES_WAY in node.log() for node in nodes), f"{nodes} have given way")
+
+
+def test_a_majority_that_was_only_paused_gives_way_and_keeps_its_disks(up):
+    cluster, rows = start_with_rows(up, 3)
+    until_whole(cluster)
+    survivor, *named = cluster.nodes
+    with named[0].paused(), named[1].paused():
+        recover(survivor, *named)
+        rows += write(survivor, day(1))
+    until_given_way(named)
+    assert_everywhere(cluster, rows + write(named[0], day(2)))
+    assert all(listing(node.data, "former-*/replicas/*") for node in named)
+
+
+def test_a_running_cluster_is_stopped_by_a_replacement_whose_addresses_it_does_not_know(up, unstarted):
+    original, rows = start_with_rows(up, 3)
+    until_whole(original)
+    restored = unstarted(3)
+    for node in original.nodes:
+        back_up(node)
+    for node, copy in zip(original.nodes, restored.nodes, strict=True):
+        start_copy(copy, node.dir / "copy", [it.peer_port for it in restored.nodes], "--replace")
+    rows += write(restored, day(1))
+    until_given_way(original.nodes)
+    assert_everywhere(restored, rows)
+    assert restored.value("SELECT max(incarnation) FROM system.nodes") == 0
+
+
+def test_a_node_that_has_met_the_replacement_remembers_it_and_tells_the_others(up, unstarted):
+    original, rows = stopped_with_copies(up)
+    first, second, third = original.nodes
+    restored = unstarted(3)
+    for node, copy in zip(original.nodes, restored.nodes, strict=True):
+        start_copy(copy, node.dir / "copy", [it.peer_port for it in restored.nodes], "--replace")
+    until_whole(restored)
+    # Without a majority it can admit nobody.
+    restored.kill(restored.nodes[1:])
+
+    start_old_machine(original, first)
+    until_given_way([first])
+    restored.node(1).kill()
+    first.kill()
+    for node in original.nodes:
+        start_old_machine(original, node)
+    until_given_way([second, third])
+    assert "joined as node 1" not in first.log()
+
+    # The operator overrules the replacement, which then gives way in its turn.
+    original.kill(original.nodes)
+    for node in original.nodes:
+        trust(node)
+        node.start()
+    rows += write(first, day(1))
+    until_whole(original)
+    returning = restored.node(1)
+    restored.processes.append(spawn(*restored.processes[0].args[1:], output=returning.dir / "log"))
+    until_given_way([returning])
+    assert_everywhere(original, rows)
+
+
+def test_lost_machines_that_return_after_a_restore_of_one_node_in_its_place_start_afresh(up):
+    cluster, rows = stopped_with_copies(up)
+    *lost, restored = cluster.nodes
+    restore(restored)
+    restored.start()
+    until_listening(restored)
+    recover(restored, *lost)
+    rows += write(restored, day(1))
+
+    for node in lost:
+        node.start()
+    until_given_way(lost)
+    assert_everywhere(cluster, rows)
+
+
+def test_an_emptied_node_joins_its_restored_cluster_although_another_is_first_on_its_list(up):
+    other = up(2)
+    cluster, rows = stopped_with_copies(up)
+    restored, emptied, away = cluster.nodes
+    restore(restored)
+    restored.start()
+    until_listening(restored)
+    recover(restored, emptied, away)
+
+    shutil.rmtree(emptied.data)
+    emptied.configure(join=[f"127.0.0.1:{it.peer_port}" for it in (other.node(1), restored)])
+    emptied.start()
+    assert eventually(lambda: readings.read(emptied)) == sorted(rows)
+
+
+def start_old_machines_out_of_reach(up, unstarted):
+    """Returns them, and the id and the rows of a replacement that is down."""
+    original, rows = stopped_with_copies(up)
+    restored = restore_alone(unstarted, original, original.node(1), "--replace")
+    rows += write(restored, day(1))
+    replacement = id_of(restored)
+    restored.kill()
+    for node in original.nodes:
+        node.start()
+    return original, replacement, rows
+
+
+def test_old_machines_out_of_reach_refuse_a_client_that_names_the_replacement(up, unstarted):
+    original, replacement, _ = start_old_machines_out_of_reach(up, unstarted)
+    for node in original.nodes:
+        until_listening(node)
+        with pytest.raises(psycopg.OperationalError, match=f"and not {replacement}"):
+            node.connect(options=f"-c trefoil.cluster={replacement}")
