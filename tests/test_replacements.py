@@ -9,8 +9,11 @@ from harness import eventually, listing, readings, wait_until
 from harness.command import spawn
 from test_clones import restore_alone, stopped_with_copies
 from test_founding import id_of
+from test_old_disks import back_up as take_snapshot
+from test_old_disks import reboot
 from test_recovery import (
     assert_everywhere,
+    assert_refused,
     back_up,
     day,
     recover,
@@ -141,3 +144,28 @@ def test_old_machines_out_of_reach_refuse_a_client_that_names_the_replacement(up
         until_listening(node)
         with pytest.raises(psycopg.OperationalError, match=f"and not {replacement}"):
             node.connect(options=f"-c trefoil.cluster={replacement}")
+
+
+def test_a_sole_survivor_comes_back_from_a_reboot_alone_only_until_it_has_admitted_others(up):
+    cluster, rows = start_with_rows(up, 3)
+    until_whole(cluster)
+    survivor, *lost = cluster.nodes
+    cluster.kill(lost)
+    recover(survivor, *lost)
+    survivor.kill()
+    reboot([survivor])
+    rows += write(survivor, day(1))
+    go_back = take_snapshot(survivor)
+    for node in lost:
+        shutil.rmtree(node.data)
+        node.start()
+    until_whole(cluster)
+    rows += write(survivor, day(2))
+
+    cluster.kill(cluster.nodes)
+    go_back()
+    reboot([survivor])
+    wait_until(lambda: "waiting to hear from" in survivor.log(), "it says whom it waits for")
+    assert_refused(survivor, "no majority")
+    reboot(lost)
+    assert_everywhere(cluster, rows)

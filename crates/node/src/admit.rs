@@ -7,8 +7,8 @@ use trefoil_catalog::{Applicant, Catalog, ClusterId, Epoch};
 use trefoil_model::{ErrorKind, Result};
 
 use crate::catalog::client::{CatalogClient, Past};
-use crate::discovery::Discovery;
 use crate::net::call::{Call, Handlers};
+use crate::sole_voter::Inquiry;
 
 /// Asks any node of a cluster to have the catalog admit the caller.
 #[derive(Serialize, Deserialize)]
@@ -51,25 +51,20 @@ impl Wanted {
 
 pub(crate) fn serve(
     client: Arc<CatalogClient>,
-    discovery: Arc<Discovery>,
+    inquiry: Arc<Inquiry>,
+    is_cloning: bool,
     handlers: &mut Handlers,
 ) {
-    handlers.serve(&Arc::new((client, discovery)), |parts, join: Join| async move {
-        let (client, discovery) = &*parts;
+    handlers.serve(&Arc::new((client, inquiry, is_cloning)), |parts, join: Join| async move {
+        let (ref client, ref inquiry, is_cloning) = *parts;
         let (catalog, peers) = (client.copy.get(), client.peers());
-        if !join.wanted.is(peers.cluster, &catalog.epoch, discovery.is_cloning) {
-            let is_clone = discovery.is_cloning || catalog.epoch.is_clone();
+        if !join.wanted.is(peers.cluster, &catalog.epoch, is_cloning) {
+            let is_clone = is_cloning || catalog.epoch.is_clone();
             let kind = if is_clone { "a clone" } else { "another cluster" };
             let other = format!("it is in {kind}, {}", peers.cluster_id());
             return Err(ErrorKind::Unavailable.error(other));
         }
-        // Only its config can tell a copy of this disk that it is no longer alone: see `sole_voter`.
-        if catalog.nodes.len() == 1 && !discovery.has_other_seeds().await {
-            return Err(ErrorKind::Unavailable.error(format!(
-                "it runs alone, and admits others once it is restarted with {} on its join list",
-                join.applicant.addresses.peer
-            )));
-        }
+        inquiry.prepare_for(&join.applicant.addresses.peer).await?;
         client.admit(join.applicant, join.past).await
     });
 }

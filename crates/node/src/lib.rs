@@ -310,9 +310,9 @@ async fn take_part(
         is_cloning,
         &mut handlers,
     );
-    admit::serve(catalog.clone(), discovery.clone(), &mut handlers);
     let inquiry =
         Inquiry::serve(config, discovery.clone(), (log.clone(), catalog.clone()), &mut handlers);
+    admit::serve(catalog.clone(), inquiry.clone(), is_cloning, &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
