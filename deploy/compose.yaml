@@ -1,6 +1,8 @@
 # Three nodes on one host, with TLS and a password, to try Trefoil out.
 #
-#     docker compose -f deploy/compose.yaml up --build --detach
+#     docker compose -f deploy/compose.yaml build
+#     docker compose -f deploy/compose.yaml run --rm db1 init    # only the first time
+#     docker compose -f deploy/compose.yaml up --detach
 #     docker compose -f deploy/compose.yaml run --rm client status --wait
 #     docker compose -f deploy/compose.yaml run --rm client sql
 #

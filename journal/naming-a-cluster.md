@@ -1,0 +1,60 @@
+# Naming a cluster, and saying what a restore is for
+
+## The problem
+
+Six open bugs had one cause: a node guessed what its operator meant.
+
+| what was seen | the guess |
+| --- | --- |
+| Three nodes that started without their volumes founded an empty cluster, and saved rows in it. So did an emptied founder. | An empty disk means a new cluster. |
+| Real nodes joined a rehearsal of a restore, and answered with its rows. | Copies at these addresses are a real restore. |
+| Old machines served beside a real restore. | Copies at those addresses are a rehearsal. |
+| After `recover --lost` named two paused nodes, the sides answered with 448 and 384 of 512 rows, although they had met. | A majority that has been serving cannot have been meant. |
+| An empty cluster's `backup --keep` deleted another's only backup. | All backups in a place are ours. |
+| A replaced password recovered a node that had missed the change. | Whoever knows a password is the operator. |
+
+Each earlier fix had added evidence: a list of peers off the disk, a rival that gives itself up while it is empty, and a verdict on a later
+epoch that weighed eight signs and had four outcomes. Every version had a counter-example, because both meanings leave the same bytes on the
+disks and the wire. The information has to come from the operator.
+
+## What was built
+
+- `trefoil init` is the only way to found. It leaves an order, which the node carries out once its seeds are all empty.
+- A cluster's id is the founding id mixed with the epoch's. It needs no storage, so folders of format 12 have one at once.
+- A restore is a clone or a replacement. Epochs with no clone between them are totally ordered, and the lower gives way.
+- Without the catalog's majority, a recovery needs a file in the node's data directory, besides the password.
+
+## The options
+
+**Should `init` write a whole identity?** Then a second `init` with the same id, on a founder that has lost its disk or on all three nodes,
+gives two histories under one name, and only the log's memory of disks could notice. An order costs one question to each seed.
+
+**Does a replacement keep the id?** If it did, or if it accepted clients that name the old one, a client could write to it and then read from
+old machines. So clients must name it exactly. Configs are different: a node that names an ancestor loses nothing by joining the
+successor, and otherwise every recovery would be followed by an edit on every host.
+
+**Does a node that has been replaced only stop, or rejoin?** Stopping makes a mistake easier to undo, but every lost node that returns then needs an
+operator, where it needed none. It rejoins, and keeps its whole disk, from which a mistake can be overruled.
+
+**Two separate replacements.** Stopping both would let one forgotten machine stop a healthy cluster. The later one wins, by a time that always exceeds
+its parent's. Wrong clocks can choose the wrong side, whose disks are kept, but cannot leave both serving.
+
+**What proves an operator?** A node's TLS key would leave out clusters that have passwords and no TLS. A secret in the statement would end up in the audit
+log. A file needs neither, nor any new syntax.
+
+**Growing from one node.** A copy of a lone node's disk cannot know that others joined later, unless something off the disk says so. The list of peers did,
+except in containers, which lose it. The `join` list is in the config, so a lone node admits nobody without one. That costs a restart.
+
+## Wrong guesses
+
+- *The `join` list can replace the list of peers everywhere.* It cannot for the sole survivor of a recovery, whose list names the lost nodes. Waiting for them
+  makes each of its reboots need an operator, and not waiting lets its old disk serve alone after a power cut. So a survivor notes whom it admits, in one small file.
+- *A replacement meets the old machines anyway, since it calls its lost nodes.* After all nodes are restored elsewhere it has none, and the old
+  ones know no new address. The catalog keeps the former addresses, and its voters call them each second.
+- *A disk whose files cannot be read can take its epoch from its config.* Configs keep the old id, so the nodes that missed a recovery would have
+  vouched for its survivor. The id is in a file's name instead.
+- *The 2 s for which a lone node listens after a reboot can go.* It is the only guard when a machine's config goes back with its disk.
+
+## What is left
+
+Old machines that no message reaches serve clients that name no cluster, or the old one. Nothing on the servers can change that.
