@@ -527,11 +527,13 @@ def test_a_node_that_is_long_overdue_still_makes_a_majority_and_what_it_saves_th
     assert eventually(lambda: readings.read(ignorant)) == sorted(grid(10))
 
 
-def test_when_every_disk_is_emptied_a_new_cluster_is_founded(cluster):
+def test_when_every_disk_is_emptied_only_init_founds_a_new_cluster(cluster):
     cluster.sql(readings.create())
     cluster.stop()
     for node in cluster.nodes:
         wipe(node)()
+    assert "trefoil init" in trefoil("up", "--dir", cluster.dir, check=False).stderr
+    cluster.node(1).init()
     cluster.start().sql(readings.create())
 
 

@@ -226,6 +226,9 @@ impl Discovery {
             addresses.filter(|address| !address.is_empty() && *address != self.address).collect();
         let ask = |address: String| async move {
             let answer = self.peers.call_at(&address, &self.own_call()).await.ok()?;
+            if !answer.is_cloning {
+                self.gives_way_to(&(&answer).into());
+            }
             (answer.address != self.address).then_some((address, answer))
         };
         FuturesUnordered::from_iter(addresses.into_iter().map(ask)).filter_map(std::future::ready)
@@ -293,9 +296,6 @@ impl Discovery {
         }
         let mut answers = self.ask(expected.into_iter().chain(hinted));
         while let Some((address, answer)) = answers.next().await {
-            if !answer.is_cloning {
-                self.gives_way_to(&(&answer).into());
-            }
             // A copy of a node's disk may have been started elsewhere, and must not replace it.
             if answer.epoch == catalog.epoch && !answer.is_suspended {
                 self.note(&answer);

@@ -4,6 +4,8 @@
 //! on its join list has said that it is in no cluster. So running the command on several nodes, or again on a
 //! founder that has lost its disk, gives no second cluster with the same id.
 
+use std::path::Path;
+
 use trefoil_catalog::ClusterId;
 use trefoil_model::{ErrorKind, Result};
 
@@ -16,11 +18,7 @@ pub(crate) const FILE: &str = "founding";
 /// Has the node found a cluster when it first starts, and returns that cluster's id.
 pub fn init(config: &Config) -> Result<ClusterId> {
     let disk = Disk::open(&config.data_dir)?;
-    let mut is_used = !disk.stored_partitions()?.is_empty();
-    for name in [FILE, "identity", "catalog", "log", "retired"] {
-        is_used |= exists(&disk.root().join(name))?;
-    }
-    if is_used {
+    if has_cluster(disk.root())? || !disk.stored_partitions()?.is_empty() {
         let owner = identity::cluster_of(disk.root()).map(|id| format!("cluster {id}"));
         let (dir, owner) = (disk.root().display(), owner.unwrap_or("a cluster".into()));
         return Err(ErrorKind::InvalidParameter
@@ -30,6 +28,12 @@ pub fn init(config: &Config) -> Result<ClusterId> {
     let cluster = config.cluster.unwrap_or_else(|| ClusterId(rand::random()));
     disk.save(FILE, &cluster)?;
     identity::label(&disk, cluster).map(|()| cluster)
+}
+
+/// Whether a data directory belongs to a cluster, however damaged it may be.
+pub fn has_cluster(data_dir: &Path) -> Result<bool> {
+    let signs = [FILE, "identity", "catalog", "log", "retired"];
+    signs.iter().try_fold(false, |found, name| Ok(found || exists(&data_dir.join(name))?))
 }
 
 /// Says why the node with this `disk` may not carry out its order yet, given what its other seeds have said.

@@ -67,7 +67,7 @@ pub use crate::config::Config;
 use crate::cuts::Cuts;
 use crate::discovery::Discovery;
 use crate::disk::Disk;
-pub use crate::found::init;
+pub use crate::found::{has_cluster, init};
 use crate::identity::Identity;
 pub use crate::identity::cluster_of;
 use crate::net::call::Handlers;

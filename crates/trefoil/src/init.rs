@@ -32,7 +32,8 @@ pub async fn found(config: &Config) -> Result<ClusterId> {
     let Some(_claimed) = claim::directory(&config.data_dir).await? else {
         bail!("{} is in use by a node that is still running", config.data_dir.display());
     };
-    // If the folder stays open to others, the node says so when it starts.
-    let _ = claim::keep_private(&config.data_dir);
+    if claim::keep_private(&config.data_dir).is_err() {
+        claim::keep_new_files_private();
+    }
     Ok(trefoil_node::init(config)?)
 }

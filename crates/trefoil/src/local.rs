@@ -125,11 +125,12 @@ impl LocalCluster {
         // Find every obstacle before leaving any file or process behind.
         memory::budget(&plan.tuning)?;
         let mut nodes = Vec::new();
-        let mut new = Vec::new();
+        let (mut new, mut has_data) = (Vec::new(), false);
         for number in 1..=count {
             let folder = folder(number);
             let (settings, process) = if number <= existing {
                 let settings = Settings::read(&config_file(&folder))?;
+                has_data |= trefoil_node::has_cluster(settings.data_dir())?;
                 let running = claim::directory(settings.data_dir()).await?.is_none();
                 (settings, if running { Process::Foreign } else { Process::Dead })
             } else {
@@ -148,11 +149,17 @@ impl LocalCluster {
             let needs_password = authorities.is_some().into();
             nodes.push(LocalNode { number, ports, folder, authorities, needs_password, process });
         }
+        let first_file = config_file(&folder(1));
+        ensure!(
+            existing == 0 || has_data,
+            "no node in {} has its data. Put that back, or begin a new cluster with `trefoil init --config {}`",
+            plan.dir.display(),
+            first_file.display()
+        );
 
         if plan.secure && existing == 0 && !certificates.exists() {
             certificates.create(&[vec![HOST.into()]])?;
         }
-        let first_file = config_file(&folder(1));
         let first = match existing {
             0 => Settings { data_dir: Some(folder(1).join(DATA)), ..Settings::default() },
             _ => Settings::read(&first_file)?,
