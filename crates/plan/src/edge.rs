@@ -12,7 +12,7 @@ use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableScan, lit};
 use trefoil_model::{Filter, TimeRange};
-use trefoil_scan::leaf::Route;
+use trefoil_scan::route::Route;
 
 use super::table::UserTable;
 

@@ -13,7 +13,7 @@ use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion_distributed::{DistributedExec, display_plan_ascii};
 use trefoil_model::{Filter, Result, Table, Tag, TagRange, TagSet};
 use trefoil_router::Quote;
-use trefoil_scan::leaf::Route;
+use trefoil_scan::route::Route;
 use trefoil_sql::failure::from_arrow;
 use trefoil_store::Reads;
 

@@ -17,7 +17,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Like, Operator, TryCast};
 use trefoil_dialect::{POSITION, called};
 use trefoil_model::{Filter, Table, Tag, TimeRange};
-use trefoil_scan::leaf::tag_tests;
+use trefoil_scan::serve::tag_tests;
 
 use super::tag_set::{Cut, Intervals, Side};
 use super::{band, monotone};

@@ -20,7 +20,9 @@ use futures::future::BoxFuture;
 use trefoil_catalog::TableEntry;
 use trefoil_dialect::bounded::{self, Footprint};
 use trefoil_model::{Filter, Grouping, Stamp};
-use trefoil_scan::leaf::{LeafExec, Route, ScanExec, Source, TotalsExec};
+use trefoil_scan::leaf::{LeafExec, Source, TotalsExec};
+use trefoil_scan::route::Route;
+use trefoil_scan::serve::ScanExec;
 use trefoil_scan::states::ZoneStates;
 
 use super::{filter, native};

@@ -9,7 +9,7 @@ use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use trefoil_dialect::POSITION;
-use trefoil_scan::leaf::tag_tests::tags_read;
+use trefoil_scan::serve::tag_tests::tags_read;
 
 use super::inputs::{Input, Purpose, array_of, reference};
 use super::table::UserTable;

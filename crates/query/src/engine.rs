@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -21,15 +21,16 @@ use trefoil_cluster::{
     Answer, Audit, Cluster, Distribute, EngineOptions, MonitorRequest, Phase, QueriesRequest,
     QueryReport, QueryService, STACK_BYTES, Settings, Snapshot, WorkerUsage, recency,
 };
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_plan::joins::Rewrites;
 use trefoil_plan::logical::Planner;
 use trefoil_plan::statement::Wanted;
 use trefoil_resources::Share;
 use trefoil_router::{Class, Form};
 use trefoil_scan::bulk::{self, Bulk};
-use trefoil_scan::leaf::{Buckets, Dispatcher, Scanner};
 use trefoil_scan::memory::QueryMemory;
+use trefoil_scan::route::{Buckets, Dispatcher};
+use trefoil_scan::serve::Scanner;
 use trefoil_scan::states::States;
 use trefoil_sql::failure::contain;
 use trefoil_sql::{Query, Shape};
@@ -37,14 +38,14 @@ use trefoil_store::Cache;
 
 use crate::admission::Admission;
 use crate::execution::Execution;
-use crate::host::Statement;
-use crate::monitor::Monitor;
-use crate::stages::Relay;
-use crate::system::{Queries, System};
+use crate::monitor::{Monitor, Overview};
+use crate::prepared::PreparedQuery;
+use crate::statement::Statement;
+use crate::system::{Queries, System, cancel_query};
 use crate::template::{
     Arguments, Declaration, Declined, Key, PlanCache, Rehearsal, Run, Slot, Template,
 };
-use crate::worker::{self, Job, Order, Pool, Report, Task};
+use crate::worker::{self, Job, Order, Pool, Relay, Report, Task};
 use crate::{Running, WorkerCommand};
 
 /// A query with more than this in its parameters is not bound to a template in the node.
@@ -57,20 +58,12 @@ pub struct Engine {
     admission: Arc<Admission>,
     plans: PlanCache,
     audit: Arc<Audit>,
+    monitor: Arc<Monitor>,
     pub(crate) system: System,
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) relay: Relay,
     workers: Arc<Pool>,
     bulk: Arc<Bulk>,
-}
-
-/// A query that has been checked, and can be run any number of times.
-#[derive(Clone)]
-pub struct PreparedQuery {
-    /// The types of `$1`, `$2` and so on.
-    pub parameters: Vec<DataType>,
-    /// The columns of its answer.
-    pub schema: SchemaRef,
 }
 
 impl Engine {
@@ -96,7 +89,8 @@ impl Engine {
         let workers =
             Pool::new(cluster.node(), &options, worker, memory, dispatcher.clone(), &analysts)?;
         let relay = Relay::new(cluster.clone(), dispatcher.clone(), workers.clone(), analysts);
-        let queries = Arc::new(Queries::new(cluster.node(), Monitor::new(options.slow_query)));
+        let monitor = Arc::new(Monitor::new(cluster.clone(), options.slow_query));
+        let queries = Arc::new(Queries::new(cluster.node(), monitor.clone()));
         let audit = Audit::new(cluster.clone());
         let system =
             System { cluster: cluster.clone(), queries, audit: audit.clone(), viewer: None };
@@ -108,6 +102,7 @@ impl Engine {
             admission,
             plans,
             audit,
+            monitor,
             system,
             dispatcher,
             relay,
@@ -129,6 +124,21 @@ impl Engine {
     /// This node's way to the audit log.
     pub fn audit(&self) -> &Arc<Audit> {
         &self.audit
+    }
+
+    /// This node's metrics, in Prometheus's text format. It asks no other node.
+    pub async fn metrics(&self) -> Result<String> {
+        self.monitor.clone().metrics(self.system.queries.running()).await
+    }
+
+    /// The whole cluster, as the console shows it. The replicas of `chosen` are always listed.
+    pub async fn overview(&self, chosen: Option<NodeId>) -> Result<Overview> {
+        self.monitor.clone().overview(chosen).await
+    }
+
+    /// Stops a query, whichever node is running it.
+    pub async fn cancel_query(&self, id: u64) -> Result<()> {
+        cancel_query(&*self.cluster, id).await
     }
 
     /// Fails if one of these queries does not parse.
@@ -414,7 +424,7 @@ impl QueryService for Engine {
         self: Arc<Self>,
         request: MonitorRequest,
     ) -> BoxFuture<'static, Result<Bytes>> {
-        Box::pin(self.monitor_reply(request))
+        Box::pin(self.monitor.clone().answer(request))
     }
 
     fn worker_usage(&self) -> WorkerUsage {

@@ -36,9 +36,10 @@ use trefoil_plan::table::{self, UserTable};
 use trefoil_plan::{low_memory, native, subqueries, tag_lookup};
 use trefoil_router::{Class, Kind};
 use trefoil_scan::bulk::{self, Bulk};
-use trefoil_scan::leaf::{FEW_GROUPS, Route, TotalsExec};
+use trefoil_scan::leaf::TotalsExec;
 use trefoil_scan::memory;
 use trefoil_scan::operators::with_stand_ins;
+use trefoil_scan::route::{FEW_GROUPS, Route};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::{contain, from_arrow, from_datafusion};
 

@@ -8,13 +8,17 @@ mod engine;
 mod execution;
 mod host;
 mod monitor;
+mod prepared;
 mod sent;
+mod sockets;
 mod stages;
+mod statement;
 mod system;
 mod template;
 mod worker;
 
-pub use engine::{Engine, PreparedQuery};
+pub use engine::Engine;
 pub use monitor::{Overview, is_refusal};
+pub use prepared::PreparedQuery;
 pub use system::{Queries, Running};
 pub use worker::{WorkerCommand, run_worker};

@@ -12,7 +12,8 @@ use datafusion::logical_expr::{
     SortExpr, col,
 };
 
-use super::{bare, floats, keeping_name, keys, unaliased};
+use super::expressions::{bare, keeping_name, unaliased};
+use super::{floats, keys};
 use crate::aggregate::{FIRST_VALUE, MIN, NTH};
 
 /// The aggregates that give one answer once their `ORDER BY` leaves no tie.

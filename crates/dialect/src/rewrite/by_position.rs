@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
     AggregateUDF, Expr, ExprSchemable, WindowFrameBound, cast, lit, when,
 };
 
-use super::constant;
+use super::expressions::constant;
 use super::windows::rows;
 use crate::aggregate::{FIRST, IN_ORDER, LAST};
 

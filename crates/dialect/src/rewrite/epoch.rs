@@ -5,7 +5,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 
-use super::constant;
+use super::expressions::constant;
 use crate::called;
 use crate::scalar::epoch::{EPOCH_BUCKET, MAX_SECONDS};
 

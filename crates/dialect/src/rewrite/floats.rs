@@ -11,7 +11,7 @@ use datafusion::logical_expr::{
     BinaryExpr, Case, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection,
 };
 
-use super::keeping_name;
+use super::expressions::keeping_name;
 use crate::scalar::epoch::EPOCH_BUCKET;
 use crate::scalar::float::CANONICAL;
 

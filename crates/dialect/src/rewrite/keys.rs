@@ -3,7 +3,8 @@
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
 
-use super::{floats, unaliased};
+use super::expressions::unaliased;
+use super::floats;
 use crate::scalar::float::RANK;
 use crate::scalar::nested::BYTES;
 

@@ -21,7 +21,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use super::constant;
+use super::expressions::constant;
 
 /// Gives its argument. It is in a plan only while the simplifier runs.
 static HIDDEN: LazyLock<ScalarUDF> = LazyLock::new(|| {

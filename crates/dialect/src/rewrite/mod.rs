@@ -10,6 +10,7 @@
 mod aggregates;
 mod by_position;
 mod epoch;
+mod expressions;
 mod filter_columns;
 mod floats;
 mod guards;
@@ -28,7 +29,7 @@ use std::sync::Arc;
 
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
@@ -108,34 +109,4 @@ fn rewrite_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => rewrite(expr),
     })
     .data()
-}
-
-/// Changes an expression that a node has as a column, without changing the column's name.
-fn keeping_name(expr: Expr, change: impl FnOnce(Expr) -> Result<Expr>) -> Result<Expr> {
-    let name = NamePreserver::new_for_projection().save(&expr);
-    Ok(name.restore(change(unaliased(expr))?))
-}
-
-fn unaliased(expr: Expr) -> Expr {
-    match expr {
-        Expr::Alias(alias) => unaliased(*alias.expr),
-        other => other,
-    }
-}
-
-/// As [`unaliased`], without taking the expression.
-fn bare(expr: &Expr) -> &Expr {
-    match expr {
-        Expr::Alias(alias) => bare(&alias.expr),
-        other => other,
-    }
-}
-
-/// The value of a literal, through any casts.
-fn constant(expr: &Expr) -> Option<ScalarValue> {
-    match expr {
-        Expr::Literal(value, _) => Some(value.clone()),
-        Expr::Cast(cast) => constant(&cast.expr)?.cast_to(cast.field.data_type()).ok(),
-        _ => None,
-    }
 }

@@ -8,7 +8,8 @@ use datafusion::datasource::DefaultTableSource;
 use datafusion::functions_table::generate_series::GenerateSeriesTable;
 use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, Sort, SortExpr};
 
-use super::{bare, keys};
+use super::expressions::bare;
+use super::keys;
 
 pub fn sort(Sort { expr, input, fetch }: Sort) -> Result<LogicalPlan> {
     let expr = total_order(expr, &input)?;

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 
-use super::{keys, unaliased};
+use super::expressions::unaliased;
+use super::keys;
 
 /// The same calls, over an input that has a further column for each key that they compute.
 pub fn simplify(
@@ -21,7 +22,7 @@ pub fn simplify(
     let mut as_column = |key: &mut Expr| {
         *key = unaliased(std::mem::take(key));
         if !matches!(key, Expr::Column(_) | Expr::Literal(..)) {
-            let place = columns.iter().position(|column| super::bare(column) == key);
+            let place = columns.iter().position(|column| super::expressions::bare(column) == key);
             let name = format!("__key_{}", place.unwrap_or(columns.len()));
             if place.is_none() {
                 columns.push(key.clone().alias(&name));

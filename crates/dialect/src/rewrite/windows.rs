@@ -25,7 +25,8 @@ use datafusion::logical_expr::{
 };
 
 use super::aggregates::ORDERED;
-use super::{by_position, floats, keys, unaliased, window_keys};
+use super::expressions::unaliased;
+use super::{by_position, floats, keys, window_keys};
 use crate::scalar::rows::FINITE;
 
 /// Tells whether an expression over a plan's columns depends only on a table's time column.
@@ -186,14 +187,14 @@ impl Layers {
     fn add(&mut self, call: WindowFunction, is_counting: bool) -> Expr {
         let nodes = if is_counting { &mut self.counting } else { &mut self.framed };
         let shares_keys = |node: &&mut Vec<Expr>| {
-            matches!(super::bare(&node[0]), Expr::WindowFunction(other)
+            matches!(super::expressions::bare(&node[0]), Expr::WindowFunction(other)
                 if other.params.partition_by == call.params.partition_by
                     && other.params.order_by == call.params.order_by)
         };
         let node = nodes.iter_mut().find(shares_keys);
         // Several calls often need the same numbering. Those that draw must each do so.
         let is_same = |other: &&Expr| {
-            matches!(super::bare(other), Expr::WindowFunction(other) if **other == call)
+            matches!(super::expressions::bare(other), Expr::WindowFunction(other) if **other == call)
                 && !other.is_volatile()
         };
         if let Some(Expr::Alias(earlier)) = node.as_ref().and_then(|node| node.iter().find(is_same))

@@ -25,7 +25,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, TableScan,
 };
 use trefoil_model::{Function, Grid, Grouping, Measure, Operand, Table, TimeRange, WHOLE_NUMBER};
-use trefoil_scan::leaf::{Encoded, encode_formula};
+use trefoil_scan::serve::{Encoded, encode_formula};
 use trefoil_scan::states::ZoneStates;
 
 use super::table::{GroupedTable, UserTable};

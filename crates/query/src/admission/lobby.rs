@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use trefoil_model::Result;
 use trefoil_router::{Budget, Class, Gate, Ticket, Verdict};
-use trefoil_scan::leaf::Dispatcher;
+use trefoil_scan::route::Dispatcher;
 
 use super::dashboards::Dashboards;
 use super::refusal;

@@ -28,13 +28,13 @@ pub use self::overview::Overview;
 pub(crate) use self::slow::SlowQuery;
 pub use self::totals::is_refusal;
 pub(crate) use self::totals::{Ending, Outcome, TotalsRow};
-use crate::Engine;
 
 /// How many nodes are being asked at any moment.
 const ASKED_AT_ONCE: usize = 128;
 
 /// What a node remembers for its operators.
 pub struct Monitor {
+    cluster: Arc<dyn Cluster>,
     totals: totals::Totals,
     slow: slow::SlowLog,
     status: status::LatestStatus,
@@ -44,10 +44,10 @@ pub struct Monitor {
 
 impl Monitor {
     /// Must be called on a runtime. A query counts as slow from `slow_query` on, or else by its class.
-    pub fn new(slow_query: Option<Duration>) -> Self {
+    pub fn new(cluster: Arc<dyn Cluster>, slow_query: Option<Duration>) -> Self {
         let (totals, status, overview) = Default::default();
         let (slow, activity) = (slow::SlowLog::new(slow_query), activity::Activity::start());
-        Self { totals, slow, status, activity, overview }
+        Self { cluster, totals, slow, status, activity, overview }
     }
 
     /// Accounts for a query that has ended. Its `report` is made only if it is to be logged.
@@ -59,28 +59,21 @@ impl Monitor {
             self.slow.record(ending, report);
         }
     }
-}
 
-impl Engine {
     /// Answers another node's [`Cluster::monitor`]. The reply may be large, so it is encoded off the caller's threads.
-    pub(crate) async fn monitor_reply(self: Arc<Self>, request: MonitorRequest) -> Result<Bytes> {
+    pub async fn answer(self: Arc<Self>, request: MonitorRequest) -> Result<Bytes> {
         off_thread(move || {
-            let monitor = self.monitor();
             let reply = match request {
                 MonitorRequest::Status(steps) => {
-                    postcard::to_stdvec(&(self.status(), monitor.activity.latest(steps)))
+                    postcard::to_stdvec(&(self.status(), self.activity.latest(steps)))
                 }
                 MonitorRequest::Memory => postcard::to_stdvec(&memory::rows(&self.status())),
-                MonitorRequest::Totals(wanted) => postcard::to_stdvec(&monitor.totals.rows(wanted)),
-                MonitorRequest::Slow(wanted) => postcard::to_stdvec(&monitor.slow.rows(wanted)),
+                MonitorRequest::Totals(wanted) => postcard::to_stdvec(&self.totals.rows(wanted)),
+                MonitorRequest::Slow(wanted) => postcard::to_stdvec(&self.slow.rows(wanted)),
             };
             reply.expect("replies always serialise").into()
         })
         .await
-    }
-
-    fn monitor(&self) -> &Monitor {
-        &self.system.queries.monitor
     }
 }
 

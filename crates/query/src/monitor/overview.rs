@@ -11,12 +11,11 @@ use std::time::{Duration, Instant};
 use chrono::Utc;
 use serde::Serialize;
 use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement};
-use trefoil_cluster::{MonitorRequest, NodeStatus};
+use trefoil_cluster::{Cluster, MonitorRequest, NodeStatus};
 use trefoil_model::{NodeId, Result, Stamp, Table, Task};
 
 use super::activity::{STEP_SECONDS, STEPS_KEPT, Step};
-use super::{ask_all, off_thread};
-use crate::Engine;
+use super::{Monitor, ask_all, off_thread};
 
 /// So many nodes are asked each second, at most.
 const NODES_A_SECOND: usize = 100;
@@ -101,23 +100,23 @@ struct Gathered {
     steps: BTreeMap<i64, Step>,
 }
 
-impl Engine {
+impl Monitor {
     /// The cluster as it was a moment ago. It needs no majority. The replicas of `chosen` are always listed.
     pub async fn overview(self: Arc<Self>, chosen: Option<NodeId>) -> Result<Overview> {
-        let catalog = self.cluster().catalog();
+        let catalog = self.cluster.catalog();
         let refresh_seconds =
             (catalog.nodes.len() / NODES_A_SECOND).max(STEP_SECONDS as usize) as u64;
         let gathered = {
-            let mut gathered = self.monitor().overview.0.lock().await;
+            let mut gathered = self.overview.0.lock().await;
             // A little less, so that one viewer gets news each time.
             let fresh_for = Duration::from_secs(refresh_seconds) * 3 / 4;
             if gathered.asked.is_none_or(|asked| asked.elapsed() > fresh_for) {
-                gathered.gather(&self).await;
+                gathered.gather(&*self.cluster).await;
             }
             gathered.clone()
         };
         off_thread(move || Overview {
-            node: self.cluster().node(),
+            node: self.cluster.node(),
             refresh_seconds,
             tables: catalog.tables_at(Stamp(i64::MAX)).map(|it| TableView::of(&it.table)).collect(),
             nodes: nodes(&catalog, &gathered.statuses, chosen),
@@ -129,7 +128,7 @@ impl Engine {
 
 impl Gathered {
     /// Steps that are known already are not asked for again, so they keep what a node did before it went down.
-    async fn gather(&mut self, engine: &Engine) {
+    async fn gather(&mut self, cluster: &dyn Cluster) {
         // Just at the end of a step, some nodes would have counted it and others not.
         let into_step = Utc::now().timestamp_millis().rem_euclid(STEP_SECONDS * 1000) as u64;
         tokio::time::sleep(Duration::from_millis(100u64.saturating_sub(into_step))).await;
@@ -141,8 +140,7 @@ impl Gathered {
 
         let request = MonitorRequest::Status(missing);
         let mut statuses = HashMap::new();
-        for (node, (status, steps)) in ask_all::<(_, Vec<Step>)>(&**engine.cluster(), request).await
-        {
+        for (node, (status, steps)) in ask_all::<(_, Vec<Step>)>(cluster, request).await {
             statuses.insert(node, status);
             for (number, step) in kept.clone().rev().zip(steps) {
                 self.steps.entry(number).or_default().combine(&step, u64::saturating_add);

@@ -10,8 +10,7 @@ use trefoil_model::Result;
 use trefoil_resources::{Budget, metrics};
 use trefoil_router::Class;
 
-use super::{Outcome, memory, off_thread};
-use crate::Engine;
+use super::{Monitor, Outcome, memory, off_thread};
 
 /// Finding the status means visiting every replica. It is reused for this many times as long as that took, so
 /// that no number of scrapers and consoles can take more than a small part of one core.
@@ -24,31 +23,31 @@ const STATES: [&str; 8] =
 #[derive(Default)]
 pub(super) struct LatestStatus(Mutex<Option<(Arc<NodeStatus>, Instant)>>);
 
-impl Engine {
+impl Monitor {
     /// This node's metrics, in Prometheus's text format. It asks no other node.
-    pub async fn metrics(self: Arc<Self>) -> Result<String> {
+    pub async fn metrics(self: Arc<Self>, running_queries: usize) -> Result<String> {
         off_thread(move || {
             let status = self.status();
-            metrics::render(|| self.set_gauges(&status))
+            metrics::render(|| self.set_gauges(&status, running_queries))
         })
         .await
     }
 
     /// Blocks.
     pub(super) fn status(&self) -> Arc<NodeStatus> {
-        let (mut latest, began) = (self.monitor().status.0.lock(), Instant::now());
+        let (mut latest, began) = (self.status.0.lock(), Instant::now());
         if let Some((status, _)) = latest.as_ref().filter(|(_, until)| began < *until) {
             return status.clone();
         }
-        let (status, cpu) = (self.cluster().clone(), cpu_time::ThreadTime::now());
+        let (status, cpu) = (self.cluster.clone(), cpu_time::ThreadTime::now());
         let status = Arc::new(status.status());
         latest.insert((status, began + cpu.elapsed() * REUSE)).0.clone()
     }
 
-    fn set_gauges(&self, status: &NodeStatus) {
-        let limit = self.cluster().catalog().capacity_of(self.cluster().node());
+    fn set_gauges(&self, status: &NodeStatus, running_queries: usize) {
+        let limit = self.cluster.catalog().capacity_of(self.cluster.node());
         for (gauge, value) in [
-            (&metrics::QUERIES_RUNNING, self.system.queries.running() as u64),
+            (&metrics::QUERIES_RUNNING, running_queries as u64),
             (&metrics::CATALOG_LEADER, status.catalog_leader.into()),
             (&metrics::LEADERS, status.leaders),
             (&metrics::LEADERLESS, status.leaderless),

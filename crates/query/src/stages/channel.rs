@@ -23,12 +23,12 @@ use tonic::codegen::http::{HeaderMap, Request};
 use tonic::transport::Channel;
 use tower::ServiceExt;
 use trefoil_model::{ErrorKind, NodeId};
-use trefoil_scan::leaf::CancellationId;
+use trefoil_scan::route::CancellationId;
 use trefoil_sql::failure::into_datafusion;
 use url::Url;
 
 use super::ending::End;
-use super::relay::set_address;
+use super::transport::set_address;
 
 /// The library names nodes by URL. Ours only carry the node's number, and are never dialled.
 pub(super) fn url_of(node: NodeId) -> Url {

@@ -164,7 +164,7 @@ mod tests {
 
     use super::*;
     use crate::stages::channel::{ToNode, url_of};
-    use crate::stages::relay;
+    use crate::stages::transport;
 
     /// Has another worker compute one row with a function, and gives the error that this ends in.
     async fn error_of_stage(function: fn() -> i32, receiver: RuntimeEnvBuilder) -> String {
@@ -178,8 +178,8 @@ mod tests {
         });
         let (near, far) = UnixStream::pair().unwrap();
         [&near, &far].iter().for_each(|it| it.set_nonblocking(true).unwrap());
-        relay::serve(far, Routes::new(Vouched::new(worker.into_worker_server()))).unwrap();
-        let mut client = ToNode(NodeId(2), BoxCloneSyncChannel::new(relay::channel(near)));
+        transport::serve(far, Routes::new(Vouched::new(worker.into_worker_server()))).unwrap();
+        let mut client = ToNode(NodeId(2), BoxCloneSyncChannel::new(transport::channel(near)));
 
         let state = SessionStateBuilder::new()
             .with_runtime_env(receiver.build_arc().unwrap())

@@ -6,12 +6,12 @@
 //! in the shuffle. That is only an economy. Any task can read any partition, and fails over as usual.
 //!
 //! On each node the tasks run in a worker process that has no other query. They call one another
-//! through a [`channel`] to their own node, whose [`relay`] passes the calls on. Only an explicit
+//! through a [`channel`] to their own node, whose [relay](crate::worker::Relay) passes the calls on. Only an explicit
 //! [`ending`] says that all of a task's rows have come.
 
 mod channel;
 mod ending;
-mod relay;
+pub(crate) mod transport;
 
 use std::any::Any;
 use std::sync::Arc;
@@ -33,16 +33,16 @@ use tonic::codegen::http::{HeaderMap, HeaderValue};
 use tonic::service::Routes;
 use tonic::transport::Channel;
 use trefoil_model::{Error, NodeId};
-use trefoil_scan::leaf::{CancellationId, LeafCodec, LeafExec, Replicas};
+use trefoil_scan::leaf::{LeafCodec, LeafExec};
 use trefoil_scan::relay::RelayCodec;
+use trefoil_scan::route::{CancellationId, Replicas};
 use trefoil_scan::states::States;
 use trefoil_sql::failure::from_datafusion;
 use url::Url;
 
 use self::channel::{Channels, url_of};
 use self::ending::Vouched;
-pub(crate) use self::relay::Relay;
-use crate::worker::Connections;
+use crate::sockets::Connections;
 
 const ZONE_HEADER: &str = "trefoil-time-zone";
 /// With one lane DataFusion takes a leaf's output to be all the rows, and plans no shuffle. And each
@@ -100,7 +100,7 @@ impl Participant {
         states: Arc<States>,
         replicas: Arc<dyn Replicas>,
     ) -> trefoil_model::Result<Self> {
-        let relay = Arc::new(relay::channel(outward));
+        let relay = Arc::new(transport::channel(outward));
         let channels = Channels { relay: Arc::downgrade(&relay), id };
         let parts = (channels.clone(), replicas.clone(), states.threads);
         let tasks = Worker::from_session_builder(move |query: WorkerQueryContext| {
@@ -117,7 +117,7 @@ impl Participant {
             }
         });
         let tasks = tasks.with_runtime_env(states.runtime.clone());
-        relay::serve(
+        transport::serve(
             inward.try_clone()?,
             Routes::new(Vouched::new(tasks.clone().into_worker_server())),
         )?;

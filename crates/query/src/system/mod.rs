@@ -27,6 +27,7 @@ use trefoil_plan::system::SystemTables;
 use self::computed::{computed, guarded};
 pub use self::queries::Queries;
 pub use self::queries::Running;
+pub(crate) use self::queries::cancel_query;
 use crate::monitor::rows_of_all;
 
 pub(crate) struct System {

@@ -12,14 +12,13 @@ use trefoil_cluster::{Answer, Cluster, Phase, PhaseTimes, QueriesRequest, QueryR
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Stamp, Table, UserId};
 use trefoil_resources::metrics;
 use trefoil_router::Class;
-use trefoil_scan::leaf::{Route, Tally};
+use trefoil_scan::route::{Route, Tally};
 use trefoil_sql::statement::{beginning, discreet, redact, without_secrets};
 use trefoil_store::Reads;
 
 use super::cancel::Canceller;
 use super::computed::Columns;
 use super::monitoring::millis;
-use crate::Engine;
 use crate::monitor::{Ending, Monitor, Outcome};
 
 const MAX_RECENT: usize = 1000;
@@ -55,7 +54,7 @@ struct Progress {
 pub struct Queries {
     node: NodeId,
     records: Mutex<Records>,
-    pub(crate) monitor: Monitor,
+    monitor: Arc<Monitor>,
 }
 
 #[derive(Default)]
@@ -74,7 +73,7 @@ pub struct Running {
 }
 
 impl Queries {
-    pub(crate) fn new(node: NodeId, monitor: Monitor) -> Self {
+    pub(crate) fn new(node: NodeId, monitor: Arc<Monitor>) -> Self {
         Self { node, records: Mutex::default(), monitor }
     }
 
@@ -310,31 +309,27 @@ impl Record {
     }
 }
 
-impl Engine {
-    /// Stops a query, whichever node is running it.
-    pub async fn cancel_query(&self, id: u64) -> Result<()> {
-        let (cluster, request) = (self.cluster(), QueriesRequest::Cancel(id));
-        let node = NodeId((id / IDS_PER_NODE).try_into().unwrap_or_default());
-        let is_known = cluster.catalog().nodes.contains_key(&node);
-        let found =
-            if is_known { cluster.ask_about_queries(node, &request).await?.pop() } else { None };
-        match found.as_ref().map(|report| &*report.state) {
-            Some(state) if state == Outcome::Cancelled.name() => return Ok(()),
-            Some("running") => {
-                return Err(ErrorKind::InvalidParameter
-                    .error(format!(
-                        "it is too late to cancel statement {id}, whose deletion is being logged"
-                    ))
-                    .with_hint(
-                        "For ten minutes, the rows can still be read with trefoil.snapshot.",
-                    ));
-            }
-            _ => {}
+/// Stops a query, whichever node is running it.
+pub async fn cancel_query(cluster: &dyn Cluster, id: u64) -> Result<()> {
+    let request = QueriesRequest::Cancel(id);
+    let node = NodeId((id / IDS_PER_NODE).try_into().unwrap_or_default());
+    let is_known = cluster.catalog().nodes.contains_key(&node);
+    let found =
+        if is_known { cluster.ask_about_queries(node, &request).await?.pop() } else { None };
+    match found.as_ref().map(|report| &*report.state) {
+        Some(state) if state == Outcome::Cancelled.name() => return Ok(()),
+        Some("running") => {
+            return Err(ErrorKind::InvalidParameter
+                .error(format!(
+                    "it is too late to cancel statement {id}, whose deletion is being logged"
+                ))
+                .with_hint("For ten minutes, the rows can still be read with trefoil.snapshot."));
         }
-        Err(ErrorKind::UndefinedObject
-            .error(format!("no query with the id {id} is running"))
-            .with_hint("system.queries lists those that are."))
+        _ => {}
     }
+    Err(ErrorKind::UndefinedObject
+        .error(format!("no query with the id {id} is running"))
+        .with_hint("system.queries lists those that are."))
 }
 
 /// This node's recent queries, and the running ones of every node that answers: all, or `only` one user's.

@@ -11,9 +11,7 @@ use trefoil_sql::Shape;
 
 use super::{Rehearsal, Template};
 use crate::PreparedQuery;
-
-/// About what an entry takes beside its text and its plan.
-pub(super) const ENTRY_BYTES: u64 = 512;
+use crate::template::weight::ENTRY_BYTES;
 
 /// All that a template depends on, but for the definitions of its tables.
 #[derive(Clone, PartialEq, Eq, Hash)]

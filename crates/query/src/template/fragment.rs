@@ -20,7 +20,7 @@ use trefoil_dialect::fill::{Filler, note_placeholders};
 use trefoil_model::{Table, TagTest};
 use trefoil_plan::buckets::EndBuckets;
 use trefoil_plan::table::UserTable;
-use trefoil_scan::leaf::tag_tests;
+use trefoil_scan::serve::tag_tests;
 use trefoil_scan::states::ZoneStates;
 
 use super::steps::Steps;

@@ -21,6 +21,7 @@ mod reader;
 mod run;
 mod small_tables;
 mod steps;
+mod weight;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -18,7 +18,7 @@ use trefoil_plan::buckets::EndBuckets;
 use trefoil_plan::table::UserTable;
 use trefoil_plan::{inputs, native};
 use trefoil_router::Kind;
-use trefoil_scan::leaf::{FEW_GROUPS, Groups, Route};
+use trefoil_scan::route::{FEW_GROUPS, Groups, Route};
 
 use super::Arguments;
 use super::fragment::Compiled;

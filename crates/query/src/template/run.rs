@@ -21,14 +21,14 @@ use trefoil_plan::joins::{Rewrites, Sizes};
 use trefoil_plan::{filter, low_memory, subqueries};
 use trefoil_resources::{Cache, Share};
 use trefoil_scalar::{TimeStyle, Zone};
-use trefoil_scan::leaf::FEW_GROUPS;
+use trefoil_scan::route::FEW_GROUPS;
 use trefoil_sql::Shape;
 use trefoil_sql::failure::from_datafusion;
 
-use super::cache::ENTRY_BYTES;
 use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
 use super::small_tables::SmallTables;
+use super::weight::ENTRY_BYTES;
 use super::{Draft, Template, are_current, entry_of};
 use crate::execution::{Execution, needs_worker};
 

@@ -16,8 +16,9 @@ use trefoil_model::{Filter, PartitionId, Result, Stamp};
 use trefoil_plan::inputs;
 use trefoil_plan::table::UserTable;
 use trefoil_resources::{Cache, Share};
-use trefoil_scan::footprint;
-use trefoil_scan::leaf::{LeafExec, Route, Source};
+use trefoil_scan::leaf::{LeafExec, Source};
+use trefoil_scan::route::Route;
+use trefoil_scan::serve::footprint;
 use trefoil_sql::failure::{from_arrow, from_datafusion};
 
 use crate::execution::{Execution, needs_worker};
@@ -113,7 +114,7 @@ impl Scanned {
         let rows = self.fetch(bare, Filter::default(), route, execution).await?;
         let bytes = |rows: &RecordBatch| rows.get_array_memory_size() as u64;
         let kept = rows.clone().filter(|rows| bytes(rows) <= cache.capacity() / 2);
-        let weight = super::cache::ENTRY_BYTES + kept.as_ref().map_or(0, bytes);
+        let weight = super::weight::ENTRY_BYTES + kept.as_ref().map_or(0, bytes);
         cache.insert(key, (stamp, kept), weight);
         Ok(rows)
     }

@@ -25,9 +25,10 @@ use trefoil_scan::states::States;
 use trefoil_wire::Service;
 
 use super::messages::{Order, Report, SETUP_VARIABLE, Setup, decode, encode};
+use super::planning;
 use super::remote::{Remote, Uplink};
 use super::watchdog::memory_limit;
-use super::{planning, sockets};
+use crate::sockets;
 
 /// How long a statement's tasks have to end after it has, if the worker is to be used again.
 pub(super) const SETTLING: Duration = Duration::from_millis(100);

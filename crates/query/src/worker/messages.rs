@@ -10,7 +10,8 @@ use trefoil_cluster::Settings;
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TableId};
 use trefoil_plan::joins::Rewrites;
 use trefoil_router::Kind;
-use trefoil_scan::leaf::{CancellationId, Scan, TallyId, Target};
+use trefoil_scan::messages::Scan;
+use trefoil_scan::route::{CancellationId, TallyId, Target};
 
 use crate::template::Rehearsal;
 
@@ -82,7 +83,7 @@ pub(super) enum Call {
     About(u64, Question),
 }
 
-/// See [`Host`](crate::host::Host) and [`Replicas`](trefoil_scan::leaf::Replicas).
+/// See [`Host`](crate::host::Host) and [`Replicas`](trefoil_scan::route::Replicas).
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     Snapshot(Freshness),

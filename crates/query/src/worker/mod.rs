@@ -12,7 +12,7 @@
 //! In the node, the [`pool`] lends out workers, each a [`process`], the [`watchdog`] holds them to
 //! their memory, and the [`service`] answers their calls. In a worker, [`entry`] takes the node's
 //! orders, [`planning`] carries them out, and [`remote`] makes the calls. The two ends share
-//! [`messages`], [`columns`] and [`sockets`].
+//! [`messages`], [`columns`] and [`sockets`](crate::sockets).
 
 mod columns;
 mod entry;
@@ -20,9 +20,9 @@ mod messages;
 mod planning;
 mod pool;
 mod process;
+mod relay;
 mod remote;
 mod service;
-mod sockets;
 mod watchdog;
 
 pub(crate) use columns::{decode_batch, decode_schema, encode_scalars, encode_types};
@@ -30,4 +30,4 @@ pub use entry::run_worker;
 pub(crate) use messages::{Order, Report, Task};
 pub(crate) use pool::{Job, Pool};
 pub use process::WorkerCommand;
-pub(crate) use sockets::Connections;
+pub(crate) use relay::Relay;

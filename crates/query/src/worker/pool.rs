@@ -20,17 +20,17 @@ use tokio_util::task::AbortOnDropHandle;
 use trefoil_cluster::{EngineOptions, Phase, WorkerUsage};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_resources::Share;
-use trefoil_scan::leaf::Dispatcher;
 use trefoil_scan::memory::QueryMemory;
+use trefoil_scan::route::Dispatcher;
 use trefoil_wire::Replies;
 
 use super::entry::SETTLING;
 use super::messages::{Order, Report, Setup, decode, encode};
 use super::process::{Process, WorkerCommand};
 use super::service::NodeService;
-use super::sockets::Connections;
 use super::watchdog::{Watched, WorkerProcesses, memory_limit};
-use crate::host::Statement;
+use crate::sockets::Connections;
+use crate::statement::Statement;
 
 const SHORT_PLACES_PER_THREAD: usize = 4;
 /// There is a long place for each so many bytes of the workers' share, within these bounds.
@@ -147,7 +147,7 @@ impl Pool {
     /// Has a worker run the stages of another node's query, which come over the connections.
     pub async fn start_stages(
         self: &Arc<Self>,
-        id: trefoil_scan::leaf::CancellationId,
+        id: trefoil_scan::route::CancellationId,
     ) -> Result<(Job, Connections)> {
         let (place, process) = (self.place().await?, self.worker().await?);
         let connections = process.service.connect(id)?;

@@ -18,8 +18,8 @@ use trefoil_wire::Caller;
 
 use super::messages::{SETUP_VARIABLE, Setup};
 use super::service::NodeService;
-use super::sockets;
 use super::watchdog::{Watched, WorkerProcesses, out_of_memory};
+use crate::sockets;
 
 /// A worker's output goes to the node's log, in lines of at most this length.
 const MAX_LINE_BYTES: u64 = 2000;

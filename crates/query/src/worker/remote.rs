@@ -24,19 +24,20 @@ use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp};
 use trefoil_plan::system::SystemTables;
 use trefoil_router::{Class, Kind};
 use trefoil_scan::bulk;
-use trefoil_scan::leaf::{
-    CancellationId, Groups, Reading, Replicas, Route, Scan, Tally, TallyId, Target, batches,
-};
 use trefoil_scan::memory::Lender;
+use trefoil_scan::messages::Scan;
 use trefoil_scan::operators::coded;
+use trefoil_scan::route::{
+    CancellationId, Groups, Reading, Replicas, Route, Tally, TallyId, Target, batches,
+};
 use trefoil_sql::failure::{from_arrow, from_datafusion, into_datafusion};
 use trefoil_wire::{Caller, Replies};
 
 use super::columns::{decode_batch, decode_schema, encode_scalars};
 use super::entry::Worker;
 use super::messages::{Call, Freshness, Question, SystemTable, decode, encode};
-use super::sockets::{self, Connections};
 use crate::host::Host;
+use crate::sockets::{self, Connections};
 use crate::stages::{Participant, Staging};
 
 /// The worker's connections to its node, one for each class.

@@ -20,16 +20,17 @@ use trefoil_cluster::{Phase, Snapshot, recency};
 use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
 use trefoil_plan::statement::MAX_SCANS;
 use trefoil_plan::system::SystemTables;
-use trefoil_scan::leaf::{CancellationId, Dispatcher, Replicas, Route, Tally, TallyId, batches};
 use trefoil_scan::memory::QueryMemory;
+use trefoil_scan::route::{CancellationId, Dispatcher, Replicas, Route, Tally, TallyId, batches};
 use trefoil_sql::failure::{contain, from_arrow, from_datafusion};
 use trefoil_wire::Service;
 
 use super::columns::{decode_scalars, encode_batch, encode_schema};
 use super::messages::{Call, Freshness, Question, SystemTable, decode, encode};
-use super::sockets::{self, Connections};
 use super::watchdog::Watched;
-use crate::host::{Host, Statement};
+use crate::host::Host;
+use crate::sockets::{self, Connections};
+use crate::statement::Statement;
 
 /// How long the `system` tables wait for a current catalog, before making do with this node's.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);

@@ -20,14 +20,10 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, NodeId, Stamp};
 use trefoil_sql::failure::into_datafusion;
 
-use super::fragment;
-use super::morsels::{relabel, unordered};
-use super::replicas::Replicas;
-use super::route::{Route, Target};
-use super::scanner::{Fragment, Scan, Work};
-use super::tally::{Tally, TallyId};
-use crate::footprint;
+use crate::messages::{Fragment, Scan, Work};
 use crate::operators::coded;
+use crate::route::{Replicas, Route, Tally, TallyId, Target};
+use crate::serve::{footprint, fragment, relabel, unordered};
 
 const MAX_FRAGMENT_BYTES: usize = 4 << 20;
 

@@ -23,7 +23,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, ReplaceChildrenOptions};
 
 use super::LeafExec;
-use crate::footprint;
+use crate::serve::footprint;
 
 type Plan = Arc<dyn ExecutionPlan>;
 

@@ -7,13 +7,11 @@
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::internal_datafusion_err;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result as PlanResult, Statistics};
-use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -21,43 +19,9 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
 use trefoil_model::{Condition, Function, Grouping, Measure, Operand, Result, Table};
-use trefoil_sql::failure::from_datafusion;
 
-use super::morsels::{relabel, unordered};
-use super::route::{Route, Routing};
-
-/// Up to this many groups are finished, and then sorted or joined, on the thread that received them.
-pub const FEW_GROUPS: usize = 20_000;
-
-/// Finished groups, in order of their buckets and tags, and the memory that they take.
-#[derive(Debug)]
-pub struct Groups {
-    /// A row for each group.
-    pub batch: RecordBatch,
-    _memory: MemoryReservation,
-}
-
-impl Groups {
-    /// Groups that hold `memory` until they are dropped.
-    pub fn new(batch: RecordBatch, memory: MemoryReservation) -> Self {
-        Self { batch, _memory: memory }
-    }
-}
-
-impl Route {
-    /// The groups of the scan's rows, under `schema`, unless the store finds them too many.
-    pub async fn groups(
-        &self,
-        grouping: &Arc<Grouping>,
-        schema: &SchemaRef,
-    ) -> Result<Option<Groups>> {
-        let Some(groups) = self.replicas.clone().groups(self, grouping).await? else {
-            return Ok(None);
-        };
-        let batch = relabel(&groups.batch, schema).map_err(from_datafusion)?;
-        Ok(Some(Groups { batch, ..groups }))
-    }
-}
+use crate::route::{FEW_GROUPS, Groups, Route, Routing};
+use crate::serve::unordered;
 
 /// Yields the [`Route::groups`], once they have been fetched.
 #[derive(Debug)]

@@ -11,30 +11,13 @@ use arrow::compute::take;
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, UInt32Type};
 use arrow::error::ArrowError;
 use datafusion::common::Result;
-use datafusion::execution::TaskContext;
+use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::StreamExt;
 
-use super::{Batches, Plan, StandIn};
-use crate::leaf::{LeafExec, ScanExec};
-use crate::relay;
-
-/// One lane of an operator, in coded batches if it can give them.
-pub(crate) fn execute(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
-    if let Some(StandIn { original, run }) = plan.downcast_ref() {
-        run(original, lane, task)
-    } else if let Some(leaf) = plan.downcast_ref::<LeafExec>() {
-        leaf.execute_coded(lane)
-    } else if let Some(scan) = plan.downcast_ref::<ScanExec>() {
-        scan.read(true)
-    } else if relay::only_forgets(plan) {
-        execute(plan.children()[0], lane, task)
-    } else {
-        plan.execute(lane, task)
-    }
-}
+pub(super) type Batches = SendableRecordBatchStream;
 
 /// The array, if it is a dictionary of texts.
 pub(crate) fn as_codes(array: &dyn Array) -> Option<&DictionaryArray<UInt32Type>> {

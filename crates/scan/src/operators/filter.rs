@@ -14,7 +14,8 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::{StreamExt, stream};
 use trefoil_dialect::bounded::expanded_bytes;
 
-use super::{Batches, Plan, StandIn};
+use super::coded::Batches;
+use super::stand_in::{Plan, StandIn};
 
 const BATCH_BYTES: usize = 4 << 20;
 

@@ -14,8 +14,9 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
+use super::coded::{self, Batches};
 use super::names::{NULL, Names};
-use super::{Batches, Plan, StandIn, coded, over};
+use super::stand_in::{self, Plan, StandIn, over};
 
 /// Work on gathered rows does not yield its thread, so they are kept to a fraction of a second's.
 pub(super) const MAX_ROWS: usize = 1 << 20;
@@ -33,7 +34,7 @@ pub(super) fn run(
     work: impl FnOnce(RecordBatch) -> Result<Output> + Send + 'static,
 ) -> Result<Batches> {
     let (original, schema) = (original.clone(), original.schema());
-    let mut input = coded::execute(original.children()[0], lane, task.clone())?;
+    let mut input = stand_in::execute(original.children()[0], lane, task.clone())?;
     let output = async move {
         let consumer = MemoryConsumer::new(original.name()).with_can_spill(true);
         let memory = consumer.register(task.memory_pool());

@@ -18,8 +18,10 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::{TryStreamExt, stream};
 
+use super::coded::{self, Batches};
 use super::names::{NULL, Names};
-use super::{Batches, Plan, StandIn, coded, words};
+use super::stand_in::{self, Plan, StandIn};
+use super::words;
 
 /// Groups are passed on when they are this many or this large, which bounds a batch.
 const MAX_GROUPS: usize = 1 << 16;
@@ -56,7 +58,7 @@ pub(super) fn stand_in(plan: Plan) -> Result<Plan> {
 fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
     let aggregate = plan.downcast_ref::<AggregateExec>().expect("it suits");
     let grouping = Grouping {
-        input: Some(coded::execute(aggregate.input(), lane, task.clone())?),
+        input: Some(stand_in::execute(aggregate.input(), lane, task.clone())?),
         arguments: aggregate_expressions(aggregate.aggr_expr(), aggregate.mode(), 0)?,
         memory: MemoryConsumer::new("a grouping").with_can_spill(true).register(task.memory_pool()),
         plan: plan.clone(),

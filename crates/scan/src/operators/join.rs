@@ -23,8 +23,10 @@ use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use foldhash::quality::RandomState;
 use futures::{TryStreamExt, stream};
 
+use super::coded::{self, Batches};
 use super::names::Names;
-use super::{Batches, Plan, coded, gather, words};
+use super::stand_in::{self, Plan};
+use super::{gather, words};
 
 const MAX_KEYS: usize = 4;
 const BUCKETS_PER_ROW: usize = 2;
@@ -62,8 +64,8 @@ fn run_with<const N: usize>(
     task: Arc<TaskContext>,
 ) -> Result<Batches> {
     let (left, right) = (
-        coded::execute(join.left(), lane, task.clone())?,
-        coded::execute(join.right(), lane, task.clone())?,
+        stand_in::execute(join.left(), lane, task.clone())?,
+        stand_in::execute(join.right(), lane, task.clone())?,
     );
     let (left_keys, keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
     let all = 0..join.join_schema().fields().len();

@@ -16,7 +16,9 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::StreamExt;
 
-use super::{Batches, Plan, gather, words};
+use super::coded::Batches;
+use super::stand_in::Plan;
+use super::{gather, words};
 
 pub(super) fn suits(plan: &Plan) -> bool {
     plan.downcast_ref::<SortExec>().is_some_and(|sort| {

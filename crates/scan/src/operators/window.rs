@@ -18,7 +18,9 @@ use datafusion::physical_plan::{ExecutionPlan, InputOrderMode, WindowExpr};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use trefoil_dialect::Framed;
 
-use super::{Batches, Plan, coded, frames, gather, words};
+use super::coded::{self, Batches};
+use super::stand_in::Plan;
+use super::{frames, gather, words};
 
 pub(super) fn suits(plan: &Plan) -> bool {
     let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() else { return false };

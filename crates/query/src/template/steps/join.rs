@@ -11,7 +11,7 @@ use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use trefoil_dialect::bounded::{self, Footprint};
 use trefoil_plan::nullable;
-use trefoil_scan::leaf::FEW_GROUPS;
+use trefoil_scan::route::FEW_GROUPS;
 
 use super::{Formula, batch, evaluate, too_large};
 

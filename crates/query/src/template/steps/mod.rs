@@ -28,7 +28,7 @@ use trefoil_dialect::fill::{Filler, Values, has_placeholder};
 use trefoil_plan::inputs::MAX_ROWS;
 use trefoil_plan::table::{GroupedTable, UserTable};
 use trefoil_plan::{native, nullable};
-use trefoil_scan::leaf::FEW_GROUPS;
+use trefoil_scan::route::FEW_GROUPS;
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::{from_datafusion, into_datafusion};
 use window::Window;

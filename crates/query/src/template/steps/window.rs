@@ -14,8 +14,8 @@ use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_planner::create_window_expr;
 use trefoil_plan::inputs::MAX_ROWS;
 use trefoil_plan::nullable;
-use trefoil_scan::leaf::FEW_GROUPS;
 use trefoil_scan::operators;
+use trefoil_scan::route::FEW_GROUPS;
 
 use super::{SortKeys, evaluate, sorted, too_large};
 

@@ -8,27 +8,28 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_cluster::{Cluster, EngineOptions, Settings};
 use trefoil_model::{
     Error, ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp, Table, Threshold,
     TimeRange,
 };
-use trefoil_router::{Candidate, Class, Quote, SMALL, Shape, is_displaced, rank, wait_in};
+use trefoil_router::{Candidate, Class, Quote, SMALL, is_displaced, rank, wait_in};
 
+use super::buckets::Buckets;
+use super::calls;
 use super::cancellation::Cancellations;
 use super::estimates::{Quoted, Remembered};
-use super::inquiry::{ByNode, Subject};
-use super::replicas::Replicas;
+use super::inquiry::ByNode;
+use super::routed::{Route, Routing};
 use super::sample::Sample;
 use super::savings::Savings;
-use super::scanner::{Patience, Piece, Read, Scan, Scanner, Work};
-use super::tally::{Tallies, Tally};
+use super::tally::Tallies;
+use super::target::{Choice, FIRST_WAIT, Target};
 use super::weather::Weather;
-use super::wire;
+use crate::messages::{Patience, Piece, Read, Scan, Subject, Work};
+use crate::serve::Scanner;
 
-const FIRST_WAIT: Duration = Duration::from_millis(300);
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);
 const PROBE_PATIENCE: Duration = Duration::from_millis(500);
 /// On a saturated node, more work must save so many times as much waiting.
@@ -49,132 +50,8 @@ pub struct Dispatcher {
     /// The work that other nodes are doing for this one's queries.
     pub cancellations: Cancellations,
     pub(super) estimate_grace: Duration,
+    pub(super) buckets: Buckets,
     turns: AtomicU64,
-}
-
-/// One partition of a scan.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Target {
-    /// The partition.
-    pub partition: PartitionId,
-    /// How far a replica must be to answer.
-    pub threshold: Threshold,
-    /// The replicas that may still be asked, best first. Never empty.
-    pub replicas: Vec<Choice>,
-    /// Whether it is in the far past of a long scan, and was left out of the [`Sample`].
-    pub is_long_ago: bool,
-}
-
-impl Target {
-    /// How long the first replica may take to reach the threshold, if another could be asked. It may be
-    /// cut off from its leader, or have no room for its log. When all are behind they take turns, since
-    /// nothing shows which will catch up.
-    ///
-    /// One that merely lags is allowed as much as its stand-in would take. If that lags about as much,
-    /// the write is slow to apply anywhere, and the first is waited for after all.
-    pub(super) fn patience(&self, weather: &Weather) -> Option<Patience> {
-        let lag = self.relief().and_then(|at| match self.replicas[at] {
-            Choice { lag: Some(lag), .. } => Some(lag / 2),
-            Choice { hedge_price, .. } => hedge_price.map(|price| weather.hedge_delay(price)),
-        });
-        let wait = FIRST_WAIT * (self.replicas[0].passes + 1);
-        (self.replicas.len() > 1).then_some(Patience { wait, lag })
-    }
-
-    /// Notes that the first replica lags, and has another asked.
-    pub(super) fn step_aside(&mut self, lag: Duration) {
-        let relief = self.relief().unwrap_or(0);
-        self.replicas[0].lag = Some(lag);
-        self.replicas.swap(0, relief);
-    }
-
-    /// Which replica to ask if the first says that it lags. None may say so twice.
-    fn relief(&self) -> Option<usize> {
-        let lagging = self.replicas.iter().position(|choice| choice.lag.is_some());
-        let stand_in = || Some(1 + self.replicas[1..].iter().position(Choice::may_stand_in)?);
-        lagging.or_else(stand_in).filter(|&at| at > 0)
-    }
-
-    /// The replica that a hedge would go to.
-    pub(super) fn stand_in(&self) -> Option<Choice> {
-        self.replicas[1..].iter().copied().find(Choice::may_stand_in)
-    }
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Choice {
-    pub node: NodeId,
-    pub layout: usize,
-    /// How often it has been passed over for being behind, or for having just gone.
-    pub passes: u32,
-    /// Its price as a hedge, if it may be one.
-    pub hedge_price: Option<Duration>,
-    /// The lag that it has told this scan of.
-    pub lag: Option<Duration>,
-}
-
-impl Choice {
-    fn may_stand_in(&self) -> bool {
-        self.hedge_price.is_some() && self.passes == 0 && self.lag.is_none()
-    }
-}
-
-/// One scan, ready to be sent.
-#[derive(Debug)]
-pub struct Route {
-    /// In a worker, this has no windows.
-    pub entry: Arc<TableEntry>,
-    /// Where it goes, and why.
-    pub routing: Routing,
-    /// What it has read so far.
-    pub tally: Arc<Tally>,
-    /// The means of sending it.
-    pub replicas: Arc<dyn Replicas>,
-}
-
-/// What routing has found out about a scan, and decided.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Routing {
-    pub stamp: Stamp,
-    pub filter: Filter,
-    /// The times that its filter and its partitions' windows leave room for.
-    pub times: TimeRange,
-    /// Whether summaries and caches may stand in for its rows.
-    pub shortcuts: bool,
-    /// Whether those include cached tiles.
-    pub tiles: bool,
-    pub targets: Vec<Target>,
-    /// For `EXPLAIN`: each layout's quotes, in each partition that has given one.
-    pub quotes: Vec<Vec<Quote>>,
-    /// What the chosen replicas are to take in all, given what they have cached.
-    pub price: Duration,
-    /// Whether some node's share of that is large enough to wait in its queue.
-    pub is_queued: bool,
-    /// Whether it is a dashboard's refresh.
-    pub is_refresh: bool,
-    /// Whether a replica that has failed would have been cheaper.
-    pub is_displaced: bool,
-    /// Under which its quotes are remembered, if they are.
-    shape: Option<Shape>,
-    /// About how many rows pass the filter.
-    pub rows: u64,
-    /// How many partitions the whole table has. They are counted only for `EXPLAIN`.
-    pub all_partitions: usize,
-}
-
-impl std::ops::Deref for Route {
-    type Target = Routing;
-
-    fn deref(&self) -> &Routing {
-        &self.routing
-    }
-}
-
-impl Route {
-    /// About how many of the table's rows would pass another filter.
-    pub async fn estimate_rows(&self, filter: &Filter) -> u64 {
-        self.replicas.clone().estimate_rows(self, filter).await
-    }
 }
 
 fn matching_rows(estimates: &[ByNode]) -> u64 {
@@ -194,6 +71,7 @@ impl Dispatcher {
             tallies: Tallies::default(),
             cancellations: Cancellations::default(),
             estimate_grace: options.estimate_grace,
+            buckets: Buckets::default(),
             turns: AtomicU64::new(0),
         }
     }
@@ -217,7 +95,7 @@ impl Dispatcher {
         loop {
             tokio::time::sleep(SUSPICION_CHECK).await;
             if let Some(&node) = nodes.iter().find(|&&node| self.is_suspect(node)) {
-                return wire::unreachable_node(node, "it has gone silent");
+                return calls::unreachable_node(node, "it has gone silent");
             }
         }
     }
@@ -369,7 +247,7 @@ impl Dispatcher {
     pub(super) fn read(&self, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
         match node == self.cluster.node() {
             true => self.scanner.clone().read(read),
-            false => wire::read(&*self.cluster, node, read),
+            false => calls::read(&*self.cluster, node, read),
         }
     }
 

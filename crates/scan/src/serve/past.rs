@@ -12,8 +12,8 @@ use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
 use super::aggregations::{Job, Turnstiles};
 use super::loans::Loans;
-use super::scanner::{Failure, Scan};
-use crate::scheduler::Request;
+use super::scheduler::Request;
+use crate::messages::{Failure, Scan};
 
 /// What is asked of each replica.
 #[derive(Clone)]

@@ -17,7 +17,7 @@ const FAILURE_LIFE: Duration = Duration::from_secs(2);
 const WAIT_LIFE: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 
-pub(super) struct Weather(Mutex<State>);
+pub(crate) struct Weather(Mutex<State>);
 
 struct State {
     loads: HashMap<NodeId, (Load, Instant)>,

@@ -22,9 +22,9 @@ use trefoil_resources::metrics;
 use trefoil_router::Class;
 
 use super::fetch::{Fetch, Held, Reply, by_node};
-use super::route::{Choice, Target};
-use super::scanner::{Piece, Read, Scan, Work};
+use super::target::{Choice, Target};
 use crate::bulk;
+use crate::messages::{Piece, Read, Scan, Work};
 
 /// By then a silent node is suspect.
 const KNOCK_PATIENCE: Duration = Duration::from_secs(2);

@@ -1,6 +1,5 @@
-//! What a plan's leaves ask of the replicas. A node does it itself, and a worker asks its node.
+//! How a node carries out the requests of a plan's leaves.
 
-use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -11,40 +10,16 @@ use tokio::runtime::Handle;
 use trefoil_model::{ErrorKind, Filter, Grouping, Result};
 use trefoil_store::Totals;
 
-use super::aggregations::reserve;
 use super::buckets::Refresh;
+use super::calls;
+use super::dispatcher::Dispatcher;
 use super::fetch::Fetch;
-use super::route::{Dispatcher, Route, Target};
-use super::scanner::{Scan, Work};
+use super::routed::{FEW_GROUPS, Groups, Replicas, Route};
 use super::tally::Tally;
-use super::totals::{FEW_GROUPS, Groups};
-use super::wire;
+use super::target::Target;
 use crate::bulk;
-
-/// What a plan's leaves ask of the replicas. A node does it itself, and a worker asks its node.
-pub trait Replicas: fmt::Debug + Send + Sync {
-    /// About how many rows of a route's table would pass another filter.
-    fn estimate_rows<'a>(
-        self: Arc<Self>,
-        route: &'a Route,
-        filter: &'a Filter,
-    ) -> BoxFuture<'a, u64>;
-
-    /// The groups of a route's rows, unless the store finds them too many.
-    fn groups<'a>(
-        self: Arc<Self>,
-        route: &'a Route,
-        grouping: &'a Arc<Grouping>,
-    ) -> BoxFuture<'a, Result<Option<Groups>>>;
-
-    /// What a scan's fragment makes of these partitions, in batches that may be coded.
-    fn fetch(
-        self: Arc<Self>,
-        scan: Scan,
-        targets: Vec<Target>,
-        tally: Arc<Tally>,
-    ) -> BoxStream<'static, Result<RecordBatch>>;
-}
+use crate::messages::{Scan, Work};
+use crate::serve::reserve;
 
 impl Replicas for Dispatcher {
     fn estimate_rows<'a>(
@@ -62,7 +37,7 @@ impl Replicas for Dispatcher {
     ) -> BoxFuture<'a, Result<Option<Groups>>> {
         Box::pin(async move {
             let scanner = &self.scanner;
-            let mut refresh = scanner.buckets.refresh(route, grouping, &self.cluster.catalog());
+            let mut refresh = self.buckets.refresh(route, grouping, &self.cluster.catalog());
             let totals = loop {
                 let known = refresh.as_ref().and_then(Refresh::known);
                 let work = Work::Totals {
@@ -123,7 +98,7 @@ impl Replicas for Dispatcher {
                     tallies.add(original, reading);
                 } else if outcome.is_ok() {
                     // Only figures are at stake, and if the gateway is gone, so is the query.
-                    let _ = wire::report(&**cluster, original, reading).await;
+                    let _ = calls::report(&**cluster, original, reading).await;
                 }
             }
             outcome.map(drop)

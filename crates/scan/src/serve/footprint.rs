@@ -11,7 +11,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use trefoil_dialect::bounded::{Footprint, MAX_GROUPING_SETS};
 
-use crate::leaf::ScanExec;
+use super::ScanExec;
 
 /// Protobuf decodes at most a hundred nested messages. An operator takes two, an expression three.
 const MAX_OPERATORS: usize = 8;

@@ -52,7 +52,7 @@ impl Tally {
         self.reading.lock().clone()
     }
 
-    pub(super) fn add(&self, reading: Reading) {
+    pub(crate) fn add(&self, reading: Reading) {
         let mut sum = self.reading.lock();
         sum.blocks += reading.blocks;
         sum.work += reading.work;
@@ -66,7 +66,7 @@ impl Tally {
 /// Names a tally on its gateway, for a leaf that runs elsewhere.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TallyId {
-    pub(super) gateway: NodeId,
+    pub(crate) gateway: NodeId,
     number: u64,
 }
 
@@ -90,11 +90,11 @@ impl Tallies {
         id
     }
 
-    pub(super) fn get(&self, id: TallyId) -> Option<Arc<Tally>> {
+    pub(crate) fn get(&self, id: TallyId) -> Option<Arc<Tally>> {
         self.shared.lock().get(&id)?.upgrade()
     }
 
-    pub(super) fn add(&self, id: TallyId, reading: Reading) {
+    pub(crate) fn add(&self, id: TallyId, reading: Reading) {
         if let Some(tally) = self.get(id) {
             tally.add(reading);
         }

@@ -16,12 +16,10 @@ use trefoil_wire::Service;
 
 use super::batches;
 use super::cancellation::CancellationId;
-use super::inquiry::Subject;
-use super::quotes::Estimates;
-use super::route::Dispatcher;
-use super::scanner::{Piece, Read};
+use super::dispatcher::Dispatcher;
 use super::tally::{Reading, TallyId};
 use crate::bulk;
+use crate::messages::{Estimates, Piece, Read, Subject};
 
 #[derive(Serialize, Deserialize)]
 enum Call {

@@ -21,7 +21,7 @@ pub fn encode(fragment: &Arc<dyn ExecutionPlan>) -> Result<Bytes> {
 }
 
 /// A fresh copy of a fragment, which reads `morsels` in `lanes` parallel streams.
-pub(super) fn decode(
+pub(crate) fn decode(
     bytes: &[u8],
     task: &TaskContext,
     morsels: Option<Arc<Morsels>>,

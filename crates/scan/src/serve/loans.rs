@@ -26,7 +26,7 @@ const SHARE: u64 = 8;
 const OVERDRAW_AFTER: Duration = Duration::from_secs(2);
 const REFUSE_AFTER: Duration = Duration::from_secs(30);
 
-pub(super) struct Loans {
+pub(crate) struct Loans {
     /// Of each share, in KiB.
     capacity: u32,
     usual: Arc<Semaphore>,
@@ -39,7 +39,7 @@ pub(super) struct Loans {
 
 /// Room for one replica's series. One that is not dormant needs none.
 #[derive(Clone, Default)]
-pub(super) struct Loan(Option<Arc<Permit>>);
+pub(crate) struct Loan(Option<Arc<Permit>>);
 
 impl Loan {
     pub fn is_empty(&self) -> bool {

@@ -11,8 +11,8 @@ use trefoil_sql::failure::from_datafusion;
 use trefoil_store::{Aggregation, Totals, declined};
 
 use super::morsels::TURN;
-use super::scanner::Failure;
-use crate::scheduler::Request;
+use super::scheduler::Request;
+use crate::messages::Failure;
 
 /// Unrelated aggregations may share one, and then wait for nothing, but seldom.
 const TURNSTILES: usize = 1 << 12;
@@ -25,7 +25,7 @@ const LARGE_BYTES: usize = 4 << 20;
 /// A hundred dashboards may show one panel. When it is cold, on a new node or after another is lost,
 /// all that arrive before the first has ended would each do all the work. That slows the first, so
 /// that still more arrive, and a busy node never gets warm.
-pub(super) struct Turnstiles(Box<[Mutex<()>]>);
+pub(crate) struct Turnstiles(Box<[Mutex<()>]>);
 
 impl Default for Turnstiles {
     fn default() -> Self {
@@ -43,7 +43,7 @@ impl Turnstiles {
 }
 
 /// The totals of all, and the blocks that were read. So many `lanes` of them run at once.
-pub(super) async fn run(
+pub(crate) async fn run(
     all: Vec<(PartitionId, Aggregation)>,
     (turnstiles, pool): (&Arc<Turnstiles>, &Arc<dyn MemoryPool>),
     (request, lanes): (&Request, usize),
@@ -69,7 +69,7 @@ pub(super) async fn run(
 
 /// Takes more memory for an aggregate. A large one that cannot have it is declined, since a scan can
 /// spill. A small one fails, since a scan would only add to the shortage.
-pub(super) fn reserve(memory: &MemoryReservation, more: usize) -> Result<(), Error> {
+pub(crate) fn reserve(memory: &MemoryReservation, more: usize) -> Result<(), Error> {
     memory.try_grow(more).map_err(|error| match memory.size() + more {
         LARGE_BYTES.. => declined(error),
         _ => from_datafusion(error),
@@ -77,7 +77,7 @@ pub(super) fn reserve(memory: &MemoryReservation, more: usize) -> Result<(), Err
 }
 
 /// One partition's aggregation.
-pub(super) struct Job {
+pub(crate) struct Job {
     pub partition: PartitionId,
     pub aggregation: Aggregation,
     pub memory: Arc<MemoryReservation>,

@@ -18,8 +18,9 @@ use trefoil_model::{NodeId, PartitionId, TableId, TimeRange};
 use trefoil_resources::{Cache, Share};
 use trefoil_router::{Agreement, Quote, Shape, is_refresh};
 
-use super::inquiry::{ByNode, PATIENCE, Subject};
-use super::route::Dispatcher;
+use super::dispatcher::Dispatcher;
+use super::inquiry::{ByNode, PATIENCE};
+use crate::messages::Subject;
 
 /// A large load that has yet to be flushed costs the same in every layout, but not for long. So
 /// quotes that have not settled are kept only up to this price, or for a dashboard, which must not wait for them.

@@ -2,26 +2,18 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use trefoil_model::{PartitionId, Result};
-use trefoil_router::{Load, Quote, price};
+use trefoil_router::{Quote, price};
 use trefoil_store::{Aggregate, Cache, View};
 
-use super::inquiry::Subject;
 use super::scanner::Scanner;
 use super::tag_tests;
+use crate::messages::{Estimates, Subject};
 
 const LEAST_FLUSHED: f32 = 0.25;
 
-/// The quote of each replica that was asked, if it is in a state to give one.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Estimates {
-    pub replicas: Vec<Option<Quote>>,
-    pub load: Load,
-}
-
 impl Scanner {
-    pub(super) async fn quote(
+    pub(crate) async fn quote(
         &self,
         partitions: &[PartitionId],
         subject: Subject,

@@ -19,7 +19,7 @@ use trefoil_resources::{Cache, Share};
 use trefoil_sql::failure::from_arrow;
 use trefoil_store::Known;
 
-use super::route::Route;
+use super::routed::Route;
 
 const SECOND: i64 = 1_000_000;
 /// A chart's latest buckets are always asked for: at first those of this much time, and after a late

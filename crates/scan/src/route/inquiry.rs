@@ -7,28 +7,17 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use trefoil_catalog::Partition;
-use trefoil_model::{Filter, Grouping, NodeId};
+use trefoil_model::NodeId;
 use trefoil_router::Quote;
 
-use super::route::Dispatcher;
-use super::wire;
+use super::calls;
+use super::dispatcher::Dispatcher;
+use crate::messages::Subject;
 
 /// The longest wait for any estimate.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
-
-/// What replicas are asked to quote for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Subject {
-    pub filter: Filter,
-    /// The aggregate that they are to work out, if any.
-    pub grouping: Option<Arc<Grouping>>,
-    /// The settings of those names.
-    pub shortcuts: bool,
-    pub tiles: bool,
-}
 
 /// The quotes of those of a partition's replicas that gave one.
 pub(super) type ByNode = BTreeMap<NodeId, Quote>;
@@ -60,7 +49,7 @@ impl Dispatcher {
             async move {
                 let reply = match node == dispatcher.cluster.node() {
                     true => dispatcher.scanner.quote(&ids, subject).await,
-                    false => wire::estimate(&*dispatcher.cluster, node, ids, subject).await,
+                    false => calls::estimate(&*dispatcher.cluster, node, ids, subject).await,
                 };
                 let Ok(reply) = reply else { return (node, Vec::new()) };
                 dispatcher.weather.note_loads(node, reply.load);

@@ -22,9 +22,8 @@ use trefoil_model::{Formula, Grouping, Result};
 use trefoil_resources::{Cache, Share};
 use trefoil_store::{Accumulator, Aggregate, Compiled, declined};
 
-use super::fragment;
 use super::morsels::{ScanExec, relabel};
-use crate::footprint;
+use super::{footprint, fragment};
 use crate::operators::coded;
 use crate::states::{States, ZoneStates};
 
@@ -83,7 +82,7 @@ pub fn encode(expr: &Expr, rows: &Schema, states: &ZoneStates) -> Option<Encoded
 }
 
 /// The formulas that a node has decoded lately. Decoding takes longer than a refresh does.
-pub(super) struct Formulas(Cache<Vec<Formula>, Arc<[Box<dyn Compiled>]>>);
+pub(crate) struct Formulas(Cache<Vec<Formula>, Arc<[Box<dyn Compiled>]>>);
 
 impl Default for Formulas {
     fn default() -> Self {

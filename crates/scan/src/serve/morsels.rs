@@ -25,13 +25,13 @@ use trefoil_sql::failure::into_datafusion;
 use trefoil_store::{Morsel, View};
 
 use super::loans::{Loan, Loans};
-use super::scanner::{Failure, Fragment, Scan};
 use super::tag_tests;
 use crate::bulk;
+use crate::messages::{Failure, Fragment, Scan};
 use crate::operators::coded;
 
 /// How long a scan keeps its thread before it lets the others have a turn.
-pub(super) const TURN: Duration = Duration::from_micros(500);
+pub(crate) const TURN: Duration = Duration::from_micros(500);
 /// A fragment cannot be stopped within a batch. So it is given rows of which it makes about this
 /// much, or else a single row of which it makes no more than the second figure.
 const STEP_BYTES: usize = 8 << 20;
@@ -45,7 +45,7 @@ type Piece = (PartitionId, Morsel, Loan);
 ///
 /// To plan a partition takes its series. So only a few dormant ones are planned at first, and the
 /// others one at a time, when there is nothing else left to read.
-pub(super) struct Morsels {
+pub(crate) struct Morsels {
     waiting: Mutex<VecDeque<Piece>>,
     put_off: tokio::sync::Mutex<VecDeque<(PartitionId, View)>>,
     scan: Arc<Scan>,
@@ -172,13 +172,13 @@ impl ScanExec {
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 
-    pub(super) fn new(schema: SchemaRef, morsels: Option<Arc<Morsels>>, lanes: usize) -> Self {
+    pub(crate) fn new(schema: SchemaRef, morsels: Option<Arc<Morsels>>, lanes: usize) -> Self {
         Self { properties: unordered(schema, lanes), morsels }
     }
 }
 
 /// The properties of rows that come in `lanes` streams, in no order that can be relied on.
-pub(super) fn unordered(schema: SchemaRef, lanes: usize) -> Arc<PlanProperties> {
+pub(crate) fn unordered(schema: SchemaRef, lanes: usize) -> Arc<PlanProperties> {
     let properties = PlanProperties::new(
         EquivalenceProperties::new(schema),
         Partitioning::UnknownPartitioning(lanes),
@@ -248,7 +248,7 @@ impl Reader {
 
 /// The same rows under `schema`, which may differ in its names and in the zone of its times.
 /// Columns that are [`coded`] stay so.
-pub(super) fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+pub(crate) fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let column = |(column, field): (&ArrayRef, &FieldRef)| -> ArrayRef {
         match (column.as_primitive_opt::<TimestampMicrosecondType>(), field.data_type()) {
             (Some(times), ty @ DataType::Timestamp(_, zone)) if ty != column.data_type() => {

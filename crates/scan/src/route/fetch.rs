@@ -27,11 +27,12 @@ use trefoil_router::{Class, wait_in};
 use trefoil_sql::failure::from_datafusion;
 use trefoil_store::Totals;
 
-use super::route::{Choice, Dispatcher, Target};
-use super::scanner::{Failure, Piece, Read, Scan, Summary};
+use super::calls;
+use super::dispatcher::Dispatcher;
 use super::tally::{Reading, Tally};
-use super::wire;
+use super::target::{Choice, Target};
 use crate::bulk;
+use crate::messages::{Failure, Piece, Read, Scan, Summary};
 
 const MAX_HELD_BYTES: usize = 8 << 20;
 /// With three replicas that are all behind, a query gives up after some ten seconds.
@@ -188,7 +189,7 @@ impl Fetch {
                     }
                     return Ok(vec![Reply::new(node, targets, end?, std::mem::take(held))]);
                 }
-                None => return Err(wire::unreachable_node(node, "its reply broke off").into()),
+                None => return Err(calls::unreachable_node(node, "its reply broke off").into()),
             }
         }
     }

@@ -19,9 +19,8 @@ use trefoil_model::{ErrorKind, Filter, Result, Table, TagTest};
 use trefoil_sql::failure::{from_arrow, from_datafusion};
 use trefoil_store::View;
 
-use super::fragment;
 use super::morsels::ScanExec;
-use crate::footprint;
+use super::{footprint, fragment};
 use crate::states::States;
 
 /// A replica evaluates and remembers each test of a filter apart.
@@ -76,7 +75,7 @@ fn description(predicate: &Expr) -> String {
 
 /// Gives each test of a filter an evaluator. Most are never called, since the replicas remember their
 /// outcomes, so the code is decoded only when one is.
-pub(super) fn prepare(filter: &Filter, states: &Arc<States>) {
+pub(crate) fn prepare(filter: &Filter, states: &Arc<States>) {
     for test in &filter.tests {
         test.prepare(|code| {
             let (states, decoded) = (states.clone(), OnceLock::new());
@@ -102,7 +101,7 @@ fn decode(code: &[u8], states: &States) -> Result<ProjectionExec> {
 }
 
 /// Evaluates a filter's tests on a replica's dictionary, letting other tasks run in between.
-pub(super) async fn evaluate(filter: &Filter, view: &View) {
+pub(crate) async fn evaluate(filter: &Filter, view: &View) {
     // Were the outcomes not to fit their cache, this would otherwise never end.
     const MAX_STEPS: usize = 1 << 14;
     for _ in (0..MAX_STEPS).take_while(|_| view.evaluate_some_tests(filter)) {

@@ -1,18 +1,15 @@
 //! The replicas' side of a leaf: runs scans.
 //!
 //! A scan is planned on the thread that received it, which gives it its price. A small scan for totals
-//! then runs there too, and a large one waits its turn in the [scheduler](crate::scheduler). A
+//! then runs there too, and a large one waits its turn in the [scheduler](super::scheduler). A
 //! fragment's expressions may cost anything, so it moves to the *bulk* threads before it is planned.
 //! However many scans there are, the threads that serve panels and sockets stay free.
 
-use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use arrow::array::RecordBatch;
-use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::physical_plan::ExecutionPlan;
@@ -20,118 +17,32 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trefoil_cluster::Cluster;
-use trefoil_dialect::bounded::Footprint;
-use trefoil_model::{Error, ErrorKind, Filter, Grouping, PartitionId, Result, Stamp, Threshold};
+use trefoil_model::{ErrorKind, Grouping, PartitionId, Result, Threshold};
 use trefoil_router::{Class, Load, SMALL, Starvation, price};
 use trefoil_sql::failure::{contain, from_datafusion};
-use trefoil_store::{Aggregate, Cache, Known, Reads, Totals, View};
+use trefoil_store::{Aggregate, Cache, Known, Totals, View};
 
 use super::aggregations::{self, Turnstiles};
-use super::buckets::Buckets;
 use super::formula::Formulas;
 use super::loans::Loans;
 use super::morsels::Morsels;
 use super::past::{self, Begun, Question};
+use super::scheduler::{Request, Scheduler};
 use super::{fragment, tag_tests};
 use crate::bulk::{self, Bulk};
-use crate::operators::{coded, with_bounded_filters, with_stand_ins};
-use crate::scheduler::{Request, Scheduler};
+use crate::messages::{Failure, Fragment, Patience, Piece, Read, Summary, Work};
+use crate::operators::{stand_in, with_bounded_filters, with_stand_ins};
 use crate::states::States;
 
 /// A scan may wait in the queue for so many times its work before its replica counts as late.
 const FAIR_STRETCH: u32 = 4;
 
-/// Which rows to read, and what to make of them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Scan {
-    pub(super) stamp: Stamp,
-    pub(super) filter: Filter,
-    pub(super) work: Work,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Work {
-    /// Run DataFusion's operators over them, and send the batches that come out.
-    Fragment(Fragment),
-    /// Have the store aggregate them, and send the totals with the [`Summary`].
-    Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool, known: Option<Known> },
-    /// Nothing: only how soon they could be read is of interest.
-    Probe,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Fragment {
-    pub operators: Bytes,
-    pub columns: Vec<usize>,
-    /// The session's time zone, which its functions may depend on.
-    pub zone: Arc<str>,
-    /// Whether it must run even if there is no block to read.
-    pub needs_empty_input: bool,
-    pub footprint: Footprint,
-}
-
-/// A request to scan some of one node's replicas.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Read {
-    pub scan: Arc<Scan>,
-    /// Each partition's threshold, and how long to wait for it if another replica could be asked.
-    pub partitions: Vec<(PartitionId, Threshold, Option<Patience>)>,
-}
-
-/// When a replica that has not reached its threshold is to say so.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Patience {
-    /// After waiting for so long.
-    pub wait: Duration,
-    /// Once its [lag](Cluster::lag) is more than this, which it may be already.
-    pub lag: Option<Duration>,
-}
-
-/// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Piece<Batch = RecordBatch> {
-    Batch(Batch),
-    End(Result<Summary, Failure>),
-}
-
-/// Says that a reply is complete.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Summary {
-    pub blocks: u64,
-    /// The processor time that it took.
-    pub work: Duration,
-    pub reads: Reads,
-    /// For how long it waited behind cheaper scans, as far as its own size explains that. A dear scan
-    /// that waits does not show its replica to be late for cheap ones.
-    pub fair_wait: Duration,
-    pub load: Load,
-    /// Of all its partitions together, if they were asked for.
-    pub totals: Option<Totals>,
-}
-
-/// Says that a reply's batches must not be used.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Failure {
-    pub error: Error,
-    /// The replicas at fault. None means all of them.
-    pub partitions: Vec<PartitionId>,
-    /// Those of them that were not waited for, and may yet catch up. Each has its lag, if that was why.
-    pub behind: BTreeMap<PartitionId, Option<Duration>>,
-}
-
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Self { error, partitions: Vec::new(), behind: BTreeMap::new() }
-    }
-}
-
 /// Reads one node's replicas, for any node's queries.
 pub struct Scanner {
-    pub(super) cluster: Arc<dyn Cluster>,
-    pub(super) states: Arc<States>,
+    pub(crate) cluster: Arc<dyn Cluster>,
+    pub(crate) states: Arc<States>,
     bulk: Arc<Bulk>,
     scheduler: Arc<Scheduler>,
     /// Those of panels, and those of analysts.
@@ -140,7 +51,6 @@ pub struct Scanner {
     cache: Cache,
     formulas: Formulas,
     loans: Arc<Loans>,
-    pub(super) buckets: Buckets,
 }
 
 impl Scanner {
@@ -152,55 +62,44 @@ impl Scanner {
         cache: Cache,
     ) -> Self {
         let scheduler = Scheduler::new(cluster.node(), states.threads, bulk.clone());
-        let (turnstiles, starvation, formulas, buckets) = Default::default();
+        let (turnstiles, starvation, formulas) = Default::default();
         let loans = Loans::new();
-        Self {
-            cluster,
-            states,
-            bulk,
-            scheduler,
-            turnstiles,
-            starvation,
-            cache,
-            formulas,
-            loans,
-            buckets,
-        }
+        Self { cluster, states, bulk, scheduler, turnstiles, starvation, cache, formulas, loans }
     }
 
-    pub(super) fn memory(&self) -> &Arc<dyn MemoryPool> {
+    pub(crate) fn memory(&self) -> &Arc<dyn MemoryPool> {
         &self.states.runtime.memory_pool
     }
 
     /// A grouping, with its formulas ready to run.
-    pub(super) fn compile(&self, grouping: &Arc<Grouping>) -> Result<Aggregate> {
+    pub(crate) fn compile(&self, grouping: &Arc<Grouping>) -> Result<Aggregate> {
         self.formulas.compile(grouping, &self.states)
     }
 
     /// The cache for an aggregate under these settings, if it may take any shortcut.
-    pub(super) fn cache_for(&self, shortcuts: bool, tiles: bool) -> Option<Cache> {
+    pub(crate) fn cache_for(&self, shortcuts: bool, tiles: bool) -> Option<Cache> {
         shortcuts.then(|| if tiles { self.cache.clone() } else { self.cache.without_tiles() })
     }
 
-    pub(super) fn bulk(&self) -> &Bulk {
+    pub(crate) fn bulk(&self) -> &Bulk {
         &self.bulk
     }
 
-    pub(super) fn load(&self) -> Load {
+    pub(crate) fn load(&self) -> Load {
         self.scheduler.load()
     }
 
     /// Whether scans are waiting for threads, or panels' threads for cores.
-    pub(super) fn is_saturated(&self, class: Class) -> bool {
+    pub(crate) fn is_saturated(&self, class: Class) -> bool {
         self.load().is_saturated(class) || self.is_starved()
     }
 
-    pub(super) fn is_starved(&self) -> bool {
+    pub(crate) fn is_starved(&self) -> bool {
         self.starvation.lock().holds(Instant::now())
     }
 
     /// Runs a scan, until it ends or the stream is dropped.
-    pub(super) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
+    pub(crate) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
         tag_tests::prepare(&read.scan.filter, &self.states);
         match read.scan.work.clone() {
             Work::Totals { grouping, shortcuts, tiles, known } => {
@@ -394,7 +293,7 @@ async fn run_lane(
     task: Arc<TaskContext>,
     pieces: mpsc::Sender<Piece>,
 ) -> Result<()> {
-    let mut batches = coded::execute(&plan, lane, task).map_err(from_datafusion)?;
+    let mut batches = stand_in::execute(&plan, lane, task).map_err(from_datafusion)?;
     while let Some(batch) = batches.next().await {
         let batch = batch.map_err(from_datafusion)?;
         if batch.num_rows() > 0 && pieces.send(Piece::Batch(batch)).await.is_err() {

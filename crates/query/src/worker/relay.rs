@@ -6,38 +6,32 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
-use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tonic::Status;
 use tonic::body::Body;
-use tonic::codegen::http::{HeaderMap, Request, Response};
+use tonic::codegen::http::{Request, Response};
 use tonic::server::NamedService;
 use tonic::service::Routes;
-use tonic::transport::{Channel, Endpoint, Server};
+use tonic::transport::Channel;
 use tower::ServiceExt;
 use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, NodeId, Result};
-use trefoil_scan::leaf::{CancellationId, Dispatcher};
+use trefoil_scan::route::{CancellationId, Dispatcher};
 
-use crate::worker::{Connections, Pool};
+use crate::sockets::Connections;
+use crate::stages::transport::{address, channel, serve};
+use crate::worker::pool::Pool;
 
-const ADDRESS_HEADER: &str = "trefoil-stage";
 /// A shuffle has a stream between each pair of tasks, so more nodes than this cost more than they give.
 const MAX_NODES: usize = 32;
-/// A call may hold this much in each process that it passes through.
-const STREAM_WINDOW: u32 = 1 << 20;
-/// Calls that are not being read must not use up the window of those that are.
-const CONNECTION_WINDOW: u32 = 1 << 30;
-const FRAME_BYTES: u32 = 256 << 10;
 /// How long a worker has to wind up its stages, before it is killed.
 const WINDING_UP: Duration = Duration::from_millis(100);
 
@@ -163,45 +157,4 @@ impl tower::Service<Request<Body>> for Relay {
         let refusal = |error: trefoil_model::Error| Status::unavailable(error.message).into_http();
         self.clone().forward(request).unwrap_or_else(refusal).map(Ok).boxed()
     }
-}
-
-/// Says in a call's headers which node and which query it is for.
-pub(super) fn set_address(headers: &mut HeaderMap, node: NodeId, id: CancellationId) {
-    let address = format!("{node} {} {}", id.gateway, id.number);
-    headers.insert(ADDRESS_HEADER, address.parse().expect("numbers make a valid header"));
-}
-
-fn address(headers: &HeaderMap) -> Option<(NodeId, CancellationId)> {
-    let mut parts = headers.get(ADDRESS_HEADER)?.to_str().ok()?.split(' ');
-    let mut node = || parts.next()?.parse().ok().map(NodeId);
-    let (node, gateway) = (node()?, node()?);
-    Some((node, CancellationId { gateway, number: parts.next()?.parse().ok()? }))
-}
-
-/// Serves one connection on the current runtime, until it is closed.
-pub(super) fn serve(socket: UnixStream, routes: Routes) -> Result<()> {
-    let incoming =
-        futures::stream::iter([std::io::Result::Ok(tokio::net::UnixStream::from_std(socket)?)]);
-    let server = Server::builder()
-        .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_frame_size(FRAME_BYTES)
-        // Cancelling is routine here, and must not be mistaken for an attack.
-        .http2_max_pending_accept_reset_streams(Some(1 << 16));
-    tokio::spawn(server.serve_with_incoming(routes, incoming));
-    Ok(())
-}
-
-/// Calls over one connection, which the current runtime drives.
-pub(super) fn channel(socket: UnixStream) -> Channel {
-    let mut socket = Some(socket);
-    let connector = tower::service_fn(move |_| {
-        let socket = socket.take().ok_or(std::io::ErrorKind::BrokenPipe);
-        async move { tokio::net::UnixStream::from_std(socket?).map(TokioIo::new) }
-    });
-    Endpoint::from_static("http://worker")
-        .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_frame_size(FRAME_BYTES)
-        .connect_with_connector_lazy(connector)
 }

@@ -1,0 +1,12 @@
+//! The types of a query's parameters and columns.
+
+use arrow::datatypes::{DataType, SchemaRef};
+
+/// A query that has been checked, and can be run any number of times.
+#[derive(Clone)]
+pub struct PreparedQuery {
+    /// The types of `$1`, `$2` and so on.
+    pub parameters: Vec<DataType>,
+    /// The columns of its answer.
+    pub schema: SchemaRef,
+}

@@ -1,0 +1,115 @@
+//! What the node that routes a scan says to the nodes that serve it, and what they reply.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trefoil_dialect::bounded::Footprint;
+use trefoil_model::{Error, Filter, Grouping, PartitionId, Result, Stamp, Threshold};
+use trefoil_router::{Load, Quote};
+use trefoil_store::{Known, Reads, Totals};
+
+/// Which rows to read, and what to make of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scan {
+    pub(crate) stamp: Stamp,
+    pub(crate) filter: Filter,
+    pub(crate) work: Work,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Work {
+    /// Run DataFusion's operators over them, and send the batches that come out.
+    Fragment(Fragment),
+    /// Have the store aggregate them, and send the totals with the [`Summary`].
+    Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool, known: Option<Known> },
+    /// Nothing: only how soon they could be read is of interest.
+    Probe,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fragment {
+    pub operators: Bytes,
+    pub columns: Vec<usize>,
+    /// The session's time zone, which its functions may depend on.
+    pub zone: Arc<str>,
+    /// Whether it must run even if there is no block to read.
+    pub needs_empty_input: bool,
+    pub footprint: Footprint,
+}
+
+/// A request to scan some of one node's replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub scan: Arc<Scan>,
+    /// Each partition's threshold, and how long to wait for it if another replica could be asked.
+    pub partitions: Vec<(PartitionId, Threshold, Option<Patience>)>,
+}
+
+/// When a replica that has not reached its threshold is to say so.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Patience {
+    /// After waiting for so long.
+    pub wait: Duration,
+    /// Once its [lag](trefoil_cluster::Cluster::lag) is more than this, which it may be already.
+    pub lag: Option<Duration>,
+}
+
+/// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Piece<Batch = RecordBatch> {
+    Batch(Batch),
+    End(Result<Summary, Failure>),
+}
+
+/// Says that a reply is complete.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub blocks: u64,
+    /// The processor time that it took.
+    pub work: Duration,
+    pub reads: Reads,
+    /// For how long it waited behind cheaper scans, as far as its own size explains that. A dear scan
+    /// that waits does not show its replica to be late for cheap ones.
+    pub fair_wait: Duration,
+    pub load: Load,
+    /// Of all its partitions together, if they were asked for.
+    pub totals: Option<Totals>,
+}
+
+/// Says that a reply's batches must not be used.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub error: Error,
+    /// The replicas at fault. None means all of them.
+    pub partitions: Vec<PartitionId>,
+    /// Those of them that were not waited for, and may yet catch up. Each has its lag, if that was why.
+    pub behind: BTreeMap<PartitionId, Option<Duration>>,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, partitions: Vec::new(), behind: BTreeMap::new() }
+    }
+}
+
+/// What replicas are asked to quote for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Subject {
+    pub filter: Filter,
+    /// The aggregate that they are to work out, if any.
+    pub grouping: Option<Arc<Grouping>>,
+    /// The settings of those names.
+    pub shortcuts: bool,
+    pub tiles: bool,
+}
+
+/// The quote of each replica that was asked, if it is in a state to give one.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Estimates {
+    pub replicas: Vec<Option<Quote>>,
+    pub load: Load,
+}

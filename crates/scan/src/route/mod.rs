@@ -1,0 +1,35 @@
+//! The gateway's side of a scan: chooses replicas, and fetches from them.
+//!
+//! The [`Dispatcher`] gives each scan a [`Route`]: for each partition a [`Target`], with its replicas
+//! in the order in which to ask them. That order goes by their quotes (`inquiry`), of which it keeps
+//! `estimates`, and by their `health`. A scan of many windows is estimated from a `sample` of them.
+//!
+//! `fetch` sends one request to each chosen node (`calls`), and turns to the next replica if that
+//! fails. A request that is overdue gets a `hedge`. The gateway keeps a chart's finished [`Buckets`],
+//! and asks only for the others.
+//!
+//! A plan that runs in a worker reaches all of this through its node, behind [`Replicas`].
+
+pub mod batches;
+mod buckets;
+mod calls;
+mod cancellation;
+mod dispatcher;
+mod estimates;
+mod fetch;
+mod hedge;
+mod inquiry;
+mod replicas;
+mod routed;
+mod sample;
+mod savings;
+mod tally;
+mod target;
+mod weather;
+
+pub use buckets::Buckets;
+pub use cancellation::CancellationId;
+pub use dispatcher::Dispatcher;
+pub use routed::{FEW_GROUPS, Groups, Replicas, Route, Routing};
+pub use tally::{Reading, Tally, TallyId};
+pub use target::Target;

@@ -1,0 +1,138 @@
+//! A scan that has been routed, as a plan holds it.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::TableEntry;
+use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_router::{Quote, Shape};
+use trefoil_sql::failure::from_datafusion;
+
+use super::tally::Tally;
+use super::target::Target;
+use crate::messages::Scan;
+use crate::serve::relabel;
+
+/// One scan, ready to be sent.
+#[derive(Debug)]
+pub struct Route {
+    /// In a worker, this has no windows.
+    pub entry: Arc<TableEntry>,
+    /// Where it goes, and why.
+    pub routing: Routing,
+    /// What it has read so far.
+    pub tally: Arc<Tally>,
+    /// The means of sending it.
+    pub replicas: Arc<dyn Replicas>,
+}
+
+/// What routing has found out about a scan, and decided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Routing {
+    /// The stamp to read at.
+    pub stamp: Stamp,
+    /// Which rows to read.
+    pub filter: Filter,
+    /// The times that its filter and its partitions' windows leave room for.
+    pub times: TimeRange,
+    /// Whether summaries and caches may stand in for its rows.
+    pub shortcuts: bool,
+    /// Whether those include cached tiles.
+    pub tiles: bool,
+    /// Its partitions.
+    pub targets: Vec<Target>,
+    /// For `EXPLAIN`: each layout's quotes, in each partition that has given one.
+    pub quotes: Vec<Vec<Quote>>,
+    /// What the chosen replicas are to take in all, given what they have cached.
+    pub price: Duration,
+    /// Whether some node's share of that is large enough to wait in its queue.
+    pub is_queued: bool,
+    /// Whether it is a dashboard's refresh.
+    pub is_refresh: bool,
+    /// Whether a replica that has failed would have been cheaper.
+    pub is_displaced: bool,
+    /// Under which its quotes are remembered, if they are.
+    pub(super) shape: Option<Shape>,
+    /// About how many rows pass the filter.
+    pub rows: u64,
+    /// How many partitions the whole table has. They are counted only for `EXPLAIN`.
+    pub all_partitions: usize,
+}
+
+impl std::ops::Deref for Route {
+    type Target = Routing;
+
+    fn deref(&self) -> &Routing {
+        &self.routing
+    }
+}
+
+impl Route {
+    /// About how many of the table's rows would pass another filter.
+    pub async fn estimate_rows(&self, filter: &Filter) -> u64 {
+        self.replicas.clone().estimate_rows(self, filter).await
+    }
+
+    /// The groups of the scan's rows, under `schema`, unless the store finds them too many.
+    pub async fn groups(
+        &self,
+        grouping: &Arc<Grouping>,
+        schema: &SchemaRef,
+    ) -> Result<Option<Groups>> {
+        let Some(groups) = self.replicas.clone().groups(self, grouping).await? else {
+            return Ok(None);
+        };
+        let batch = relabel(&groups.batch, schema).map_err(from_datafusion)?;
+        Ok(Some(Groups { batch, ..groups }))
+    }
+}
+
+/// Up to this many groups are finished, and then sorted or joined, on the thread that received them.
+pub const FEW_GROUPS: usize = 20_000;
+
+/// Finished groups, in order of their buckets and tags, and the memory that they take.
+#[derive(Debug)]
+pub struct Groups {
+    /// A row for each group.
+    pub batch: RecordBatch,
+    _memory: MemoryReservation,
+}
+
+impl Groups {
+    /// Groups that hold `memory` until they are dropped.
+    pub fn new(batch: RecordBatch, memory: MemoryReservation) -> Self {
+        Self { batch, _memory: memory }
+    }
+}
+
+/// What a plan's leaves ask of the replicas. A node does it itself, and a worker asks its node.
+pub trait Replicas: fmt::Debug + Send + Sync {
+    /// About how many rows of a route's table would pass another filter.
+    fn estimate_rows<'a>(
+        self: Arc<Self>,
+        route: &'a Route,
+        filter: &'a Filter,
+    ) -> BoxFuture<'a, u64>;
+
+    /// The groups of a route's rows, unless the store finds them too many.
+    fn groups<'a>(
+        self: Arc<Self>,
+        route: &'a Route,
+        grouping: &'a Arc<Grouping>,
+    ) -> BoxFuture<'a, Result<Option<Groups>>>;
+
+    /// What a scan's fragment makes of these partitions, in batches that may be coded.
+    fn fetch(
+        self: Arc<Self>,
+        scan: Scan,
+        targets: Vec<Target>,
+        tally: Arc<Tally>,
+    ) -> BoxStream<'static, Result<RecordBatch>>;
+}

@@ -1,0 +1,78 @@
+//! One partition of a scan: its threshold, and its replicas in the order to ask them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{NodeId, PartitionId, Threshold};
+
+use super::weather::Weather;
+use crate::messages::Patience;
+
+pub(super) const FIRST_WAIT: Duration = Duration::from_millis(300);
+
+/// One partition of a scan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Target {
+    /// The partition.
+    pub partition: PartitionId,
+    /// How far a replica must be to answer.
+    pub threshold: Threshold,
+    /// The replicas that may still be asked, best first. Never empty.
+    pub replicas: Vec<Choice>,
+    /// Whether it is in the far past of a long scan, and was left out of the [`Sample`].
+    pub is_long_ago: bool,
+}
+
+impl Target {
+    /// How long the first replica may take to reach the threshold, if another could be asked. It may be
+    /// cut off from its leader, or have no room for its log. When all are behind they take turns, since
+    /// nothing shows which will catch up.
+    ///
+    /// One that merely lags is allowed as much as its stand-in would take. If that lags about as much,
+    /// the write is slow to apply anywhere, and the first is waited for after all.
+    pub(crate) fn patience(&self, weather: &Weather) -> Option<Patience> {
+        let lag = self.relief().and_then(|at| match self.replicas[at] {
+            Choice { lag: Some(lag), .. } => Some(lag / 2),
+            Choice { hedge_price, .. } => hedge_price.map(|price| weather.hedge_delay(price)),
+        });
+        let wait = FIRST_WAIT * (self.replicas[0].passes + 1);
+        (self.replicas.len() > 1).then_some(Patience { wait, lag })
+    }
+
+    /// Notes that the first replica lags, and has another asked.
+    pub(crate) fn step_aside(&mut self, lag: Duration) {
+        let relief = self.relief().unwrap_or(0);
+        self.replicas[0].lag = Some(lag);
+        self.replicas.swap(0, relief);
+    }
+
+    /// Which replica to ask if the first says that it lags. None may say so twice.
+    fn relief(&self) -> Option<usize> {
+        let lagging = self.replicas.iter().position(|choice| choice.lag.is_some());
+        let stand_in = || Some(1 + self.replicas[1..].iter().position(Choice::may_stand_in)?);
+        lagging.or_else(stand_in).filter(|&at| at > 0)
+    }
+
+    /// The replica that a hedge would go to.
+    pub(crate) fn stand_in(&self) -> Option<Choice> {
+        self.replicas[1..].iter().copied().find(Choice::may_stand_in)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Choice {
+    pub node: NodeId,
+    pub layout: usize,
+    /// How often it has been passed over for being behind, or for having just gone.
+    pub passes: u32,
+    /// Its price as a hedge, if it may be one.
+    pub hedge_price: Option<Duration>,
+    /// The lag that it has told this scan of.
+    pub lag: Option<Duration>,
+}
+
+impl Choice {
+    fn may_stand_in(&self) -> bool {
+        self.hedge_price.is_some() && self.passes == 0 && self.lag.is_none()
+    }
+}

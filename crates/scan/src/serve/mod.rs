@@ -1,0 +1,27 @@
+//! The replicas' side of a scan: quotes a price for it, and runs it.
+//!
+//! The [`Scanner`] runs a leaf's `fragment` over its replicas' `morsels`, or has the store work out
+//! `aggregations`. Large scans wait their turn in the `scheduler`.
+//!
+//! Whatever the store cannot compute by itself comes as a `formula`. A condition on tags comes in the
+//! filter, as one of its [`tag_tests`] if it is not a set of intervals. All must have a [`footprint`].
+//!
+//! A scan of many windows treats the `past` apart, and holds old partitions' series only under `loans`.
+
+mod aggregations;
+pub mod footprint;
+mod formula;
+pub(crate) mod fragment;
+mod loans;
+mod morsels;
+mod past;
+mod quotes;
+mod scanner;
+mod scheduler;
+pub mod tag_tests;
+
+pub(crate) use aggregations::reserve;
+pub use formula::{Encoded, encode as encode_formula};
+pub use morsels::ScanExec;
+pub(crate) use morsels::{relabel, unordered};
+pub use scanner::Scanner;
