@@ -15,7 +15,7 @@ pub struct Filter {
     /// The values wanted of each restricted tag, by the column's position in the table.
     pub tags: BTreeMap<usize, TagSet>,
     /// Limits on values. These only prune: a scan may still give rows that lie outside them.
-    pub bands: Vec<Band>,
+    pub value_ranges: Vec<ValueRange>,
     /// The conditions on tags that are not sets of intervals.
     pub tests: Vec<TagTest>,
 }
@@ -31,16 +31,16 @@ impl Filter {
 ///
 /// The key of an integer is itself, and that of a float is its rank among all doubles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Band {
+pub struct ValueRange {
     /// Which of the table's values it limits.
     pub value: usize,
-    /// The least key in the band.
+    /// The least key in the range.
     pub least: i64,
-    /// The greatest key in the band.
+    /// The greatest key in the range.
     pub greatest: i64,
 }
 
-impl Band {
+impl ValueRange {
     /// Whether it has any of the keys from `least` to `greatest`.
     #[inline]
     pub fn overlaps(self, least: i64, greatest: i64) -> bool {

@@ -183,7 +183,7 @@ pub struct Condition {
 pub struct ValueSet {
     /// The column's position in the table.
     pub column: usize,
-    /// The least and the greatest key of each range, as in a [`Band`](crate::Band). The ranges are in
+    /// The least and the greatest key of each range, as in a [`ValueRange`](crate::ValueRange). The ranges are in
     /// order, and do not meet.
     pub keys: Vec<[i64; 2]>,
 }

@@ -29,7 +29,7 @@ pub use conventions::{Conventions, DateOrder, Namespace, SearchPath};
 pub use cost::Cost;
 pub use deletion::Deletion;
 pub use error::{Error, ErrorKind, Result};
-pub use filter::{Band, Filter, TagRange, TagSet, TimeRange};
+pub use filter::{Filter, TagRange, TagSet, TimeRange, ValueRange};
 pub use grouping::{
     Condition, Formula, Function, Grid, Grouping, Measure, Operand, ValueSet, WHOLE_NUMBER,
 };

@@ -8,7 +8,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan};
 use trefoil_model::{Grid, TimeRange};
 
-use super::native::{self, inline};
+use super::aggregate_pushdown::{self, inline};
 use super::table::UserTable;
 
 /// Each try covers so many times as many buckets as the one before.
@@ -63,8 +63,8 @@ impl EndBuckets {
         // Each group must lie within one bucket, and the sort must go by those same buckets.
         let table = UserTable::of(inline::scan_under(&aggregate.input)?)?;
         let grids = inline::all(&[key.ok()?.data, group.clone()], &aggregate.input)?;
-        let grid = native::grid_of(&grids[0], table)
-            .filter(|&it| native::grid_of(&grids[1], table) == Some(it))?;
+        let grid = aggregate_pushdown::grid_of(&grids[0], table)
+            .filter(|&it| aggregate_pushdown::grid_of(&grids[1], table) == Some(it))?;
         Some(Self { grid, are_latest: !first.asc, rows: limit.or(sort.fetch)? })
     }
 

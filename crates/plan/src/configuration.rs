@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use datafusion::common::config::ConfigNonZeroUsize;
 use datafusion::execution::SessionStateBuilder;
+use trefoil_scan::barrier::BarrierKind;
 use trefoil_scan::leaf::PushIntoLeaves;
-use trefoil_scan::relay::Duty;
 
 use super::rounds::EqualRows;
 use super::{clock, identity, origin};
@@ -35,10 +35,10 @@ pub fn configure(
     builder.scalar_functions().get_or_insert_default().extend(functions);
     let rules = &mut builder.physical_optimizers().get_or_insert_default().rules;
     rules.insert(0, Arc::new(PushIntoLeaves));
-    rules.insert(1, Arc::new(Duty::Forget));
+    rules.insert(1, Arc::new(BarrierKind::Forget));
     rules.insert(2, Arc::new(EqualRows));
-    rules.push(Arc::new(Duty::Reserve));
-    rules.push(Arc::new(Duty::Once));
+    rules.push(Arc::new(BarrierKind::Reserve));
+    rules.push(Arc::new(BarrierKind::Once));
     builder
 }
 

@@ -95,7 +95,7 @@ fn describe_scan(route: &Route, analyzed: bool, lines: &mut Vec<String>) {
         }
     }
     lines.push(format!("  price: {}", prices.join(", ")));
-    let read = route.tally.get();
+    let read = route.stats.get();
     let chosen: BTreeSet<usize> = match read.layouts.is_empty() {
         true => route.targets.iter().map(|target| target.replicas[0].layout).collect(),
         false => read.layouts,

@@ -20,7 +20,7 @@ use trefoil_model::{Filter, Table, Tag, TimeRange};
 use trefoil_scan::serve::tag_tests;
 
 use super::tag_set::{Cut, Intervals, Side};
-use super::{band, monotone};
+use super::{monotone, value_range};
 
 const NO_TIME: TimeRange = TimeRange { first: i64::MAX, last: i64::MIN };
 /// Only so many comparisons of a scan have their bounds on time found by bisection.
@@ -46,8 +46,9 @@ pub fn boxed(table: &Table, zone: &str, predicates: &[Expr]) -> (Filter, Vec<Exp
     }
     residual.retain(|_| !all.time.is_empty());
     let tags = all.tags.into_iter().map(|(column, set)| (column, set.into())).collect();
-    let bands = residual.iter().filter_map(|predicate| band::of(table, predicate)).collect();
-    (Filter { time: all.time, tags, bands, tests: Vec::new() }, residual)
+    let value_ranges =
+        residual.iter().filter_map(|predicate| value_range::of(table, predicate)).collect();
+    (Filter { time: all.time, tags, value_ranges, tests: Vec::new() }, residual)
 }
 
 /// A box that holds all the rows which pass a predicate.

@@ -4,19 +4,18 @@
 //! 2. [`logical`] has the query [bound](bind), fills in [`parameters`] and [`subqueries`], and
 //!    optimises. The small sides of its [`joins`] are run first, as [`inputs`], and [`fill`]ed in.
 //! 3. Each scan of a [`table`] turns its predicates into a [`filter`], and is routed. One that is
-//!    wanted only for its [`edge`] in time is cut short.
-//! 4. Aggregates that the store can work out by itself become [`native`] leaves.
+//!    wanted only for its [`top_n`] in time is cut short.
+//! 4. Aggregates that the store can work out by itself become [`aggregate_pushdown`] leaves.
 //! 5. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
 //!
 //! A [template](trefoil_query::template) keeps what steps 1 and 2 give, and for a panel all the rest.
 
-mod band;
+pub mod aggregate_pushdown;
 pub mod bind;
 pub mod buckets;
 mod clock;
 mod configuration;
 pub mod deletion;
-pub mod edge;
 pub mod explain;
 pub mod filter;
 mod identity;
@@ -25,7 +24,6 @@ pub mod joins;
 pub mod logical;
 pub mod low_memory;
 mod monotone;
-pub mod native;
 pub(crate) mod origin;
 pub mod pg_catalog;
 mod rounds;
@@ -36,6 +34,8 @@ pub mod system;
 pub mod table;
 pub mod tag_lookup;
 mod tag_set;
+pub mod top_n;
+mod value_range;
 
 use std::sync::Arc;
 

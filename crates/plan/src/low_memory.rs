@@ -2,7 +2,7 @@
 //!
 //! A sort with a limit keeps that many rows, and cannot spill. So it becomes a whole sort, which can. And
 //! a union reads all its branches at once, each of which holds replies that cannot spill. So it reads
-//! them [in turn](Duty::InTurn).
+//! them [in turn](BarrierKind::InTurn).
 
 use std::sync::Arc;
 
@@ -17,8 +17,8 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
+use trefoil_scan::barrier::BarrierKind;
 use trefoil_scan::memory::LastResort;
-use trefoil_scan::relay::Duty;
 use trefoil_scan::states::ZoneStates;
 
 /// A sort that keeps no more rows than this would need as much memory to spill.
@@ -60,8 +60,8 @@ impl Rule {
     fn apply(&self, plan: Plan) -> Result<Transformed<Plan>> {
         let sort = plan.downcast_ref::<SortExec>().zip(plan.fetch().filter(|&it| it > FEW_ROWS));
         Ok(Transformed::yes(match (self, sort) {
-            (Self::First, Some(_)) => Duty::Forget.below(plan)?,
-            (Self::First, None) if plan.is::<UnionExec>() => Duty::InTurn.above(plan),
+            (Self::First, Some(_)) => BarrierKind::Forget.below(plan)?,
+            (Self::First, None) if plan.is::<UnionExec>() => BarrierKind::InTurn.above(plan),
             (Self::Last, Some((sort, rows))) => {
                 let whole = SortExec::new(sort.expr().clone(), sort.input().clone())
                     .with_preserve_partitioning(sort.preserve_partitioning());

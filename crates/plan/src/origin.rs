@@ -4,7 +4,7 @@ use datafusion::common::Column;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use trefoil_model::ColumnRole;
 
-use super::native::inline::source;
+use super::aggregate_pushdown::inline::source;
 use super::table::UserTable;
 
 /// Each subquery that uses a column twice doubles the search.

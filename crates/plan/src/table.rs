@@ -25,7 +25,7 @@ use trefoil_scan::route::Route;
 use trefoil_scan::serve::ScanExec;
 use trefoil_scan::states::ZoneStates;
 
-use super::{filter, native};
+use super::{aggregate_pushdown, filter};
 
 /// A table at one stamp. Its time column is in the session's zone, so that days and literals are.
 #[derive(Clone, Debug)]
@@ -201,7 +201,7 @@ pub fn find_groupings(
         scans.borrow_mut()[table.place].grouping.get_or_insert_with(|| Arc::new(grouping.clone()));
         false
     };
-    native::rewrite(plan, states, note).map(drop)
+    aggregate_pushdown::rewrite(plan, states, note).map(drop)
 }
 
 /// Gives each of the plan's [`scans`] its route.

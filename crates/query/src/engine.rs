@@ -26,9 +26,9 @@ use trefoil_plan::joins::Rewrites;
 use trefoil_plan::logical::Planner;
 use trefoil_plan::statement::Wanted;
 use trefoil_resources::Share;
-use trefoil_router::{Class, Form};
-use trefoil_scan::bulk::{self, Bulk};
+use trefoil_router::{Class, QueryFingerprint};
 use trefoil_scan::memory::QueryMemory;
+use trefoil_scan::pools::{self, ScanPools};
 use trefoil_scan::route::{Buckets, Dispatcher};
 use trefoil_scan::serve::Scanner;
 use trefoil_scan::states::States;
@@ -63,7 +63,7 @@ pub struct Engine {
     pub(crate) dispatcher: Arc<Dispatcher>,
     pub(crate) relay: Relay,
     workers: Arc<Pool>,
-    bulk: Arc<Bulk>,
+    pools: Arc<ScanPools>,
 }
 
 impl Engine {
@@ -80,11 +80,11 @@ impl Engine {
         let disk = DiskManagerBuilder::default().with_mode(disk);
         let states =
             Arc::new(States::new(memory.clone(), disk, options.threads, trefoil_plan::configure)?);
-        let bulk = Arc::new(Bulk::new(states.threads));
+        let pools = Arc::new(ScanPools::new(states.threads));
         // Threads inherit their priority, so both sets are started from here.
-        let [_, analysts] = [Class::Panel, Class::Analyst].map(|class| bulk.handle(class).clone());
+        let [_, analysts] = [Class::Panel, Class::Analyst].map(|class| pools.handle(class).clone());
         let cache = Cache::new(Share::Tiles.bytes() - Buckets::bytes());
-        let scanner = Scanner::new(cluster.clone(), states.clone(), bulk.clone(), cache);
+        let scanner = Scanner::new(cluster.clone(), states.clone(), pools.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
         let workers =
             Pool::new(cluster.node(), &options, worker, memory, dispatcher.clone(), &analysts)?;
@@ -107,7 +107,7 @@ impl Engine {
             dispatcher,
             relay,
             workers,
-            bulk,
+            pools,
         }))
     }
 
@@ -219,18 +219,25 @@ impl Engine {
         settings: &Settings,
     ) -> Result<Answer> {
         let answer = contain(async {
-            let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
+            let fingerprint =
+                QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
             let connection = settings.client.as_ref().map(|client| client.address);
-            let pass = self.admission.enter(form, connection, &running).await?;
-            let (mut refused, run) = (Box::pin(pass.refused()), Some((running.clone(), pass)));
+            let permit = self.admission.enter(fingerprint, connection, &running).await?;
+            let (mut refused, run) = (Box::pin(permit.refused()), Some((running.clone(), permit)));
             running.enter(Phase::Planning);
             let statement =
                 Arc::new(Statement { engine: self.clone(), settings: settings.clone(), run });
             let may_share = settings.plan_cache && settings.distribute != Distribute::On;
             let shape = query.shape.as_ref().filter(|_| may_share);
             let keyed = shape.and_then(|it| Some((it, Key::new(it, settings, &parameters)?)));
-            let mut start =
-                Start { statement, query, parameters, keyed, native: true, rehearse: None };
+            let mut start = Start {
+                statement,
+                query,
+                parameters,
+                keyed,
+                push_aggregates: true,
+                rehearse: None,
+            };
             let starting = async {
                 match self.run_here(&mut start).await? {
                     Some(answer) => Ok(answer),
@@ -260,8 +267,10 @@ impl Engine {
         settings: &Settings,
     ) -> Result<(trefoil_model::Deletion, bool)> {
         contain(async {
-            let form = Form::of(&query.text, (settings.shortcuts, &settings.layout));
-            let run = Some((running.clone(), self.admission.enter(form, None, &running).await?));
+            let fingerprint =
+                QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
+            let run =
+                Some((running.clone(), self.admission.enter(fingerprint, None, &running).await?));
             let statement = Statement { engine: self.clone(), settings: settings.clone(), run };
             let task = Task::PlanDeletion { parameters: worker::encode_scalars(parameters)? };
             let order = Order::Query(query.text.clone(), settings.clone().into(), task);
@@ -304,18 +313,18 @@ impl Engine {
         let arguments = Arguments::new(shape, parameters, &snapshot, settings)?;
         let mut execution = Execution {
             host: statement.clone(),
-            bulk: self.bulk.clone(),
+            pools: self.pools.clone(),
             states,
             distribute: settings.distribute,
             snapshot: Some(snapshot),
             wanted: Wanted::Rows,
-            native: true,
+            push_aggregates: true,
             rewrites,
             one_lane: false,
         };
         let mut run = Run { arguments, execution: &mut execution, caches: Some(&self.plans.runs) };
         let answer = run.answer(&template).await;
-        start.native = execution.native;
+        start.push_aggregates = execution.push_aggregates;
         start.rehearse = match answer {
             Ok(answer) => {
                 statement.note_cached();
@@ -332,7 +341,7 @@ impl Engine {
     async fn run_in_worker(self: &Arc<Self>, start: &mut Start<'_>) -> Result<Answer> {
         let has_template = |(_, key): &(_, Key)| self.plans.get(key).is_some();
         let had_template = start.keyed.as_ref().is_some_and(has_template);
-        start.statement.run.iter().try_for_each(|(_, pass)| pass.turn_to_worker())?;
+        start.statement.run.iter().try_for_each(|(_, permit)| permit.turn_to_worker())?;
         let mut place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         // After a restart, many like it may have been waiting while the first were planned.
         if !had_template && start.keyed.as_ref().is_some_and(has_template) {
@@ -342,18 +351,18 @@ impl Engine {
             }
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
-        if let Some((_, pass)) = &start.statement.run
-            && let Some(price) = pass.likely_analyst(self.workers.waiting())
+        if let Some((_, permit)) = &start.statement.run
+            && let Some(price) = permit.likely_analyst(self.workers.waiting())
         {
             drop(place);
-            pass.join_analysts(price).await?;
+            permit.join_analysts(price).await?;
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
-        let Start { statement, query, parameters, keyed, native, rehearse } = &*start;
+        let Start { statement, query, parameters, keyed, push_aggregates, rehearse } = &*start;
         let task = Task::Run {
             parameters: worker::encode_scalars(parameters)?,
             rehearse: *rehearse,
-            native: *native,
+            push_aggregates: *push_aggregates,
         };
         let order = Order::Query(query.text.clone(), statement.settings.clone().into(), task);
         let mut job = self.workers.start(place, order, Some(statement.clone())).await?;
@@ -390,7 +399,7 @@ impl Engine {
         };
         // A thread of its own holds up no panel, and has more stack than the worker had.
         let thread = std::thread::Builder::new().name("template".into());
-        bulk::spawn_detached(thread.stack_size(2 * STACK_BYTES), move || _ = build())?;
+        pools::spawn_detached(thread.stack_size(2 * STACK_BYTES), move || _ = build())?;
         Ok(built.await.ok())
     }
 
@@ -409,7 +418,7 @@ impl QueryService for Engine {
     }
 
     fn analysts_runtime(&self) -> &tokio::runtime::Handle {
-        self.bulk.handle(Class::Analyst)
+        self.pools.handle(Class::Analyst)
     }
 
     fn loss_costs(&self) -> trefoil_catalog::LossCosts {
@@ -444,7 +453,7 @@ struct Start<'a> {
     /// What its template would be kept under, if it can have one.
     keyed: Option<(&'a Shape, Key)>,
     /// Unless the store has declined its aggregates.
-    native: bool,
+    push_aggregates: bool,
     /// If it needs a new template, how far that may rewrite its joins.
     rehearse: Option<Rewrites>,
 }
@@ -452,7 +461,7 @@ struct Start<'a> {
 /// The rows that a worker sends. A task takes them, so that a short answer frees its worker whether
 /// or not the client is reading.
 fn batches_of(mut job: Job) -> BoxStream<'static, Result<RecordBatch>> {
-    bulk::produce_whole(&Handle::current(), |output| async move {
+    pools::produce_whole(&Handle::current(), |output| async move {
         while let Some(report) = job.next().await? {
             let Report::Batch(batch) = report else { return Err(out_of_turn()) };
             tokio::select! {

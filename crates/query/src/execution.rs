@@ -25,7 +25,6 @@ use trefoil_dialect::bounded;
 use trefoil_dialect::fill::Filler;
 use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp};
 use trefoil_plan::bind::names;
-use trefoil_plan::edge::Edge;
 use trefoil_plan::explain::{self, Analysis};
 use trefoil_plan::inputs::{self, Input};
 use trefoil_plan::joins::{self, Rewrites, Sizes};
@@ -33,12 +32,13 @@ use trefoil_plan::logical::Planner;
 use trefoil_plan::size::{self, Size};
 use trefoil_plan::statement::Wanted;
 use trefoil_plan::table::{self, UserTable};
-use trefoil_plan::{low_memory, native, subqueries, tag_lookup};
+use trefoil_plan::top_n::TopNByTime;
+use trefoil_plan::{aggregate_pushdown, low_memory, subqueries, tag_lookup};
 use trefoil_router::{Class, Kind};
-use trefoil_scan::bulk::{self, Bulk};
 use trefoil_scan::leaf::TotalsExec;
 use trefoil_scan::memory;
 use trefoil_scan::operators::with_stand_ins;
+use trefoil_scan::pools::{self, ScanPools};
 use trefoil_scan::route::{FEW_GROUPS, Route};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::{contain, from_arrow, from_datafusion};
@@ -59,13 +59,13 @@ type Batches = BoxStream<'static, Result<RecordBatch>>;
 #[derive(Clone)]
 pub(crate) struct Execution {
     pub host: Arc<dyn Host>,
-    pub bulk: Arc<Bulk>,
+    pub pools: Arc<ScanPools>,
     pub states: Arc<ZoneStates>,
     pub distribute: Distribute,
     pub snapshot: Option<Snapshot>,
     pub wanted: Wanted,
     /// Whether the store is offered the aggregates that it can work out. It may decline.
-    pub native: bool,
+    pub push_aggregates: bool,
     pub rewrites: Rewrites,
     /// Whether it has run out of memory, so that it has only one lane, and a plan for [`low_memory`].
     pub one_lane: bool,
@@ -244,7 +244,7 @@ impl Execution {
 
     async fn open_optimized(self, plan: LogicalPlan) -> Result<Cursor> {
         let mut cursor = self.cursor(plan).await?;
-        cursor.narrow_to_edge().await?;
+        cursor.narrow_to_top_n().await?;
         Ok(cursor)
     }
 
@@ -272,7 +272,7 @@ impl Execution {
         let (keyed, key) = keyed.unzip();
         let plan = keyed.as_ref().unwrap_or(plan);
         let mut scans = table::scans(plan).map_err(from_datafusion)?;
-        if self.native {
+        if self.push_aggregates {
             table::find_groupings(plan, &self.states, &mut scans).map_err(from_datafusion)?;
         }
         let is_explained = self.wanted != Wanted::Rows;
@@ -333,16 +333,17 @@ impl Execution {
 
     /// Leaves a routed plan's aggregates to the store, unless it is to run in stages even so.
     fn size(&self, plan: LogicalPlan) -> datafusion::common::Result<(LogicalPlan, Size)> {
-        let native = native::rewrite(plan.clone(), &self.states, |table, _, grouping| {
-            let holds = |route: &Route| native::holds_for(grouping, route.times);
-            self.native && table.route().is_some_and(holds)
-        })?;
-        Ok(match size::of(&native.data, self.distribute) {
+        let push_aggregates =
+            aggregate_pushdown::rewrite(plan.clone(), &self.states, |table, _, grouping| {
+                let holds = |route: &Route| aggregate_pushdown::holds_for(grouping, route.times);
+                self.push_aggregates && table.route().is_some_and(holds)
+            })?;
+        Ok(match size::of(&push_aggregates.data, self.distribute) {
             Size::Staged => {
                 let size = size::of(&plan, self.distribute);
                 (plan, size)
             }
-            size => (native.data, size),
+            size => (push_aggregates.data, size),
         })
     }
 }
@@ -368,22 +369,22 @@ struct Failures {
 }
 
 impl Cursor {
-    /// Cuts a large scan short, if only its first or last rows in time are wanted: see [`Edge`].
-    async fn narrow_to_edge(&mut self) -> Result<()> {
+    /// Cuts a large scan short, if only its first or last rows in time are wanted: see [`TopNByTime`].
+    async fn narrow_to_top_n(&mut self) -> Result<()> {
         let [route] = &self.attempt.routes[..] else { return Ok(()) };
-        let Some(edge) = Edge::of(&self.plan, route) else { return Ok(()) };
+        let Some(top_n) = TopNByTime::of(&self.plan, route) else { return Ok(()) };
         let (route, mut tried) = (route.clone(), None);
-        for goal in edge.goals(&route) {
-            let cut = edge.find_cut(&route, goal).await;
+        for goal in top_n.goals(&route) {
+            let cut = top_n.find_cut(&route, goal).await;
             if tried.replace(cut) == Some(cut) {
                 continue;
             }
-            let count = edge.count(cut).map_err(from_datafusion)?;
+            let count = top_n.count(cut).map_err(from_datafusion)?;
             let mut count = self.execution.clone().cursor(count).await?;
             let found = count.only_value().await?;
             self.earlier_routes.append(&mut count.attempt.routes);
-            if matches!(found, ScalarValue::Int64(Some(rows)) if rows as u64 >= edge.rows) {
-                self.plan = edge.narrow(self.plan.clone(), cut).map_err(from_datafusion)?;
+            if matches!(found, ScalarValue::Int64(Some(rows)) if rows as u64 >= top_n.rows) {
+                self.plan = top_n.narrow(self.plan.clone(), cut).map_err(from_datafusion)?;
                 self.attempt = self.execution.attempt(&self.plan).await?;
                 break;
             }
@@ -463,13 +464,13 @@ impl Cursor {
     async fn start(&mut self) -> Result<()> {
         let plan = self.attempt.plan.clone();
         let fetch = async move { TotalsExec::fetch_all(&plan).await };
-        match self.execution.bulk.run_as(self.attempt.class, fetch).await? {
+        match self.execution.pools.run_as(self.attempt.class, fetch).await? {
             Some(groups) if groups > FEW_GROUPS && !self.execution.allows_many_rows(&self.plan) => {
                 return Err(needs_worker());
             }
             Some(groups) => self.batches = Some(start(&self.attempt, &self.execution, groups)),
             None => {
-                self.execution.native = false;
+                self.execution.push_aggregates = false;
                 self.attempt = self.execution.attempt(&self.plan).await?;
             }
         }
@@ -484,7 +485,7 @@ impl Cursor {
             || error.kind == ErrorKind::OutOfMemory && low_memory::helps(&self.plan);
         let is_crowded = can_do_with_less && !self.execution.one_lane;
         let has_sent = self.sent.rows() > 0;
-        let is_interrupted = routes.iter().any(|route| route.tally.get().interrupted);
+        let is_interrupted = routes.iter().any(|route| route.stats.get().interrupted);
         let would_differ = || self.attempt.key.is_none() && draws_lots(&self.plan);
         let curable = match nodes {
             _ if has_sent && would_differ() => false,
@@ -573,7 +574,7 @@ fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {
     if attempt.class == Class::Panel && groups <= FEW_GROUPS {
         return batches;
     }
-    bulk::produce_whole(execution.bulk.handle(attempt.class), |output| async move {
+    pools::produce_whole(execution.pools.handle(attempt.class), |output| async move {
         while let Some(batch) = batches.try_next().await?
             && output.send(Ok(batch)).await.is_ok()
         {}

@@ -36,7 +36,7 @@ pub(crate) trait Host: SystemTables {
         kind: Option<Kind>,
     ) -> BoxFuture<'a, Result<Class>>;
 
-    /// Brings the routes' tallies up to date.
+    /// Brings the routes' stats up to date.
     fn refresh<'a>(&'a self, _routes: &'a [Arc<Route>]) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move { Ok(()) })
     }

@@ -12,7 +12,7 @@ use trefoil_plan::system::SystemTables;
 use trefoil_router::{Class, Kind};
 use trefoil_scan::route::Route;
 
-use crate::admission::Pass;
+use crate::admission::Permit;
 use crate::host::Host;
 use crate::{Engine, Running};
 
@@ -21,7 +21,7 @@ pub(crate) struct Statement {
     pub engine: Arc<Engine>,
     pub settings: Settings,
     /// Its record and its admission, unless it is only being checked.
-    pub run: Option<(Arc<Running>, Pass)>,
+    pub run: Option<(Arc<Running>, Permit)>,
 }
 
 impl Statement {
@@ -45,18 +45,18 @@ impl Statement {
 
     /// Counts rows that are on their way to the client.
     pub fn note_rows(&self, rows: usize) {
-        if let Some((running, pass)) = &self.run {
+        if let Some((running, permit)) = &self.run {
             running.note_rows(rows);
-            pass.note_answer();
+            permit.note_answer();
         }
     }
 
     /// Records how it ended.
     pub fn finish(&self, outcome: Result<(), &trefoil_model::Error>) {
-        if let Some((running, pass)) = &self.run {
+        if let Some((running, permit)) = &self.run {
             running.finish(outcome.err());
-            pass.note_answer();
-            pass.leave_gate();
+            permit.note_answer();
+            permit.leave_gate();
         }
     }
 }
@@ -106,10 +106,10 @@ impl Host for Statement {
         kind: Option<Kind>,
     ) -> BoxFuture<'a, Result<Class>> {
         Box::pin(async move {
-            let Some((running, pass)) = &self.run else { return Ok(Class::Panel) };
+            let Some((running, permit)) = &self.run else { return Ok(Class::Panel) };
             running.note_plan(stamp, routes);
             let class = match kind {
-                Some(kind) => pass.proceed(routes, kind).await,
+                Some(kind) => permit.proceed(routes, kind).await,
                 None => Ok(Class::Panel),
             };
             running.enter(Phase::Running);

@@ -58,10 +58,10 @@ impl Class {
 
 /// A statement without its constants. Two that collide are only admitted alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Form(u64);
+pub struct QueryFingerprint(u64);
 
-impl Form {
-    /// The form of a statement, under those `settings` that change its plan.
+impl QueryFingerprint {
+    /// The fingerprint of a statement, under those `settings` that change its plan.
     pub fn of(sql: &str, settings: impl Hash) -> Self {
         let mut hasher = DefaultHasher::new();
         settings.hash(&mut hasher);
@@ -77,10 +77,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_form_forgets_constants() {
-        let form = |site, above| Form::of(&format!("SELECT s = '{site}' AND v > {above}"), ());
-        assert_eq!(form("north", "1"), form("the south", "-31.5"));
-        assert_ne!(form("north", "1"), form("north", "w"));
+    fn a_fingerprint_forgets_constants() {
+        let fingerprint =
+            |site, above| QueryFingerprint::of(&format!("SELECT s = '{site}' AND v > {above}"), ());
+        assert_eq!(fingerprint("north", "1"), fingerprint("the south", "-31.5"));
+        assert_ne!(fingerprint("north", "1"), fingerprint("north", "w"));
     }
 
     #[test]

@@ -4,13 +4,13 @@
 //! sends [`messages`] along that to the nodes which [`serve`] it. Both sides run DataFusion's plans,
 //! with some [`operators`] of our own, on shared thread [`pools`] and within one pool of [`memory`].
 
-pub mod bulk;
+pub mod barrier;
 pub mod leaf;
 pub mod memory;
 pub mod messages;
 pub mod meter;
 pub mod operators;
-pub mod relay;
+pub mod pools;
 pub mod route;
 pub mod serve;
 pub mod states;

@@ -16,7 +16,7 @@ use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservat
 use parking_lot::Mutex;
 use trefoil_router::Class;
 
-use crate::bulk;
+use crate::pools;
 
 /// About what a merge needs for each run that it reads, if rows are of a usual size.
 const BYTES_PER_SPILLED_RUN: usize = 3 << 20;
@@ -94,7 +94,7 @@ impl QueryMemory {
     fn grant(&self, reservation: &MemoryReservation, more: usize, is_spared: bool) -> Result<()> {
         let (operator, bytes) = (reservation.consumer(), reservation.size().saturating_add(more));
         // An analyst's query may have hundreds of small operators, which must not crowd out panels.
-        let kept = if bulk::class() == Class::Analyst { self.capacity / 32 } else { 0 };
+        let kept = if pools::class() == Class::Analyst { self.capacity / 32 } else { 0 };
         let spills = operator.can_spill() && !is_spared;
         let ceiling = ceiling(self.capacity, bytes, spills).min(self.capacity - kept);
         if self.take(more, ceiling) {

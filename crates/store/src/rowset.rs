@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use trefoil_model::{Band, ColumnType, Stamp, Table, TimeRange};
+use trefoil_model::{ColumnType, Stamp, Table, TimeRange, ValueRange};
 
 use crate::cells::{Cells, key, remove_at};
 
@@ -136,16 +136,16 @@ impl RowSet {
     }
 
     /// Appends the rows of `other`, which has the same values, whose cells lie in those of the
-    /// bands that limit one of them. A null's cell is zero.
-    pub fn extend_in_bands(&mut self, other: &Self, bands: &[Band]) {
+    /// value ranges that limit one of them. A null's cell is zero.
+    pub fn extend_in_value_ranges(&mut self, other: &Self, value_ranges: &[ValueRange]) {
         let mut rows: Option<Vec<usize>> = None;
-        for band in bands {
-            let Some(cells) = other.values.iter().find(|it| it.value == band.value) else {
+        for range in value_ranges {
+            let Some(cells) = other.values.iter().find(|it| it.value == range.value) else {
                 continue;
             };
             let passes = |&row: &usize| {
                 let key = key(cells.ty, cells.bits[row]);
-                band.overlaps(key, key)
+                range.overlaps(key, key)
             };
             match &mut rows {
                 Some(rows) => rows.retain(passes),

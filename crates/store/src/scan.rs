@@ -10,8 +10,8 @@ use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicroseco
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use trefoil_model::{
-    Audit, Band, ColumnRole, ColumnType, Cost, Error, ErrorKind, Filter, LogPosition, Result,
-    Stamp, TimeRange,
+    Audit, ColumnRole, ColumnType, Cost, Error, ErrorKind, Filter, LogPosition, Result, Stamp,
+    TimeRange, ValueRange,
 };
 
 use crate::audit::{audit, check_manifest};
@@ -37,13 +37,13 @@ pub struct Sieve {
     /// and belong to one of these series, if any are named.
     pub series: Option<Selection>,
     /// Rows outside these may be left out.
-    pub bands: Vec<Band>,
+    pub value_ranges: Vec<ValueRange>,
 }
 
 impl Sieve {
     /// Every row that is live now.
     pub const ALL: Self = Self {
-        bands: Vec::new(),
+        value_ranges: Vec::new(),
         stamp: Life::NEVER,
         time: TimeRange { first: i64::MIN, last: i64::MAX },
         series: None,
@@ -51,8 +51,9 @@ impl Sieve {
 
     pub fn new(version: &Version, stamp: Stamp, filter: &Filter) -> Self {
         let series = Selection::matching(&version.dictionary, filter);
-        let bands = filter.bands.iter().filter(|band| band.value < version.table.values.len());
-        Self { stamp, time: filter.time, series, bands: bands.copied().collect() }
+        let value_ranges =
+            filter.value_ranges.iter().filter(|range| range.value < version.table.values.len());
+        Self { stamp, time: filter.time, series, value_ranges: value_ranges.copied().collect() }
     }
 
     #[inline]
@@ -152,7 +153,7 @@ impl View {
     }
 
     /// Plans a scan of the rows that were live at `stamp` and pass `filter`: exactly, but
-    /// for its bands.
+    /// for its value ranges.
     ///
     /// `columns` are positions in the table, in any order, possibly none. Batches have the
     /// matching projection of [`Table::arrow_schema`](trefoil_model::Table::arrow_schema).
@@ -353,7 +354,7 @@ impl Morsel {
 
     fn next_batch(&mut self, may_code: bool) -> Result<Option<RecordBatch>> {
         let (version, mut rows) = (self.awake()?, self.scan.blank.emptied());
-        if self.scan.sieve.bands.is_empty() {
+        if self.scan.sieve.value_ranges.is_empty() {
             rows.reserve(self.last_batch_rows);
             self.fill(&version, &mut rows)?;
             self.last_batch_rows = rows.len();
@@ -366,7 +367,7 @@ impl Morsel {
                 if all.len() == 0 {
                     break;
                 }
-                rows.extend_in_bands(&all, &self.scan.sieve.bands);
+                rows.extend_in_value_ranges(&all, &self.scan.sieve.value_ranges);
             }
         }
         (rows.len() > 0).then(|| self.scan.batch(&version, rows, may_code)).transpose()

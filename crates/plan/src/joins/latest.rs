@@ -13,7 +13,7 @@ use trefoil_dialect::LAST;
 use trefoil_model::Table;
 
 use super::Sides;
-use crate::native::inline;
+use crate::aggregate_pushdown::inline;
 use crate::table::UserTable;
 
 /// The large side with only the latest row of each series, if no other can match.

@@ -28,8 +28,8 @@ pub use sizes::Sizes;
 use trefoil_cluster::{Distribute, Settings};
 use trefoil_dialect::{ELEMENT, POSITION, bounded};
 
+use super::aggregate_pushdown::inline;
 use super::inputs::{self, Bound, Input, Purpose, array_of, reference};
-use super::native::inline;
 use super::origin::{self, Origin};
 use super::table::scans_of;
 

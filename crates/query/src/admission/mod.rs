@@ -9,7 +9,7 @@
 //! Wherever it is, a query of [`dashboards`] can be refused until its first row, if the node is overloaded.
 
 mod dashboards;
-mod lobby;
+mod queue;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,11 +19,11 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::{Cache, Share};
-use trefoil_router::{Class, Form, Kind};
+use trefoil_router::{Class, Kind, QueryFingerprint};
 use trefoil_scan::route::{Dispatcher, Route};
 
 use self::dashboards::{Dashboards, Sheddable};
-use self::lobby::{Lobby, Place};
+use self::queue::{AdmissionQueue, Place};
 use crate::Running;
 
 /// About what a small query takes, on all nodes together.
@@ -34,30 +34,30 @@ const DASHBOARDS_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_WAITING_PLANNED: usize = 16;
 /// While so many queries wait for a worker, there may be panels among them that analysts are holding up.
 const MAX_WAITING_UNPLANNED: usize = 64;
-const FORM_BYTES: u64 = 64;
-const MAX_FORMS: u64 = 1 << 12;
+const FINGERPRINT_BYTES: u64 = 64;
+const MAX_FINGERPRINTS: u64 = 1 << 12;
 
 /// One node's gates.
 pub(crate) struct Admission {
-    panels: Arc<Lobby>,
-    analysts: Arc<Lobby>,
+    panels: Arc<AdmissionQueue>,
+    analysts: Arc<AdmissionQueue>,
     dashboards: Arc<Dashboards>,
-    /// The forms that have lately been analysts', each with its last price.
-    dear_forms: Cache<Form, Duration>,
+    /// The fingerprints that have lately been analysts', each with its last price.
+    dear_fingerprints: Cache<QueryFingerprint, Duration>,
 }
 
 /// One query's dealings with [`Admission`].
-pub(crate) struct Pass {
+pub(crate) struct Permit {
     admission: Arc<Admission>,
     running: Arc<Running>,
-    form: Form,
+    fingerprint: QueryFingerprint,
     connection: Option<SocketAddr>,
     refusal: CancellationToken,
-    state: Mutex<PassState>,
+    state: Mutex<PermitState>,
 }
 
 #[derive(Default)]
-struct PassState {
+struct PermitState {
     class: Class,
     /// At the gate of its class.
     place: Option<Place>,
@@ -69,32 +69,38 @@ struct PassState {
 impl Admission {
     pub fn new(threads: usize, dispatcher: &Arc<Dispatcher>) -> Self {
         let dashboards = Dashboards::new(threads);
-        let lobby =
-            |class| Arc::new(Lobby::new(class, threads, dispatcher.clone(), dashboards.clone()));
+        let queue = |class| {
+            Arc::new(AdmissionQueue::new(class, threads, dispatcher.clone(), dashboards.clone()))
+        };
         Self {
-            panels: lobby(Class::Panel),
-            analysts: lobby(Class::Analyst),
+            panels: queue(Class::Panel),
+            analysts: queue(Class::Analyst),
             dashboards,
-            dear_forms: Cache::new("dear_forms", Share::Plans, MAX_FORMS * FORM_BYTES, FORM_BYTES),
+            dear_fingerprints: Cache::new(
+                "dear_forms",
+                Share::Plans,
+                MAX_FINGERPRINTS * FINGERPRINT_BYTES,
+                FINGERPRINT_BYTES,
+            ),
         }
     }
 
     /// Waits until a statement that came over this connection may be planned, or refuses it.
     pub async fn enter(
         self: &Arc<Self>,
-        form: Form,
+        fingerprint: QueryFingerprint,
         connection: Option<SocketAddr>,
         running: &Arc<Running>,
-    ) -> Result<Pass> {
+    ) -> Result<Permit> {
         let (place, refusal) =
             (Some(self.panels.enter(SMALL_QUERY, running).await?), CancellationToken::new());
         let is_dashboards = connection.is_some_and(|it| self.dashboards.has(it));
         let sheddable = is_dashboards.then(|| self.dashboards.enter(refusal.clone()));
-        let state = Mutex::new(PassState { place, sheddable, ..PassState::default() });
-        Ok(Pass {
+        let state = Mutex::new(PermitState { place, sheddable, ..PermitState::default() });
+        Ok(Permit {
             admission: self.clone(),
             running: running.clone(),
-            form,
+            fingerprint,
             connection,
             refusal,
             state,
@@ -102,7 +108,7 @@ impl Admission {
     }
 }
 
-impl Pass {
+impl Permit {
     /// Ends if the query is to be stopped, with the error for its client.
     pub fn refused(&self) -> impl Future<Output = Error> + Send + use<> {
         futures::FutureExt::map(self.refusal.clone().cancelled_owned(), |()| shed())
@@ -126,7 +132,7 @@ impl Pass {
             _ if self.refusal.is_cancelled() => return Err(shed()),
             (Class::Analyst, _) => return Ok(Class::Analyst),
             (_, Class::Analyst) => {
-                self.admission.dear_forms.insert(self.form, price, FORM_BYTES);
+                self.admission.dear_fingerprints.insert(self.fingerprint, price, FINGERPRINT_BYTES);
                 self.join_analysts(price).await?;
             }
             _ if routes.iter().any(|route| route.is_queued) => self.leave_gate(),
@@ -159,7 +165,7 @@ impl Pass {
         let is_crowded = self.admission.analysts.waiting() >= MAX_WAITING_PLANNED
             || waiting_for_workers >= MAX_WAITING_UNPLANNED;
         let is_undecided = is_crowded && self.state.lock().class == Class::Panel;
-        is_undecided.then(|| self.admission.dear_forms.get(&self.form))?
+        is_undecided.then(|| self.admission.dear_fingerprints.get(&self.fingerprint))?
     }
 
     /// Gives up any place that it has, and waits for one among the analysts.
@@ -181,7 +187,7 @@ impl Pass {
     }
 }
 
-impl Drop for Pass {
+impl Drop for Permit {
     fn drop(&mut self) {
         let is_abandoned = !self.state.get_mut().is_answered;
         self.connection

@@ -33,8 +33,8 @@ use tonic::codegen::http::{HeaderMap, HeaderValue};
 use tonic::service::Routes;
 use tonic::transport::Channel;
 use trefoil_model::{Error, NodeId};
+use trefoil_scan::barrier::BarrierCodec;
 use trefoil_scan::leaf::{LeafCodec, LeafExec};
-use trefoil_scan::relay::RelayCodec;
 use trefoil_scan::route::{CancellationId, Replicas};
 use trefoil_scan::states::States;
 use trefoil_sql::failure::from_datafusion;
@@ -112,7 +112,7 @@ impl Participant {
                 Ok(trefoil_plan::configure(query.builder, zone, threads)
                     .with_distributed_channel_resolver(channels)
                     .with_distributed_user_codec(LeafCodec(replicas))
-                    .with_distributed_user_codec(RelayCodec)
+                    .with_distributed_user_codec(BarrierCodec)
                     .build())
             }
         });
@@ -171,7 +171,7 @@ impl Participant {
             .with_distributed_channel_resolver(self.channels.clone())
             .with_distributed_local_worker_context(local)
             .with_distributed_user_codec(LeafCodec(self.replicas.clone()))
-            .with_distributed_user_codec(RelayCodec)
+            .with_distributed_user_codec(BarrierCodec)
             .with_distributed_desired_task_count_handler(desired)
             .with_distributed_scale_up_leaf_node_handler(divide)
             .with_distributed_route_tasks_handler(place)

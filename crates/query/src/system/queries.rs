@@ -12,7 +12,7 @@ use trefoil_cluster::{Answer, Cluster, Phase, PhaseTimes, QueriesRequest, QueryR
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Stamp, Table, UserId};
 use trefoil_resources::metrics;
 use trefoil_router::Class;
-use trefoil_scan::route::{Route, Tally};
+use trefoil_scan::route::{Route, ScanStats};
 use trefoil_sql::statement::{beginning, discreet, redact, without_secrets};
 use trefoil_store::Reads;
 
@@ -44,7 +44,7 @@ struct Progress {
     cached: bool,
     class: Class,
     snapshot: Option<Stamp>,
-    scans: Vec<(Arc<Table>, Arc<Tally>)>,
+    scans: Vec<(Arc<Table>, Arc<ScanStats>)>,
     rows: u64,
     stopwatch: Stopwatch,
     end: Option<(Outcome, PhaseTimes, Option<Error>)>,
@@ -218,7 +218,7 @@ impl Running {
     pub fn note_plan(&self, snapshot: Option<Stamp>, routes: &[Arc<Route>]) {
         let mut progress = self.record.progress.lock();
         progress.snapshot = snapshot;
-        progress.scans.extend(routes.iter().map(|r| (r.entry.table.clone(), r.tally.clone())));
+        progress.scans.extend(routes.iter().map(|r| (r.entry.table.clone(), r.stats.clone())));
     }
 
     /// Notes that its plan came from a template.
@@ -259,8 +259,8 @@ impl Progress {
 
     /// The blocks and the processor time of its scans so far. `visit` is told each table and layout that was read.
     fn work<'a>(&'a self, mut visit: impl FnMut(&'a str, &'a str)) -> (u64, Duration) {
-        self.scans.iter().fold(Default::default(), |(blocks, cpu), (table, tally)| {
-            let read = tally.get();
+        self.scans.iter().fold(Default::default(), |(blocks, cpu), (table, stats)| {
+            let read = stats.get();
             read.layouts.iter().for_each(|&at| visit(&table.name, &table.layouts[at].name));
             (blocks + read.blocks, cpu + read.work)
         })
@@ -299,7 +299,7 @@ impl Record {
             started: self.started,
             phases,
             replica_cpu,
-            slowest: progress.scans.iter().filter_map(|(_, tally)| tally.get().slowest).max(),
+            slowest: progress.scans.iter().filter_map(|(_, stats)| stats.get().slowest).max(),
             reads: progress
                 .scans
                 .iter()

@@ -59,7 +59,7 @@ pub(super) struct Variant {
     residuals: Vec<Vec<Expr>>,
     values: Vec<ScalarValue>,
     /// Whether the store is offered the aggregates.
-    pub native: bool,
+    pub push_aggregates: bool,
 }
 
 pub(super) struct Compiled {
@@ -119,10 +119,10 @@ impl Fragment {
         &self,
         residuals: Vec<Vec<Expr>>,
         value: impl Fn(&Placeholder) -> Option<ScalarValue>,
-        native: bool,
+        push_aggregates: bool,
     ) -> Option<Variant> {
         let values = self.early.iter().map(value).collect::<Option<_>>()?;
-        Some(Variant { fragment: self.id, residuals, values, native })
+        Some(Variant { fragment: self.id, residuals, values, push_aggregates })
     }
 
     /// The form in which a node runs a variant, if it may.
@@ -150,7 +150,7 @@ impl Fragment {
             other => filler.node(other),
         });
         let plan = plan.ok()?;
-        let steps = Steps::of(&plan, states, variant.native)?;
+        let steps = Steps::of(&plan, states, variant.push_aggregates)?;
         Some(Compiled {
             tests,
             steps,

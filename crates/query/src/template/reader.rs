@@ -16,7 +16,7 @@ use trefoil_dialect::fill::{Filler, has_placeholder};
 use trefoil_model::{Filter, Grouping, Result, TimeRange};
 use trefoil_plan::buckets::EndBuckets;
 use trefoil_plan::table::UserTable;
-use trefoil_plan::{inputs, native};
+use trefoil_plan::{aggregate_pushdown, inputs};
 use trefoil_router::Kind;
 use trefoil_scan::route::{FEW_GROUPS, Groups, Route};
 
@@ -45,7 +45,7 @@ pub(super) struct Reader<'a> {
     pub compiled: Arc<Compiled>,
     pub tables: Option<&'a SmallTables>,
     /// Whether the store is offered the aggregates.
-    pub native: bool,
+    pub push_aggregates: bool,
 }
 
 impl Reader<'_> {
@@ -106,7 +106,7 @@ impl Reader<'_> {
 
     /// The result of the steps, unless the store cannot give their groups.
     async fn whole(&self, scans: &Scans) -> Result<Option<RecordBatch>> {
-        let (Execution { host, bulk, .. }, steps) = (self.execution, &self.compiled.steps);
+        let (Execution { host, pools, .. }, steps) = (self.execution, &self.compiled.steps);
         let routes = steps.routed().map(|(scan, leaf)| match leaf {
             Leaf::Groups(table) => self.route(scans, scan, Some(&table.grouping)),
             _ => self.route(scans, scan, None),
@@ -114,7 +114,7 @@ impl Reader<'_> {
         let (routes, mut kind) = (try_join_all(routes).await?, Kind::Totals);
         for ((_, leaf), route) in steps.routed().zip(&routes) {
             match leaf {
-                Leaf::Groups(it) if !native::holds_for(&it.grouping, route.times) => {
+                Leaf::Groups(it) if !aggregate_pushdown::holds_for(&it.grouping, route.times) => {
                     return Ok(None);
                 }
                 Leaf::Scan(it) if route.rows > steps.most_rows(it) => return Err(needs_worker()),
@@ -157,9 +157,9 @@ impl Reader<'_> {
                 drop(read);
                 rows
             };
-            if are_few { finish.await } else { execution.bulk.run(finish).await }.map(Some)
+            if are_few { finish.await } else { execution.pools.run(finish).await }.map(Some)
         };
-        bulk.run_as(class, work).await
+        pools.run_as(class, work).await
     }
 
     /// Starts a bounded chain of DataFusion's own operators over one scan.
@@ -179,7 +179,8 @@ impl Reader<'_> {
             filler.node(node).map(Transformed::yes)
         });
         let plan = plan.ok().filter(|it| !was_generic || bounded::plan(&it.data).is_some());
-        let execution = Execution { native: self.native, ..self.execution.clone() };
+        let execution =
+            Execution { push_aggregates: self.push_aggregates, ..self.execution.clone() };
         execution.answer_optimized(plan.ok_or_else(needs_worker)?.data).await
     }
 }

@@ -236,7 +236,8 @@ impl Run<'_> {
         })?;
         let (are_few, purpose) = (rows.num_rows() <= FEW_GROUPS, purpose.clone());
         let outcome = async move { purpose.outcome(&rows).map_err(from_datafusion) };
-        let outcome = if are_few { outcome.await } else { self.execution.bulk.run(outcome).await }?;
+        let outcome =
+            if are_few { outcome.await } else { self.execution.pools.run(outcome).await }?;
         let outcome: Outcome = outcome.map_err(Declined::Misjudged)?.into();
         if let Some((caches, (key, _))) = cached {
             let values = key.values.iter().chain(&*outcome).map(bounded::constant_bytes);
@@ -299,7 +300,7 @@ impl Run<'_> {
     ) -> Result<Rows> {
         let value = |placeholder: &Placeholder| self.arguments.value(placeholder);
         let residuals = std::mem::take(&mut scans.residuals);
-        let variant = fragment.variant(residuals, value, self.execution.native);
+        let variant = fragment.variant(residuals, value, self.execution.push_aggregates);
         let mut variant = variant.ok_or(Declined::Unsuited)?;
         loop {
             let compiled = self.compiled(fragment, &variant, &scans).ok_or(Declined::Unsuited)?;
@@ -307,15 +308,15 @@ impl Run<'_> {
                 filter.tests.clone_from(tests);
                 bounded::is_small_filter(filter).then_some(()).ok_or(Declined::Unsuited)?;
             }
-            let (arguments, execution, native) =
-                (&self.arguments, &*self.execution, variant.native);
+            let (arguments, execution, push_aggregates) =
+                (&self.arguments, &*self.execution, variant.push_aggregates);
             let tables = self.caches.map(|it| &it.tables);
-            let reader = Reader { arguments, execution, compiled, tables, native };
+            let reader = Reader { arguments, execution, compiled, tables, push_aggregates };
             if let Some(rows) = reader.rows(&mut scans).await? {
                 return Ok(rows);
             }
-            variant.native = false;
-            self.execution.native &= is_input;
+            variant.push_aggregates = false;
+            self.execution.push_aggregates &= is_input;
         }
     }
 

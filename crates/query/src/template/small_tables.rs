@@ -86,7 +86,7 @@ impl Scanned {
             let rows = batch_filter(&rows, &predicate).map_err(from_datafusion)?;
             rows.project(&Vec::from_iter(0..wanted)).map_err(from_arrow)
         };
-        execution.bulk.run(passing).await
+        execution.pools.run(passing).await
     }
 
     /// All the rows of the table, if the scan is of all of them, and they can be kept.
@@ -96,8 +96,10 @@ impl Scanned {
         execution: &Execution,
         SmallTables(cache): &SmallTables,
     ) -> Result<Option<RecordBatch>> {
-        let (all, stamp) =
-            (Filter { bands: route.filter.bands.clone(), ..Filter::default() }, route.stamp);
+        let (all, stamp) = (
+            Filter { value_ranges: route.filter.value_ranges.clone(), ..Filter::default() },
+            route.stamp,
+        );
         let partitions: Vec<_> = route.targets.iter().map(|target| target.partition).collect();
         let last_write = (route.filter == all && !partitions.is_empty())
             .then(|| execution.unchanged_since(&partitions));
@@ -137,7 +139,7 @@ impl Scanned {
         let batches = leaf.execute(0, states.task.clone()).map_err(from_datafusion)?;
         match inputs::collect(&leaf.schema(), batches.map_err(from_datafusion)).await {
             // The other ways of running it can start again.
-            Err(_) if route.tally.get().interrupted => Err(needs_worker()),
+            Err(_) if route.stats.get().interrupted => Err(needs_worker()),
             rows => rows,
         }
     }

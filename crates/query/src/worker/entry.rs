@@ -19,8 +19,8 @@ use tokio::sync::mpsc;
 use trefoil_catalog::Catalog;
 use trefoil_cluster::STACK_BYTES;
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
-use trefoil_scan::bulk::{self, Bulk};
 use trefoil_scan::memory::QueryMemory;
+use trefoil_scan::pools::{self, ScanPools};
 use trefoil_scan::states::States;
 use trefoil_wire::Service;
 
@@ -41,7 +41,7 @@ pub(super) struct Worker {
     pub node: NodeId,
     pub uplink: Arc<Uplink>,
     pub states: Arc<States>,
-    pub bulk: Arc<Bulk>,
+    pub pools: Arc<ScanPools>,
     /// The outline of the catalog that came with the last snapshot.
     pub catalog: Mutex<Arc<Catalog>>,
     memory: Arc<QueryMemory>,
@@ -86,7 +86,7 @@ fn serve() -> Result<std::convert::Infallible> {
             setup.threads,
             trefoil_plan::configure,
         )?),
-        bulk: Arc::new(Bulk::new(setup.threads)),
+        pools: Arc::new(ScanPools::new(setup.threads)),
         catalog: Mutex::default(),
         memory,
         planning,
@@ -117,7 +117,7 @@ fn confine(setup: &Setup) {
 impl Service for Worker {
     fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes> {
         let worker = self.clone();
-        let reports = bulk::produce_whole(self.planning.handle(), |reports| async move {
+        let reports = pools::produce_whole(self.planning.handle(), |reports| async move {
             let (number, order) = decode(&request)?;
             worker.limit_spilling();
             carry_out(Remote { worker, number }, order, reports).await
@@ -181,7 +181,7 @@ impl Worker {
     async fn settle(self: Arc<Self>) -> Option<Report> {
         let began = Instant::now();
         loop {
-            let tasks = self.planning.metrics().num_alive_tasks() + self.bulk.tasks();
+            let tasks = self.planning.metrics().num_alive_tasks() + self.pools.tasks();
             if tasks == 0 && self.memory.reserved() == 0 {
                 self.memory.end_loan();
                 return Some(Report::Idle);

@@ -11,7 +11,7 @@ use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, T
 use trefoil_plan::joins::Rewrites;
 use trefoil_router::Kind;
 use trefoil_scan::messages::Scan;
-use trefoil_scan::route::{CancellationId, TallyId, Target};
+use trefoil_scan::route::{CancellationId, StatsId, Target};
 
 use crate::template::Rehearsal;
 
@@ -42,9 +42,9 @@ pub(crate) enum Order {
 pub(crate) enum Task {
     /// Find its types, given those that the client declared.
     Describe { declared: Bytes },
-    /// Run it. If the store has already declined its aggregates, it is not `native`. If the node
+    /// Run it. If the store has already declined its aggregates, it must not `push_aggregates`. If the node
     /// lacks its template, it asks for one to be rehearsed, with its joins rewritten at most so far.
-    Run { parameters: Bytes, rehearse: Option<Rewrites>, native: bool },
+    Run { parameters: Bytes, rehearse: Option<Rewrites>, push_aggregates: bool },
     /// Say which rows of its first table it gives, without reading them.
     PlanDeletion { parameters: Bytes },
 }
@@ -78,7 +78,7 @@ pub(super) enum Call {
     /// Sets the worker's loan from the memory pool. The reply says whether it was granted.
     Borrow { bytes: usize, ceiling: usize },
     /// The replies are batches, and then `None`.
-    Fetch(Scan, Vec<Target>, Option<TallyId>),
+    Fetch(Scan, Vec<Target>, Option<StatsId>),
     /// About the statement of the order with this number.
     About(u64, Question),
 }
@@ -94,10 +94,10 @@ pub(super) enum Question {
         stamp: Stamp,
         is_explained: bool,
     },
-    Proceed(Option<Stamp>, Vec<TallyId>, Option<Kind>),
-    Readings(Vec<TallyId>),
-    EstimateRows(TallyId, Filter),
-    Groups(TallyId, Arc<Grouping>),
+    Proceed(Option<Stamp>, Vec<StatsId>, Option<Kind>),
+    Readings(Vec<StatsId>),
+    EstimateRows(StatsId, Filter),
+    Groups(StatsId, Arc<Grouping>),
     SystemColumns(SystemTable),
     /// The replies are batches, and then `None`.
     SystemRows(SystemTable),

@@ -58,8 +58,8 @@ pub(super) async fn answer(
         Task::PlanDeletion { parameters } => {
             planning.plan_deletion(&decode_scalars(&parameters)?).await
         }
-        Task::Run { parameters, rehearse, native } => {
-            planning.run(&decode_scalars(&parameters)?, rehearse, native).await
+        Task::Run { parameters, rehearse, push_aggregates } => {
+            planning.run(&decode_scalars(&parameters)?, rehearse, push_aggregates).await
         }
     }
 }
@@ -150,7 +150,7 @@ impl Planning<'_> {
         &self,
         parameters: &[ScalarValue],
         rehearse: Option<Rewrites>,
-        native: bool,
+        push_aggregates: bool,
     ) -> Result<()> {
         let tree = self.tree().await?;
         let admitted = statement::admit(&tree)?;
@@ -161,12 +161,12 @@ impl Planning<'_> {
         }
         let mut execution = Execution {
             host: self.node.clone(),
-            bulk: self.node.worker.bulk.clone(),
+            pools: self.node.worker.pools.clone(),
             states: self.states.clone(),
             distribute: self.settings.distribute,
             snapshot: None,
             wanted: admitted.wanted,
-            native,
+            push_aggregates,
             rewrites: rehearse.unwrap_or(Rewrites::allowed_by(&self.settings)),
             one_lane: false,
         };
@@ -206,12 +206,12 @@ impl Planning<'_> {
         let target = deletion::target(&plan)?;
         let execution = Execution {
             host: self.node.clone(),
-            bulk: self.node.worker.bulk.clone(),
+            pools: self.node.worker.pools.clone(),
             states: self.states.clone(),
             distribute: self.settings.distribute,
             snapshot: snapshot.clone(),
             wanted: statement::Wanted::Rows,
-            native: true,
+            push_aggregates: true,
             rewrites: Rewrites::allowed_by(&self.settings),
             one_lane: false,
         };

@@ -23,12 +23,12 @@ use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp};
 use trefoil_plan::system::SystemTables;
 use trefoil_router::{Class, Kind};
-use trefoil_scan::bulk;
 use trefoil_scan::memory::Lender;
 use trefoil_scan::messages::Scan;
 use trefoil_scan::operators::coded;
+use trefoil_scan::pools;
 use trefoil_scan::route::{
-    CancellationId, Groups, Reading, Replicas, Route, Tally, TallyId, Target, batches,
+    CancellationId, Groups, Reading, Replicas, Route, ScanStats, StatsId, Target, batches,
 };
 use trefoil_sql::failure::{from_arrow, from_datafusion, into_datafusion};
 use trefoil_wire::{Caller, Replies};
@@ -63,7 +63,7 @@ impl Uplink {
     }
 
     fn batches(&self, call: &Call) -> BoxStream<'static, Result<RecordBatch>> {
-        let state = (self.call(bulk::class(), call), batches::Decoder::default());
+        let state = (self.call(pools::class(), call), batches::Decoder::default());
         let batches = stream::try_unfold(state, |(mut replies, mut decoder)| async move {
             let Some(part) = next::<Option<Bytes>>(&mut replies).await? else { return Ok(None) };
             Ok(Some((decoder.decode(part).map_err(from_arrow)?, (replies, decoder))))
@@ -91,7 +91,7 @@ impl Remote {
     }
 
     async fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T> {
-        next(&mut self.worker.uplink.call(bulk::class(), &self.about(question))).await
+        next(&mut self.worker.uplink.call(pools::class(), &self.about(question))).await
     }
 
     /// A snapshot whose catalog has no windows. This must not be dropped half-way, since the node
@@ -108,8 +108,8 @@ impl Remote {
     /// Takes up the connections that the node has sent for some stages.
     pub fn join(&self, id: CancellationId) -> Result<Participant> {
         let [inward, outward] = sockets::receive(id.number)?;
-        let Worker { node, states, bulk, .. } = &*self.worker;
-        let _on_analysts_threads = bulk.handle(Class::Analyst).enter();
+        let Worker { node, states, pools, .. } = &*self.worker;
+        let _on_analysts_threads = pools.handle(Class::Analyst).enter();
         let connections = Connections { inward, outward };
         Participant::new(*node, id, connections, states.clone(), Arc::new(self.clone()))
     }
@@ -125,11 +125,11 @@ impl Remote {
     }
 }
 
-fn id_of(route: &Route) -> TallyId {
-    route.tally.original.expect("a worker's routes come from its node")
+fn id_of(route: &Route) -> StatsId {
+    route.stats.original.expect("a worker's routes come from its node")
 }
 
-fn ids_of(routes: &[Arc<Route>]) -> Vec<TallyId> {
+fn ids_of(routes: &[Arc<Route>]) -> Vec<StatsId> {
     routes.iter().map(|route| id_of(route)).collect()
 }
 
@@ -146,8 +146,8 @@ impl Host for Remote {
             let (table, filter, grouping) = (entry.id, filter.clone(), grouping.cloned());
             let (id, routing) =
                 self.ask(Question::Route { table, filter, grouping, stamp, is_explained }).await?;
-            let (tally, replicas) = (Tally::copy_of(Some(id)), Arc::new(self.clone()));
-            Ok(Arc::new(Route { entry: entry.clone(), routing, tally, replicas }))
+            let (stats, replicas) = (ScanStats::copy_of(Some(id)), Arc::new(self.clone()));
+            Ok(Arc::new(Route { entry: entry.clone(), routing, stats, replicas }))
         })
     }
 
@@ -163,7 +163,7 @@ impl Host for Remote {
     fn refresh<'a>(&'a self, routes: &'a [Arc<Route>]) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let readings: Vec<Reading> = self.ask(Question::Readings(ids_of(routes))).await?;
-            routes.iter().zip(readings).for_each(|(route, reading)| route.tally.set(reading));
+            routes.iter().zip(readings).for_each(|(route, reading)| route.stats.set(reading));
             Ok(())
         })
     }
@@ -221,9 +221,9 @@ impl Replicas for Remote {
         self: Arc<Self>,
         scan: Scan,
         targets: Vec<Target>,
-        tally: Arc<Tally>,
+        stats: Arc<ScanStats>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        self.worker.uplink.batches(&Call::Fetch(scan, targets, tally.original))
+        self.worker.uplink.batches(&Call::Fetch(scan, targets, stats.original))
     }
 }
 

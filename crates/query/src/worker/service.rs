@@ -21,7 +21,9 @@ use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
 use trefoil_plan::statement::MAX_SCANS;
 use trefoil_plan::system::SystemTables;
 use trefoil_scan::memory::QueryMemory;
-use trefoil_scan::route::{CancellationId, Dispatcher, Replicas, Route, Tally, TallyId, batches};
+use trefoil_scan::route::{
+    CancellationId, Dispatcher, Replicas, Route, ScanStats, StatsId, batches,
+};
 use trefoil_sql::failure::{contain, from_arrow, from_datafusion};
 use trefoil_wire::Service;
 
@@ -53,7 +55,7 @@ pub(super) struct NodeService {
 struct Served {
     statement: Arc<Statement>,
     snapshot: Mutex<Option<Snapshot>>,
-    routes: Mutex<HashMap<TallyId, Arc<Route>>>,
+    routes: Mutex<HashMap<StatsId, Arc<Route>>>,
     /// A query may name any number of system tables, and the node computes one at a time.
     computing: tokio::sync::Mutex<()>,
 }
@@ -107,8 +109,8 @@ impl NodeService {
     async fn reply_to(self: Arc<Self>, request: Bytes) -> Result<Replies> {
         match decode(&request)? {
             Call::Borrow { bytes, ceiling } => Ok(one(self.lend(bytes, ceiling))),
-            Call::Fetch(scan, targets, tally) => {
-                Ok(many(self.dispatcher.clone().fetch(scan, targets, Tally::copy_of(tally))))
+            Call::Fetch(scan, targets, stats) => {
+                Ok(many(self.dispatcher.clone().fetch(scan, targets, ScanStats::copy_of(stats))))
             }
             Call::About(number, question) => {
                 let order = self.order.lock().clone().filter(|(current, _)| *current == number);
@@ -153,14 +155,14 @@ impl NodeService {
                     let hint = "Each use of a CTE repeats its scans. Split the query into several.";
                     return Err(ErrorKind::Unsupported.error(message).with_hint(hint));
                 }
-                let id = self.dispatcher.tallies.share(cluster.node(), &route.tally);
+                let id = self.dispatcher.stats_registry.share(cluster.node(), &route.stats);
                 one((id, &routes.entry(id).or_insert(route).routing))
             }
             Question::Proceed(stamp, routes, kind) => {
                 one(statement.proceed(stamp, &served.routes(&routes)?, kind).await?)
             }
             Question::Readings(routes) => {
-                one(Vec::from_iter(served.routes(&routes)?.iter().map(|route| route.tally.get())))
+                one(Vec::from_iter(served.routes(&routes)?.iter().map(|route| route.stats.get())))
             }
             Question::EstimateRows(route, filter) => {
                 one(served.route(route)?.estimate_rows(&filter).await)
@@ -227,12 +229,12 @@ impl Served {
         Ok(entry.ok_or_else(unknown)?.as_of(stamp))
     }
 
-    fn route(&self, id: TallyId) -> Result<Arc<Route>> {
+    fn route(&self, id: StatsId) -> Result<Arc<Route>> {
         let unknown = || ErrorKind::Internal.error("a worker names a scan that was not routed");
         self.routes.lock().get(&id).cloned().ok_or_else(unknown)
     }
 
-    fn routes(&self, ids: &[TallyId]) -> Result<Vec<Arc<Route>>> {
+    fn routes(&self, ids: &[StatsId]) -> Result<Vec<Arc<Route>>> {
         ids.iter().map(|&id| self.route(id)).collect()
     }
 

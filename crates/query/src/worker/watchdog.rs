@@ -17,7 +17,7 @@ use trefoil_cluster::WorkerUsage;
 use trefoil_model::{Error, ErrorKind};
 use trefoil_resources::{Budget, Share, note_worker_bytes, page_bytes, resident_memory};
 use trefoil_router::Class;
-use trefoil_scan::bulk::NICENESS;
+use trefoil_scan::pools::NICENESS;
 
 const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(5);

@@ -183,7 +183,7 @@ async fn a_series_that_ends_now_fills_the_gaps_in_a_panel() {
 async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
     let cluster = TestCluster::with_readings(70).await;
     let epoch = "floor(extract(epoch from time) / 20) * 20";
-    for (key, function, zone, is_native) in [
+    for (key, function, zone, is_pushed_down) in [
         ("date_bin('7 seconds', time, '2001-01-01 00:00:03')", "sum(value)", "+05:30", true),
         ("time_bucket('1 minute', time)", "last(value, time)", "Europe/Berlin", true),
         (epoch, "count(value)", "+00:00", true),
@@ -281,7 +281,7 @@ async fn the_store_is_left_the_aggregates_that_it_can_work_out_and_no_others() {
         );
         let settings = Settings { time_zone: zone.into(), ..Settings::default() };
         let plan = cluster.try_rows(&format!("EXPLAIN {sql}"), &settings).await.unwrap().join("\n");
-        assert_eq!(plan.contains("| Totals"), is_native, "{sql}\n{plan}");
+        assert_eq!(plan.contains("| Totals"), is_pushed_down, "{sql}\n{plan}");
         let general = Settings { distribute: Distribute::On, ..settings.clone() };
         let expected = cluster.try_rows(&sql, &general).await.unwrap();
         assert_eq!(cluster.try_rows(&sql, &settings).await.unwrap(), expected, "{sql}");
@@ -293,7 +293,7 @@ async fn a_condition_that_fits_no_filter_is_checked_by_the_store_if_it_is_bounde
     let cluster = TestCluster::with_readings(20).await;
     let (each, present) = ("date_bin('1 second', time), turbine, sensor", "value IS NOT NULL");
     let pivot = "site, avg(value) FILTER (WHERE sensor = 's1')";
-    for (items, condition, keys, is_native) in [
+    for (items, condition, keys, is_pushed_down) in [
         ("site, avg(value)", "site LIKE 'a_site%3'", "1", true),
         ("sensor, count(*)", "sensor ~ '[135]$' AND upper(sensor) <> 'S3'", "1", true),
         ("turbine, sensor, last(value, time)", "turbine = 1 OR sensor = 's1'", "1, 2", true),
@@ -322,7 +322,7 @@ async fn a_condition_that_fits_no_filter_is_checked_by_the_store_if_it_is_bounde
         let keys = format!("GROUP BY {keys}").replace("GROUP BY ()", "");
         let sql = format!("SELECT {items} FROM readings r WHERE ({condition}) {keys} ORDER BY 1");
         let plan = cluster.rows(&format!("EXPLAIN {sql}")).await.join("\n");
-        assert_eq!(plan.contains("| Totals"), is_native, "{sql}\n{plan}");
+        assert_eq!(plan.contains("| Totals"), is_pushed_down, "{sql}\n{plan}");
         let expected = cluster.try_rows(&sql, &staged()).await.unwrap();
         assert!(!expected.is_empty(), "{sql}");
         for _ in 0..3 {
@@ -345,7 +345,7 @@ async fn a_formula_fails_a_query_only_if_one_of_its_rows_fails_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_window_that_keeps_only_the_latest_rows_reads_only_those() {
     let cluster = TestCluster::with_readings(20).await;
-    for (window, kept, is_native) in [
+    for (window, kept, is_pushed_down) in [
         ("row_number() OVER (PARTITION BY turbine, sensor ORDER BY time DESC)", "n = 1", true),
         ("row_number() OVER (ORDER BY time DESC, value DESC)", "value > 1 AND n = 1", true),
         ("rank() OVER (PARTITION BY site ORDER BY time DESC)", "n = 1", true),
@@ -366,7 +366,7 @@ async fn a_window_that_keeps_only_the_latest_rows_reads_only_those() {
              WHERE {kept} ORDER BY time, turbine, sensor"
         );
         let plan = cluster.rows(&format!("EXPLAIN {sql}")).await.join("\n");
-        assert_eq!(plan.contains("| Totals"), is_native, "{sql}\n{plan}");
+        assert_eq!(plan.contains("| Totals"), is_pushed_down, "{sql}\n{plan}");
         assert_eq!(Ok(cluster.rows(&sql).await), cluster.try_rows(&sql, &staged()).await, "{sql}");
     }
 }

@@ -2,7 +2,6 @@
 
 mod answers;
 mod cluster;
-mod edges;
 mod failover;
 mod joins;
 mod lateness;
@@ -14,3 +13,4 @@ mod spellings;
 mod statements;
 mod templates;
 mod threads;
+mod top_n;

@@ -22,7 +22,7 @@ use trefoil_sql::failure::into_datafusion;
 
 use crate::messages::{Fragment, Scan, Work};
 use crate::operators::coded;
-use crate::route::{Replicas, Route, Tally, TallyId, Target};
+use crate::route::{Replicas, Route, ScanStats, StatsId, Target};
 use crate::serve::{footprint, fragment, relabel, unordered};
 
 const MAX_FRAGMENT_BYTES: usize = 4 << 20;
@@ -52,7 +52,7 @@ pub struct LeafExec {
     rows: u64,
     properties: Arc<PlanProperties>,
     replicas: Arc<dyn Replicas>,
-    tally: Arc<Tally>,
+    stats: Arc<ScanStats>,
 }
 
 impl LeafExec {
@@ -76,7 +76,7 @@ impl LeafExec {
             lanes: targets,
             rows: route.rows,
             replicas: route.replicas.clone(),
-            tally: route.tally.clone(),
+            stats: route.stats.clone(),
         }
     }
 
@@ -120,7 +120,7 @@ impl LeafExec {
             footprint: footprint::of(&self.fragment).ok_or_else(unbounded)?,
         });
         let scan = Scan { stamp: *stamp, filter: filter.clone(), work };
-        let batches = self.replicas.clone().fetch(scan, targets, self.tally.clone());
+        let batches = self.replicas.clone().fetch(scan, targets, self.stats.clone());
         let batches = batches.map(move |batch| relabel(&batch.map_err(into_datafusion)?, &schema));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
@@ -207,7 +207,7 @@ struct Shipped {
     fragment: Bytes,
     lanes: Vec<Vec<Target>>,
     rows: u64,
-    tally: Option<TallyId>,
+    stats: Option<StatsId>,
 }
 
 impl PhysicalExtensionCodec for LeafCodec {
@@ -218,10 +218,10 @@ impl PhysicalExtensionCodec for LeafCodec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
         let not_a_leaf = || internal_datafusion_err!("{} cannot be shipped", plan.name());
-        let LeafExec { table, source, fragment, lanes, rows, tally, .. } =
+        let LeafExec { table, source, fragment, lanes, rows, stats, .. } =
             plan.downcast_ref::<LeafExec>().ok_or_else(not_a_leaf)?.clone();
-        let (fragment, tally) = (fragment::encode(&fragment)?, tally.original);
-        postcard::to_io(&Shipped { table, source, fragment, lanes, rows, tally }, bytes)
+        let (fragment, stats) = (fragment::encode(&fragment)?, stats.original);
+        postcard::to_io(&Shipped { table, source, fragment, lanes, rows, stats }, bytes)
             .map(drop)
             .map_err(|error| internal_datafusion_err!("a leaf does not encode: {error}"))
     }
@@ -233,7 +233,7 @@ impl PhysicalExtensionCodec for LeafCodec {
         task: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let Shipped { table, source, fragment, lanes, rows, tally } =
+        let Shipped { table, source, fragment, lanes, rows, stats } =
             postcard::from_bytes(bytes)
                 .map_err(|error| internal_datafusion_err!("a leaf does not decode: {error}"))?;
         let fragment = fragment::decode(&fragment, task, None, 1)?;
@@ -245,7 +245,7 @@ impl PhysicalExtensionCodec for LeafCodec {
             lanes,
             rows,
             replicas: self.0.clone(),
-            tally: Tally::copy_of(tally),
+            stats: ScanStats::copy_of(stats),
         }))
     }
 }

@@ -13,8 +13,8 @@ use datafusion::physical_plan::{
 };
 
 use super::coded::{self, Batches};
+use crate::barrier;
 use crate::leaf::LeafExec;
-use crate::relay;
 use crate::serve::ScanExec;
 
 pub(super) type Plan = Arc<dyn ExecutionPlan>;
@@ -91,7 +91,7 @@ pub(crate) fn execute(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Resul
         leaf.execute_coded(lane)
     } else if let Some(scan) = plan.downcast_ref::<ScanExec>() {
         scan.read(true)
-    } else if relay::only_forgets(plan) {
+    } else if barrier::only_forgets(plan) {
         execute(plan.children()[0], lane, task)
     } else {
         plan.execute(lane, task)

@@ -17,16 +17,16 @@ use trefoil_wire::Service;
 use super::batches;
 use super::cancellation::CancellationId;
 use super::dispatcher::Dispatcher;
-use super::tally::{Reading, TallyId};
-use crate::bulk;
+use super::stats::{Reading, StatsId};
 use crate::messages::{Estimates, Piece, Read, Subject};
+use crate::pools;
 
 #[derive(Serialize, Deserialize)]
 enum Call {
     Estimate(Vec<PartitionId>, Subject),
     Read(Read),
     /// From a stage's leaf to its query's gateway. It has no reply.
-    Report(TallyId, Reading),
+    Report(StatsId, Reading),
     /// To a query's gateway. It ends, without a reply, once the work is no longer wanted.
     Watch(CancellationId),
 }
@@ -62,8 +62,8 @@ pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream
     replies.map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
 }
 
-pub(super) async fn report(cluster: &dyn Cluster, tally: TallyId, reading: Reading) -> Result<()> {
-    call(cluster, tally.gateway, &Call::Report(tally, reading)).try_next().await.map(drop)
+pub(super) async fn report(cluster: &dyn Cluster, stats: StatsId, reading: Reading) -> Result<()> {
+    call(cluster, stats.gateway, &Call::Report(stats, reading)).try_next().await.map(drop)
 }
 
 impl Dispatcher {
@@ -86,7 +86,7 @@ fn call(
     node: NodeId,
     call: &Call,
 ) -> impl Stream<Item = Result<Reply>> + Unpin + use<> {
-    cluster.call(node, bulk::class(), to_bytes(call)).map(move |reply| {
+    cluster.call(node, pools::class(), to_bytes(call)).map(move |reply| {
         let reply = reply.map_err(|error| unreachable_node(node, error.message))?;
         postcard::from_bytes(&reply).map_err(|error| unreachable_node(node, error))
     })
@@ -122,8 +122,8 @@ impl Dispatcher {
                 };
                 scanner.read(read).map(encode).map(Reply::Piece).boxed()
             }
-            Call::Report(tally, reading) => {
-                self.tallies.add(tally, reading);
+            Call::Report(stats, reading) => {
+                self.stats_registry.add(stats, reading);
                 stream::empty().boxed()
             }
             Call::Watch(work) => {

@@ -20,13 +20,13 @@ use super::buckets::Buckets;
 use super::calls;
 use super::cancellation::Cancellations;
 use super::estimates::{Quoted, Remembered};
+use super::health::ReplicaHealth;
 use super::inquiry::ByNode;
 use super::routed::{Route, Routing};
 use super::sample::Sample;
 use super::savings::Savings;
-use super::tally::Tallies;
+use super::stats::StatsRegistry;
 use super::target::{Choice, FIRST_WAIT, Target};
-use super::weather::Weather;
 use crate::messages::{Patience, Piece, Read, Scan, Subject, Work};
 use crate::serve::Scanner;
 
@@ -42,11 +42,11 @@ pub struct Dispatcher {
     pub(super) cluster: Arc<dyn Cluster>,
     pub(super) scanner: Arc<Scanner>,
     pub(super) remembered: Remembered,
-    pub(super) weather: Weather,
+    pub(super) health: ReplicaHealth,
     /// What each layout has been worth to this node's queries.
     pub savings: Savings,
     /// What this node's queries have read, for other nodes to add to.
-    pub tallies: Tallies,
+    pub stats_registry: StatsRegistry,
     /// The work that other nodes are doing for this one's queries.
     pub cancellations: Cancellations,
     pub(super) estimate_grace: Duration,
@@ -65,10 +65,10 @@ impl Dispatcher {
         Self {
             cluster,
             remembered: Remembered::default(),
-            weather: Weather::new(options),
+            health: ReplicaHealth::new(options),
             scanner: Arc::new(scanner),
             savings: Savings::default(),
-            tallies: Tallies::default(),
+            stats_registry: StatsRegistry::default(),
             cancellations: Cancellations::default(),
             estimate_grace: options.estimate_grace,
             buckets: Buckets::default(),
@@ -123,11 +123,11 @@ impl Dispatcher {
         let subject =
             Subject { filter: filter.clone(), grouping: grouping.cloned(), shortcuts, tiles };
         let time = self.cluster.catalog().time.at(stamp);
-        let Quoted { partitions: known, shape, is_refresh } =
+        let Quoted { partitions: known, fingerprint, is_refresh } =
             self.quotes(&sample.asked, &subject, time, is_explained).await;
         let estimates = sample.spread(known);
 
-        self.weather.note_loads(self.cluster.node(), self.scanner.load());
+        self.health.note_loads(self.cluster.node(), self.scanner.load());
         // With no processor to spare, another replica's cold cache is paid for in full, and by all.
         let (runs, lateness_divisor) = match !is_explained && self.is_saturated(Class::Panel) {
             true => (1, SATURATED_PRICE),
@@ -190,23 +190,25 @@ impl Dispatcher {
             is_queued: prices.values().any(|&price| price > SMALL),
             is_refresh,
             is_displaced,
-            shape,
+            fingerprint,
             rows: matching_rows(&estimates),
             all_partitions: if is_explained { entry.partitions().count() } else { 0 },
         };
         let (entry, replicas) = (entry.clone(), self.clone());
-        Ok(Arc::new(Route { entry, routing, tally: Arc::default(), replicas }))
+        Ok(Arc::new(Route { entry, routing, stats: Arc::default(), replicas }))
     }
 
     /// Notes that the replicas which a route chose have worked out its aggregate, and so have its tiles.
     /// If this node `has_buckets` of its own, the others are as good as warm too.
     pub(super) fn note_cached(&self, route: &Route, has_buckets: bool) {
-        let Some(shape) = route.shape.filter(|_| route.shortcuts && route.tiles) else { return };
+        let Some(fingerprint) = route.fingerprint.filter(|_| route.shortcuts && route.tiles) else {
+            return;
+        };
         let count = if has_buckets { usize::MAX } else { 1 };
         let warm = route.targets.iter().filter(|target| !target.is_long_ago).flat_map(|target| {
             target.replicas.iter().take(count).map(|choice| (target.partition, choice.node))
         });
-        self.remembered.note_cached((route.entry.id, shape), warm);
+        self.remembered.note_cached((route.entry.id, fingerprint), warm);
     }
 
     /// About how many of a table's rows would pass a filter.
@@ -228,7 +230,7 @@ impl Dispatcher {
         let now = Instant::now();
         let candidate = |replica: &Placement| {
             let node = replica.member.node;
-            let (known, needs_probe) = self.weather.candidate((node, partition.id), now);
+            let (known, needs_probe) = self.health.candidate((node, partition.id), now);
             let (quote, is_silent) = (estimates.get(&node).copied(), self.is_suspect(node));
             if needs_probe && !is_silent {
                 probe(node);
@@ -265,11 +267,7 @@ impl Dispatcher {
             self.read(node, Read { scan, partitions: vec![(partition, threshold, patience)] });
         tokio::spawn(async move {
             let _ = tokio::time::timeout(PROBE_PATIENCE, pieces.count()).await;
-            dispatcher.weather.note_probe(
-                node,
-                partition,
-                wait_in(began.elapsed(), Duration::ZERO),
-            );
+            dispatcher.health.note_probe(node, partition, wait_in(began.elapsed(), Duration::ZERO));
         });
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Only a replica knows the orders that its segments really have. Asking costs a round trip to
 //! every node, though, and no answer is worth waiting long for: a poor choice is only slower. So a
-//! panel waits only for the first quotes of its shape. After that, one that finds them ageing goes
+//! panel waits only for the first quotes of its fingerprint. After that, one that finds them ageing goes
 //! ahead with them, and has them renewed on the side.
 //!
 //! A quote says how much of the window its replica has cached. From then on this node keeps that
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use trefoil_catalog::Partition;
 use trefoil_model::{NodeId, PartitionId, TableId, TimeRange};
 use trefoil_resources::{Cache, Share};
-use trefoil_router::{Agreement, Quote, Shape, is_refresh};
+use trefoil_router::{Agreement, FilterFingerprint, Quote, is_refresh};
 
 use super::dispatcher::Dispatcher;
 use super::inquiry::{ByNode, PATIENCE};
@@ -38,21 +38,21 @@ struct Life {
     unsettled: Duration,
 }
 
-/// A general shape's quotes are used by many queries. An exact one's may serve only one panel, and
+/// A general fingerprint's quotes are used by many queries. An exact one's may serve only one panel, and
 /// renewing them at each refresh would cost as much as the refresh.
 const GENERAL: Life = Life { usual: Duration::from_secs(30), unsettled: Duration::from_secs(5) };
 const EXACT: Life = Life { usual: Duration::from_secs(180), unsettled: Duration::from_secs(25) };
 /// After so many usual lives in which nobody has wanted them, quotes are not used at all.
 const MAX_LIVES: u32 = 10;
 
-/// What is known of the scans of one shape.
+/// What is known of the scans of one fingerprint.
 #[derive(Default)]
 struct Memory {
     /// Each partition's quotes, and when they were last asked for.
     quotes: BTreeMap<PartitionId, (Vec<(NodeId, Quote)>, Instant)>,
-    /// Of a general shape: whether its quotes may stand for those of its exact shapes.
+    /// Of a general fingerprint: whether its quotes may stand for those of its exact fingerprints.
     agreement: Agreement,
-    /// Of an exact shape, as are the rest: the share of the window that a replica had cached, and when.
+    /// Of an exact fingerprint, as are the rest: the share of the window that a replica had cached, and when.
     cached: BTreeMap<(PartitionId, NodeId), (f32, Instant)>,
     /// The window of the last scan, and when that was.
     last: Option<(TimeRange, Instant)>,
@@ -63,13 +63,13 @@ struct Memory {
 
 type Shared = Arc<Mutex<Memory>>;
 
-pub(super) struct Remembered(Cache<(TableId, Shape), Shared>);
+pub(super) struct Remembered(Cache<(TableId, FilterFingerprint), Shared>);
 
 /// The quotes for each partition of a scan.
 pub(super) struct Quoted {
     pub partitions: Vec<ByNode>,
-    /// The scan's exact shape, unless it is only being explained.
-    pub shape: Option<Shape>,
+    /// The scan's exact fingerprint, unless it is only being explained.
+    pub fingerprint: Option<FilterFingerprint>,
     /// Whether it is a dashboard's refresh.
     pub is_refresh: bool,
 }
@@ -81,7 +81,7 @@ impl Default for Remembered {
 }
 
 impl Remembered {
-    fn of(&self, key: (TableId, Shape), partitions: usize) -> Shared {
+    fn of(&self, key: (TableId, FilterFingerprint), partitions: usize) -> Shared {
         let memory = self.0.get(&key).unwrap_or_default();
         let mut known = memory.lock();
         let partitions = partitions.max(known.quotes.len()).max(known.cached.len() / 2);
@@ -96,7 +96,7 @@ impl Remembered {
     /// Notes that these replicas need read no more than the edges of a scan.
     pub fn note_cached(
         &self,
-        key: (TableId, Shape),
+        key: (TableId, FilterFingerprint),
         replicas: impl Iterator<Item = (PartitionId, NodeId)>,
     ) {
         let (Some(memory), now) = (self.0.peek(&key), Instant::now()) else { return };
@@ -145,7 +145,7 @@ impl Memory {
     }
 }
 
-/// The memories of a scan's exact shape and of its general one. They are never locked together.
+/// The memories of a scan's exact fingerprint and of its general one. They are never locked together.
 #[derive(Clone)]
 struct Memories {
     exact: Shared,
@@ -174,7 +174,7 @@ impl Memories {
         drop(exact);
         let mut general = self.general.lock();
         general.note_agreement(partitions, &fresh);
-        // Most shapes are never shared, and their quotes would only take room.
+        // Most fingerprints are never shared, and their quotes would only take room.
         if general.agreement.holds() {
             general.forget_old(now);
             for (partition, known) in partitions.iter().zip(&mut fresh).filter(|it| lasts(it.1)) {
@@ -196,18 +196,18 @@ impl Dispatcher {
     ) -> Quoted {
         let Some(first) = partitions.first().filter(|_| !is_explained) else {
             let partitions = self.inquire(partitions, subject).wait(PATIENCE).await;
-            return Quoted { partitions, shape: None, is_refresh: false };
+            return Quoted { partitions, fingerprint: None, is_refresh: false };
         };
         let Subject { filter, grouping, shortcuts, tiles } = subject;
         let ((exact, general), now) =
-            (Shape::of(filter, (grouping, shortcuts, tiles), time), Instant::now());
+            (FilterFingerprint::of(filter, (grouping, shortcuts, tiles), time), Instant::now());
         let memories = Memories {
             exact: self.remembered.of((first.table, exact), partitions.len()),
             general: self.remembered.of((first.table, general), 1),
         };
         let is_refresh = memories.exact.lock().note_scan(filter.time, now);
         let is_shared = memories.general.lock().agreement.holds();
-        let (memory, shape, life) = match is_shared {
+        let (memory, fingerprint, life) = match is_shared {
             true => (&memories.general, general, GENERAL),
             false => (&memories.exact, exact, EXACT),
         };
@@ -217,7 +217,7 @@ impl Dispatcher {
             let memory = &mut *memory.lock();
             partitions
                 .iter()
-                .map(|it| self.recall(memory, it, (shape, life), now, &mut due))
+                .map(|it| self.recall(memory, it, (fingerprint, life), now, &mut due))
                 .collect()
         };
         let least = |known: &ByNode| known.values().map(|quote| quote.cold).min();
@@ -248,7 +248,7 @@ impl Dispatcher {
             known
         };
         let partitions = partitions.iter().zip(recalled).map(complete).collect();
-        Quoted { partitions, shape: Some(exact), is_refresh }
+        Quoted { partitions, fingerprint: Some(exact), is_refresh }
     }
 
     /// What is remembered of a partition. If the caller is to renew that, it is added to `due`.
@@ -256,7 +256,7 @@ impl Dispatcher {
         &self,
         memory: &mut Memory,
         partition: &Arc<Partition>,
-        (shape, life): (Shape, Life),
+        (fingerprint, life): (FilterFingerprint, Life),
         now: Instant,
         due: &mut Vec<Arc<Partition>>,
     ) -> Option<ByNode> {
@@ -269,7 +269,7 @@ impl Dispatcher {
         if age > life.usual * MAX_LIVES {
             return None;
         }
-        if age > shape.spread(life.usual)
+        if age > fingerprint.spread(life.usual)
             || age > life.unsettled && partition.nodes().any(is_unsettled)
         {
             *asked = now;

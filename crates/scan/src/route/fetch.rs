@@ -29,10 +29,10 @@ use trefoil_store::Totals;
 
 use super::calls;
 use super::dispatcher::Dispatcher;
-use super::tally::{Reading, Tally};
+use super::stats::{Reading, ScanStats};
 use super::target::{Choice, Target};
-use crate::bulk;
 use crate::messages::{Failure, Piece, Read, Scan, Summary};
+use crate::pools;
 
 const MAX_HELD_BYTES: usize = 8 << 20;
 /// With three replicas that are all behind, a query gives up after some ten seconds.
@@ -42,7 +42,7 @@ const MOST_PASSES: u32 = 3;
 pub(super) struct Fetch {
     pub dispatcher: Arc<Dispatcher>,
     pub scan: Arc<Scan>,
-    pub tally: Arc<Tally>,
+    pub stats: Arc<ScanStats>,
     /// Where a fragment's batches go. A scan for totals has none.
     pub batches: Option<mpsc::Sender<Result<RecordBatch>>>,
 }
@@ -117,7 +117,7 @@ impl Fetch {
     ) -> Result<(Vec<Totals>, Vec<Target>)> {
         let (mut held, began) = (Held::default(), Instant::now());
         let received = self.receive(node, &targets, &mut held).await;
-        self.tally.add(Reading { slowest: Some((began.elapsed(), node)), ..Reading::default() });
+        self.stats.add(Reading { slowest: Some((began.elapsed(), node)), ..Reading::default() });
         let replies = match received {
             Ok(replies) => replies,
             Err(failure) => {
@@ -126,9 +126,9 @@ impl Fetch {
         };
         let mut totals = Vec::new();
         for Reply { node, layouts, summary, mut held } in replies {
-            self.dispatcher.weather.note_loads(node, summary.load);
+            self.dispatcher.health.note_loads(node, summary.load);
             let Summary { blocks, work, reads, .. } = summary;
-            self.tally.add(Reading { blocks, work, reads, layouts, ..Reading::default() });
+            self.stats.add(Reading { blocks, work, reads, layouts, ..Reading::default() });
             self.pass_on(&mut held).await;
             totals.extend(summary.totals);
         }
@@ -149,8 +149,8 @@ impl Fetch {
             let partitions = targets.iter().map(|target| target.partition);
             // An analyst's request waits for the processor by design, and a long one for the disk.
             // Hundreds of replicas would be thought late for that, and then be probed.
-            if bulk::class() == Class::Panel && !targets.iter().any(|target| target.is_long_ago) {
-                self.dispatcher.weather.note_wait(node, partitions, wait_in(elapsed, work));
+            if pools::class() == Class::Panel && !targets.iter().any(|target| target.is_long_ago) {
+                self.dispatcher.health.note_wait(node, partitions, wait_in(elapsed, work));
             }
         };
         let (asked, began) = ([node], Instant::now());
@@ -196,8 +196,8 @@ impl Fetch {
 
     /// Sends the scan to a node that has the first replica of each target.
     pub(super) fn ask(&self, node: NodeId, targets: &[Target]) -> BoxStream<'static, Piece> {
-        let weather = &self.dispatcher.weather;
-        let each = targets.iter().map(|it| (it.partition, it.threshold, it.patience(weather)));
+        let health = &self.dispatcher.health;
+        let each = targets.iter().map(|it| (it.partition, it.threshold, it.patience(health)));
         self.dispatcher.read(node, Read { scan: self.scan.clone(), partitions: each.collect() })
     }
 
@@ -246,7 +246,7 @@ impl Fetch {
                 let Some(&Some(lag)) = behind.get(&target.partition) else { continue };
                 tracing::debug!(%node, partition = %target.partition, ?lag, "a replica lags");
                 let wait = wait_in(lag, Duration::ZERO);
-                self.dispatcher.weather.note_probe(node, target.partition, wait);
+                self.dispatcher.health.note_probe(node, target.partition, wait);
                 target.step_aside(lag);
             }
             return Ok(targets);
@@ -259,11 +259,11 @@ impl Fetch {
         if !targets.iter().any(|target| partitions.contains(&target.partition)) {
             partitions = targets.iter().map(|target| target.partition).collect();
         }
-        self.dispatcher.weather.note_failure(node, partitions.iter().copied());
+        self.dispatcher.health.note_failure(node, partitions.iter().copied());
         tracing::debug!(%node, ?partitions, %error, "a replica failed a scan");
 
         if held.is_streaming() {
-            self.tally.add(Reading { interrupted: true, ..Reading::default() });
+            self.stats.add(Reading { interrupted: true, ..Reading::default() });
             let message = format!("a replica was lost part of the way through its rows: {error}");
             return Err(ErrorKind::Unavailable.error(message).with_hint("Run the query again."));
         }

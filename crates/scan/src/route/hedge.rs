@@ -6,7 +6,7 @@
 //!
 //! A node that is working on the request would have its work done twice, so that hedge must be paid for,
 //! and there is none while processors are short. A node that is *silent* is doing nothing, and its
-//! hedges are free. To tell which it is, the node is sent a *knock*: a request to read nothing.
+//! hedges are free. To tell which it is, the node is sent a *probe*: a request to read nothing.
 //!
 //! A node can stay silent here and never be suspected, if only its small messages get out. So after a long
 //! silence every other replica is tried in turn, also one that has been late and is otherwise left alone.
@@ -23,11 +23,11 @@ use trefoil_router::Class;
 
 use super::fetch::{Fetch, Held, Reply, by_node};
 use super::target::{Choice, Target};
-use crate::bulk;
 use crate::messages::{Piece, Read, Scan, Work};
+use crate::pools;
 
 /// By then a silent node is suspect.
-const KNOCK_PATIENCE: Duration = Duration::from_secs(2);
+const NODE_PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// After a silence of this long, a late replica is better than none.
 const LONG_SILENCE: Duration = Duration::from_millis(400);
 
@@ -35,7 +35,7 @@ impl Fetch {
     /// Whole replies for all of `targets`, from replicas other than their first. If there are to be
     /// none, for whatever reason, it never ends.
     pub(super) async fn hedge(&self, node: NodeId, targets: &[Target]) -> Vec<Reply> {
-        if bulk::class() != Class::Panel {
+        if pools::class() != Class::Panel {
             return pending().await;
         }
         if let Some(replies) = self.try_hedge(node, targets).await {
@@ -72,46 +72,46 @@ impl Fetch {
     }
 
     async fn until_worth_hedging(&self, node: NodeId, price: Duration) {
-        let (dispatcher, weather, began) =
-            (&self.dispatcher, &self.dispatcher.weather, Instant::now());
+        let (dispatcher, health, began) =
+            (&self.dispatcher, &self.dispatcher.health, Instant::now());
         loop {
-            tokio::time::sleep(weather.hedge_delay(Duration::ZERO).max(Duration::from_millis(1)))
+            tokio::time::sleep(health.hedge_delay(Duration::ZERO).max(Duration::from_millis(1)))
                 .await;
-            let (silence, delay) = (weather.silence(node), weather.hedge_delay(price));
+            let (silence, delay) = (health.silence(node), health.hedge_delay(price));
             if silence >= delay
                 || began.elapsed() >= delay
                     && !dispatcher.is_saturated(Class::Panel)
-                    && weather.pay_for_hedge(price)
+                    && health.pay_for_hedge(price)
             {
                 return tracing::debug!(%node, ?price, ?silence, "hedging a request");
             }
-            if node != dispatcher.cluster.node() && weather.begin_knock(node) {
-                self.knock(node);
+            if node != dispatcher.cluster.node() && health.begin_node_probe(node) {
+                self.node_probe(node);
             }
         }
     }
 
     async fn until_long_silent(&self, node: NodeId) {
-        let weather = &self.dispatcher.weather;
-        let long = LONG_SILENCE.max(weather.hedge_delay(Duration::ZERO));
+        let health = &self.dispatcher.health;
+        let long = LONG_SILENCE.max(health.hedge_delay(Duration::ZERO));
         loop {
             tokio::time::sleep(long / 4).await;
-            if weather.silence(node) >= long {
+            if health.silence(node) >= long {
                 return;
             }
-            if node != self.dispatcher.cluster.node() && weather.begin_knock(node) {
-                self.knock(node);
+            if node != self.dispatcher.cluster.node() && health.begin_node_probe(node) {
+                self.node_probe(node);
             }
         }
     }
 
-    fn knock(&self, node: NodeId) {
+    fn node_probe(&self, node: NodeId) {
         let scan = Scan { stamp: self.scan.stamp, filter: Filter::default(), work: Work::Probe };
         let pieces = self.dispatcher.read(node, Read { scan: Arc::new(scan), partitions: vec![] });
         let dispatcher = self.dispatcher.clone();
         tokio::spawn(async move {
-            let _ = tokio::time::timeout(KNOCK_PATIENCE, pieces.count()).await;
-            dispatcher.weather.end_knock(node);
+            let _ = tokio::time::timeout(NODE_PROBE_PATIENCE, pieces.count()).await;
+            dispatcher.health.end_node_probe(node);
         });
     }
 

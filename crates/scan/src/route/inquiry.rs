@@ -52,7 +52,7 @@ impl Dispatcher {
                     false => calls::estimate(&*dispatcher.cluster, node, ids, subject).await,
                 };
                 let Ok(reply) = reply else { return (node, Vec::new()) };
-                dispatcher.weather.note_loads(node, reply.load);
+                dispatcher.health.note_loads(node, reply.load);
                 (node, indexes.into_iter().zip(reply.replicas).collect())
             }
             .boxed()

@@ -15,10 +15,10 @@ use super::calls;
 use super::dispatcher::Dispatcher;
 use super::fetch::Fetch;
 use super::routed::{FEW_GROUPS, Groups, Replicas, Route};
-use super::tally::Tally;
+use super::stats::ScanStats;
 use super::target::Target;
-use crate::bulk;
 use crate::messages::{Scan, Work};
+use crate::pools;
 use crate::serve::reserve;
 
 impl Replicas for Dispatcher {
@@ -49,7 +49,7 @@ impl Replicas for Dispatcher {
                 let fetch = Fetch {
                     dispatcher: self.clone(),
                     scan: Arc::new(Scan { stamp: route.stamp, filter: route.filter.clone(), work }),
-                    tally: route.tally.clone(),
+                    stats: route.stats.clone(),
                     batches: None,
                 };
                 let totals = match fetch.run(route.targets.clone()).await {
@@ -71,7 +71,7 @@ impl Replicas for Dispatcher {
             let are_few = totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
             let (table, aggregate) = (route.entry.table.clone(), scanner.compile(grouping)?);
             let finish = async move { Totals::merge(totals).into_batch(&table, &aggregate) };
-            match if are_few { finish.await } else { scanner.bulk().run(finish).await } {
+            match if are_few { finish.await } else { scanner.pools().run(finish).await } {
                 Err(error) if error.kind == ErrorKind::TooLarge => Ok(None),
                 Ok(batch) if let Some(refresh) = refresh => {
                     Ok(Some(Groups::new(refresh.finish(batch)?, memory)))
@@ -85,17 +85,17 @@ impl Replicas for Dispatcher {
         self: Arc<Self>,
         scan: Scan,
         targets: Vec<Target>,
-        tally: Arc<Tally>,
+        stats: Arc<ScanStats>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        bulk::produce_whole(&Handle::current(), |output| async move {
+        pools::produce_whole(&Handle::current(), |output| async move {
             let fetch =
-                Fetch { dispatcher: self, scan: Arc::new(scan), tally, batches: Some(output) };
+                Fetch { dispatcher: self, scan: Arc::new(scan), stats, batches: Some(output) };
             let outcome = fetch.run(targets).await;
-            if let Some(original) = fetch.tally.original {
-                let (Dispatcher { cluster, tallies, .. }, reading) =
-                    (&*fetch.dispatcher, fetch.tally.get());
+            if let Some(original) = fetch.stats.original {
+                let (Dispatcher { cluster, stats_registry, .. }, reading) =
+                    (&*fetch.dispatcher, fetch.stats.get());
                 if original.gateway == cluster.node() {
-                    tallies.add(original, reading);
+                    stats_registry.add(original, reading);
                 } else if outcome.is_ok() {
                     // Only figures are at stake, and if the gateway is gone, so is the query.
                     let _ = calls::report(&**cluster, original, reading).await;

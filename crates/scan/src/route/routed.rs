@@ -12,10 +12,10 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
-use trefoil_router::{Quote, Shape};
+use trefoil_router::{FilterFingerprint, Quote};
 use trefoil_sql::failure::from_datafusion;
 
-use super::tally::Tally;
+use super::stats::ScanStats;
 use super::target::Target;
 use crate::messages::Scan;
 use crate::serve::relabel;
@@ -28,7 +28,7 @@ pub struct Route {
     /// Where it goes, and why.
     pub routing: Routing,
     /// What it has read so far.
-    pub tally: Arc<Tally>,
+    pub stats: Arc<ScanStats>,
     /// The means of sending it.
     pub replicas: Arc<dyn Replicas>,
 }
@@ -59,7 +59,7 @@ pub struct Routing {
     /// Whether a replica that has failed would have been cheaper.
     pub is_displaced: bool,
     /// Under which its quotes are remembered, if they are.
-    pub(super) shape: Option<Shape>,
+    pub(super) fingerprint: Option<FilterFingerprint>,
     /// About how many rows pass the filter.
     pub rows: u64,
     /// How many partitions the whole table has. They are counted only for `EXPLAIN`.
@@ -133,6 +133,6 @@ pub trait Replicas: fmt::Debug + Send + Sync {
         self: Arc<Self>,
         scan: Scan,
         targets: Vec<Target>,
-        tally: Arc<Tally>,
+        stats: Arc<ScanStats>,
     ) -> BoxStream<'static, Result<RecordBatch>>;
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{NodeId, PartitionId, Threshold};
 
-use super::weather::Weather;
+use super::health::ReplicaHealth;
 use crate::messages::Patience;
 
 pub(super) const FIRST_WAIT: Duration = Duration::from_millis(300);
@@ -30,10 +30,10 @@ impl Target {
     ///
     /// One that merely lags is allowed as much as its stand-in would take. If that lags about as much,
     /// the write is slow to apply anywhere, and the first is waited for after all.
-    pub(crate) fn patience(&self, weather: &Weather) -> Option<Patience> {
+    pub(crate) fn patience(&self, health: &ReplicaHealth) -> Option<Patience> {
         let lag = self.relief().and_then(|at| match self.replicas[at] {
             Choice { lag: Some(lag), .. } => Some(lag / 2),
-            Choice { hedge_price, .. } => hedge_price.map(|price| weather.hedge_delay(price)),
+            Choice { hedge_price, .. } => hedge_price.map(|price| health.hedge_delay(price)),
         });
         let wait = FIRST_WAIT * (self.replicas[0].passes + 1);
         (self.replicas.len() > 1).then_some(Patience { wait, lag })

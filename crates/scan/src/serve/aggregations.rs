@@ -15,7 +15,7 @@ use super::scheduler::Request;
 use crate::messages::Failure;
 
 /// Unrelated aggregations may share one, and then wait for nothing, but seldom.
-const TURNSTILES: usize = 1 << 12;
+const FLIGHT_LOCKS: usize = 1 << 12;
 /// The query ahead may be one that its client has stopped reading.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 const LARGE_BYTES: usize = 4 << 20;
@@ -25,18 +25,18 @@ const LARGE_BYTES: usize = 4 << 20;
 /// A hundred dashboards may show one panel. When it is cold, on a new node or after another is lost,
 /// all that arrive before the first has ended would each do all the work. That slows the first, so
 /// that still more arrive, and a busy node never gets warm.
-pub(crate) struct Turnstiles(Box<[Mutex<()>]>);
+pub(crate) struct SingleFlight(Box<[Mutex<()>]>);
 
-impl Default for Turnstiles {
+impl Default for SingleFlight {
     fn default() -> Self {
-        Self(std::iter::repeat_with(Mutex::default).take(TURNSTILES).collect())
+        Self(std::iter::repeat_with(Mutex::default).take(FLIGHT_LOCKS).collect())
     }
 }
 
-impl Turnstiles {
+impl SingleFlight {
     async fn pass(&self, aggregation: &mut Aggregation) -> Option<MutexGuard<'_, ()>> {
-        let turnstile = &self.0[aggregation.kin()? as usize % TURNSTILES];
-        let held = tokio::time::timeout(MAX_WAIT, turnstile.lock()).await;
+        let lock = &self.0[aggregation.kin()? as usize % FLIGHT_LOCKS];
+        let held = tokio::time::timeout(MAX_WAIT, lock.lock()).await;
         aggregation.reconsider();
         aggregation.kin().and(held.ok())
     }
@@ -45,13 +45,13 @@ impl Turnstiles {
 /// The totals of all, and the blocks that were read. So many `lanes` of them run at once.
 pub(crate) async fn run(
     all: Vec<(PartitionId, Aggregation)>,
-    (turnstiles, pool): (&Arc<Turnstiles>, &Arc<dyn MemoryPool>),
+    (single_flight, pool): (&Arc<SingleFlight>, &Arc<dyn MemoryPool>),
     (request, lanes): (&Request, usize),
 ) -> Result<(Totals, u64), Failure> {
     let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
     let run = |(partition, aggregation): (_, Aggregation)| {
-        let (memory, turnstiles) = (memory.clone(), turnstiles.clone());
-        let job = Job { partition, aggregation, memory, turnstiles };
+        let (memory, single_flight) = (memory.clone(), single_flight.clone());
+        let job = Job { partition, aggregation, memory, single_flight };
         async { request.run(async { Ok(job.finish().await) }).await? }
     };
     let runs: Vec<_> = all.into_iter().map(run).collect();
@@ -81,13 +81,13 @@ pub(crate) struct Job {
     pub partition: PartitionId,
     pub aggregation: Aggregation,
     pub memory: Arc<MemoryReservation>,
-    pub turnstiles: Arc<Turnstiles>,
+    pub single_flight: Arc<SingleFlight>,
 }
 
 impl Job {
     /// Its totals, and the blocks that it read.
     pub async fn finish(mut self) -> Result<(Totals, u64), Failure> {
-        let _turn = self.turnstiles.pass(&mut self.aggregation).await;
+        let _turn = self.single_flight.pass(&mut self.aggregation).await;
         let (mut reserved, mut turn_began) = (self.aggregation.bytes(), Instant::now());
         reserve(&self.memory, reserved)?;
         loop {

@@ -26,9 +26,9 @@ use trefoil_store::{Morsel, View};
 
 use super::loans::{Loan, Loans};
 use super::tag_tests;
-use crate::bulk;
 use crate::messages::{Failure, Fragment, Scan};
 use crate::operators::coded;
+use crate::pools;
 
 /// How long a scan keeps its thread before it lets the others have a turn.
 pub(crate) const TURN: Duration = Duration::from_micros(500);
@@ -220,7 +220,7 @@ impl Reader {
                 tokio::task::yield_now().await;
                 self.turn_began = Instant::now();
                 // What a scan holds on its way is in no pool.
-                if bulk::class() == Class::Analyst && trefoil_resources::is_exhausted() {
+                if pools::class() == Class::Analyst && trefoil_resources::is_exhausted() {
                     return resources_err!("a node that this query reads is out of memory");
                 }
             }

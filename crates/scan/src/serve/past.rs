@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trefoil_model::{Error, PartitionId, Result};
 use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
-use super::aggregations::{Job, Turnstiles};
+use super::aggregations::{Job, SingleFlight};
 use super::loans::Loans;
 use super::scheduler::Request;
 use crate::messages::{Failure, Scan};
@@ -64,18 +64,19 @@ impl Question {
 pub(super) async fn run(
     all: Vec<(PartitionId, View, Option<Whole>)>,
     (question, loans): (&Question, &Arc<Loans>),
-    (turnstiles, pool): (&Arc<Turnstiles>, &Arc<dyn MemoryPool>),
+    (single_flight, pool): (&Arc<SingleFlight>, &Arc<dyn MemoryPool>),
     (request, lanes): (&Request, usize),
 ) -> Result<Vec<(Totals, u64)>, Failure> {
     let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
     let run = |(partition, view, whole): (PartitionId, View, Option<Whole>)| {
-        let (question, turnstiles, memory) = (question.clone(), turnstiles.clone(), memory.clone());
+        let (question, single_flight, memory) =
+            (question.clone(), single_flight.clone(), memory.clone());
         let loans = loans.clone();
         let job = async move {
             let blame = |error: Error| Failure { partitions: vec![partition], ..error.into() };
             let _loan = loans.take(partition, &view).await.map_err(blame)?;
             let aggregation = question.plan(&view, whole.is_some()).map_err(blame)?;
-            let done = Job { partition, aggregation, memory, turnstiles }.finish().await?;
+            let done = Job { partition, aggregation, memory, single_flight }.finish().await?;
             if let Some((cache, whole)) = question.cache.as_ref().zip(whole) {
                 cache.remember(whole, done.0.clone());
                 return Ok((question.of_whole(&view, done.0), done.1));

@@ -35,7 +35,7 @@ impl Scanner {
                 return quoter.quote(&view).ok();
             }
             let quoter = quoter.clone();
-            self.bulk().run(async move { quoter.quote(&view) }).await.ok()
+            self.pools().run(async move { quoter.quote(&view) }).await.ok()
         };
         let replicas = futures::future::join_all(views.await.into_iter().map(quote)).await;
         Ok(Estimates { replicas, load: self.load() })

@@ -24,16 +24,16 @@ use trefoil_router::{Class, Load, SMALL, Starvation, price};
 use trefoil_sql::failure::{contain, from_datafusion};
 use trefoil_store::{Aggregate, Cache, Known, Totals, View};
 
-use super::aggregations::{self, Turnstiles};
+use super::aggregations::{self, SingleFlight};
 use super::formula::Formulas;
 use super::loans::Loans;
 use super::morsels::Morsels;
 use super::past::{self, Begun, Question};
 use super::scheduler::{Request, Scheduler};
 use super::{fragment, tag_tests};
-use crate::bulk::{self, Bulk};
 use crate::messages::{Failure, Fragment, Patience, Piece, Read, Summary, Work};
 use crate::operators::{stand_in, with_bounded_filters, with_stand_ins};
+use crate::pools::{self, ScanPools};
 use crate::states::States;
 
 /// A scan may wait in the queue for so many times its work before its replica counts as late.
@@ -43,10 +43,10 @@ const FAIR_STRETCH: u32 = 4;
 pub struct Scanner {
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) states: Arc<States>,
-    bulk: Arc<Bulk>,
+    pools: Arc<ScanPools>,
     scheduler: Arc<Scheduler>,
     /// Those of panels, and those of analysts.
-    turnstiles: [Arc<Turnstiles>; 2],
+    single_flight: [Arc<SingleFlight>; 2],
     starvation: Mutex<Starvation>,
     cache: Cache,
     formulas: Formulas,
@@ -58,13 +58,23 @@ impl Scanner {
     pub fn new(
         cluster: Arc<dyn Cluster>,
         states: Arc<States>,
-        bulk: Arc<Bulk>,
+        pools: Arc<ScanPools>,
         cache: Cache,
     ) -> Self {
-        let scheduler = Scheduler::new(cluster.node(), states.threads, bulk.clone());
-        let (turnstiles, starvation, formulas) = Default::default();
+        let scheduler = Scheduler::new(cluster.node(), states.threads, pools.clone());
+        let (single_flight, starvation, formulas) = Default::default();
         let loans = Loans::new();
-        Self { cluster, states, bulk, scheduler, turnstiles, starvation, cache, formulas, loans }
+        Self {
+            cluster,
+            states,
+            pools,
+            scheduler,
+            single_flight,
+            starvation,
+            cache,
+            formulas,
+            loans,
+        }
     }
 
     pub(crate) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -81,8 +91,8 @@ impl Scanner {
         shortcuts.then(|| if tiles { self.cache.clone() } else { self.cache.without_tiles() })
     }
 
-    pub(crate) fn bulk(&self) -> &Bulk {
-        &self.bulk
+    pub(crate) fn pools(&self) -> &ScanPools {
+        &self.pools
     }
 
     pub(crate) fn load(&self) -> Load {
@@ -119,7 +129,7 @@ impl Scanner {
             })
             .boxed(),
             Work::Fragment(fragment) => {
-                bulk::produce(&self.bulk.handle(bulk::class()).clone(), |pieces| async move {
+                pools::produce(&self.pools.handle(pools::class()).clone(), |pieces| async move {
                     let request = self.scheduler.request();
                     let end =
                         self.end(&request, self.run(&read, &request, &fragment, &pieces)).await;
@@ -140,7 +150,7 @@ impl Scanner {
         async move {
             let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
             // What has been queued runs at a lower priority, and so loses time by design.
-            if bulk::class() == Class::Panel && !request.is_queued() {
+            if pools::class() == Class::Panel && !request.is_queued() {
                 self.starvation.lock().note(meter.total(), meter.took(), Instant::now());
             }
             // This scan is over, and must not count in the load that its own reply reports.
@@ -172,7 +182,7 @@ impl Scanner {
         let cost = begun.iter().map(|(_, aggregation)| aggregation.cost()).sum();
         // Nothing is known of those that were put off, except that they are not small.
         let lanes = request.priced_at(price(cost) + SMALL * put_off.len() as u32);
-        let shared = (&self.turnstiles[bulk::class() as usize], self.memory());
+        let shared = (&self.single_flight[pools::class() as usize], self.memory());
         done.push(aggregations::run(begun, shared, (request, lanes)).await?);
         done.extend(
             past::run(put_off, (&question, &self.loans), shared, (request, self.states.threads))

@@ -16,8 +16,8 @@ use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_router::{Class, Load, Queue, RequestId, SMALL};
 use trefoil_sql::failure::contain;
 
-use crate::bulk::{self, Bulk};
 use crate::meter::Meter;
+use crate::pools::{self, ScanPools};
 
 /// A scan gets a thread for each so much of its price.
 const PRICE_PER_LANE: Duration = Duration::from_millis(4);
@@ -25,7 +25,7 @@ const PRICE_PER_LANE: Duration = Duration::from_millis(4);
 pub(crate) struct Scheduler {
     node: NodeId,
     threads: usize,
-    bulk: Arc<Bulk>,
+    pools: Arc<ScanPools>,
     state: Mutex<State>,
 }
 
@@ -48,15 +48,15 @@ pub(crate) struct Request {
 }
 
 impl Scheduler {
-    pub fn new(node: NodeId, threads: usize, bulk: Arc<Bulk>) -> Arc<Self> {
+    pub fn new(node: NodeId, threads: usize, pools: Arc<ScanPools>) -> Arc<Self> {
         let state = State { queue: Queue::new(threads), runners: [0; 2], busy: [0; 2] };
-        Arc::new(Self { node, threads, bulk, state: Mutex::new(state) })
+        Arc::new(Self { node, threads, pools, state: Mutex::new(state) })
     }
 
     /// Begins a request of the caller's class.
     pub fn request(self: &Arc<Self>) -> Request {
         let (meter, price, id) = Default::default();
-        Request { scheduler: self.clone(), class: bulk::class(), meter, price, id }
+        Request { scheduler: self.clone(), class: pools::class(), meter, price, id }
     }
 
     pub fn load(&self) -> Load {
@@ -83,7 +83,7 @@ impl Scheduler {
         });
         drop(state);
         for (class, missing) in missing {
-            (0..missing).for_each(|_| _ = self.bulk.handle(class).spawn(self.clone().run(class)));
+            (0..missing).for_each(|_| _ = self.pools.handle(class).spawn(self.clone().run(class)));
         }
     }
 
@@ -197,7 +197,7 @@ mod tests {
     use super::*;
 
     fn scheduler() -> Arc<Scheduler> {
-        Scheduler::new(NodeId(1), 1, Arc::new(Bulk::new(1)))
+        Scheduler::new(NodeId(1), 1, Arc::new(ScanPools::new(1)))
     }
 
     /// Work that never ends, and counts its turns.

@@ -169,8 +169,9 @@ pub struct Key {
 
 impl Key {
     pub fn new(version: &Version, filter: &Filter, grouping: &Arc<Grouping>) -> Self {
-        // Bands only prune. The grouping has the conditions that they came from.
-        let filter = Filter { time: TimeRange::default(), bands: Vec::new(), ..filter.clone() };
+        // Value ranges only prune. The grouping has the conditions that they came from.
+        let filter =
+            Filter { time: TimeRange::default(), value_ranges: Vec::new(), ..filter.clone() };
         Self { replica: version.changes.id, filter, grouping: Arc::clone(grouping) }
     }
 

@@ -97,7 +97,7 @@ enum Strategy {
 }
 
 impl View {
-    /// Plans an aggregate of the rows that were live at `stamp` and pass `filter`, but for its bands.
+    /// Plans an aggregate of the rows that were live at `stamp` and pass `filter`, but for its value ranges.
     /// Without a `cache` it takes no shortcut, and reads every one of those rows.
     ///
     /// This or any step may be [`declined`], for instance if it would take too many cells, and then

@@ -3,7 +3,7 @@
 //! A search for readings above a limit finds them in few series, and in few of their periods. The
 //! summaries say which.
 
-use trefoil_model::{Band, Result};
+use trefoil_model::{Result, ValueRange};
 
 use super::Segment;
 use super::blocks::Block;
@@ -15,7 +15,7 @@ use crate::series::Selection;
 use crate::version::Version;
 
 impl Segment {
-    /// Drops those of `blocks` that have no row within the sieve's bands, and returns a sieve of
+    /// Drops those of `blocks` that have no row within the sieve's value ranges, and returns a sieve of
     /// only the series that may have one. There is none if summaries cannot tell.
     pub fn narrow(
         &self,
@@ -23,7 +23,7 @@ impl Segment {
         sieve: &Sieve,
         blocks: &mut Vec<u32>,
     ) -> Result<Option<Sieve>> {
-        if sieve.bands.is_empty() || !self.is_summarised_at(sieve.stamp) {
+        if sieve.value_ranges.is_empty() || !self.is_summarised_at(sieve.stamp) {
             return Ok(None);
         }
         let (index, periods) = (&self.index, self.index.series.periods);
@@ -43,13 +43,14 @@ impl Segment {
             Some(first) <= highest && Some(last) >= lowest
         });
 
-        // The rank and the period of each summary that reaches into every band.
+        // The rank and the period of each summary that reaches into every value range.
         let mut found: Vec<(u32, usize)> = Vec::new();
-        let columns = sieve.bands.iter().map(|band| Cells::new(&version.table, band.value));
+        let columns =
+            sieve.value_ranges.iter().map(|range| Cells::new(&version.table, range.value));
         let within = periods.of(time.first)..periods.of(time.last) + 1;
         let note = |Skimmed { series, period, summaries, .. }: Skimmed| {
-            let mut pairs = sieve.bands.iter().zip(&*summaries);
-            if pairs.all(|(band, it): (&Band, _)| band.overlaps(it.least, it.greatest)) {
+            let mut pairs = sieve.value_ranges.iter().zip(&*summaries);
+            if pairs.all(|(range, it): (&ValueRange, _)| range.overlaps(it.least, it.greatest)) {
                 found.push((ranking.ranks[series as usize], period));
             }
         };
@@ -67,6 +68,6 @@ impl Segment {
         found.dedup_by_key(|it| it.0);
         let series = found.iter().map(|it| ranking.series[it.0 as usize]).collect();
         let series = Some(Selection::of(index.series_bound as usize, series));
-        Ok(Some(Sieve { stamp: sieve.stamp, time: sieve.time, series, bands: Vec::new() }))
+        Ok(Some(Sieve { stamp: sieve.stamp, time: sieve.time, series, value_ranges: Vec::new() }))
     }
 }

@@ -166,7 +166,7 @@ fn each_kind_of_query_reads_the_fewest_blocks_on_its_own_layout() {
         ..Options::default()
     };
     let filter = |seconds: std::ops::Range<i64>, tags: &[usize]| Filter {
-        bands: Vec::new(),
+        value_ranges: Vec::new(),
         tests: Vec::new(),
         time: TimeRange {
             first: EPOCH + seconds.start * SECOND,

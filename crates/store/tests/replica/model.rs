@@ -9,9 +9,9 @@ use arrow::array::*;
 use arrow::datatypes::*;
 use trefoil_exact::rank;
 use trefoil_model::{
-    Assignment, Band, Column, ColumnRole, ColumnType, Deletion, Filter, LogIndex, LogPosition,
+    Assignment, Column, ColumnRole, ColumnType, Deletion, Filter, LogIndex, LogPosition,
     OnConflict, Result, Rows, Stamp, Table, TableChanges, TableDefinition, Tag, TagColumn, Term,
-    WriteId,
+    ValueRange, WriteId,
 };
 use trefoil_store::{Checkpoint, Delete, Options, Replica, Verdict, View, Write};
 
@@ -226,12 +226,12 @@ impl Model {
         let error = if estimate.total_blocks > 4096 { blocks / 10 } else { 0 };
         assert!(estimate.blocks.abs_diff(blocks) <= error, "{estimate:?} for {blocks} blocks");
         assert!(estimate.rows >= found.len() as u64 && estimate.blocks <= estimate.total_blocks);
-        self.check_bands(view, stamp, filter, columns, &expected);
+        self.check_value_ranges(view, stamp, filter, columns, &expected);
     }
 
-    /// Checks that a band on one value loses no row within it, and lets in none that a scan
+    /// Checks that a value range on one value loses no row within it, and lets in none that a scan
     /// without it lacks. Its end is the key of one of the rows.
-    fn check_bands(
+    fn check_value_ranges(
         &self,
         view: &View,
         stamp: Stamp,
@@ -251,7 +251,10 @@ impl Model {
             };
             let Some(end) = all.get(all.len() / 2).and_then(key) else { continue };
             let (least, greatest) = [(end, end), (end, i64::MAX), (i64::MIN, end)][all.len() % 3];
-            let filter = Filter { bands: vec![Band { value, least, greatest }], ..filter.clone() };
+            let filter = Filter {
+                value_ranges: vec![ValueRange { value, least, greatest }],
+                ..filter.clone()
+            };
             let found = scan(&self.table, view, stamp, &filter, columns).unwrap();
             let is_within =
                 |row: &&Row| key(row).is_some_and(|key| (least..=greatest).contains(&key));

@@ -27,7 +27,7 @@ use trefoil_dialect::bounded::{self, Footprint};
 use trefoil_dialect::fill::{Filler, Values, has_placeholder};
 use trefoil_plan::inputs::MAX_ROWS;
 use trefoil_plan::table::{GroupedTable, UserTable};
-use trefoil_plan::{native, nullable};
+use trefoil_plan::{aggregate_pushdown, nullable};
 use trefoil_scan::route::FEW_GROUPS;
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::{from_datafusion, into_datafusion};
@@ -101,11 +101,12 @@ pub(super) fn may_suit(plan: &LogicalPlan) -> bool {
 }
 
 impl Steps {
-    /// The steps for an optimised plan, if a node may run it. If it is `native`, the store is left
+    /// The steps for an optimised plan, if a node may run it. If it may `push_aggregates`, the store is left
     /// the aggregates that it can work out.
-    pub fn of(plan: &LogicalPlan, states: &ZoneStates, native: bool) -> Option<Self> {
+    pub fn of(plan: &LogicalPlan, states: &ZoneStates, push_aggregates: bool) -> Option<Self> {
         let mut steps = Self { leaves: Vec::new(), steps: Vec::new(), stream: None };
-        let rewritten = native::rewrite(plan.clone(), states, |_, _, _| native).ok()?;
+        let rewritten =
+            aggregate_pushdown::rewrite(plan.clone(), states, |_, _, _| push_aggregates).ok()?;
         let has_steps = steps.add(&rewritten.data, states).is_some();
         if !has_steps {
             (steps.leaves, steps.steps) = Default::default();

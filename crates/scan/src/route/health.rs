@@ -17,13 +17,13 @@ const FAILURE_LIFE: Duration = Duration::from_secs(2);
 const WAIT_LIFE: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 
-pub(crate) struct Weather(Mutex<State>);
+pub(crate) struct ReplicaHealth(Mutex<State>);
 
 struct State {
     loads: HashMap<NodeId, (Load, Instant)>,
     replicas: HashMap<(NodeId, PartitionId), Record>,
-    /// When each [knock](super::hedge) that is unanswered was sent.
-    knocks: HashMap<NodeId, Instant>,
+    /// When each [probe](super::hedge) that is unanswered was sent.
+    node_probes: HashMap<NodeId, Instant>,
     swept: Instant,
     usual: UsualWait,
     hedges: Allowance,
@@ -47,12 +47,19 @@ impl State {
     }
 }
 
-impl Weather {
+impl ReplicaHealth {
     pub fn new(options: &EngineOptions) -> Self {
-        let (loads, replicas, knocks) = Default::default();
+        let (loads, replicas, node_probes) = Default::default();
         let usual = UsualWait::new(options.tolerated_wait);
         let hedges = Allowance::new(options.threads);
-        Self(Mutex::new(State { loads, replicas, knocks, swept: Instant::now(), usual, hedges }))
+        Self(Mutex::new(State {
+            loads,
+            replicas,
+            node_probes,
+            swept: Instant::now(),
+            usual,
+            hedges,
+        }))
     }
 
     pub fn note_loads(&self, node: NodeId, load: Load) {
@@ -83,9 +90,9 @@ impl Weather {
         (node, partition): (NodeId, PartitionId),
         now: Instant,
     ) -> (Candidate, bool) {
-        let State { loads, replicas, knocks, usual, .. } = &mut *self.0.lock();
+        let State { loads, replicas, node_probes, usual, .. } = &mut *self.0.lock();
         // A silence that has lasted so long will, on average, last as long again.
-        let silence = knocks.get(&node).map_or(Duration::ZERO, |&sent| now - sent);
+        let silence = node_probes.get(&node).map_or(Duration::ZERO, |&sent| now - sent);
         let lateness = silence.saturating_sub(usual.tolerated());
         let mut candidate = Candidate { node, lateness, ..Candidate::default() };
         if let Some(&(load, noted)) = loads.get(&node)
@@ -104,20 +111,20 @@ impl Weather {
         (candidate, probe)
     }
 
-    /// Whether the caller is to knock: not if another has, or the node has only just replied.
-    pub fn begin_knock(&self, node: NodeId) -> bool {
-        let (State { loads, knocks, usual, .. }, now) = (&mut *self.0.lock(), Instant::now());
+    /// Whether the caller is to probe it: not if another has, or the node has only just replied.
+    pub fn begin_node_probe(&self, node: NodeId) -> bool {
+        let (State { loads, node_probes, usual, .. }, now) = (&mut *self.0.lock(), Instant::now());
         let has_replied = loads.get(&node).is_some_and(|&(_, at)| now - at < usual.tolerated());
-        !has_replied && !knocks.contains_key(&node) && knocks.insert(node, now).is_none()
+        !has_replied && !node_probes.contains_key(&node) && node_probes.insert(node, now).is_none()
     }
 
-    pub fn end_knock(&self, node: NodeId) {
-        self.0.lock().knocks.remove(&node);
+    pub fn end_node_probe(&self, node: NodeId) {
+        self.0.lock().node_probes.remove(&node);
     }
 
-    /// For how long a knock has gone unanswered.
+    /// For how long a probe has gone unanswered.
     pub fn silence(&self, node: NodeId) -> Duration {
-        self.0.lock().knocks.get(&node).map_or(Duration::ZERO, Instant::elapsed)
+        self.0.lock().node_probes.get(&node).map_or(Duration::ZERO, Instant::elapsed)
     }
 
     /// How long to wait before a hedge of this price.

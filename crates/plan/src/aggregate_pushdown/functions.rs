@@ -40,9 +40,9 @@ pub(super) fn translate<'a>(
     let columns: Option<Vec<Expr>> = columns.collect();
 
     let Grouping { tags, grid, row_keys, measures, .. } = &each.grouping;
-    // The store would ask every partition for the first or last time of all. An edge asks only one.
-    let is_edge = tags.is_empty() && grid.is_none() && row_keys.is_empty();
-    if is_edge
+    // The store would ask every partition for the first or last time of all. A top N asks only one.
+    let is_top_n = tags.is_empty() && grid.is_none() && row_keys.is_empty();
+    if is_top_n
         && matches!(measures[..], [it] if it.of == Operand::Column(each.table.time) && it.only.is_none())
     {
         return None;

@@ -49,9 +49,9 @@ const RESULT_BYTES_PER_ROW: usize = 80;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// What a relay is for. As an optimiser's rule, it puts such relays where they are needed.
+/// What a barrier is for. As an optimiser's rule, it puts such barriers where they are needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Duty {
+pub enum BarrierKind {
     /// Its rule runs before sorts are planned.
     Forget,
     /// Its rule runs last.
@@ -62,7 +62,7 @@ pub enum Duty {
     InTurn,
 }
 
-impl PhysicalOptimizerRule for Duty {
+impl PhysicalOptimizerRule for BarrierKind {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         match self {
             Self::Forget => forget(plan.transform_up(limit_before_projecting)?.data, true),
@@ -92,7 +92,7 @@ fn forget(plan: Plan, is_read: bool) -> Result<Plan> {
     let mut plan = plan.map_children(|it| forget(it, reads_order).map(Transformed::yes))?.data;
     let is_window = plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>();
     if is_window || makes_grouping_sets(&plan) || is_top_k(&plan) {
-        plan = Duty::Forget.below(plan)?;
+        plan = BarrierKind::Forget.below(plan)?;
     }
     let is_limit = plan.is::<GlobalLimitExec>() || plan.is::<SortExec>() && plan.fetch().is_some();
     let misleads = is_window
@@ -100,7 +100,7 @@ fn forget(plan: Plan, is_read: bool) -> Result<Plan> {
         || plan.is::<UnnestExec>()
         || is_limit && !is_read
         || makes_groups_in_order(&plan);
-    Ok(if misleads { Duty::Forget.above(plan) } else { plan })
+    Ok(if misleads { BarrierKind::Forget.above(plan) } else { plan })
 }
 
 /// A limit does not say what order it needs. Its sort is kept only if its input has an order, which
@@ -122,9 +122,9 @@ fn over(plan: Plan, input: Plan) -> Result<Plan> {
     plan.replace_children(inputs, options)
 }
 
-/// Whether it is a relay that does nothing once the plan is made.
+/// Whether it is a barrier that does nothing once the plan is made.
 pub(crate) fn only_forgets(plan: &Plan) -> bool {
-    plan.downcast_ref::<RelayExec>().is_some_and(|relay| relay.duty == Duty::Forget)
+    plan.downcast_ref::<BarrierExec>().is_some_and(|barrier| barrier.kind == BarrierKind::Forget)
 }
 
 fn makes_grouping_sets(plan: &Plan) -> bool {
@@ -146,7 +146,7 @@ fn is_top_k(plan: &Plan) -> bool {
     plan.is::<SortExec>() && plan.fetch().is_some() && !plan.children()[0].is::<LeafExec>()
 }
 
-impl Duty {
+impl BarrierKind {
     /// Puts one of this kind above an operator.
     pub fn above(self, input: Plan) -> Plan {
         let known = PlanProperties::clone(input.properties());
@@ -157,7 +157,7 @@ impl Duty {
                 .with_partitioning(Partitioning::UnknownPartitioning(1)),
             Self::Reserve | Self::Once => known,
         });
-        Arc::new(RelayExec { duty: self, input, properties, was_read: AtomicBool::new(false) })
+        Arc::new(BarrierExec { kind: self, input, properties, was_read: AtomicBool::new(false) })
     }
 
     fn below_each<Operator: ExecutionPlan>(self, plan: Plan) -> Result<Plan> {
@@ -171,7 +171,7 @@ impl Duty {
     /// Puts one of this kind between an operator and its first input.
     pub fn below(self, plan: Plan) -> Result<Plan> {
         let input = plan.children()[0].clone();
-        if input.downcast_ref::<RelayExec>().is_some_and(|relay| relay.duty == self) {
+        if input.downcast_ref::<BarrierExec>().is_some_and(|barrier| barrier.kind == self) {
             return Ok(plan);
         }
         over(plan, self.above(input))
@@ -179,20 +179,21 @@ impl Duty {
 }
 
 #[derive(Debug)]
-struct RelayExec {
-    duty: Duty,
+struct BarrierExec {
+    kind: BarrierKind,
     input: Plan,
     properties: Arc<PlanProperties>,
     was_read: AtomicBool,
 }
 
-impl DisplayAs for RelayExec {
+/// `EXPLAIN` calls it a `RelayExec`.
+impl DisplayAs for BarrierExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "RelayExec: {}", self.duty.name())
+        write!(f, "RelayExec: {}", self.kind.name())
     }
 }
 
-impl ExecutionPlan for RelayExec {
+impl ExecutionPlan for BarrierExec {
     fn name(&self) -> &str {
         "RelayExec"
     }
@@ -206,7 +207,7 @@ impl ExecutionPlan for RelayExec {
     }
 
     fn maintains_input_order(&self) -> Vec<bool> {
-        vec![!matches!(self.duty, Duty::Forget | Duty::InTurn)]
+        vec![!matches!(self.kind, BarrierKind::Forget | BarrierKind::InTurn)]
     }
 
     fn benefits_from_input_partitioning(&self) -> Vec<bool> {
@@ -221,11 +222,11 @@ impl ExecutionPlan for RelayExec {
     }
 
     fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        Ok(self.duty.above(children[0].clone()))
+        Ok(self.kind.above(children[0].clone()))
     }
 
     fn child_stats_requests(&self, lane: Option<usize>) -> Vec<ChildStats> {
-        vec![ChildStats::At(lane.filter(|_| self.duty != Duty::InTurn))]
+        vec![ChildStats::At(lane.filter(|_| self.kind != BarrierKind::InTurn))]
     }
 
     /// Only a guess at the size, by which a join chooses the side to keep in memory.
@@ -238,17 +239,17 @@ impl ExecutionPlan for RelayExec {
     }
 
     fn execute(&self, lane: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        if self.duty == Duty::Once && self.was_read.swap(true, Relaxed) {
+        if self.kind == BarrierKind::Once && self.was_read.swap(true, Relaxed) {
             return resources_err!("a join without an equality needs more memory than it may have");
         }
-        if self.duty == Duty::InTurn {
+        if self.kind == BarrierKind::InTurn {
             let (input, lanes) =
                 (self.input.clone(), self.input.properties().partitioning.partition_count());
             let each = stream::iter(0..lanes).map(move |lane| input.execute(lane, task.clone()));
             return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), each.try_flatten())));
         }
         let batches = self.input.execute(lane, task.clone())?;
-        if self.duty != Duty::Reserve {
+        if self.kind != BarrierKind::Reserve {
             return Ok(batches);
         }
         let reservation = MemoryConsumer::new("a window function").register(task.memory_pool());
@@ -262,21 +263,21 @@ impl ExecutionPlan for RelayExec {
     }
 }
 
-/// Ships a relay to another node, as part of a stage.
+/// Ships a barrier to another node, as part of a stage.
 #[derive(Debug)]
-pub struct RelayCodec;
+pub struct BarrierCodec;
 
-impl PhysicalExtensionCodec for RelayCodec {
+impl PhysicalExtensionCodec for BarrierCodec {
     fn try_encode(
         &self,
         plan: Plan,
         bytes: &mut Vec<u8>,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
-        let Some(relay) = plan.downcast_ref::<RelayExec>() else {
+        let Some(barrier) = plan.downcast_ref::<BarrierExec>() else {
             return internal_err!("{} cannot be shipped", plan.name());
         };
-        bytes.push(relay.duty as u8);
+        bytes.push(barrier.kind as u8);
         Ok(())
     }
 
@@ -288,9 +289,9 @@ impl PhysicalExtensionCodec for RelayCodec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Plan> {
         match (bytes, inputs) {
-            ([0], [input]) => Ok(Duty::Forget.above(input.clone())),
-            ([1], [input]) => Ok(Duty::Reserve.above(input.clone())),
-            ([2], [input]) => Ok(Duty::Once.above(input.clone())),
+            ([0], [input]) => Ok(BarrierKind::Forget.above(input.clone())),
+            ([1], [input]) => Ok(BarrierKind::Reserve.above(input.clone())),
+            ([2], [input]) => Ok(BarrierKind::Once.above(input.clone())),
             _ => internal_err!("a relay does not decode"),
         }
     }

@@ -30,15 +30,15 @@ pub struct Reading {
 
 /// The work of all of a scan's requests so far.
 #[derive(Debug, Default)]
-pub struct Tally {
+pub struct ScanStats {
     reading: Mutex<Reading>,
-    /// Where the query's own tally is, if this is only a worker's copy of it.
-    pub original: Option<TallyId>,
+    /// Where the query's own stats are, if these are only a worker's copy.
+    pub original: Option<StatsId>,
 }
 
-impl Tally {
+impl ScanStats {
     /// An empty one, whose figures are to be added to `original`.
-    pub fn copy_of(original: Option<TallyId>) -> Arc<Self> {
+    pub fn copy_of(original: Option<StatsId>) -> Arc<Self> {
         Arc::new(Self { reading: Mutex::default(), original })
     }
 
@@ -63,40 +63,40 @@ impl Tally {
     }
 }
 
-/// Names a tally on its gateway, for a leaf that runs elsewhere.
+/// Names a scan's stats on its gateway, for a leaf that runs elsewhere.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TallyId {
+pub struct StatsId {
     pub(crate) gateway: NodeId,
     number: u64,
 }
 
-/// The tallies that other nodes may add to, for as long as their queries are remembered.
+/// The stats that other nodes may add to, for as long as their queries are remembered.
 #[derive(Default)]
-pub struct Tallies {
+pub struct StatsRegistry {
     last: AtomicU64,
-    shared: Mutex<HashMap<TallyId, Weak<Tally>>>,
+    shared: Mutex<HashMap<StatsId, Weak<ScanStats>>>,
 }
 
-impl Tallies {
-    pub fn share(&self, gateway: NodeId, tally: &Arc<Tally>) -> TallyId {
-        let id = TallyId { gateway, number: self.last.fetch_add(1, Relaxed) };
+impl StatsRegistry {
+    pub fn share(&self, gateway: NodeId, stats: &Arc<ScanStats>) -> StatsId {
+        let id = StatsId { gateway, number: self.last.fetch_add(1, Relaxed) };
         let mut shared = self.shared.lock();
         if shared.len() == shared.capacity() {
-            shared.retain(|_, tally| tally.strong_count() > 0);
+            shared.retain(|_, stats| stats.strong_count() > 0);
             let live = shared.len();
             shared.reserve(live);
         }
-        shared.insert(id, Arc::downgrade(tally));
+        shared.insert(id, Arc::downgrade(stats));
         id
     }
 
-    pub(crate) fn get(&self, id: TallyId) -> Option<Arc<Tally>> {
+    pub(crate) fn get(&self, id: StatsId) -> Option<Arc<ScanStats>> {
         self.shared.lock().get(&id)?.upgrade()
     }
 
-    pub(crate) fn add(&self, id: TallyId, reading: Reading) {
-        if let Some(tally) = self.get(id) {
-            tally.add(reading);
+    pub(crate) fn add(&self, id: StatsId, reading: Reading) {
+        if let Some(stats) = self.get(id) {
+            stats.add(reading);
         }
     }
 }

@@ -19,14 +19,14 @@ const TICK: Duration = Duration::from_millis(5);
 const LATE: Duration = Duration::from_millis(2);
 
 /// A gate, and those who wait to hear from it.
-pub(super) struct Lobby {
+pub(super) struct AdmissionQueue {
     class: Class,
     dispatcher: Arc<Dispatcher>,
     dashboards: Arc<Dashboards>,
-    state: Mutex<LobbyState>,
+    state: Mutex<QueueState>,
 }
 
-struct LobbyState {
+struct QueueState {
     gate: Gate,
     waiting: HashMap<Ticket, oneshot::Sender<Verdict>>,
     /// Whether a task is telling the gate the time.
@@ -34,9 +34,9 @@ struct LobbyState {
 }
 
 /// A query's place at a gate, waiting or running, until it is dropped.
-pub(super) struct Place(Arc<Lobby>, Ticket);
+pub(super) struct Place(Arc<AdmissionQueue>, Ticket);
 
-impl Lobby {
+impl AdmissionQueue {
     pub fn new(
         class: Class,
         threads: usize,
@@ -48,7 +48,7 @@ impl Lobby {
             class,
             dispatcher,
             dashboards,
-            state: Mutex::new(LobbyState { gate, waiting, is_ticking: false }),
+            state: Mutex::new(QueueState { gate, waiting, is_ticking: false }),
         }
     }
 
@@ -102,7 +102,7 @@ impl Lobby {
     }
 }
 
-impl LobbyState {
+impl QueueState {
     fn announce(&mut self) {
         for (ticket, verdict) in self.gate.verdicts() {
             // One that has stopped listening is about to leave.

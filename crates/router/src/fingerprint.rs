@@ -20,10 +20,10 @@ const NEARLY: u32 = 16;
 /// What matters of a filter, with sizes to the nearest power of two. Two that collide only share
 /// their estimates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Shape(u64);
+pub struct FilterFingerprint(u64);
 
-impl Shape {
-    /// The shapes of the filter of a query that reads at `now`: with its tags' values, and without.
+impl FilterFingerprint {
+    /// The fingerprints of the filter of a query that reads at `now`: with its tags' values, and without.
     /// `work` is whatever else decides the price, such as the aggregate.
     pub fn of(filter: &Filter, work: impl Hash, now: i64) -> (Self, Self) {
         let since_first =
@@ -66,7 +66,7 @@ fn magnitude(size: u64) -> u32 {
     u64::BITS - size.leading_zeros()
 }
 
-/// Whether the filters of one general shape have all been suited by the same layout.
+/// Whether the filters of one general fingerprint have all been suited by the same layout.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Agreement {
     layout: usize,
@@ -98,21 +98,30 @@ mod tests {
 
     use super::*;
 
-    fn shapes(now: i64, seconds: i64, column: usize, values: &[&str]) -> (Shape, Shape) {
+    fn fingerprints(
+        now: i64,
+        seconds: i64,
+        column: usize,
+        values: &[&str],
+    ) -> (FilterFingerprint, FilterFingerprint) {
         let time = TimeRange { first: now - seconds * 1_000_000, last: i64::MAX };
         let set = TagSet::of(values.iter().map(|&value| Tag::from(value)));
-        Shape::of(&Filter { time, tags: [(column, set)].into(), ..Filter::default() }, (), now)
+        FilterFingerprint::of(
+            &Filter { time, tags: [(column, set)].into(), ..Filter::default() },
+            (),
+            now,
+        )
     }
 
     #[test]
-    fn an_exact_shape_forgets_the_time_and_a_general_one_the_values_too() {
-        let panel = shapes(0, 3600, 1, &["a"]);
+    fn an_exact_fingerprint_forgets_the_time_and_a_general_one_the_values_too() {
+        let panel = fingerprints(0, 3600, 1, &["a"]);
         for (case, other, alike) in [
-            ("later", shapes(5_000_000, 3600, 1, &["a"]), (true, true)),
-            ("another value", shapes(0, 3600, 1, &["b"]), (false, true)),
-            ("another tag", shapes(0, 3600, 2, &["a"]), (false, false)),
-            ("a shorter window", shapes(0, 60, 1, &["a"]), (false, false)),
-            ("more values", shapes(0, 3600, 1, &["a", "b", "c"]), (false, false)),
+            ("later", fingerprints(5_000_000, 3600, 1, &["a"]), (true, true)),
+            ("another value", fingerprints(0, 3600, 1, &["b"]), (false, true)),
+            ("another tag", fingerprints(0, 3600, 2, &["a"]), (false, false)),
+            ("a shorter window", fingerprints(0, 60, 1, &["a"]), (false, false)),
+            ("more values", fingerprints(0, 3600, 1, &["a", "b", "c"]), (false, false)),
         ] {
             assert_eq!((other.0 == panel.0, other.1 == panel.1), alike, "{case}");
         }

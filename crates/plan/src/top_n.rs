@@ -25,15 +25,15 @@ const GROWTH: u64 = 16;
 const PRECISION: u64 = 1_000_000;
 
 /// What a plan needs of its only scan: so many rows, from one end of time.
-pub struct Edge {
+pub struct TopNByTime {
     scan: TableScan,
     latest: bool,
     /// How many rows are wanted.
     pub rows: u64,
 }
 
-impl Edge {
-    /// The edge that an optimised plan wants, if it wants no more, of a scan that is large.
+impl TopNByTime {
+    /// The top N that an optimised plan wants, if it wants no more, of a scan that is large.
     pub fn of(mut plan: &LogicalPlan, route: &Route) -> Option<Self> {
         if route.rows < LARGE_ROWS {
             return None;
@@ -58,7 +58,7 @@ impl Edge {
             .take_while(move |&goal| goal <= most)
     }
 
-    /// The cut nearest to the edge that seems to leave `goal` rows.
+    /// The cut nearest to the wanted end that seems to leave `goal` rows.
     pub async fn find_cut(&self, route: &Route, goal: u64) -> i64 {
         let TimeRange { first, last } = route.times;
         let (mut near, mut far) = if self.latest { (last, first) } else { (first, last) };
@@ -74,13 +74,13 @@ impl Edge {
         far
     }
 
-    /// A plan that counts the scan's rows from the edge to `cut`.
+    /// A plan that counts the scan's rows from the wanted end to `cut`.
     pub fn count(&self, cut: i64) -> Result<LogicalPlan> {
         let rows = LogicalPlanBuilder::from(self.scan_to(cut));
         rows.aggregate(Vec::<Expr>::new(), [count(lit(1i64))])?.build()
     }
 
-    /// The plan that this is the edge of, reading only as far as `cut`.
+    /// The plan that this was found in, reading only as far as `cut`.
     pub fn narrow(&self, plan: LogicalPlan, cut: i64) -> Result<LogicalPlan> {
         let narrowed = plan.transform_up(|node| match node {
             LogicalPlan::TableScan(_) => Ok(Transformed::yes(self.scan_to(cut))),

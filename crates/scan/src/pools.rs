@@ -40,13 +40,13 @@ pub fn class() -> Class {
 
 /// A runtime for each class's large work, so that the operating system, and not a queue of tasks,
 /// shares the cores between that and everything else.
-pub struct Bulk {
+pub struct ScanPools {
     threads: usize,
     /// Each is started when it is first wanted. Most workers never want one.
     runtimes: [OnceLock<Runtime>; 2],
 }
 
-impl Bulk {
+impl ScanPools {
     /// Pools with so many threads for each class.
     pub fn new(threads: usize) -> Self {
         Self { threads, runtimes: Default::default() }
@@ -110,7 +110,7 @@ fn serve(class: Class) {
     }
 }
 
-impl Drop for Bulk {
+impl Drop for ScanPools {
     fn drop(&mut self) {
         // Dropping a runtime waits for its threads, which a task may not do. Not to wait at all would
         // detach them just as they end.

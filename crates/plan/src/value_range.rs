@@ -1,16 +1,16 @@
-//! From a condition on a value to a [`Band`], which lets a replica pass over minutes and rows.
+//! From a condition on a value to a [`ValueRange`], which lets a replica pass over minutes and rows.
 //!
-//! A band may be wider than its condition, which is checked again. So it takes in its own ends, and
+//! A value range may be wider than its condition, which is checked again. So it takes in its own ends, and
 //! both zeros.
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use trefoil_dialect::CANONICAL;
 use trefoil_exact::rank;
-use trefoil_model::{Band, ColumnRole, ColumnType, Table};
+use trefoil_model::{ColumnRole, ColumnType, Table, ValueRange};
 
-/// The band of a predicate that compares a value with a constant.
-pub(super) fn of(table: &Table, predicate: &Expr) -> Option<Band> {
+/// The value range of a predicate that compares a value with a constant.
+pub(super) fn of(table: &Table, predicate: &Expr) -> Option<ValueRange> {
     let Expr::BinaryExpr(BinaryExpr { left, op, right }) = predicate else { return None };
     let column = match &**left {
         Expr::ScalarFunction(call) if call.func == *CANONICAL => &call.args[0],
@@ -27,9 +27,9 @@ pub(super) fn of(table: &Table, predicate: &Expr) -> Option<Band> {
     let ColumnRole::Value(value) = table.role(column) else { return None };
     let (least, greatest) = keys_equal_to(table.columns[column].ty, right.as_literal()?)?;
     Some(match op {
-        Operator::Eq => Band { value, least, greatest },
-        Operator::Gt | Operator::GtEq => Band { value, least, greatest: i64::MAX },
-        Operator::Lt | Operator::LtEq => Band { value, least: i64::MIN, greatest },
+        Operator::Eq => ValueRange { value, least, greatest },
+        Operator::Gt | Operator::GtEq => ValueRange { value, least, greatest: i64::MAX },
+        Operator::Lt | Operator::LtEq => ValueRange { value, least: i64::MIN, greatest },
         _ => return None,
     })
 }
