@@ -9,20 +9,12 @@ use arrow::array::{
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{Float32Type, Float64Type, Int16Type, Int32Type, Int64Type};
 use trefoil_exact::rank;
+use trefoil_kernels::scale::float;
 use trefoil_model::{ColumnType, ErrorKind, Result, Table};
 
 #[inline(always)]
 pub fn is_float(ty: ColumnType) -> bool {
     matches!(ty, ColumnType::Float32 | ColumnType::Float64)
-}
-
-/// The number that a float's cell stands for.
-#[inline(always)]
-pub fn float(ty: ColumnType, bits: u64) -> f64 {
-    match ty {
-        ColumnType::Float32 => f32::from_bits(bits as u32).into(),
-        _ => f64::from_bits(bits),
-    }
 }
 
 /// An integer that sorts as a cell's number does, and gives it back.

@@ -11,10 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use trefoil_kernels::varint::{Cursor, put_compressed};
 use trefoil_model::format::{self, HEADER_LEN, check_version, header, readable_version};
 use trefoil_model::{Error, ErrorKind, Result};
-
-use crate::wire::{Cursor, put_compressed};
 
 pub const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.next";

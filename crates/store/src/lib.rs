@@ -23,7 +23,6 @@ mod aggregate;
 mod alarm;
 mod apply;
 mod audit;
-mod bitset;
 mod buffer;
 mod cells;
 mod changes;
@@ -53,7 +52,6 @@ mod segment;
 mod series;
 mod tombstone;
 mod version;
-mod wire;
 mod writers;
 
 pub use aggregate::{

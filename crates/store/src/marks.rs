@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
+use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
-use crate::bitset::BitSet;
 use crate::buffer::Chunk;
 use crate::rowset::{Life, RowSet};
 use crate::scan::Sieve;

@@ -4,9 +4,9 @@
 //! time that tombstones touch, their series are set apart and taken from rows, leaving out the segments in which
 //! a series has none left. All other series keep their summaries there, though not those of their cohorts.
 
+use trefoil_kernels::bitset::BitSet;
 use trefoil_model::TimeRange;
 
-use crate::bitset::BitSet;
 use crate::rowset::range_of;
 use crate::scan::Sieve;
 use crate::series::Selection;

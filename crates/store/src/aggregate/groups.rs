@@ -5,13 +5,13 @@
 use arrow::array::{ArrayRef, AsArray};
 use arrow::row::{RowConverter, SortField};
 use foldhash::HashMap;
+use trefoil_kernels::bitset::{BitSet, CountedBitSet};
 use trefoil_model::{ColumnRole, Operand, Result};
 
 use super::formulas::declined;
 use super::names::Names;
 use super::parts::{Kind, Part};
 use super::question::Question;
-use crate::bitset::{BitSet, CountedBitSet};
 use crate::scan::bug;
 use crate::series::Selection;
 use crate::version::Version;

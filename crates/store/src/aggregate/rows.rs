@@ -10,6 +10,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::row::{RowConverter, SortField};
 use trefoil_exact::Sum;
+use trefoil_kernels::scale::float;
 use trefoil_model::{ColumnRole, ColumnType, Condition, Operand, Result, ValueSet};
 
 use super::calls::Running;
@@ -20,7 +21,7 @@ use super::parts::{Kind, Part};
 use super::question::Question;
 use super::sheet::{Column, Latest};
 use super::stretches::Stretches;
-use crate::cells::{Cells, float, key};
+use crate::cells::{Cells, key};
 use crate::rowset::{RowSet, runs};
 use crate::scan::bug;
 

@@ -15,6 +15,8 @@
 
 use std::ops::Range;
 
+use trefoil_kernels::bitset::BitSet;
+use trefoil_kernels::scale::float;
 use trefoil_model::{Condition, Operand, Result, TimeRange};
 
 use super::groups::{Resolved, TagMask};
@@ -23,8 +25,7 @@ use super::parts::{Kind, Part};
 use super::question::Question;
 use super::sheet::Column;
 use super::sources::Source;
-use crate::bitset::BitSet;
-use crate::cells::{Cells, float, is_float, key};
+use crate::cells::{Cells, is_float, key};
 use crate::marks::{Mark, Marked};
 use crate::scan::Sieve;
 use crate::segment::{Segment, Skimmed, Summary, Tier};

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{ColumnType, Cost, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
@@ -16,7 +17,6 @@ use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
 use super::summaries::{Doubt, Skim, Summariser, Unsettled, Verdict, divide};
 use super::tiles::add_gaps;
-use crate::bitset::BitSet;
 use crate::buffer::CONDENSATION;
 use crate::cells::Cells;
 use crate::estimate::{cost_of_chunk, share_of_series};

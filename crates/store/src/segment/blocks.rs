@@ -13,14 +13,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_kernels::rice::{Packer, Unpacker};
+use trefoil_kernels::varint::{Cursor, put_unsigned};
 use trefoil_model::{Result, TimeRange};
 
 use super::cached::Part;
-use super::rice::{Packer, Unpacker};
 use super::vectors::PageRef;
 use super::{Bounds, Extent, Index, Segment, malformed};
 use crate::series::SelectedRanks;
-use crate::wire::{Cursor, put_unsigned};
 
 const MAX_STRIPES: usize = 16;
 /// A shorter list would save less than it costs to ask for.

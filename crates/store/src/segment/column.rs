@@ -5,20 +5,20 @@
 //! text    = oddities | lengths and bytes, compressed
 //! ```
 //!
-//! Each run of numbers is put on a [scale](super::scale) and [packed](super::rice), and is decoded
+//! Each run of numbers is put on a [scale](trefoil_kernels::scale) and [packed](trefoil_kernels::rice), and is decoded
 //! only if it is wanted, and only as far as it is. The *oddities*, which most blocks lack, are the
 //! nulls, and the floats that no decimal stands for: NaN, the infinities and -0. In the run itself
 //! those repeat a neighbour, so that they cost it neither its scale nor a large difference.
 
 use std::ops::Range;
 
+use trefoil_kernels::rice::{Packer, Unpacker};
+use trefoil_kernels::scale::{float, ladder, to_cells, to_integers};
+use trefoil_kernels::varint::{Cursor, put_compressed, put_section, put_unsigned};
 use trefoil_model::ColumnType;
 
 use super::keys::Run;
-use super::rice::{Packer, Unpacker};
-use super::scale::{ladder, to_cells, to_integers};
-use crate::cells::{Cells, float, is_float};
-use crate::wire::{Cursor, put_compressed, put_section, put_unsigned};
+use crate::cells::{Cells, is_float};
 
 /// Codes one column after another, in the same memory.
 #[derive(Default)]

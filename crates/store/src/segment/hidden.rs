@@ -1,6 +1,7 @@
 //! Finding the rows of a block that marks hide, without looking at any other row.
 
-use crate::bitset::BitSet;
+use trefoil_kernels::bitset::BitSet;
+
 use crate::marks::Marks;
 use crate::rowset::RowSet;
 use crate::scan::Sieve;

@@ -14,9 +14,10 @@
 
 use std::ops::Range;
 
-use super::rice::{Packer, Unpacker};
+use trefoil_kernels::rice::{Packer, Unpacker};
+use trefoil_kernels::varint::{Cursor, put_section, put_unsigned};
+
 use super::vectors::{MAX_TIMES, MIN_PAGED, common_unit};
-use crate::wire::{Cursor, put_section, put_unsigned};
 
 #[derive(Clone, Debug, Default)]
 pub struct Run {

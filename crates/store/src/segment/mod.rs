@@ -15,7 +15,6 @@
 //! the places of summaries are [cached] while they are in use. A file is open only while someone
 //! reads it, and the rest is left to the operating system's cache.
 
-mod bits;
 mod blocks;
 mod bounds;
 mod cached;
@@ -32,9 +31,7 @@ mod page;
 mod periods;
 mod read;
 mod reads;
-mod rice;
 mod roll;
-mod scale;
 mod sharing;
 mod skim;
 mod sort;

@@ -12,11 +12,13 @@
 //! Everything but the records has a fixed width, so a reader goes straight to the ranks that it
 //! wants. A page without rows has no bytes.
 
+use trefoil_kernels::varint::{
+    Cursor, Numbers, put_numbers, put_section, put_unsigned, unzigzag, zigzag,
+};
 use trefoil_model::ColumnType;
 
 use super::{Index, Summary, Tier};
 use crate::series::Selection;
-use crate::wire::{Cursor, Numbers, put_numbers, put_section, put_unsigned, unzigzag, zigzag};
 
 /// The ranks in a roster, and in a page.
 pub const PAGE_RANKS: usize = 256;

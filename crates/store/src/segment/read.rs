@@ -4,6 +4,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use trefoil_kernels::varint::Cursor;
 use trefoil_model::{Result, Stamp};
 
 use super::blocks::{Lists, part_with};
@@ -17,7 +18,6 @@ use crate::directory::unreadable;
 use crate::marks::Marked;
 use crate::rowset::RowSet;
 use crate::scan::Sieve;
-use crate::wire::Cursor;
 
 /// Reads some blocks of one segment in turn. Every call must be to the same method, and pass the same
 /// segment, sieve and columns, since what it has learnt of marks and time vectors is kept.

@@ -1,6 +1,6 @@
 //! What one series' values come to in one period: their count, exact sum, least and greatest.
 //!
-//! The least and the greatest are stored as integers on a [scale](super::scale). The exact sum of
+//! The least and the greatest are stored as integers on a [scale](trefoil_kernels::scale). The exact sum of
 //! doubles takes up to a hundred bits, but is very near the sum of the decimals that they stand for. So
 //! that is stored, as an integer, with the few last places by which the two differ.
 //!
@@ -15,11 +15,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::{Splitter, Sum, rank, unrank};
+use trefoil_kernels::scale::{Scale, float, ladder};
+use trefoil_kernels::varint::{Cursor, put_signed, put_unsigned, unzigzag, zigzag};
 use trefoil_model::ColumnType;
 
-use super::scale::{Scale, ladder};
-use crate::cells::{Cells, float, is_float, key};
-use crate::wire::{Cursor, put_signed, put_unsigned, unzigzag, zigzag};
+use crate::cells::{Cells, is_float, key};
 
 /// A record's first byte if its summary is written out in full.
 const IN_FULL: u8 = u8::MAX;

@@ -13,10 +13,11 @@
 //! vector = length | first time | unit | pack of: the steps between times, in that unit; the stamps
 //! ```
 
+use trefoil_kernels::rice::{Packer, Unpacker};
+use trefoil_kernels::varint::{Cursor, put_section, put_signed, put_unsigned};
+
 use super::Extent;
 use super::cached::Part;
-use super::rice::{Packer, Unpacker};
-use crate::wire::{Cursor, put_section, put_signed, put_unsigned};
 
 /// A vector with fewer times than this is not put in a page.
 pub const MIN_PAGED: usize = 8;

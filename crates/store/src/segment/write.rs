@@ -13,6 +13,7 @@ use std::path::Path;
 
 use foldhash::HashMap;
 use trefoil_exact::Digest;
+use trefoil_kernels::rice::Packer;
 use trefoil_model::{Layout, Result, Stamp};
 
 use super::blocks::{Block, Blocks, List, MAX_BLOCK_ROWS, Stripe, part_with, parts_of};
@@ -21,7 +22,6 @@ use super::column::Encoder;
 use super::keys::{Keys, Place, Run, VectorRef};
 use super::output::Output;
 use super::page::PAGE_RANKS;
-use super::rice::Packer;
 use super::sharing::{Fit, Sharing};
 use super::sort::{Order, Ranks, SortedRun, Sorter};
 use super::tiers::{Muster, Places, Tier};

@@ -4,11 +4,11 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
+use trefoil_kernels::bitset::{BitSet, IndexedBitSet};
 use trefoil_model::{ColumnRole, Filter, TagSet};
 
 use super::verdicts::Failures;
 use super::{Dictionary, Ranking, TagValues};
-use crate::bitset::{BitSet, IndexedBitSet};
 
 /// So many runs of a posting are read in the time that finding one series' code takes.
 const RUNS_PER_LOOKUP: usize = 8;

@@ -12,12 +12,12 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::ArrayRef;
 use parking_lot::RwLockReadGuard;
+use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{ColumnRole, ErrorKind, Filter, Result, Stamp, TagTest};
 use trefoil_resources::{Cache, Share};
 
 use super::{Dictionary, Selection, Series};
 use crate::View;
-use crate::bitset::BitSet;
 use crate::scan::{Sieve, bug};
 use crate::version::Version;
 

@@ -3,11 +3,13 @@
 /// The most bits that one load yields, wherever in a byte they begin.
 pub const LOAD_BITS: u32 = 56;
 
+/// How many bits a value needs.
 #[inline(always)]
 pub fn bits_of(value: u64) -> u32 {
     u64::BITS - value.leading_zeros()
 }
 
+/// So many of the lowest bits.
 #[inline(always)]
 pub fn mask(bits: u32) -> u64 {
     !u64::MAX.unbounded_shl(bits)
@@ -40,6 +42,7 @@ impl BitWriter {
         self.len = at * 8 + used as usize;
     }
 
+    /// Appends a value of at most [`LOAD_BITS`] bits.
     #[inline(always)]
     pub fn put(&mut self, value: u64, width: u32) {
         self.put_all(std::iter::once((value, width)));
@@ -54,10 +57,14 @@ impl BitWriter {
         }
     }
 
+    /// What has been written.
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.buffer[..self.len.div_ceil(8)]
     }
 
+    /// Starts again, and keeps the memory.
+    #[inline]
     pub fn clear(&mut self) {
         self.len = 0;
     }
@@ -75,6 +82,7 @@ pub fn load(stream: &[u8], bit: usize) -> u64 {
     whole.map_or_else(|| load_end(stream, bit / 8), u64::from_le_bytes) >> (bit % 8)
 }
 
+/// The `width` bits from `bit` on, which may be up to 64.
 #[inline(always)]
 pub fn load_wide(stream: &[u8], bit: usize, width: u32) -> u64 {
     let mut word = load(stream, bit);

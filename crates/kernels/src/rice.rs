@@ -17,7 +17,7 @@
 use multiversion::multiversion;
 
 use super::bits::{BitWriter, LOAD_BITS, bits_of, load, load_wide, mask};
-use crate::wire::{Cursor, put_section, put_unsigned, unzigzag, zigzag};
+use crate::varint::{Cursor, put_section, put_unsigned, unzigzag, zigzag};
 
 /// A residual whose unary part would have more bits than this is an exception.
 const UNARY_BITS: u32 = 5;
@@ -68,6 +68,8 @@ pub struct Packer {
 }
 
 impl Packer {
+    /// Adds a sequence.
+    #[inline]
     pub fn push(&mut self, values: &[i64]) {
         if !values.is_empty() {
             push(self, values, None);
@@ -250,6 +252,7 @@ struct Head {
 }
 
 impl<'a> Unpacker<'a> {
+    /// Begins at a pack's first sequence, unless the pack is malformed.
     pub fn new(pack: &'a [u8]) -> Option<Self> {
         let mut bytes = Cursor(pack);
         let widths = u32::from(bytes.byte()?);
@@ -280,12 +283,14 @@ impl<'a> Unpacker<'a> {
     }
 
     /// Replaces `out` by the whole of the next sequence, which has `len` values.
+    #[inline]
     pub fn read(&mut self, len: usize, out: &mut Vec<i64>) -> Option<()> {
         out.resize(len, 0);
         self.read_start(len, out)
     }
 
     /// The same for what [`Packer::push_counts`] added.
+    #[inline]
     pub fn read_counts(&mut self, len: usize, out: &mut Vec<i64>) -> Option<()> {
         self.read(len, out)?;
         out.iter_mut().for_each(|count| *count = zigzag(*count) as i64);
@@ -293,6 +298,7 @@ impl<'a> Unpacker<'a> {
     }
 
     /// Fills `out` with the start of the next sequence, which has `len` values and is no shorter.
+    #[inline]
     pub fn read_start(&mut self, len: usize, out: &mut [i64]) -> Option<()> {
         if out.is_empty() {
             self.skip(len);

@@ -30,11 +30,13 @@ impl BitSet {
     }
 
     /// Adds a member, and raises the bound if it must.
+    #[inline]
     pub fn insert(&mut self, member: u32) {
         self.0.resize(self.0.len().max(member as usize / 64 + 1), 0);
         self.0[member as usize / 64] |= 1 << (member % 64);
     }
 
+    /// Whether an integer is a member.
     #[inline]
     pub fn contains(&self, member: u32) -> bool {
         self.0.get(member as usize / 64).is_some_and(|word| word >> (member % 64) & 1 == 1)
@@ -49,6 +51,7 @@ impl BitSet {
     }
 
     /// Whether a member lies from one integer to another, both included.
+    #[inline]
     pub fn any_in(&self, [first, last]: [u32; 2]) -> bool {
         let ends = [first, last.saturating_sub(63).max(first)];
         let any_from = |at: u32| self.window(at) & u64::MAX >> (63 - (last - at).min(63)) != 0;
@@ -56,6 +59,7 @@ impl BitSet {
         ends.into_iter().any(any_from) || between.fold(0, |any, word| any | word) != 0
     }
 
+    /// The same set, made ready to count members.
     pub fn counted(self) -> CountedBitSet {
         let count = |before: &mut u32, word: u64| {
             Some((word, std::mem::replace(before, *before + word.count_ones())))
@@ -63,6 +67,7 @@ impl BitSet {
         CountedBitSet(self.0.into_iter().scan(0, count).collect())
     }
 
+    /// The same set, made ready to find the next member.
     pub fn indexed(self) -> IndexedBitSet {
         let mut words: Vec<(u64, u32)> = self.0.into_iter().map(|word| (word, 0)).collect();
         let mut next = u32::MAX;
@@ -76,6 +81,7 @@ impl BitSet {
     }
 
     /// The members, in ascending order.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
         (0u32..).zip(&self.0).flat_map(|(at, &word)| {
             let mut rest = word;

@@ -19,6 +19,7 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
+/// Appends an integer, seven bits to a byte.
 #[inline]
 pub fn put_unsigned(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
@@ -28,6 +29,7 @@ pub fn put_unsigned(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
+/// Appends an integer that may be negative, as its [`zigzag`].
 #[inline]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
     put_unsigned(out, zigzag(value));
@@ -39,6 +41,7 @@ pub fn zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
 }
 
+/// Undoes [`zigzag`].
 #[inline]
 pub fn unzigzag(value: u64) -> i64 {
     (value >> 1) as i64 ^ -((value & 1) as i64)
@@ -66,6 +69,7 @@ impl Numbers<'_> {
     /// As many zeros as are asked for.
     pub const ZEROS: Self = Self { base: 0, width: 0, bytes: &[] };
 
+    /// The number at a position.
     #[inline]
     pub fn get(self, at: usize) -> u32 {
         self.base.wrapping_add(match self.width {
@@ -77,6 +81,7 @@ impl Numbers<'_> {
         })
     }
 
+    /// The sum of the numbers at some positions.
     #[inline]
     pub fn sum(self, some: Range<usize>) -> usize {
         if self.width != 1 {
@@ -108,16 +113,19 @@ pub fn put_compressed(out: &mut Vec<u8>, bytes: &[u8]) {
 pub struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
+    /// Reads one byte.
     #[inline]
     pub fn byte(&mut self) -> Option<u8> {
         self.0.split_off_first().copied()
     }
 
+    /// Reads so many bytes.
     #[inline]
     pub fn bytes(&mut self, len: usize) -> Option<&'a [u8]> {
         self.0.split_off(..len)
     }
 
+    /// Reads what [`put_unsigned`] wrote.
     #[inline(always)]
     pub fn unsigned(&mut self) -> Option<u64> {
         let (mut value, mut shift) = (0, 0);
@@ -131,6 +139,7 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// Reads what [`put_signed`] wrote.
     #[inline(always)]
     pub fn signed(&mut self) -> Option<i64> {
         self.unsigned().map(unzigzag)
@@ -143,21 +152,27 @@ impl<'a> Cursor<'a> {
     }
 
     /// The length of some bytes, which may be any that was written.
+    #[inline]
     fn length(&mut self) -> Option<usize> {
         usize::try_from(self.unsigned()?).ok()
     }
 
+    /// Reads what [`put_section`] wrote.
+    #[inline]
     pub fn section(&mut self) -> Option<&'a [u8]> {
         let len = self.length()?;
         self.bytes(len)
     }
 
+    /// Reads what [`put_numbers`] wrote.
+    #[inline]
     pub fn numbers(&mut self, count: usize) -> Option<Numbers<'a>> {
         let (width, base) = (self.byte().filter(|&width| width <= 4)?.into(), self.size()? as u32);
         Some(Numbers { base, width, bytes: self.bytes(width * count)? })
     }
 
     /// Steps over what [`put_compressed`] wrote, leaving the choice to expand it for later.
+    #[inline]
     pub fn compressed(&mut self) -> Option<Compressed<'a>> {
         Some(Compressed { len: self.length()?, stored: self.section()? })
     }

@@ -8,8 +8,6 @@
 use multiversion::multiversion;
 use trefoil_model::ColumnType;
 
-use crate::cells::float;
-
 const POWERS: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 /// Adding 1.5 * 2^52 rounds a double to an integer, and leaves that in its low bits. Unlike a cast,
 /// that has vector instructions on every processor. What it makes of a larger number does not matter,
@@ -36,6 +34,7 @@ enum Form {
 pub struct Scale(Form, u8);
 
 /// The scales to try for a type, the most compact first. Files name a scale by its position here.
+#[inline]
 pub fn ladder(ty: ColumnType) -> &'static [Scale] {
     use Form::{Bits, Double, Single, Widened, WidenedBits};
     match ty {
@@ -121,6 +120,7 @@ impl Scale {
     }
 
     /// The integer whose [`decimal`](Self::decimal) is nearest to `value`, for a scale of decimals.
+    #[inline]
     pub fn nearest_decimal(self, value: f64) -> Option<i64> {
         self.is_decimal().then(|| Self(Form::Double, self.1).nearest(value.to_bits()))
     }
@@ -187,6 +187,15 @@ pub fn to_cells(scale: Scale, integers: &[i64], cells: &mut Vec<u64>) {
             *cell = scale.cell(integer);
         }
     });
+}
+
+/// The number that a float's cell stands for.
+#[inline(always)]
+pub fn float(ty: ColumnType, bits: u64) -> f64 {
+    match ty {
+        ColumnType::Float32 => f32::from_bits(bits as u32).into(),
+        _ => f64::from_bits(bits),
+    }
 }
 
 #[cfg(test)]
