@@ -5,9 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use nix::fcntl::{OFlag, PosixFadviseAdvice, openat, posix_fadvise};
-use nix::sys::stat::Mode;
-use nix::unistd::{UnlinkatFlags, unlinkat};
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, fadvise, openat, unlinkat};
 
 use crate::names::draft_of;
 use crate::repository::IDENTITY;
@@ -84,11 +82,11 @@ impl Folder {
     }
 
     pub fn open(&self, name: &str) -> io::Result<File> {
-        let flags = (OFlag::O_NOFOLLOW | OFlag::O_NONBLOCK).bits();
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
         let file =
             OpenOptions::new().read(true).custom_flags(flags).open(self.locate(name, false)?)?;
         // What counts is what the disk holds, and not what this machine remembers having written.
-        let _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+        let _ = fadvise(&file, 0, None, Advice::DontNeed);
         Ok(file)
     }
 
@@ -147,13 +145,13 @@ impl Folder {
     pub fn delete(&self, name: &str) -> io::Result<()> {
         self.locate(name, false)?;
         // Each folder is held open, so that nobody can put a link in its place meanwhile.
-        let flags = OFlag::O_DIRECTORY | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC;
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let (mut folder, mut steps) = (File::open(&self.0)?, name.split('/'));
         let leaf = steps.next_back().unwrap_or_default();
         for step in steps {
             folder = openat(&folder, step, flags, Mode::empty())?.into();
         }
-        Ok(unlinkat(&folder, leaf, UnlinkatFlags::NoRemoveDir)?)
+        Ok(unlinkat(&folder, leaf, AtFlags::empty())?)
     }
 }
 

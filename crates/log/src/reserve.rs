@@ -5,9 +5,13 @@
 //! ballast file holds some room, and gives up only as much at a time as the next batch needs.
 
 use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use fs2::FileExt;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use trefoil_model::Result;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,7 +59,8 @@ impl Reserve {
             if self.file.set_len(self.plan.ballast).is_err() {
                 self.plan.ballast = held;
             }
-        } else if self.plan.ballast > held && self.file.allocate(self.plan.ballast).is_err() {
+        } else if self.plan.ballast > held && allocate(&self.file, held..self.plan.ballast).is_err()
+        {
             // Another writer was quicker, or the file system cannot set room aside.
             self.plan.ballast = held;
         }
@@ -63,9 +68,33 @@ impl Reserve {
     }
 }
 
+/// Has the disk set room aside for a file that grows by these bytes.
+fn allocate(file: &File, bytes: Range<u64>) -> io::Result<()> {
+    match fallocate(file, FallocateFlags::empty(), 0, bytes.end) {
+        Err(Errno::OPNOTSUPP) => write_zeros(file, bytes),
+        outcome => Ok(outcome?),
+    }
+}
+
+fn write_zeros(file: &File, bytes: Range<u64>) -> io::Result<()> {
+    let (zeros, end) = (vec![0; 64 << 10], bytes.end);
+    bytes
+        .step_by(zeros.len())
+        .try_for_each(|at| file.write_all_at(&zeros[..zeros.len().min((end - at) as usize)], at))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn without_fallocate_the_ballast_still_grows_to_its_exact_size() {
+        let file = tempfile::tempfile().unwrap();
+        for bytes in [0..10, 10..200_001] {
+            write_zeros(&file, bytes.clone()).unwrap();
+            assert_eq!(file.metadata().unwrap().len(), bytes.end);
+        }
+    }
 
     #[test]
     fn the_ballast_is_spent_a_write_at_a_time_and_comes_back_with_room_to_spare() {
