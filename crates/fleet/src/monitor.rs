@@ -43,7 +43,7 @@ pub struct Sample {
     pub memory_bytes: u64,
     /// Of all the replicas together, as are the next two.
     pub segments: u64,
-    pub merge_backlog: Option<u64>,
+    pub merge_backlog: u64,
     pub buffered_rows: u64,
     /// Of the replica that is furthest behind its log.
     pub entries_behind: u64,
@@ -60,7 +60,7 @@ pub async fn keep_sampling(pool: &Pool, samples: &Mutex<Vec<Sample>>) {
                 time,
                 memory_bytes: nodes.iter().filter_map(|node| node.memory_bytes).max().unwrap_or(0),
                 segments: all.iter().map(|replica| replica.segments).sum(),
-                merge_backlog: all.iter().filter_map(|r| r.merge_backlog).reduce(|a, b| a + b),
+                merge_backlog: all.iter().map(|replica| replica.merge_backlog).sum(),
                 buffered_rows: all.iter().map(|replica| replica.buffered_rows).sum(),
                 entries_behind: all.iter().map(|r| r.entries_behind).max().unwrap_or(0),
                 replicas_not_ready: all.iter().filter(|replica| replica.state != "ready").count(),

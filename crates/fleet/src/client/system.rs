@@ -86,8 +86,8 @@ pub struct Replica {
     pub buffered_rows: u64,
     pub bytes: u64,
     pub segments: u64,
-    /// Segments that are waiting to be merged. Older versions do not say.
-    pub merge_backlog: Option<u64>,
+    /// Segments that are waiting to be merged.
+    pub merge_backlog: u64,
     /// Entries of its log that are committed, and that it has yet to apply.
     pub entries_behind: u64,
 }
@@ -104,7 +104,7 @@ pub async fn replicas(pool: &Pool) -> Result<Vec<Replica>> {
             buffered_rows: number("buffered_rows"),
             bytes: number("bytes"),
             segments: number("segments"),
-            merge_backlog: row.get("merge_backlog"),
+            merge_backlog: number("merge_backlog"),
             entries_behind: number("committed_index").saturating_sub(number("applied_index")),
         })
     };

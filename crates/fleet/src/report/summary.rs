@@ -74,24 +74,19 @@ impl Report {
             self.bytes_per_row,
             HumanBytes(peak.unwrap_or(0))
         );
-        let by_third = |of: fn(&Sample) -> Option<f64>| {
+        let by_third = |of: fn(&Sample) -> u64| {
             let thirds = self.samples.chunks(self.samples.len().div_ceil(3).max(1));
             let mean = |third: &[Sample]| {
-                number(
-                    third
-                        .iter()
-                        .map(of)
-                        .sum::<Option<f64>>()
-                        .map(|sum| (sum / third.len() as f64).round()),
-                )
+                let sum: u64 = third.iter().map(of).sum();
+                number(Some((sum as f64 / third.len() as f64).round()))
             };
             thirds.map(mean).collect::<Vec<_>>().join(" ")
         };
         let debts = format!(
             "by thirds of the run: merge backlog {}; segments {}; MiB {}",
-            by_third(|sample| sample.merge_backlog.map(|segments| segments as f64)),
-            by_third(|sample| Some(sample.segments as f64)),
-            by_third(|sample| Some((sample.memory_bytes >> 20) as f64)),
+            by_third(|sample| sample.merge_backlog),
+            by_third(|sample| sample.segments),
+            by_third(|sample| sample.memory_bytes >> 20),
         );
         [work, room, debts]
     }
