@@ -43,7 +43,7 @@ A state of `sum` or `avg` travels as its count and 17 bytes.
 
 ## Whole queries
 
-    cargo run --release -p trefoil-query --example dialect
+    cargo run --release -p trefoil-dialect --example dialect
 
 16.8M rows in memory, one thread, best of nine, in turns with DataFusion 55's own functions, at 825004e.
 Milliseconds are from the last run; ratios are from two, with the machine's load between 70 and 170.

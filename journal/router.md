@@ -143,7 +143,7 @@ They are good for comparing rows of one table, and for little else.
 
 Everything from here on ran on eight cores that other clusters and compilers were using, at a low priority, with data in memory. Over
 half of the runs were swamped, with a *healthy* p99 of seconds, and say nothing. The rest are single runs on seed 7305, of the named commit before it was rebased.
-`RUST_LOG=trefoil_query::leaf=debug` logs each hedge, each report of lag and each failed request, and those counts are firmer than the times.
+`RUST_LOG=trefoil_scan::route=debug` logs each hedge, each report of lag and each failed request, and those counts are firmer than the times.
 
 ### Lag
 

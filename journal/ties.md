@@ -22,7 +22,7 @@ way are interchangeable.
 
 ## What it costs
 
-    cargo run --release -p trefoil-query --example dialect
+    cargo run --release -p trefoil-dialect --example dialect
 
 16.8M rows in memory, one thread, best of nine, in turns with plain DataFusion 55, at 825004e. Milliseconds
 are from the last run; ratios are from two, on a shared machine with a load between 70 and 170.

@@ -126,14 +126,14 @@ pub trait Cluster: Send + Sync + 'static {
     /// For how long that replica has held a committed write that it has yet to apply.
     fn lag(&self, partition: PartitionId) -> Duration;
 
-    /// Sends a request to the [`QueryService::leaf_service`](trefoil_query::QueryService::leaf_service) of a node. The
+    /// Sends a request to the [`QueryService::leaf_service`](crate::QueryService::leaf_service) of a node. The
     /// replies end in an error if it stops answering, and dropping them cancels the call.
     ///
     /// Each class has connections of its own. Both ends of an analyst's are to be driven by
-    /// [`QueryService::analysts_runtime`](trefoil_query::QueryService::analysts_runtime).
+    /// [`QueryService::analysts_runtime`](crate::QueryService::analysts_runtime).
     fn call(&self, node: NodeId, class: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>>;
 
-    /// A channel to the [`QueryService::stage_routes`](trefoil_query::QueryService::stage_routes) of a node, driven like
+    /// A channel to the [`QueryService::stage_routes`](crate::QueryService::stage_routes) of a node, driven like
     /// an analyst's. It connects when used, reconnects by itself, and fails its calls if the node
     /// stops answering.
     fn channel(&self, node: NodeId) -> Result<Channel>;
@@ -235,7 +235,7 @@ pub trait Cluster: Send + Sync + 'static {
         Box::pin(async move { self.snapshot(None).await.map(drop) })
     }
 
-    /// Has another node's engine [answer](trefoil_query::QueryService::answer_about_queries) a request.
+    /// Has another node's engine [answer](crate::QueryService::answer_about_queries) a request.
     fn ask_about_queries<'a>(
         &'a self,
         _: NodeId,
@@ -249,7 +249,7 @@ pub trait Cluster: Send + Sync + 'static {
         NodeStatus::default()
     }
 
-    /// Has a node's engine [answer](trefoil_query::QueryService::answer_monitor) a request. It may be this node.
+    /// Has a node's engine [answer](crate::QueryService::answer_monitor) a request. It may be this node.
     fn monitor(&self, node: NodeId, _: MonitorRequest) -> BoxFuture<'_, Result<Bytes>> {
         Box::pin(async move {
             Err(ErrorKind::Unsupported.error(format!("node {node} is not monitored")))

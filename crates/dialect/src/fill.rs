@@ -2,7 +2,7 @@
 //!
 //! The optimiser is not run again. But what has become constant is worked out, so that
 //! `time > now() - $1` prunes as a literal does. This may happen inside a node, so each operation is
-//! evaluated only if it is [bounded](crate::bounded) for the values that it really has.
+//! evaluated only if it is bounded for the values that it really has.
 
 use std::sync::{Arc, LazyLock};
 

@@ -1,14 +1,14 @@
 //! From a statement to a physical plan.
 //!
 //! 1. [`statement`] lets only read-only queries of bounded depth through.
-//! 2. [`logical`] has the query [bound](bind), fills in [`parameters`] and [`subqueries`], and
-//!    optimises. The small sides of its [`joins`] are run first, as [`inputs`], and [`fill`]ed in.
+//! 2. [`logical`] has the query [bound](bind), fills in parameters and [`subqueries`], and
+//!    optimises. The small sides of its [`joins`] are run first, as [`inputs`], and filled in too.
 //! 3. Each scan of a [`table`] turns its predicates into a [`filter`], and is routed. One that is
-//!    wanted only for its [`top_n`] in time is cut short.
-//! 4. Aggregates that the store can work out by itself become [`aggregate_pushdown`] leaves.
-//! 5. The replicas' estimates give the plan's [`size`], which picks the [`states`] to plan it with.
+//!    wanted only for its [`top_n`] rows by time is cut short.
+//! 4. [`aggregate_pushdown`] leaves to the store the aggregates that it can work out by itself.
+//! 5. The replicas' estimates give the plan's [`size`], which decides for how many threads it is made.
 //!
-//! A [template](trefoil_query::template) keeps what steps 1 and 2 give, and for a panel all the rest.
+//! The engine's plan cache keeps what steps 1 and 2 give, and for a panel all the rest.
 
 pub mod aggregate_pushdown;
 pub mod bind;

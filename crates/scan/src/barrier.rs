@@ -58,7 +58,7 @@ pub enum BarrierKind {
     Reserve,
     /// Its rule runs last too.
     Once,
-    /// It has no rule of its own, and is only in plans for [little memory](trefoil_plan::low_memory).
+    /// It has no rule of its own, and is only in plans for little memory.
     InTurn,
 }
 

@@ -1,4 +1,4 @@
-//! Blanks, which stand for literals in the [shape](trefoil_query::Shape) of a query.
+//! Blanks, which stand for literals in the [shape](crate::Shape) of a query.
 
 use crate::literal;
 

@@ -1,7 +1,7 @@
 //! A query's text, with the literals of its conditions taken out.
 //!
 //! This reads only tokens. Each literal in a `WHERE`, `ON` or `VALUES` clause, and each date, is replaced by a
-//! [blank](trefoil_dialect::typing::blanks), which the planner types just as it would the literal but
+//! blank, which the planner types just as it would the literal but
 //! cannot see into. Which literals are taken out therefore decides how widely a plan is shared, and
 //! never what it means. Where the grammar needs a literal, the text fails to parse and has no template.
 

@@ -5,7 +5,7 @@
 //! DataFusion's own coercion finds nothing left to do, and none of its functions can be reached.
 //!
 //! Comparisons, lists, `LIKE`, `CASE` and the logical operators become DataFusion's own nodes, which
-//! its optimiser and our pruning understand. All else becomes a call of a [builtin](super::builtin).
+//! its optimiser and our pruning understand. All else becomes a call of a builtin.
 
 pub mod blanks;
 mod calls;

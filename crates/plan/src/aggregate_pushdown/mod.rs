@@ -1,9 +1,9 @@
 //! Leaves an aggregate over a scan to the store, which caches its tiles and uses its summaries.
 //!
 //! Any aggregate qualifies whose expressions are deterministic and [bounded](trefoil_dialect::bounded). It is
-//! taken apart into a [`Grouping`]: its [`keys`], its [`conditions`] and its [`functions`], each sorted
+//! taken apart into a [`Grouping`]: its `keys`, its `conditions` and its `functions`, each sorted
 //! by what it depends on. It then reads a scan of the groups in place of the rows. Mostly that leaves
-//! it nothing to do, and it becomes a projection. A window that only picks the [`latest`] rows reads
+//! it nothing to do, and it becomes a projection. A window that only picks the `latest` rows reads
 //! such a scan too.
 
 mod calendar;

@@ -2,15 +2,15 @@
 //!
 //! DataFusion has a binder of its own, but it follows no one dialect. It passes over clauses that it
 //! does not know, and resolves names, windows and subqueries in ways that give other answers than
-//! PostgreSQL. So the structure of a query is bound here, and only its [`scalar`] expressions are not.
+//! PostgreSQL. So the structure of a query is bound here, and only its `scalar` expressions are not.
 //!
 //! Three habits keep it simple:
 //!
 //! - Every node of the syntax tree is taken apart field by field, and whatever is not understood is
 //!   refused. A new field in the parser fails to compile, and cannot be ignored.
 //! - Every column of the plan has a name that no other has. The names that a query can use are kept
-//!   apart from the plan, in a [`scope`], so nothing in the plan is ever hidden or ambiguous.
-//! - The plan has only joins, never a subquery that depends on a row: see [`decorrelate`].
+//!   apart from the plan, in a `scope`, so nothing in the plan is ever hidden or ambiguous.
+//! - The plan has only joins, never a subquery that depends on a row: see `decorrelate`.
 
 mod aggregate;
 mod cte;

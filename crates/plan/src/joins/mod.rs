@@ -6,7 +6,7 @@
 //! replicas filter on their dictionaries and aggregate in tiles like any other.
 //!
 //! Any other join stays, but its large side is pruned by the small one's keys and times. This is
-//! known as sideways information passing. A join to `max(time)` needs only the [`latest`] rows.
+//! known as sideways information passing. A join to `max(time)` needs only the `latest` rows.
 //! Estimates only choose among these plans, which all give the same rows.
 
 mod keys;

@@ -3,7 +3,7 @@
 //! Every query comes to the panels' gate before it is planned, since refusing it then saves the most.
 //! That gate guards the query threads, which no queue orders. Once a query has been routed it has a
 //! price. If that is small, it keeps its place while it runs. If it is large, the query gives its place
-//! up, since the replicas' [queues](trefoil_scan::serve::scheduler) will decide when it runs. And if much is left
+//! up, since the replicas' queues will decide when it runs. And if much is left
 //! to do above the replicas, it waits at the analysts' gate.
 //!
 //! Wherever it is, a query of [`dashboards`] can be refused until its first row, if the node is overloaded.

@@ -1,7 +1,7 @@
 //! Generic plans, which are made once and then run by the node with other literals each time.
 //!
 //! A dashboard sends the same query again and again, with other times, sites and sensors. So the
-//! literals of its conditions are taken out of the text ([`shape`]), and the rest is planned and
+//! literals of its conditions are taken out of the text (`shape`), and the rest is planned and
 //! optimised as usual, with placeholders for those literals, for `now()`, and for the results of the
 //! subqueries that are run first. Such a plan cannot depend on their values, having never seen them.
 //!

@@ -4,7 +4,7 @@
 //! as running it on all: filters, projections and the partial half of an aggregate. A top-k or a
 //! limit is copied instead, since the best k of all are among the best k of each part.
 //!
-//! A replica runs them inside its node, so only what is [`bounded`] moves.
+//! A replica runs them inside its node, so only what is `bounded` moves.
 //!
 //! The rule runs first, before anything has been repartitioned, so those operators are still adjacent.
 

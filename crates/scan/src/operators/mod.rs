@@ -2,8 +2,8 @@
 //!
 //! DataFusion compares and hashes a text afresh at each row, and works out a window one row at a
 //! time. But a tag has few values, and a time is an integer. So these turn each key into a column
-//! of [`words`], tags by way of their [`names`], and then [`sort`], [`join`], [`group`] and find
-//! [`window`]s on those alone. Between them, and from the replicas, tags stay [`coded`].
+//! of `words`, tags by way of their `names`, and then `sort`, `join`, `group` and find
+//! `window`s on those alone. Between them, and from the replicas, tags stay [`coded`].
 //!
 //! A stand-in is put into a finished plan. It gives the rows that its original would, and has all
 //! of its properties. None of them spills: what is too large for memory goes to the original after

@@ -6,7 +6,7 @@
 //!
 //! Only so much can be held. A longer reply streams through, and if it then breaks off there is no
 //! resuming it, since another layout sends the rows in another order. That fails the leaf, and the
-//! [whole query](trefoil_query::execution) is run again.
+//! whole query is run again.
 //!
 //! A reply that is merely slow may be overtaken by a [hedge](super::hedge).
 

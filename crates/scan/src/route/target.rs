@@ -19,7 +19,7 @@ pub struct Target {
     pub threshold: Threshold,
     /// The replicas that may still be asked, best first. Never empty.
     pub replicas: Vec<Choice>,
-    /// Whether it is in the far past of a long scan, and was left out of the [`Sample`].
+    /// Whether it is in the far past of a long scan, and was left out of the `Sample`.
     pub is_long_ago: bool,
 }
 

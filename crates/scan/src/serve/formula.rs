@@ -1,7 +1,7 @@
 //! The formulas of a [`Grouping`]: how they are encoded, and how a node runs them for its store.
 //!
 //! A formula is a [`fragment`] of one operator: a projection of one expression, or the partial half of
-//! one aggregate. So it travels as any fragment does, must be [`bounded`] as any must, and runs the
+//! one aggregate. So it travels as any fragment does, must be `bounded` as any must, and runs the
 //! same code as a plain scan would.
 
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Makes a [`TagTest`] of a predicate on the gateway, and an evaluator of that on a replica.
 //!
-//! Its code is a [fragment](super::fragment) that projects the predicate's value, so it travels as
-//! any other expression does, and only if it is [bounded](trefoil_dialect::bounded).
+//! Its code is a fragment that projects the predicate's value, so it travels as
+//! any other expression does, and only if it is bounded.
 
 use std::sync::{Arc, OnceLock};
 

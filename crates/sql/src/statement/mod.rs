@@ -142,7 +142,7 @@ pub struct Target {
 impl Statement {
     /// Parses statements that are separated by semicolons. Empty ones are left out.
     ///
-    /// Of a query, only the tokens are read here: see [`Session::check_syntax`](trefoil_session::Session::check_syntax).
+    /// Of a query, only the tokens are read here: see `Session::check_syntax`.
     pub fn parse_all(sql: &str) -> Result<Vec<Self>> {
         off_the_reactor(sql.len(), || {
             let statements = split(sql)?;

@@ -1,7 +1,7 @@
 //! Segments: immutable files of rows in one layout's order.
 //!
 //! Time is sorted at a [grain], within which each series is a *run* of rows. A run's times are those of
-//! a [vector](vectors) that many runs share, and its values are coded by their [differences](rice).
+//! a vector that many runs share, and its values are coded by their differences.
 //!
 //! ```text
 //! header | blocks and pages of time vectors ... | list of blocks ... | tier ... | index
