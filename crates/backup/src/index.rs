@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::User;
-use trefoil_model::{Content, ErrorKind, NodeId, Result, ShardMap, Stamp, Table, format};
+use trefoil_model::{Content, ErrorKind, NodeId, Result, ShardMap, SnapshotId, Table, format};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Repository;
@@ -19,8 +19,8 @@ pub(crate) const DATA: &str = "data";
 pub struct Backup {
     /// The version of the format of this record, and of the replicas' files.
     pub format: u8,
-    /// The snapshot's stamp.
-    pub stamp: Stamp,
+    /// Its snapshot, in the cluster that it was taken of.
+    pub snapshot: SnapshotId,
     /// Its time, in microseconds since 1970.
     pub time: i64,
     /// The tables that it saw. Nothing in the trash is among them.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use trefoil_model::Stamp;
+use trefoil_model::SnapshotId;
 use xxhash_rust::xxh3::xxh3_64;
 
 const DRAFT: &str = ".draft-";
@@ -11,7 +11,7 @@ const DRAFT: &str = ".draft-";
 ///
 /// The number is one more than that of the latest backup at the moment of the snapshot, so it holds across
 /// clusters whatever their clocks say. Backups that overlap may have the same number. Then the id decides,
-/// which is the snapshot's stamp and four random digits. The time is only for people.
+/// which is the snapshot's id and four random digits. The time is only for people.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct BackupName {
     pub number: u64,
@@ -22,8 +22,8 @@ pub(crate) struct BackupName {
 }
 
 impl BackupName {
-    pub fn new(number: u64, stamp: Stamp, time: &str, cluster: u128) -> Self {
-        let id = u128::from(stamp.0.unsigned_abs()) << 16 | u128::from(rand::random::<u16>());
+    pub fn new(number: u64, snapshot: SnapshotId, time: &str, cluster: u128) -> Self {
+        let id = u128::from(snapshot.0.unsigned_abs()) << 16 | u128::from(rand::random::<u16>());
         Self { number, id, time: time.into(), cluster: Some(cluster) }
     }
 
@@ -103,14 +103,14 @@ mod tests {
     fn backups_are_ordered_by_number_and_then_by_stamp_whatever_their_times() {
         let names = [(9, 500, "2030Z"), (10, 7, "2029Z"), (10, 16, "2028Z"), (10_000, 1, "2027Z")];
         let names =
-            names.map(|(number, stamp, time)| BackupName::new(number, Stamp(stamp), time, 7));
+            names.map(|(number, stamp, time)| BackupName::new(number, SnapshotId(stamp), time, 7));
         assert!(names.is_sorted());
         assert!(names.iter().all(|it| BackupName::parse(&it.to_string()).as_ref() == Some(it)));
     }
 
     #[test]
     fn no_copy_and_no_strangers_file_passes_for_our_own() {
-        let backup = BackupName::new(1, Stamp(5), "2027Z", 7).to_string();
+        let backup = BackupName::new(1, SnapshotId(5), "2027Z", 7).to_string();
         for name in
             ["0001-postgres.dump", "1-2027Z-5", &format!("{backup}.bak"), &draft_of(&backup)]
         {

@@ -51,7 +51,7 @@ pub struct JobProgress {
 pub struct Report {
     /// The backup's name.
     pub backup: String,
-    /// The stamp of its snapshot, in the cluster that it was taken of.
+    /// The id of its snapshot, in the cluster that it was taken of.
     pub snapshot: i64,
     /// The tables that were dealt with.
     pub tables: u64,

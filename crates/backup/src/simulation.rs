@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use trefoil_model::{
-    Column, ColumnType, Content, NodeId, Result, Stamp, Table, TableDefinition, format,
+    Column, ColumnType, Content, NodeId, Result, SnapshotId, Table, TableDefinition, format,
 };
 
 use crate::names::BackupName;
@@ -80,11 +80,11 @@ struct World {
     sources: tempfile::TempDir,
     clock: AtomicI64,
     /// The stamp of each backup that was confirmed.
-    confirmed: Mutex<BTreeMap<String, Stamp>>,
+    confirmed: Mutex<BTreeMap<String, SnapshotId>>,
 }
 
 /// The files that a snapshot has. They come and go, so that what was garbage is wanted again.
-fn keys_at(stamp: Stamp) -> BTreeSet<u128> {
+fn keys_at(stamp: SnapshotId) -> BTreeSet<u128> {
     let mut rng = StdRng::seed_from_u64(stamp.0 as u64);
     (0..FILES).filter(|_| rng.random_bool(0.5)).collect()
 }
@@ -111,7 +111,7 @@ impl World {
                 Some(name) => repository.read(name).await?.parts().next().cloned(),
                 None => None,
             };
-            let stamp = Stamp(self.clock.fetch_add(1, SeqCst));
+            let stamp = SnapshotId(self.clock.fetch_add(1, SeqCst));
             if repository.is_current(&start).await? {
                 break (start, earlier, stamp);
             }
@@ -144,12 +144,12 @@ impl World {
         for name in &names {
             let backup = self.repository.read(name).await?;
             let files = self.repository.files_of(backup.parts().next().unwrap()).await?;
-            assert_eq!(files.len(), keys_at(backup.stamp).len());
-            for (file, key) in files.iter().zip(keys_at(backup.stamp)) {
+            assert_eq!(files.len(), keys_at(backup.snapshot).len());
+            for (file, key) in files.iter().zip(keys_at(backup.snapshot)) {
                 let at_once = |_| std::future::ready(());
                 self.repository.download((&file.object, bytes_of(key)), None, at_once).await?;
             }
-            stamps.push(backup.stamp);
+            stamps.push(backup.snapshot);
         }
         assert!(stamps.is_sorted(), "{names:?}");
         for (name, stamp) in self.confirmed.lock().unwrap().iter() {
@@ -162,8 +162,15 @@ impl World {
     }
 }
 
-fn record(stamp: Stamp, tables: Vec<TableBackup>) -> Backup {
-    Backup { format: format::active(), stamp, time: 0, tables, users: Vec::new(), decoys: None }
+fn record(stamp: SnapshotId, tables: Vec<TableBackup>) -> Backup {
+    Backup {
+        format: format::active(),
+        snapshot: stamp,
+        time: 0,
+        tables,
+        users: Vec::new(),
+        decoys: None,
+    }
 }
 
 fn table() -> Arc<Table> {
@@ -285,14 +292,14 @@ async fn every_listed_backup_in_a_folder_stays_whole() {
 /// Chance hardly ever finds this order. The second of four backups has a file that only the third shares.
 #[tokio::test]
 async fn a_prune_that_another_overtakes_spares_what_a_paused_backup_shares() {
-    let is_in = |first: i64| [0, 1, 2].map(|it| keys_at(Stamp(first + it)).contains(&0));
+    let is_in = |first: i64| [0, 1, 2].map(|it| keys_at(SnapshotId(first + it)).contains(&0));
     let first = (1..).find(|&first| is_in(first) == [true, true, false]).unwrap();
     for (before, after) in (0..10).flat_map(|before| (0..10).map(move |after| (before, after))) {
         let world = World::new(bucket(), first);
         let (repository, pruner, taker) = (&world.repository, world.clone(), world.clone());
         // The first has no such partition, so the first prune misses none of the files that it keeps.
         let start = repository.start().await.unwrap();
-        repository.commit(&start, &record(Stamp(0), Vec::new()), "0Z", OWN).await.unwrap();
+        repository.commit(&start, &record(SnapshotId(0), Vec::new()), "0Z", OWN).await.unwrap();
         let mut prune =
             Actor::spawn(async move { pruner.repository.prune(OWN, 1).await.map(drop) });
         prune.steps(before).await;

@@ -147,7 +147,7 @@ impl Repository {
         cluster: u128,
     ) -> Result<String> {
         let mended = self.check_new_damage(start, backup).await?;
-        let name = BackupName::new(start.number, backup.stamp, time, cluster);
+        let name = BackupName::new(start.number, backup.snapshot, time, cluster);
         let intent = format!("{FINISHING}/{name}");
         self.put(&intent, backup).await?;
         if let Err(error) = self.check_not_pruned(start).await {

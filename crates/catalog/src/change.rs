@@ -78,7 +78,7 @@ pub enum Change {
     SetTime(TimeSetting),
     /// Notes that no stamp was issued between this ceiling and the change's own, since nobody led.
     SkipStamps(Stamp),
-    /// Notes that stamps go on from this ceiling, although time may have passed since.
+    /// Does nothing. Only logs of format 12 have it.
     ResumeStamps(Stamp),
     /// Brings a dropped table back from the trash.
     RestoreTable {
@@ -107,6 +107,13 @@ pub enum Change {
         format: u8,
         /// [`Catalog::nodes_version`], when every node promised to know it.
         nodes_version: u64,
+    },
+    /// Ends the earlier snapshots, unless the catalog [covers](Catalog::covers) the lapse already.
+    NoteLapse {
+        /// The voters that have lost their marks.
+        lapse: crate::Lapse,
+        /// Drawn at random. It decides how far the snapshots' ids leap.
+        random: u64,
     },
 }
 
@@ -164,7 +171,8 @@ impl Catalog {
                 self.if_it_fits(|catalog| catalog.alter_table(stamp, *table, changes))?;
             }
             Change::SkipStamps(ceiling) => self.time.note_skipped(*ceiling, stamp),
-            Change::ResumeStamps(ceiling) => self.time.note_resumed(*ceiling),
+            Change::ResumeStamps(_) => {}
+            Change::NoteLapse { lapse, random } => self.note_lapse(stamp, lapse, *random),
             Change::SetTime(setting) => self.set_time(stamp, *setting),
             Change::RestoreTable { table, name } => {
                 self.if_it_fits(|catalog| catalog.restore_table(stamp, *table, name))?;

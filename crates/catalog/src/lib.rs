@@ -23,6 +23,7 @@ mod requests;
 mod restore;
 mod retention;
 mod seal;
+mod snapshots;
 mod stamps;
 mod state;
 mod time;
@@ -36,7 +37,7 @@ pub use balance::balance;
 pub use capacity::{Usage, is_current};
 pub use change::{Applicant, Change, table_was_dropped};
 pub use cluster_id::ClusterId;
-pub use epoch::{Basis, Epoch, ReadStamps};
+pub use epoch::{Basis, Epoch};
 pub use ledger::{Excerpt, Ledger};
 pub use placement::{REPLICAS, ShardPlan, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
@@ -49,6 +50,7 @@ pub use requests::{Fate, Request, Requests, Subjects, request_is_too_old};
 pub use restore::{RESTORE_LEASE, RestoreStep, restore_was_dropped};
 pub use retention::window_has_expired;
 pub use seal::{Phase, Transition};
+pub use snapshots::{Lapse, Snapshots};
 pub use stamps::StampIssuer;
 pub use state::{
     Addresses, Catalog, Incoming, NodeEntry, Partition, PartitionKey, Placement, TableEntry, Window,

@@ -54,6 +54,9 @@ pub struct Catalog {
     pub former_addresses: Vec<String>,
     /// The stamp of the last forced recovery. No snapshot up to it can be read.
     pub recovered: Stamp,
+    /// What else ends snapshots, and what clients call them.
+    #[serde(deserialize_with = "trefoil_model::format::since_15")]
+    pub snapshots: crate::Snapshots,
     /// The stamp of the last change.
     pub changed: Stamp,
     /// The version at which a node last joined, moved or changed its disk.

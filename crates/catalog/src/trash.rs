@@ -235,7 +235,7 @@ impl TableEntry {
         }
         let name = &self.table.name;
         Err(ErrorKind::SnapshotTooOld
-            .error(format!("rows that table \"{name}\" had at snapshot {stamp} have been purged")))
+            .error(format!("rows that table \"{name}\" had at the snapshot have been purged")))
     }
 
     /// Whether it was dropped, and is only remembered so that older snapshots can be refused.

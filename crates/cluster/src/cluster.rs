@@ -9,8 +9,8 @@ use futures::stream::BoxStream;
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
-    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Stamp,
-    Table, TableId, Threshold,
+    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, SnapshotId,
+    Stamp, Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
@@ -33,6 +33,11 @@ impl Snapshot {
             self.catalog = self.catalog.with_uncommitted(changes, self.stamp).into();
         }
         self
+    }
+
+    /// What clients call it, and can pin it by.
+    pub fn id(&self) -> SnapshotId {
+        self.catalog.snapshot_id(self.stamp)
     }
 
     /// Its time, in microseconds since 1970, which is what `now()` gives.
@@ -92,7 +97,7 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// A snapshot with every write that was acknowledged before this call, or the one at `pinned`.
     /// A pinned stamp is refused if it has not been issued yet, or is below the horizon.
-    fn snapshot(&self, pinned: Option<Stamp>) -> BoxFuture<'_, Result<Snapshot>>;
+    fn snapshot(&self, pinned: Option<SnapshotId>) -> BoxFuture<'_, Result<Snapshot>>;
 
     /// A fresh snapshot to [write](Self::write) at, for which nothing waits on the query threads. No
     /// rows can be read at it.

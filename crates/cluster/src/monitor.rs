@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Client, NodeId, Stamp, UserId};
+use trefoil_model::{Client, NodeId, SnapshotId, UserId};
 use trefoil_router::Class;
 use trefoil_store::Reads;
 
@@ -86,7 +86,7 @@ pub struct QueryReport {
     /// The phase that it is in, or if it has ended, the one that took longest.
     pub phase: String,
     /// The stamp that it reads at.
-    pub snapshot: Option<Stamp>,
+    pub snapshot: Option<SnapshotId>,
     /// The layouts that it has read, separated by commas.
     pub layouts: String,
     /// How many blocks it has read.

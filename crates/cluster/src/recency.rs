@@ -84,7 +84,7 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
         let mut floor = settings.recency.0.lock();
         // A forced recovery ends the connection's own last snapshot too.
         if let Some(old) = floor.choose(cut.as_ref(), Instant::now(), settings.max_staleness)
-            && cluster.catalog().check_not_before_recovery(old.stamp).is_ok()
+            && cluster.catalog().check_barrier(old.stamp).is_ok()
         {
             floor.read = old.stamp;
             return Ok(old);
@@ -98,11 +98,11 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
 /// Replicas refuse a statement that a forced recovery has overtaken as they do an old pin. But this
 /// client has nothing to correct, and need only send it again, as after any other outage.
 pub fn for_unpinned(error: Error) -> Error {
-    if !Catalog::is_refusal_after_recovery(&error) {
+    if !Catalog::is_refusal_by_barrier(&error) {
         return error;
     }
     ErrorKind::Unavailable
-        .error("the cluster was recovered while the statement ran")
+        .error("the cluster was recovered or lost power while the statement ran")
         .with_hint("Send it again.")
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Uncommitted;
-use trefoil_model::{Client, Conventions, InventoryItem, Stamp};
+use trefoil_model::{Client, Conventions, InventoryItem, SnapshotId};
 use trefoil_router::Policy;
 
 use crate::{Recency, Snapshot};
@@ -14,7 +14,7 @@ use crate::{Recency, Snapshot};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// `trefoil.snapshot`: read at this stamp instead of a fresh one.
-    pub snapshot: Option<Stamp>,
+    pub snapshot: Option<SnapshotId>,
     /// `trefoil.max_staleness`: how old a snapshot may be. A fresh one always satisfies it.
     pub max_staleness: Duration,
     /// What the connection has read and written, which a stale snapshot must not lack.

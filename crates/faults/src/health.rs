@@ -62,6 +62,18 @@ pub async fn until_no_row(
     Ok(is_empty)
 }
 
+/// Waits, however long it takes, until the catalog serves and every replica is ready.
+pub async fn until_all_ready(workload: &Workload) {
+    let is_over = async || {
+        let sql = "SELECT node FROM system.replicas WHERE state <> 'ready'";
+        ask(workload, 1, "SELECT trefoil_snapshot()").await.is_ok()
+            && ask(workload, 1, sql).await.is_ok_and(|rows| rows.is_empty())
+    };
+    while !is_over().await {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// The catalog's leader, and those of the busier half of the partitions, if every replica is ready.
 pub async fn leaders(workload: &Workload) -> Option<(usize, Vec<usize>)> {
     let nodes = async |sql| {

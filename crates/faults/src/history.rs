@@ -51,6 +51,11 @@ pub enum Event {
         detail: String,
     },
     ForcedRecovery(Recovery),
+    /// From `start` on two or more nodes were without their marks or disks. By `end` every replica was ready.
+    PowerCut {
+        start: Micros,
+        end: Micros,
+    },
     /// After a forced recovery, nodes disagreed on a table's rows, or had some in the wrong window.
     Forked {
         at: Micros,

@@ -39,6 +39,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{LogIndex, LogPosition, MemberId, PartitionId, Term};
 
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
+use crate::lapse::Lapse;
 use crate::membership::Membership;
 
 /// After this long without a leader, a survey asks less often, or one that has ended starts again.
@@ -49,7 +50,7 @@ pub(crate) const SILENCE_TICKS: usize = 3 * ELECTION_TICKS;
 /// Which groups a node doubts. It is saved with the log, so a restart settles no open doubt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reboots {
-    /// How many starts could not show that the disk was current.
+    /// Goes up at each start that could not show that the disk was current.
     pub count: u64,
     /// The count at the last of them that no [receipt](crate::receipt) has excused since.
     pub doubted: u64,
@@ -58,8 +59,10 @@ pub(crate) struct Reboots {
 }
 
 impl Reboots {
-    pub fn one_more(self) -> Self {
-        Self { count: self.count + 1, doubted: self.count + 1, bound: None }
+    /// The step is `random`, so that the count tells this reboot from any that the disk has forgotten.
+    pub fn one_more(self, random: u32) -> Self {
+        let count = self.count + 1 + u64::from(random);
+        Self { count, doubted: count, bound: None }
     }
 
     /// Doubts only what was doubted `then`. The count stays, since groups may have been cleared at it.
@@ -87,6 +90,8 @@ pub(crate) struct Report {
     pub membership: Membership,
     /// The changes that are in its log and not in effect, unless it has skipped part of the log.
     pub changes: Option<Vec<Membership>>,
+    /// If nothing speaks for its disk, the [count](Reboots::doubted) of the reboot that lost its mark.
+    pub doubted_reboot: Option<u64>,
 }
 
 /// How many of so many voters must report. With an even number that is one more than its own
@@ -253,6 +258,22 @@ impl Doubt {
         silent().find(|voter| is_short && self.emptied.contains(voter)).copied()
     }
 
+    /// The lapse that the reports show, if some majority of the voters has nobody in it who has reported with a mark.
+    pub fn lapse(&self, group: PartitionId) -> Option<Lapse> {
+        let memberships = self.reports.values().map(|report| &report.membership);
+        let voters = &memberships.max_by_key(|membership| membership.order())?.voters;
+        let reboot = |voter: &MemberId| match self.reports.get(voter) {
+            Some(report) => Some((voter.node, report.doubted_reboot?)),
+            None => Some((voter.node, voter.incarnation.into())),
+        };
+        let reboots = Vec::from_iter(voters.iter().filter_map(reboot));
+        (reboots.len() > voters.len() / 2).then(|| Lapse {
+            is_of_catalog: group == PartitionId::CATALOG,
+            reboots: reboots.into_iter().collect(),
+            reporters: self.reports.keys().map(|member| member.node).collect(),
+        })
+    }
+
     /// What it waits for, for an operator.
     pub fn describe(&self, me: MemberId, is_newcomer: bool) -> String {
         const WHY: &str = "its disk may be an old copy";
@@ -294,6 +315,7 @@ mod tests {
             committed: LogPosition::default(),
             membership: membership.clone(),
             changes: Some(Vec::new()),
+            doubted_reboot: None,
         }
     }
 
@@ -348,6 +370,33 @@ mod tests {
                 doubt.tick(false);
             }
             assert_eq!(doubt.finding(), expected);
+        }
+    }
+
+    #[test]
+    fn there_is_a_lapse_unless_every_majority_has_a_voter_with_a_mark() {
+        // Each letter is a voter that has a Mark, has Lost it, or is Silent.
+        for (group, lapsed) in [
+            ("L", 1),
+            ("LM", 0),
+            ("LL", 2),
+            ("LMM", 0),
+            ("LLM", 2),
+            ("LMS", 2),
+            ("LLMMM", 0),
+            ("LLMMS", 3),
+        ] {
+            let all = voters(0, &Vec::from_iter(1..=group.len() as u64));
+            let mut doubt = Doubt::new(0);
+            for (id, voter) in (1..).zip(group.chars()).filter(|&(_, voter)| voter != 'S') {
+                let doubted_reboot = (voter == 'L').then_some(id);
+                doubt.note(member_id(id), Report { doubted_reboot, ..report(1, 5, &all) });
+            }
+            assert_eq!(
+                doubt.lapse(PartitionId(1)).map_or(0, |it| it.reboots.len()),
+                lapsed,
+                "{group}"
+            );
         }
     }
 

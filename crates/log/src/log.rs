@@ -17,7 +17,7 @@ use crate::packet::Packet;
 use crate::terms::{Fingerprint, sample_of, sampled_indexes};
 use crate::threads::{Threads, closed, without_panic};
 use crate::wal::Wal;
-use crate::{Group, GroupSpec, Lane, Options, RunMark, Transport};
+use crate::{Group, GroupSpec, Lane, Lapses, Options, RunMark, Transport};
 
 /// Room for control packets, fences and the like, which entries cannot crowd out.
 const CONTROL_BYTES: usize = 64 << 20;
@@ -31,6 +31,7 @@ pub struct Log {
     bulk_packets: Budget,
     control_packets: Budget,
     is_abdicating: AtomicBool,
+    lapses: Lapses,
 }
 
 impl Log {
@@ -58,6 +59,7 @@ impl Log {
             bulk_packets: Budget::new(options.backlog_bytes),
             control_packets: Budget::new(CONTROL_BYTES),
             is_abdicating: AtomicBool::new(false),
+            lapses: options.lapses.clone().unwrap_or_default(),
             threads,
             wal,
         }
@@ -146,6 +148,11 @@ impl Log {
     /// to tell.
     pub async fn may_lack(&self, group: PartitionId, theirs: Fingerprint) -> Result<bool> {
         self.ask(|reply| Input::Compare(group, theirs, reply)).await
+    }
+
+    /// What its members are held back by. See [`Options::lapses`].
+    pub fn lapses(&self) -> Lapses {
+        self.lapses.clone()
     }
 
     /// Says that a member's disk is gone, so that members in doubt stop waiting for its report.

@@ -44,6 +44,8 @@ pub struct Options {
     /// Whether a group's only voter waits at each start until [`Group::hold`](crate::Group::hold) lets it go.
     /// Its disk may be from before the others joined, and only the caller knows where to ask.
     pub holds_sole_voters: bool,
+    /// Where members that have found a [`Lapse`](crate::Lapse) wait. Without it they go on at once.
+    pub lapses: Option<crate::Lapses>,
 }
 
 impl Default for Options {
@@ -61,6 +63,7 @@ impl Default for Options {
             mark: None,
             new_disk: false,
             holds_sole_voters: false,
+            lapses: None,
         }
     }
 }

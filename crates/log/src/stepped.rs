@@ -26,7 +26,7 @@ impl SimulatedDisk {
     /// Puts every group in doubt, as starting without a mark does.
     pub fn reboot(&self) {
         let mut disk = self.0.lock();
-        disk.reboots = disk.reboots.one_more();
+        disk.reboots = disk.reboots.one_more(rand::random());
     }
 
     /// A copy of all that is synced.

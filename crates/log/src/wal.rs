@@ -181,7 +181,7 @@ impl Wal {
             lacks_room: false.into(),
         };
         // The doubt is on disk before the mark says that there is no new one.
-        let reboots = (!is_current).then_some(wal.reboots()?.one_more());
+        let reboots = (!is_current).then_some(wal.reboots()?.one_more(rand::random()));
         wal.write(&Batch { reboots, ..Batch::default() })?;
         Ok(wal)
     }

@@ -49,7 +49,7 @@ pub use rows::{
     decode_sharing, is_all_null, row_too_large, too_large_for_the_log,
 };
 pub use sharding::{ShardKey, ShardMap};
-pub use stamp::Stamp;
+pub use stamp::{SnapshotId, Stamp};
 pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
 pub use tag_test::{Evaluator, TagTest};
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};

@@ -42,6 +42,19 @@ impl fmt::Display for Stamp {
     }
 }
 
+/// What clients call a snapshot: `trefoil_snapshot()` gives it, and `trefoil.snapshot` pins it.
+///
+/// It is a [`Stamp`] plus a shift that the catalog keeps. The shift leaps whenever the cluster may have forgotten
+/// stamps, so one that is issued again gets another id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotId(pub i64);
+
+impl fmt::Display for SnapshotId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 pub(crate) fn micros(duration: Duration) -> i64 {
     i64::try_from(duration.as_micros()).unwrap_or(i64::MAX)
 }

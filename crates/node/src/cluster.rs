@@ -15,8 +15,8 @@ use trefoil_cluster::{
     Snapshot,
 };
 use trefoil_model::{
-    Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Stamp, Table, TableId,
-    Threshold, format,
+    Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, SnapshotId, Stamp,
+    Table, TableId, Threshold, format,
 };
 use trefoil_resources::metrics;
 use trefoil_router::Class;
@@ -65,24 +65,20 @@ impl Cluster for ClusterHandle {
         self.catalog.copy.get()
     }
 
-    fn snapshot(&self, pinned: Option<Stamp>) -> BoxFuture<'_, Result<Snapshot>> {
+    fn snapshot(&self, pinned: Option<SnapshotId>) -> BoxFuture<'_, Result<Snapshot>> {
         Box::pin(async move {
             let fresh = self.catalog.stamp().await?;
             let catalog = self.catalog();
-            pinned.map_or(Ok(()), |pinned| catalog.check_pin_is_of_this_epoch(pinned, fresh))?;
-            let stamp = stamp_to_read_at(pinned, fresh)?;
-            catalog.check_not_forgotten(stamp).map(|()| Snapshot { stamp, catalog })
+            let stamp = pinned.map_or(Ok(fresh), |id| catalog.pinned_stamp(id, fresh))?;
+            Ok(Snapshot { stamp, catalog })
         })
     }
 
     fn snapshot_to_write(&self) -> BoxFuture<'_, Result<Snapshot>> {
         Box::pin(async move {
             let refused = |_: &_| _ = metrics::WRITES.with(["refused"]).inc();
-            // A statement reads at it too, so it must be one that can be pinned.
-            let step = self.catalog().read_stamps().step;
-            let first = self.catalog.write_stamps(None, step as u32).await.inspect_err(refused)?;
-            let catalog = self.catalog();
-            Ok(Snapshot { stamp: catalog.read_stamps().from(first), catalog })
+            let stamp = self.catalog.write_stamps(None, 1).await.inspect_err(refused)?;
+            Ok(Snapshot { stamp, catalog: self.catalog() })
         })
     }
 
@@ -92,7 +88,7 @@ impl Cluster for ClusterHandle {
 
     fn cut(&self) -> Option<Cut> {
         let cut = self.cuts.latest()?.cut.clone();
-        self.catalog().check_not_before_recovery(cut.snapshot.stamp).ok().map(|()| cut)
+        self.catalog().check_barrier(cut.snapshot.stamp).ok().map(|()| cut)
     }
 
     fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold> {
@@ -338,20 +334,6 @@ async fn counted(write: impl Future<Output = Result<usize>>) -> Result<usize> {
     outcome
 }
 
-/// Any stamp up to a fresh one is a fixed cut, since every later write is stamped above that.
-fn stamp_to_read_at(pinned: Option<Stamp>, fresh: Stamp) -> Result<Stamp> {
-    match pinned {
-        None => Ok(fresh),
-        Some(stamp) if stamp > fresh => Err(ErrorKind::InvalidParameter
-            .error(format!("snapshot {stamp} has not been issued"))
-            .with_hint("Use a stamp from SELECT trefoil_snapshot().")),
-        Some(stamp) if stamp < fresh.horizon() => {
-            Err(ErrorKind::SnapshotTooOld.error(format!("snapshot {stamp} is too old")))
-        }
-        Some(stamp) => Ok(stamp),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -361,16 +343,5 @@ mod tests {
         for kind in [ErrorKind::StaleDisk, ErrorKind::Internal, ErrorKind::Corrupt, ErrorKind::Io] {
             assert!(as_missing(kind.error("why")).kind.is_local_to_a_replica(), "{kind:?}");
         }
-    }
-
-    #[test]
-    fn a_pinned_stamp_must_be_issued_and_is_good_for_ten_minutes() {
-        let fresh = Stamp(1_000_000_000_000);
-        let ago = |seconds| fresh.minus(Duration::from_secs(seconds));
-        let read = |pinned| stamp_to_read_at(pinned, fresh).map_err(|error| error.kind);
-        assert_eq!(read(None), Ok(fresh));
-        assert_eq!(read(Some(ago(600))), Ok(ago(600)));
-        assert_eq!(read(Some(ago(3600))), Err(ErrorKind::SnapshotTooOld));
-        assert_eq!(read(Some(Stamp(fresh.0 + 1))), Err(ErrorKind::InvalidParameter));
     }
 }

@@ -9,6 +9,7 @@
 //! catalog       its latest copy of the catalog, to find its peers and replicas after a restart
 //! hosted        a copy that may be later, saved before a replica of a new partition was started
 //! voter         on a voter of the catalog: its state machine, as of a position in its log
+//! lapses        on such a voter: the lapses of the catalog's group that it has yet to note
 //! format        present once an upgrade is being finished: the version that its program must know
 //! log/          the write-ahead log of all its Raft groups
 //! replicas/N/   its replica of partition N, and any checkpoint that is on its way in

@@ -213,8 +213,13 @@ async fn assemble(
     let peers =
         Peers::new(me, identity.cluster, config.tls.clone(), copy.watch(), threads.queries.clone());
     let mark = renew::mark(&config, &disk, applicant.disk)?;
-    let mut log_options =
-        trefoil_log::Options { mark, new_disk, holds_sole_voters: true, ..Default::default() };
+    let mut log_options = trefoil_log::Options {
+        mark,
+        new_disk,
+        holds_sole_voters: true,
+        lapses: Some(Default::default()),
+        ..Default::default()
+    };
     log_options.fit_memory(Share::Log.bytes() as usize);
     if let Some(bytes) = config.log_tail_bytes {
         log_options.tail_bytes = bytes as usize;
@@ -366,6 +371,7 @@ async fn take_part(
     vitals.spawn("sealing", keep_sealing(host.clone(), catalog.clone(), seal_after));
     vitals
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
+    vitals.spawn("lapses", voter.lapses.clone().keep_releasing(log.lapses(), catalog.clone()));
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle, inquiry));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     vitals.spawn("recovery", recovery.clone().run());

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use trefoil_model::{Conventions, InventoryItem, Role, Stamp, Table, TableId};
+use trefoil_model::{Conventions, InventoryItem, Role, Table, TableId};
 
 /// The cluster at one snapshot, as one connection sees it.
 #[derive(Clone, Debug)]
 pub struct Database {
-    /// The snapshot, which is also `now()`.
-    pub stamp: Stamp,
+    /// The snapshot's time, in microseconds since 1970.
+    pub now: i64,
     /// The tables of the schema `public`.
     pub tables: Vec<(TableId, Arc<Table>)>,
     /// The tables of the schema `system`, by name.

@@ -70,7 +70,7 @@ static OF_ANY_QUERY: &[Function] = functions! {
     "current_user session_user current_role user" ("") -> "name" =
         |_, catalog| give(&*catalog.database.current_user);
     "now current_timestamp transaction_timestamp statement_timestamp" ("") -> "timestamptz" =
-        |_, catalog| give(catalog.database.stamp.0);
+        |_, catalog| give(catalog.database.now);
     // The session has put each call's result in the place of its arguments.
     "trefoil.current_setting trefoil.set_config" ("text") -> "text" = |given, _| give(given[0].text());
 };

@@ -31,7 +31,7 @@ pub(super) fn at_snapshot(
 ) -> Arc<ScalarUDF> {
     match function.inner().downcast_ref::<StampAs>() {
         Some(own) if own.ty == DataType::Int64 => {
-            let stamp = snapshot.map(|snapshot| snapshot.stamp.0);
+            let stamp = snapshot.map(|snapshot| snapshot.id().0);
             Arc::new(StampAs { stamp, ..own.clone() }.into())
         }
         _ => function.clone(),

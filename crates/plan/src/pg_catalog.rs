@@ -35,7 +35,7 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
         connection_limit: user.connection_limit,
     });
     Database {
-        stamp: *stamp,
+        now: snapshot.now(),
         tables: catalog
             .tables_at(*stamp)
             .map(|entry| (entry.id, entry.table_as_of(*stamp)))

@@ -143,9 +143,9 @@ impl Execution {
     /// is none if the query is to use no earlier results.
     pub fn unchanged_since(&self, partitions: &[PartitionId]) -> Option<Stamp> {
         let Snapshot { stamp, catalog } = self.snapshot.as_ref()?;
-        // A forced recovery may lose rows without any write.
-        let after_recovery = Stamp(catalog.recovered.0.saturating_add(1));
-        Some(self.host.last_write(partitions, *stamp)?.max(after_recovery))
+        // A forced recovery or a lapse may lose rows without any write.
+        let above_barrier = Stamp(catalog.barrier().0.saturating_add(1));
+        Some(self.host.last_write(partitions, *stamp)?.max(above_barrier))
     }
 
     fn planner(&self) -> Planner<'_> {

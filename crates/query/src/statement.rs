@@ -107,7 +107,8 @@ impl Host for Statement {
     ) -> BoxFuture<'a, Result<Class>> {
         Box::pin(async move {
             let Some((running, permit)) = &self.run else { return Ok(Class::Panel) };
-            running.note_plan(stamp, routes);
+            let catalog = self.engine.cluster().catalog();
+            running.note_plan(stamp.map(|stamp| catalog.snapshot_id(stamp)), routes);
             let class = match kind {
                 Some(kind) => permit.proceed(routes, kind).await,
                 None => Ok(Class::Panel),

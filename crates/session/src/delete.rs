@@ -55,7 +55,7 @@ impl Session {
         self.require(Access::Write, || trefoil_sql::statement::writing_to(&delete.table))?;
         let (id, table) = find_table(&snapshot, &delete.table)?;
         let settings =
-            Settings { snapshot: Some(snapshot.stamp), ..self.variables.settings.clone() };
+            Settings { snapshot: Some(snapshot.id()), ..self.variables.settings.clone() };
 
         let (mut rows, is_exact) =
             self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use trefoil_cluster::{Settings, recency};
-use trefoil_model::{ErrorKind, Result, Stamp, cut_name};
+use trefoil_model::{ErrorKind, Result, SnapshotId, cut_name};
 use trefoil_sql::modes::Isolation;
 use trefoil_sql::statement::{Command, Statement};
 
@@ -20,7 +20,7 @@ const MAX_WRITTEN: usize = 100;
 /// The snapshot that a transaction keeps, and what it has changed since.
 #[derive(Default)]
 pub(super) struct HeldSnapshot {
-    stamp: Option<Stamp>,
+    id: Option<SnapshotId>,
     /// Whether a table has been read at it, so that no later one can take its place.
     has_read: bool,
     written: BTreeSet<String>,
@@ -59,7 +59,7 @@ impl HeldSnapshot {
             _ => return Ok(()),
         };
         match written {
-            _ if !self.has_read => self.stamp = None,
+            _ if !self.has_read => self.id = None,
             // Nothing could tell whether the rows that were read have changed since.
             Some(_) if level == Isolation::Serializable => return refuse("a write after a read"),
             Some(table) if self.written.len() < MAX_WRITTEN => {
@@ -82,10 +82,10 @@ impl Session {
     pub(super) async fn isolate(&mut self, statement: &Statement) -> Result<()> {
         let transaction = self.current();
         transaction.held.admit(statement, transaction.modes.isolation)?;
-        if transaction.held.stamp.is_none() && statement.is_query() && statement.query().is_some() {
+        if transaction.held.id.is_none() && statement.is_query() && statement.query().is_some() {
             let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);
-            let stamp = snapshot.await?.stamp;
-            self.current().held.stamp = Some(stamp);
+            let id = snapshot.await?.id();
+            self.current().held.id = Some(id);
         }
         Ok(())
     }
@@ -95,7 +95,7 @@ impl Session {
         &self,
         mut settings: Cow<'a, Settings>,
     ) -> Cow<'a, Settings> {
-        let held = self.open().and_then(|it| it.held.stamp);
+        let held = self.open().and_then(|it| it.held.id);
         if held.is_some() && settings.snapshot.is_none() {
             settings.to_mut().snapshot = held;
         }

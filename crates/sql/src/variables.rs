@@ -8,7 +8,7 @@ use std::time::Duration;
 use arrow::array::timezone::Tz;
 use trefoil_catalog::{ClusterId, User};
 use trefoil_cluster::{Distribute, Settings};
-use trefoil_model::{Client, DateOrder, Error, ErrorKind, Result, Role, Stamp};
+use trefoil_model::{Client, DateOrder, Error, ErrorKind, Result, Role, SnapshotId};
 use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
@@ -262,7 +262,7 @@ fn find(name: &str) -> Result<&'static (&'static str, &'static str, Rule)> {
 fn snapshot(variables: &mut Variables, value: &str) -> Result<String> {
     let parse =
         || value.trim().parse().map_err(|_| invalid(value, "a stamp from trefoil_snapshot()"));
-    variables.settings.snapshot = if value.is_empty() { None } else { Some(Stamp(parse()?)) };
+    variables.settings.snapshot = if value.is_empty() { None } else { Some(SnapshotId(parse()?)) };
     Ok(value.into())
 }
 
@@ -420,7 +420,7 @@ mod tests {
         ];
         changes.iter().for_each(|(name, value)| variables.set(name, value).unwrap());
         let expected = Settings {
-            snapshot: Some(Stamp(42)),
+            snapshot: Some(SnapshotId(42)),
             max_staleness: Duration::from_secs(5),
             layout: Some("by_time".into()),
             routing: Policy::RoundRobin,

@@ -181,14 +181,15 @@ impl Version {
     pub fn check_readable(&self, stamp: Stamp) -> Result<()> {
         if self.midway.iter().any(|stamps| stamps.contains(&stamp)) {
             return Err(ErrorKind::InvalidParameter
-                .error(format!("snapshot {stamp} was not issued, and lies within a write"))
+                .error("the snapshot was not issued, and lies within a write")
                 .with_hint("Use a stamp from SELECT trefoil_snapshot()."));
         }
         let horizon = self.horizon();
         if stamp >= horizon {
             return Ok(());
         }
-        let message = format!("snapshot {stamp} is older than the horizon, {horizon}");
+        let message =
+            format!("the snapshot's stamp, {stamp}, is older than the horizon, {horizon}");
         Err(ErrorKind::SnapshotTooOld.error(message))
     }
 

@@ -189,7 +189,7 @@ async fn show(repository: &Repository, as_json: bool) -> Result<()> {
                 let tables = Vec::from_iter(backup.tables.iter().map(|it| it.table.name.as_str()));
                 let rows: u64 = backup.parts().map(|part| part.content.rows).sum();
                 let size: u64 = backup.parts().map(|part| part.bytes).sum();
-                let snapshot = backup.stamp.0;
+                let snapshot = backup.snapshot.0;
                 records.push(json!({
                     "backup": name, "snapshot": snapshot, "tables": tables, "rows": rows, "bytes": size,
                 }));

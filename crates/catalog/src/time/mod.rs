@@ -14,7 +14,6 @@
 //!   rows are taken. But a month's rest and a wrong clock look the same, so the [`Outage`] is recorded:
 //!   retention waits for an operator's word, and the time follows the clocks if they take it back.
 
-mod forgotten;
 mod problems;
 #[cfg(test)]
 mod tests;
@@ -22,6 +21,7 @@ mod tests;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trefoil_model::format::Until15;
 use trefoil_model::{Stamp, Table, TimeRange};
 
 use crate::Catalog;
@@ -49,10 +49,7 @@ pub struct Timekeeping {
     outage: Option<Outage>,
     /// The recent pairs of stamps between which none was issued.
     skipped: Vec<(Stamp, Stamp)>,
-    /// The last ceiling from which stamps went on after an outage, without a jump over it.
-    resumed: Option<Stamp>,
-    /// Which half of the epoch's stamps queries have read at since.
-    reads_at_second_half: bool,
+    halves: Until15<(Option<Stamp>, bool)>,
     /// Whether the time rests on more than the clock of the node that founded the cluster.
     is_corroborated: bool,
 }
@@ -239,6 +236,16 @@ impl Timekeeping {
         };
         let (offset, outage) = (self.offset() - by, self.outage.map(shifted));
         self.set(to, TimeSetting { offset, outage, ..self.setting() });
+    }
+
+    pub(crate) fn note_skipped(&mut self, after: Stamp, before: Stamp) {
+        self.skipped.retain(|&(_, end)| end > before.horizon());
+        self.skipped.push((after, before));
+    }
+
+    /// Whether a recent stamp is from a time in which nobody led, as far as the disks remember.
+    pub(crate) fn has_skipped(&self, stamp: Stamp) -> bool {
+        self.skipped.iter().any(|&(after, before)| after < stamp && stamp < before)
     }
 
     fn set(&mut self, stamp: Stamp, setting: TimeSetting) {

@@ -5,6 +5,7 @@
 mod answers;
 mod calls;
 mod changes;
+mod power_cuts;
 mod recoveries;
 mod retries;
 mod stalls;
@@ -86,10 +87,10 @@ pub fn check(history: &[Event]) -> Report {
     let mut report = Report { stalls: stalls::measure(history), ..Report::default() };
     let periods = recoveries::Periods::of(history);
     periods.check(&mut report, answers::check);
-    calls::check(&periods.without_due_refusals(), &mut report);
+    calls::check(&power_cuts::without_due_refusals(&periods.without_due_refusals()), &mut report);
     retries::check(history, &mut report);
     stamps::check(history, &mut report);
-    changes::check(history, &mut report);
+    changes::check(&power_cuts::without_due_refusals(history), &mut report);
     for event in history {
         let (violation, at, detail) = match event {
             Event::Died { node, at, how } => {

@@ -14,9 +14,9 @@ use super::{Report, Violation};
 use crate::history::*;
 use crate::lanes::{Cell, Lane};
 
-const SNAPSHOT_TOO_OLD: &str = "72000";
+pub const SNAPSHOT_TOO_OLD: &str = "72000";
 /// Keeps the lines of a history where they are.
-const NOTHING: Event = Event::Recovered { at: 0 };
+pub const NOTHING: Event = Event::Recovered { at: 0 };
 
 pub struct Periods<'a> {
     history: &'a [Event],

@@ -220,6 +220,31 @@ fn stamps_may_run_a_tenth_faster_than_time_and_no_more() {
     assert_eq!(violations([], [first, later(116)]), [StampsOutranTime]);
 }
 
+#[test]
+fn a_power_cut_excuses_one_leap_and_the_refusal_of_earlier_snapshots_and_no_more() {
+    const LEAPT: i64 = 1 << 50;
+    let around_a_cut = |last: Read| {
+        let reads = [read(3..4, 10, [1, 0]), read(21..22, LEAPT, [1, 0]), last];
+        let cut = Event::PowerCut { start: 10 * SECOND, end: 20 * SECOND };
+        violations_among(
+            reads.map(Event::Read).into_iter().chain([cut, Event::Write(write(0..1, 0, 0))]),
+        )
+    };
+    let refused = |time, stamp| {
+        with(at(Snapshot::Pinned(stamp), read(time, stamp, [0, 0])), |read| {
+            read.answer = Answer::default();
+            read.call.failure =
+                Some(Failure { code: Some("72000".into()), message: String::new() });
+        })
+    };
+    assert_eq!(around_a_cut(refused(23..24, 10)), []);
+    assert_eq!(around_a_cut(refused(5..6, 10)), [UndocumentedError]);
+    assert_eq!(around_a_cut(refused(23..24, LEAPT)), [UndocumentedError]);
+    assert_eq!(around_a_cut(read(23..24, 2 * LEAPT, [1, 0])), [StampsOutranTime]);
+    assert!(around_a_cut(at(Snapshot::Pinned(10), read(23..24, 10, [0, 0]))).contains(&TwoAnswers));
+    assert!(around_a_cut(read(23..24, LEAPT + 1, [0, 0])).contains(&MissedWrite));
+}
+
 /// The same, with a recovery from second 10 to second 20 that must keep what was saved by second 3.
 fn violations_around_recovery<const W: usize, const R: usize>(
     writes: [Write; W],

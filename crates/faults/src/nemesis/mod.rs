@@ -15,6 +15,7 @@ mod drill;
 mod maintenance;
 mod network;
 mod ports;
+mod power_cuts;
 mod recoveries;
 
 use std::ops::Range;
@@ -147,6 +148,7 @@ pub struct Nemesis<'a> {
     days_used: u32,
     /// What was saved before this was on all three replicas when the present fault began.
     all_have_before: crate::history::Micros,
+    power_cuts: parking_lot::Mutex<power_cuts::PowerCuts>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -164,6 +166,7 @@ impl<'a> Nemesis<'a> {
             traps: Vec::new(),
             days_used: 0,
             all_have_before: 0,
+            power_cuts: Default::default(),
         }
     }
 
@@ -211,10 +214,11 @@ impl<'a> Nemesis<'a> {
             }
             self.wait(CALM).await;
         }
-        Ok(())
+        self.power_cuts.into_inner().finish(self.patience).await
     }
 
     async fn until_whole(&self, damaged: bool) -> Result<bool> {
+        self.power_cuts.lock().harmed = None;
         health::until_whole(&self.workload, self.patience, damaged).await
     }
 
@@ -341,6 +345,10 @@ impl<'a> Nemesis<'a> {
         }
         let end = self.workload.recorder.now();
         self.workload.nodes().try_for_each(|node| self.cluster.start(node))?;
+        if kind.destroys() {
+            self.power_cuts.lock().harmed = Some(node);
+        }
+        self.power_cuts.lock().watch(self.workload.clone(), start);
 
         let name = kind.to_possible_value().expect("none is hidden").get_name().to_owned();
         let name = if detail.is_empty() { name } else { format!("{name} ({detail})") };
@@ -371,6 +379,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn lose_mark(&self, node: usize) -> Result<()> {
+        self.power_cuts.lock().unmarked.insert(node);
         remove(&self.cluster.mark(node))?;
         Ok(std::fs::create_dir(self.cluster.mark(node))?)
     }

@@ -119,7 +119,7 @@ impl Member {
         }
     }
 
-    fn report(&self) -> Report {
+    fn report(&self, context: &Context) -> Report {
         let (store, record) = (self.raft.store(), self.raft.store().record());
         Report {
             term: self.raft.term,
@@ -127,6 +127,7 @@ impl Member {
             committed: self.position(self.raft.raft_log.applied),
             membership: record.membership.clone(),
             changes: (!record.membership_in_doubt).then(|| store.changes().cloned().collect()),
+            doubted_reboot: (!self.is_marked(context)).then_some(context.reboots.doubted),
         }
     }
 
@@ -169,7 +170,7 @@ impl Member {
         self.doubt.iter_mut().for_each(|doubt| doubt.is_marked = is_marked);
         let may_survey = !self.is_newcomer() && self.hold.is_none() && self.fork().is_none();
         while may_survey && self.doubt.as_ref().is_some_and(|doubt| doubt.is_surveying) {
-            let report = self.report();
+            let report = self.report(context);
             let doubt = self.doubt.as_mut().expect("it is surveying");
             doubt.note(context.me, report);
             doubt.emptied.clone_from(&context.emptied);
@@ -191,6 +192,11 @@ impl Member {
                     self.raise_term(term);
                 }
                 finding @ (Finding::Floor(floor) | Finding::Stranded(floor)) => {
+                    if let Some(lapse) = doubt.lapse(self.group).filter(|_| !is_marked)
+                        && context.options.lapses.as_ref().is_some_and(|all| all.holds_for(lapse))
+                    {
+                        return;
+                    }
                     let is_short = doubt.has_waited_enough();
                     self.passed_over = doubt.passed_over().map(|emptied| emptied.node);
                     doubt.set_floor(floor);
@@ -227,7 +233,7 @@ impl Member {
             let is_known =
                 |peer: &u64, _: &mut u64| context.lineage.has_saved_run_of(member_id(*peer));
             for (surveyor, nonce) in Vec::from_iter(self.surveyors.extract_if(.., is_known)) {
-                self.tell(surveyor, Note::Report { nonce, report: self.report() }, context);
+                self.tell(surveyor, Note::Report { nonce, report: self.report(context) }, context);
             }
         }
         self.survey(false, context);

@@ -189,7 +189,7 @@ impl Node {
     pub fn open(&mut self, trusts_any_disk: bool) -> Result<Reboots> {
         let is_new = std::mem::take(&mut self.is_new);
         let is_current = trusts_any_disk || self.end().is_current(self.mark, is_new)?;
-        let reboots = (!is_current).then_some(self.disk.reboots.one_more());
+        let reboots = (!is_current).then_some(self.disk.reboots.one_more(0));
         let mut removals = Vec::from_iter(self.disk.groups.keys().copied());
         removals.retain(|group| !self.replicas.contains_key(group));
         self.sync(&Batch { removals, reboots, ..Batch::default() });

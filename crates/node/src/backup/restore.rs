@@ -31,7 +31,7 @@ impl Job<'_> {
     pub(super) async fn verify(&self, name: Option<&str>) -> Result<Report> {
         let (name, backup) = self.repository.find(name).await?;
         self.check_present(&backup.tables).await?;
-        let report = report(name, backup.stamp.0, &backup.tables);
+        let report = report(name, backup.snapshot.0, &backup.tables);
         self.note(0, report.bytes);
         let checks = Vec::from_iter(backup.parts().enumerate().map(|(at, it)| self.check(at, it)));
         stream::iter(checks).buffer_unordered(self.parts_at_once()).try_collect::<()>().await?;
@@ -75,7 +75,7 @@ impl Job<'_> {
             narrow(&mut backup, &table, new_name)?;
         }
         self.check_present(&backup.tables).await?;
-        let mut report = report(name, backup.stamp.0, &backup.tables);
+        let mut report = report(name, backup.snapshot.0, &backup.tables);
         self.note(0, report.bytes);
 
         let (catalog, id) = (self.cluster.catalog.clone(), self.id);

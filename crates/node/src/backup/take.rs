@@ -184,7 +184,7 @@ impl Job<'_> {
         };
         let backup = Backup {
             format: taking.format.load(Relaxed),
-            stamp: *stamp,
+            snapshot: snapshot.id(),
             time: snapshot.now(),
             tables: entries.iter().map(table).collect(),
             users: catalog.users.iter().map(|(name, user)| (name.into(), user.clone())).collect(),
@@ -198,7 +198,7 @@ impl Job<'_> {
         let name = self.repository.commit(&start, &backup, &label, self.cluster_id()).await?;
         Ok(Report {
             moved_bytes: taking.sent_bytes.into_inner(),
-            ..report(name, stamp.0, &backup.tables)
+            ..report(name, backup.snapshot.0, &backup.tables)
         })
     }
 

@@ -103,12 +103,11 @@ impl Batcher {
                 }
                 (grant.first_read, grant.first_write)
             });
-            let step = catalog.read_stamps().step;
             for (wanted, reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
                 next = next.map(|(read, write)| {
                     (
-                        Stamp(read.0 + wanted.reads as i64 * step),
+                        Stamp(read.0 + wanted.reads as i64),
                         Stamp(write.0 + wanted.for_writes() as i64),
                     )
                 });

@@ -14,7 +14,7 @@ use trefoil_catalog::{
     Applicant, Catalog, Change, Fate, Ledger, PROXY_TIERS, Partition, Request, Subjects,
     Transition, request_is_too_old,
 };
-use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TableId};
+use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result, Stamp, TableId};
 
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
@@ -282,9 +282,13 @@ impl CatalogClient {
 
     /// Waits until every node that answers has all that this node's copy has.
     pub async fn spread(&self) {
-        let catalog = self.copy.get();
-        let (peers, call) = (&self.leaders.peers, CatchUp(catalog.version));
-        join_all(catalog.nodes.keys().map(|&node| peers.call(node, &call))).await;
+        self.spread_to(self.copy.get().nodes.keys().copied()).await;
+    }
+
+    /// The same, for some nodes.
+    pub async fn spread_to(&self, nodes: impl Iterator<Item = NodeId>) {
+        let (peers, call) = (&self.leaders.peers, CatchUp(self.copy.get().version));
+        join_all(nodes.map(|node| peers.call(node, &call))).await;
     }
 
     /// Has the catalog's leader take the voters' clocks for right.

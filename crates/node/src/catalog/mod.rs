@@ -7,6 +7,7 @@
 mod batch;
 pub(crate) mod client;
 pub(crate) mod copy;
+pub(crate) mod lapses;
 pub(crate) mod oracle;
 pub(crate) mod steward;
 mod stuck;

@@ -24,8 +24,8 @@ use trefoil_resources::metrics;
 use super::copy::Update;
 use super::timekeeper::{self, Timekeeper};
 use super::voter::{Command, State, Voter};
-use super::windows;
 use super::witness::{self, Claim, OnTrust};
+use super::{lapses, windows};
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Rebuff, leading_term};
 use crate::net::peers::Ping;
@@ -58,8 +58,7 @@ pub(super) enum Wish {
     AcceptClocks(trefoil_catalog::Request),
 }
 
-/// A request for stamps: first some of the epoch's [stamps to read at](trefoil_catalog::ReadStamps) in a
-/// row, and then consecutive ones for writes.
+/// A request for consecutive stamps: first some to read at, and then those for writes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct StampsWanted {
     pub reads: u64,
@@ -313,10 +312,7 @@ impl Reign {
             proposed: ceiling,
             deposed: false,
         };
-        let (has_gap, catalog) = (reign.timekeeper.has_gap(), voter.state.borrow().catalog.clone());
-        if has_gap && !reign.timekeeper.would_jump(&catalog.time) {
-            reign.change(Change::ResumeStamps(ceiling), reign.timekeeper.running()).await?;
-        }
+        let has_gap = reign.timekeeper.has_gap();
         // After an outage, no client may be given a stamp that stands for the time before it.
         reign.keep_time().await?;
         let (time, ceiling) = (reign.timekeeper.running(), voter.state.borrow().ceiling);
@@ -324,6 +320,9 @@ impl Reign {
             // No ceiling is logged first, or a successor might find that one, and no gap.
             let stamp = reign.issuer.issue(1, time, time).expect("none is above the ceiling");
             reign.commit(Command::Change(stamp, Change::SkipStamps(ceiling))).await?;
+        }
+        for lapse in voter.lapses.unnoted() {
+            reign.change(lapses::noting(lapse), reign.timekeeper.running()).await?;
         }
         Ok(reign)
     }
@@ -400,13 +399,11 @@ impl Reign {
     /// The reads come first, so that they need not wait for the writes of their own batch.
     async fn grant_stamps(&mut self, wanted: StampsWanted, time: Stamp) -> Result<Grant, Rebuff> {
         metrics::STAMP_REQUESTS.with(["leader"]).inc();
-        let reads = self.voter.state.borrow().catalog.read_stamps();
-        let for_reads = wanted.reads.saturating_mul(reads.step as u64);
-        let total = u32::try_from(for_reads.saturating_add(wanted.for_writes()));
+        let total = u32::try_from(wanted.reads.saturating_add(wanted.for_writes()));
         let too_many = |_| Rebuff::Refused(ErrorKind::Overloaded.error("too many stamps at once"));
         let total = total.map_err(too_many)?;
-        let first = self.issue(total, time).await?;
-        let (first_read, first_write) = (reads.from(first), Stamp(first.0 + for_reads as i64));
+        let first_read = self.issue(total, time).await?;
+        let first_write = Stamp(first_read.0 + wanted.reads as i64);
         let writes =
             if wanted.reads > 0 { self.ledger.since(wanted.known) } else { Excerpt::default() };
         self.ledger.note_writes(first_write, &wanted.writes);

@@ -87,15 +87,6 @@ impl Timekeeper {
         self.read().has_gap
     }
 
-    /// Whether it would be moved on to the wall clocks, to close a gap.
-    pub fn would_jump(&self, time: &Timekeeping) -> bool {
-        let clocks = wall_clocks(&read_voters(&self.peers, &self.group));
-        matches!(
-            time.correction(self.running(), true, &clocks, Duration::ZERO),
-            Correction::Adjust(1..)
-        )
-    }
-
     /// Corrects the running clock, or returns a setting that the catalog must take instead.
     pub fn correct(&mut self, time: &Timekeeping) -> Option<TimeSetting> {
         let clocks = wall_clocks(&read_voters(&self.peers, &self.group));

@@ -16,6 +16,7 @@ use trefoil_log::{Entry, Group, GroupSpec, Log};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Problem, Result, Stamp};
 
 use super::copy::{CatalogCopy, Update};
+use super::lapses::CatalogLapses;
 use super::oracle::OracleTask;
 use crate::clock::Reading;
 use crate::disk::Disk;
@@ -103,6 +104,7 @@ pub(crate) struct Voter {
     saved: Mutex<LogPosition>,
     pub(super) copy: Arc<CatalogCopy>,
     pub(super) peers: Arc<Peers>,
+    pub lapses: Arc<CatalogLapses>,
     disk: Arc<Disk>,
 }
 
@@ -116,7 +118,9 @@ impl Voter {
         let state: State = disk.load(FILE)?.unwrap_or_default();
         copy.accept(Update::Whole(state.catalog.clone().into()));
         let (saved, state) = (state.applied.into(), watch::Sender::new(state));
-        let voter = Arc::new(Self { group: Mutex::default(), state, saved, copy, peers, disk });
+        let lapses = CatalogLapses::serve(disk.clone(), handlers)?;
+        let voter =
+            Arc::new(Self { group: Mutex::default(), state, saved, copy, peers, lapses, disk });
         handlers.serve(&voter, |voter, CopyState| async move { voter.state.borrow().clone() });
         Ok(voter)
     }

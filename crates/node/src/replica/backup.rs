@@ -269,7 +269,7 @@ impl Service {
         let Hold { job, partition, stamp, table, threshold, unless } = hold;
         let replica = self.host.counted_replica(partition).await?;
         let view = replica.view_at(threshold, &self.leaders, CATCH_UP_TIMEOUT).await?;
-        self.host.catalog.copy.get().check_not_before_recovery(stamp)?;
+        self.host.catalog.copy.get().check_barrier(stamp)?;
         let dir = self.holds_of(job).join(partition.to_string());
         let export = move || {
             let content = view.content_at(stamp)?;

@@ -211,7 +211,7 @@ impl Payload {
             // A recovery drops the tables of a restore that is under way.
             Self::Rows(..) | Self::Install(_) => return Ok(()),
         };
-        catalog.copy.get().check_not_before_recovery(counted).map_err(|_| {
+        catalog.copy.get().check_barrier(counted).map_err(|_| {
             let stale = "the cluster was recovered after the rows to delete were counted";
             Rebuff::Refused(ErrorKind::Unavailable.error(stale).with_hint("Run the DELETE again."))
         })

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
+use trefoil_model::{ErrorKind, NodeId, Result, SnapshotId, Stamp};
 
 use super::ambient;
 
@@ -66,8 +66,8 @@ impl Write {
 struct History {
     writes: Vec<Write>,
     answers: Vec<Answer>,
-    /// Each fresh stamp, and when it was given.
-    stamps: Vec<(Stamp, Instant)>,
+    /// Each fresh stamp, its snapshot's id, and when it was given.
+    stamps: Vec<(Stamp, SnapshotId, Instant)>,
     /// The writes before this one may have been saved before a disaster, if they end by this time.
     disaster: (i64, Duration),
     /// When those were acknowledged. They are set aside like the ones before them.
@@ -115,20 +115,21 @@ impl Checker {
         outcome.ok()
     }
 
-    pub fn stamped(&self, asked: Instant, stamp: Stamp) {
+    pub fn stamped(&self, asked: Instant, stamp: Stamp, id: SnapshotId) {
         let stamps = &mut self.0.lock().stamps;
-        for &(other, given) in &*stamps {
+        for &(other, other_id, given) in &*stamps {
             assert!(other != stamp, "a stamp was issued twice: {stamp}");
             assert!(other < stamp || asked < given, "stamps went back: {stamp} after {other}");
+            assert!(other_id < id || asked < given, "ids went back: {id} after {other_id}");
         }
-        stamps.push((stamp, Instant::now()));
+        stamps.push((stamp, id, Instant::now()));
     }
 
-    /// A stamp that has been given out, and often the last.
-    pub fn any_stamp(&self) -> Option<Stamp> {
+    /// A snapshot that has been given out, and often the last.
+    pub fn any_snapshot(&self) -> Option<(Stamp, SnapshotId)> {
         let stamps = &self.0.lock().stamps;
         let chosen = if rand::random() { stamps.last() } else { stamps.choose(&mut rand::rng()) };
-        chosen.map(|&(stamp, _)| stamp)
+        chosen.map(|&(stamp, id, _)| (stamp, id))
     }
 
     pub fn stamps_read(&self, cell: Cell) -> BTreeSet<Stamp> {

@@ -18,8 +18,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{
-    Column, ColumnType, ErrorKind, Filter, NodeId, Result, Rows, Stamp, Table, TableDefinition,
-    Tag, Threshold,
+    Column, ColumnType, ErrorKind, Filter, NodeId, Result, Rows, SnapshotId, Stamp, Table,
+    TableDefinition, Tag, Threshold,
 };
 use trefoil_store::View;
 
@@ -45,7 +45,7 @@ const STAMPS_AHEAD: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, PartialEq)]
 enum Recency {
     Fresh,
-    Pinned(Stamp),
+    Pinned(SnapshotId),
     Stale,
     /// Fresh, and then again at every stamp that the partition has ever been read at.
     Audit,
@@ -133,9 +133,9 @@ impl Clients {
             39..45 => self.read(any_two, Recency::Stale).await,
             _ => {
                 // A stamp that has been read at, or one near it that may not even have been issued.
-                let known = self.0.checker.any_stamp()?;
-                let stamp = any(&[known, known.minus(up_to(ms(500))), known.plus(up_to(ms(2000)))]);
-                self.read(any_two, Recency::Pinned(stamp)).await
+                let known = Stamp(self.0.checker.any_snapshot()?.1.0);
+                let near = any(&[known, known.minus(up_to(ms(500))), known.plus(up_to(ms(2000)))]);
+                self.read(any_two, Recency::Pinned(SnapshotId(near.0))).await
             }
         }
     }
@@ -161,11 +161,15 @@ impl Clients {
         node.run(work(node.clone())).await?
     }
 
-    pub async fn snapshot(self, node: &RunningNode, pinned: Option<Stamp>) -> Option<Snapshot> {
+    pub async fn snapshot(
+        self,
+        node: &RunningNode,
+        pinned: Option<SnapshotId>,
+    ) -> Option<Snapshot> {
         let asked = Instant::now();
         let snapshot = node.cluster.snapshot(pinned).await.ok()?;
         if pinned.is_none() {
-            self.0.checker.stamped(asked, snapshot.stamp);
+            self.0.checker.stamped(asked, snapshot.stamp, snapshot.id());
             let is_timely = snapshot.stamp < ambient::true_time().plus(STAMPS_AHEAD);
             assert!(is_timely || self.0.setup.all_clocks_are_wild, "one wild clock moved the time");
         }
@@ -211,7 +215,7 @@ impl Clients {
             let began = Instant::now();
             let (Snapshot { stamp, catalog }, began) = match recency {
                 Recency::Fresh | Recency::Audit => (self.snapshot(&node, None).await?, Some(began)),
-                Recency::Pinned(stamp) => (self.snapshot(&node, Some(stamp)).await?, None),
+                Recency::Pinned(id) => (self.snapshot(&node, Some(id)).await?, None),
                 Recency::Stale => {
                     let _lease = node.cluster.lease_cuts();
                     node.cluster.cut().map(|cut| (cut.snapshot, Some(cut.asked)))?

@@ -256,6 +256,7 @@ impl Machine {
         let options = trefoil_log::Options {
             tail_entries: setup.tail_entries,
             holds_sole_voters: true,
+            lapses: Some(Default::default()),
             ..Default::default()
         };
         let (log_disk, socket) = (self.log_disk.lock().clone(), Arc::new(Socket(self.id)));

@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use trefoil_catalog::{Basis, Catalog, Epoch, Partition, REPLICAS};
 use trefoil_cluster::Cluster;
 use trefoil_log::SimulatedDisk;
-use trefoil_model::{Deletion, Error, ErrorKind, MemberId, NodeId, PartitionId, Stamp};
+use trefoil_model::{Deletion, Error, ErrorKind, MemberId, NodeId, PartitionId, SnapshotId, Stamp};
 
 use super::checker::{Answer, Cell};
 use super::clients::{self, Clients};
@@ -167,7 +167,7 @@ pub async fn tell(world: &'static World, clients: Clients, weather: Weather) {
     for round in 0..ROUNDS {
         story.storm(round, weather).await;
         let before = story.latest_catalog();
-        let pin = world.checker.any_stamp();
+        let pin = world.checker.any_snapshot();
         baseline.take().inspect(|baseline| baseline.check(&world.checker.answers()));
         world.checker.finish();
         let first_write = world.checker.next_write();
@@ -490,7 +490,7 @@ impl Story {
         &self,
         absent: &[NodeId],
         owed: &[Receipts],
-        pin: Option<Stamp>,
+        pin: Option<(Stamp, SnapshotId)>,
     ) -> Baseline {
         let checker = &self.world.checker;
         self.until("a read of every replica", || self.clients.read_everywhere()).await;
@@ -511,13 +511,14 @@ impl Story {
             checker.count("writes that one disk had to supply", alone.count() as u64);
         }
         for machine in self.present(absent).filter(|_| pin.is_some()) {
-            let read =
-                |node: Arc<RunningNode>| async move { node.cluster.snapshot(pin).await.err() };
+            let read = |node: Arc<RunningNode>| async move {
+                node.cluster.snapshot(pin.map(|(_, id)| id)).await.err()
+            };
             let refusal = self.clients.on(machine.id, read).await.map(|error| error.kind);
             let too_old = Some(ErrorKind::SnapshotTooOld);
             assert_eq!(refusal, too_old, "a snapshot from before a recovery: {pin:?}");
         }
-        if let Some(pin) = pin {
+        if let Some((pin, _)) = pin {
             let delete = |node: Arc<RunningNode>| async move {
                 let catalog = node.cluster.catalog();
                 let (partition, counted) =

@@ -9,7 +9,7 @@ use chrono::Utc;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use trefoil_cluster::{Answer, Cluster, Phase, PhaseTimes, QueriesRequest, QueryReport, Stopwatch};
-use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, Stamp, Table, UserId};
+use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, SnapshotId, Table, UserId};
 use trefoil_resources::metrics;
 use trefoil_router::Class;
 use trefoil_scan::route::{Route, ScanStats};
@@ -43,7 +43,7 @@ struct Progress {
     /// Whether its plan came from the cache.
     cached: bool,
     class: Class,
-    snapshot: Option<Stamp>,
+    snapshot: Option<SnapshotId>,
     scans: Vec<(Arc<Table>, Arc<ScanStats>)>,
     rows: u64,
     stopwatch: Stopwatch,
@@ -215,7 +215,7 @@ impl Running {
     }
 
     /// Notes its snapshot, and the scans whose work is to be counted as its own.
-    pub fn note_plan(&self, snapshot: Option<Stamp>, routes: &[Arc<Route>]) {
+    pub fn note_plan(&self, snapshot: Option<SnapshotId>, routes: &[Arc<Route>]) {
         let mut progress = self.record.progress.lock();
         progress.snapshot = snapshot;
         progress.scans.extend(routes.iter().map(|r| (r.entry.table.clone(), r.stats.clone())));

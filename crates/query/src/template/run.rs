@@ -139,7 +139,7 @@ impl Arguments {
                 Some(snapshot.now()),
                 Some(self.zone.clone()),
             )),
-            ("$trefoil_snapshot", _) => Some(snapshot.stamp.0.into()),
+            ("$trefoil_snapshot", _) => Some(snapshot.id().0.into()),
             (_, Some(at)) => self.parameters.get(at).cloned(),
             _ => blanks::read(placeholder, &self.literals, self.style)
                 .or_else(|| inputs::value_of(placeholder, &self.outcomes).cloned()),

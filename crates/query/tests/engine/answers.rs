@@ -134,7 +134,8 @@ async fn a_pinned_snapshot_keeps_its_rows_its_tables_and_its_now() {
     assert_eq!(cluster.rows("SELECT count(*) FROM readings").await, ["1440"]);
     cluster.world.drop_table("readings");
     assert_eq!(cluster.error(sql).await.kind, ErrorKind::UndefinedTable);
-    let pinned = Settings { snapshot: Some(stamp), ..Settings::default() };
+    let pinned =
+        Settings { snapshot: Some(trefoil_model::SnapshotId(stamp.0)), ..Settings::default() };
     assert_eq!(cluster.try_rows(sql, &pinned).await, Ok(before));
 }
 
@@ -375,7 +376,7 @@ async fn a_window_that_keeps_only_the_latest_rows_reads_only_those() {
 async fn replicas_refuse_a_query_that_had_its_snapshot_before_a_forced_recovery() {
     let cluster = TestCluster::with_readings(2).await;
     // This cluster lets any pin pass, as a real one does until the recovery.
-    let snapshot = Some(cluster.engine.cluster().snapshot(None).await.unwrap().stamp);
+    let snapshot = Some(cluster.engine.cluster().snapshot(None).await.unwrap().id());
     cluster.world.change(trefoil_catalog::Change::Recover).unwrap();
     let began_before = Settings { snapshot, ..Settings::default() };
     let refusal = cluster.try_rows("SELECT sum(value) FROM readings", &began_before).await;

@@ -21,7 +21,7 @@ use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
 use trefoil_cluster::{Cluster, Cut, CutLease, EngineOptions, NodeReport, Settings, Snapshot};
 use trefoil_model::{
     Client, Column, ColumnType, Error, ErrorKind, Gathered, LogIndex, LogPosition, NodeId,
-    PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Stamp, Table,
+    PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, SnapshotId, Stamp, Table,
     TableDefinition, TableId, Term, Threshold, WriteId,
 };
 use trefoil_query::{Engine, WorkerCommand};
@@ -120,7 +120,7 @@ impl Cluster for Node {
             if self.world.faults.lock().values().any(|it| matches!(it, Fault::AwaitRecovery)) {
                 self.world.recovery.call_once(|| self.world.change(Change::Recover).unwrap());
             }
-            self.catalog().check_not_before_recovery(stamp).map(|()| Report::default())
+            self.catalog().check_barrier(stamp).map(|()| Report::default())
         })
     }
 
@@ -132,13 +132,13 @@ impl Cluster for Node {
         self.world.catalog.lock().clone()
     }
 
-    fn snapshot(&self, pinned: Option<Stamp>) -> BoxFuture<'_, Result<Snapshot>> {
+    fn snapshot(&self, pinned: Option<SnapshotId>) -> BoxFuture<'_, Result<Snapshot>> {
         Box::pin(async move {
             if self.world.no_majority.load(SeqCst) {
                 return Err(ErrorKind::Unavailable.error("the catalog has no majority"));
             }
             Ok(Snapshot {
-                stamp: pinned.unwrap_or_else(|| self.world.stamp()),
+                stamp: pinned.map_or_else(|| self.world.stamp(), |id| Stamp(id.0)),
                 catalog: self.catalog(),
             })
         })

@@ -200,7 +200,7 @@ async fn a_subquery_is_read_again_only_after_a_write_to_its_table_or_at_an_older
             "SELECT layouts FROM system.queries WHERE state <> 'running' ORDER BY id DESC LIMIT 1";
         cluster.rows(last).await.concat().contains("of_assets")
     };
-    let before = Some(cluster.engine.cluster().snapshot(None).await.unwrap().stamp);
+    let before = Some(cluster.engine.cluster().snapshot(None).await.unwrap().id());
     for reads_assets in [true, true, false] {
         assert_eq!((cluster.rows(sql).await, scans().await), (vec!["3".into()], reads_assets));
         cluster.write_readings(0..1).await;

@@ -129,7 +129,7 @@ pub fn the_long_way(settings: &Settings) -> Settings {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_template_gives_the_answer_for_literals_that_it_was_not_built_with() {
     let cluster = TestCluster::with_readings(70).await;
-    let snapshot = Some(cluster.engine.cluster().snapshot(None).await.unwrap().stamp);
+    let snapshot = Some(cluster.engine.cluster().snapshot(None).await.unwrap().id());
     let conditions = conditions();
     // Each query meets a third of the conditions, in one of the zones.
     for (number, (select, has_template)) in SELECTS.iter().enumerate() {
@@ -199,7 +199,7 @@ async fn nothing_is_remembered_of_a_table_that_has_been_defined_anew() {
         let prepared = cluster.engine.prepare(&Query::new(sql), &[], &Settings::default()).await;
         prepared.unwrap().schema.field(0).data_type().clone()
     };
-    let before = Some(cluster.engine.cluster().snapshot(None).await.unwrap().stamp);
+    let before = Some(cluster.engine.cluster().snapshot(None).await.unwrap().id());
     let old = cluster.rows(sql).await;
     for _ in 0..2 {
         assert_eq!((described().await, cluster.rows(sql).await), (DataType::Float64, old.clone()));

@@ -111,8 +111,7 @@ impl Buckets {
         let mut partitions: Vec<_> = route.targets.iter().map(|target| target.partition).collect();
         partitions.sort_unstable();
         // A forced recovery can take rows away without a write, and no replica would report that.
-        let earlier =
-            self.0.get(&key).filter(|it| catalog.check_not_before_recovery(it.stamp).is_ok());
+        let earlier = self.0.get(&key).filter(|it| catalog.check_barrier(it.stamp).is_ok());
         if earlier.as_ref().is_some_and(|chart| chart.stamp > route.stamp) {
             return None;
         }

@@ -270,7 +270,7 @@ impl Scanner {
                 }
             };
             // A forced recovery since the query began may have taken rows that its snapshot had.
-            let is_intact = self.cluster.catalog().check_not_before_recovery(read.scan.stamp);
+            let is_intact = self.cluster.catalog().check_barrier(read.scan.stamp);
             if let Ok(view) = &view {
                 tag_tests::evaluate(&read.scan.filter, view).await;
             }

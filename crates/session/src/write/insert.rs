@@ -278,5 +278,5 @@ pub(crate) async fn query(
 
 /// The settings, with the load's snapshot unless they have their transaction's.
 fn at_snapshot_of(load: &Load, settings: &Settings) -> Settings {
-    Settings { snapshot: settings.snapshot.or(Some(load.snapshot.stamp)), ..settings.clone() }
+    Settings { snapshot: settings.snapshot.or(Some(load.snapshot.id())), ..settings.clone() }
 }

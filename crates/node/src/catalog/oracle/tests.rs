@@ -106,7 +106,8 @@ async fn the_entry_that_takes_stamps_over_a_gap_also_notes_the_gap() {
     let mut successor = node.voter.state.borrow().clone();
     successor.apply(&node.group.read(LogIndex(2), 1).unwrap()[0]).unwrap();
     assert!(successor.ceiling >= later);
-    assert!(successor.catalog.check_not_forgotten(later.minus(Duration::from_secs(9))).is_err());
+    let skipped = successor.catalog.snapshot_id(later.minus(Duration::from_secs(9)));
+    assert!(successor.catalog.pinned_stamp(skipped, later).is_err());
 }
 
 #[tokio::test]

@@ -1,0 +1,36 @@
+//! A power cut ends the snapshots from before the cluster has got over it, and excuses nothing else.
+
+use std::collections::HashMap;
+
+use super::recoveries::{NOTHING, SNAPSHOT_TOO_OLD};
+use crate::history::{Call, Event, Micros, Snapshot};
+
+/// What a query asked for, the stamp that it was given, and its call.
+fn query(event: &Event) -> Option<(Snapshot, Option<i64>, &Call)> {
+    match event {
+        Event::Read(read) => Some((read.question.snapshot, read.answer.stamp, &read.call)),
+        Event::Looked(looked) => Some((looked.look.snapshot, looked.stamp, &looked.call)),
+        _ => None,
+    }
+}
+
+/// The history without the refusals of those snapshots.
+pub fn without_due_refusals(history: &[Event]) -> Vec<Event> {
+    let mut taken = HashMap::<i64, Micros>::new();
+    for (_, stamp, call) in history.iter().filter_map(query) {
+        stamp.into_iter().for_each(|stamp| _ = taken.entry(stamp).or_insert(call.start));
+    }
+    let cuts = Vec::from_iter(history.iter().filter_map(|event| match *event {
+        Event::PowerCut { start, end } => Some(start..end),
+        _ => None,
+    }));
+    let is_due = |(snapshot, _, call): (Snapshot, _, &Call)| {
+        let Snapshot::Pinned(stamp) = snapshot else { return false };
+        let has_ended = |&taken| cuts.iter().any(|cut| taken < cut.end && cut.start < call.end);
+        call.failure.as_ref().and_then(|failure| failure.code.as_deref()) == Some(SNAPSHOT_TOO_OLD)
+            && taken.get(&stamp).is_some_and(has_ended)
+    };
+    let keep =
+        |event: &Event| if query(event).is_some_and(is_due) { NOTHING } else { event.clone() };
+    history.iter().map(keep).collect()
+}
