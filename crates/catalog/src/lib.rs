@@ -44,7 +44,7 @@ pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
 pub use redundancy::{
     Answers, MemberReport, Memberships, TOO_FEW_NODES, own_shortcoming, risks, why_needed,
 };
-pub use reinstate::{DiskHistory, FORMER_DISKS};
+pub use reinstate::{DiskHistory, FORMER_DISKS, disk_id_is_spent};
 pub use repair::{Action, Health, LossCosts, Step, plan_repairs};
 pub use requests::{Fate, Request, Requests, Subjects, request_is_too_old};
 pub use restore::{RESTORE_LEASE, RestoreStep, restore_was_dropped};

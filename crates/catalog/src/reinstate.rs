@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, MemberId, Result};
+use trefoil_model::{Error, ErrorKind, MemberId, Result};
 
 use crate::{Action, Applicant, Catalog, NodeEntry, Partition};
 
@@ -27,6 +27,12 @@ pub struct DiskHistory {
     highest: u32,
     /// The id and the incarnation of each disk that can be taken back, oldest first.
     former: Vec<(u128, u32)>,
+}
+
+/// What a disk is told that asks to join, and has been admitted and replaced before. It may never have heard
+/// that it was admitted, so it draws another id and asks again.
+pub fn disk_id_is_spent() -> Error {
+    ErrorKind::InvalidParameter.error("this disk was admitted before, and another has replaced it")
 }
 
 impl NodeEntry {
@@ -47,9 +53,7 @@ impl NodeEntry {
         if self.disks.former.iter().all(|&(former, _)| former != disk) {
             return Ok(());
         }
-        Err(ErrorKind::InvalidParameter
-            .error(format!("this disk has been node {}'s before", self.member.node))
-            .with_hint("Empty its folder."))
+        Err(disk_id_is_spent())
     }
 
     /// The node's history once it runs on `disk`.

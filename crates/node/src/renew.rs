@@ -58,6 +58,9 @@ struct Retirement {
 /// Retires the disk if `error` is its fault. The error is then `StaleDisk`: start the node again, after
 /// [`finish_retiring`].
 pub(crate) fn retire_if_at_fault(disk: &Disk, error: Error) -> Error {
+    if error == trefoil_catalog::disk_id_is_spent() {
+        return give_up_disk_id(disk).err().unwrap_or(Error { kind: ErrorKind::Restart, ..error });
+    }
     if !matches!(error.kind, ErrorKind::Corrupt | ErrorKind::StaleDisk) {
         return error;
     }
@@ -66,6 +69,14 @@ pub(crate) fn retire_if_at_fault(disk: &Disk, error: Error) -> Error {
         let _ = retire(disk, &error.message, None);
     }
     Error { kind: ErrorKind::StaleDisk, ..error }
+}
+
+/// Has the next process ask to join under another id.
+fn give_up_disk_id(disk: &Disk) -> Result<()> {
+    match disk.load(FILE)? {
+        Some(old) => disk.save(FILE, &Retirement { next_disk_id: rand::random(), ..old }),
+        None => disk.forget("disk"),
+    }
 }
 
 /// Retires the disk that the last process found stale, unless that had room to do so itself. It waits for

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use trefoil_catalog::{Addresses, Applicant, Catalog};
+use trefoil_catalog::{Addresses, Applicant, Catalog, disk_id_is_spent};
 use trefoil_log::{Log, SimulatedDisk, SteppedLog};
 use trefoil_model::{MemberId, NodeId, Result};
 
@@ -247,8 +247,13 @@ impl Machine {
             Some(identity) => identity.member,
             None => {
                 let founder = (MemberId { node: self.id, incarnation: 0 }, Catalog::default());
-                let (member, catalog) =
-                    if may_found { founder } else { self.join(&applicant).await };
+                let (member, catalog) = if may_found {
+                    founder
+                } else {
+                    self.join(&applicant)
+                        .await
+                        .map_err(|it| crate::renew::retire_if_at_fault(&disk, it))?
+                };
                 Identity { cluster: CLUSTER, member, named: None }.save(&disk, &catalog)?.member
             }
         };
@@ -276,19 +281,20 @@ impl Machine {
         Ok(())
     }
 
-    async fn join(&self, applicant: &Applicant) -> (MemberId, Catalog) {
+    async fn join(&self, applicant: &Applicant) -> Result<(MemberId, Catalog)> {
         let seeds: Vec<NodeId> = world().machines.iter().map(|machine| machine.id).collect();
         loop {
             let (past, wanted) = (Past::Nothing, Wanted::Named(CLUSTER));
             let join = call::encode(&Join { applicant: applicant.clone(), past, wanted });
             let reply = world().call((self.id, any(&seeds)), None, Join::NAME, join);
-            if let Ok(Ok(reply)) = timeout(Join::TIMEOUT, reply).await
-                && let Ok(Ok(catalog)) = call::decode::<Join>(&reply)
-            {
-                return (
-                    catalog.node_with_disk(applicant.disk).expect("it joined").member,
-                    catalog,
-                );
+            let reply = timeout(Join::TIMEOUT, reply).await.ok().and_then(Result::ok);
+            match reply.and_then(|reply| call::decode::<Join>(&reply).ok()) {
+                Some(Ok(catalog)) => {
+                    let member = catalog.node_with_disk(applicant.disk).expect("it joined").member;
+                    return Ok((member, catalog));
+                }
+                Some(Err(error)) if error == disk_id_is_spent() => return Err(error),
+                _ => {}
             }
             sleep(ms(20)).await;
         }

@@ -91,7 +91,10 @@ pub fn are_wanted() -> bool {
 /// Does what a node's process does when it ends with `error`, and says whether that was expected.
 pub fn start_over(machine: &'static Machine, error: &Error) -> bool {
     let is_retired = error.kind == ErrorKind::StaleDisk && EXPENDABLE.lock().remove(&machine.id);
-    let is_expected = is_retired || (error.kind == ErrorKind::Restart && are_wanted());
+    let has_new_id = error.message == trefoil_catalog::disk_id_is_spent().message;
+    world().checker.count_if(has_new_id, "disk ids given up");
+    let is_expected =
+        is_retired || (error.kind == ErrorKind::Restart && (are_wanted() || has_new_id));
     if is_expected {
         tracing::info!("starting over: {error}");
         world().spawn(async move {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use trefoil_catalog::{Addresses, Applicant, Change};
 use trefoil_cluster::{Cluster, find_problems};
 use trefoil_model::Severity;
 
@@ -15,6 +16,7 @@ use super::recoveries::copy_dir;
 use super::weather::{any, ms, up_to};
 use super::world::World;
 use super::{endure_all, seeds_to_run};
+use crate::disk::Disk;
 
 /// Set in a process whose seed is to be such a storm.
 const WANTED: &str = "TREFOIL_SIMULATED_REPLACING";
@@ -22,6 +24,8 @@ const WANTED: &str = "TREFOIL_SIMULATED_REPLACING";
 const OLD_DISKS: &str = "old disks";
 /// Its value if there is to be no storm, but one empty disk whose request to join is slow to commit.
 const SLOW_JOIN: &str = "slow join";
+/// Its value if there is to be no storm, but one empty disk that is displaced before it hears of its admission.
+const LATE_JOIN: &str = "late join";
 const ACTIONS: usize = 6;
 /// How long the cluster may take to be safe again, or to take a write, in the worst weather.
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -51,6 +55,10 @@ pub fn is_wanted() -> bool {
 
 pub fn is_slow_join_wanted() -> bool {
     std::env::var(WANTED).is_ok_and(|kind| kind == SLOW_JOIN)
+}
+
+pub fn is_late_join_wanted() -> bool {
+    std::env::var(WANTED).is_ok_and(|kind| kind == LATE_JOIN)
 }
 
 impl World {
@@ -171,6 +179,29 @@ impl World {
         self.insist("the cluster to get over it", || self.says_it_is_safe()).await;
     }
 
+    /// An empty disk is admitted, the reply is lost, and then the request of a disk that is long gone arrives.
+    pub async fn displace_disk_before_it_runs(&'static self) {
+        let victim = self.machines.last().expect("there are machines");
+        victim.crash(&self.checker);
+        victim.wipe();
+        let (present, gone) = rand::random::<(u128, u128)>();
+        Disk::open(&victim.dir).and_then(|it| it.save("disk", &present)).expect("it is empty");
+        let seed = self.machines[0].node().expect("it runs");
+        for disk in [present, gone] {
+            let addresses = Addresses { peer: victim.address(), ..Addresses::default() };
+            let applicant =
+                Applicant { node: Some(victim.id), disk, addresses, zone: None, expected_nodes: 1 };
+            let admit = || {
+                let (asked, join) = (seed.clone(), Change::Join(applicant.clone()));
+                let joined = seed.run(async move { asked.cluster.change(join).await });
+                async { joined.await?.ok() }
+            };
+            self.insist("a disk's admission", admit).await;
+        }
+        victim.start(false);
+        self.insist("the cluster to get over it", || self.says_it_is_safe()).await;
+    }
+
     async fn roll_back(&'static self, victim: &'static Machine) {
         copy_dir(&victim.dir, &victim.dir.with_extension("real"));
         let log = victim.log_disk.lock().copy();
@@ -220,6 +251,13 @@ fn the_cluster_does_not_say_that_it_is_safe_while_an_empty_disk_may_yet_displace
     let tallies = outcomes.into_iter().map(Result::unwrap);
     let needed = ["verdicts that the join decides", "running disks displaced"];
     assert!(tallies.filter(|tally| needed.iter().all(|it| tally.contains_key(*it))).count() > 0);
+}
+
+#[test]
+fn an_empty_disk_joins_although_it_was_displaced_before_it_heard_of_its_admission() {
+    for outcome in endure_all(0..3, |command| _ = command.env(WANTED, LATE_JOIN)) {
+        assert_eq!(outcome.unwrap()["disk ids given up"], 1);
+    }
 }
 
 #[test]

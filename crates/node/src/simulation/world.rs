@@ -135,6 +135,10 @@ impl World {
             self.misplace_disk_during_slow_fsyncs(clients).await;
             return Some(());
         }
+        if replacing::is_late_join_wanted() {
+            self.displace_disk_before_it_runs().await;
+            return Some(());
+        }
         let clock_storm = ClockStorm::prepare(self, clients).await;
 
         tracing::info!("a storm begins: {:?}, {weather:?}", self.setup);
@@ -197,7 +201,9 @@ impl World {
         for machine in &self.machines {
             tracing::info!("node {}: {:#?}", machine.id, self.report(machine).await);
         }
-        panic!("no recovery: waited for {what}");
+        let down =
+            Vec::from_iter(self.machines.iter().filter(|it| it.node().is_none()).map(|it| it.id.0));
+        panic!("no recovery: waited for {what}, with nodes {down:?} not running");
     }
 
     pub async fn report(&self, machine: &Machine) -> Option<NodeReport> {
