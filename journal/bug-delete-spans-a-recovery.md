@@ -18,3 +18,6 @@ Replicas now refuse both, as `replicas_refuse_a_query_that_had_its_snapshot_befo
 
 **Review.** An independent review read the fix, and looked for a count that is made between the catalog's note of a recovery and the forcing of a group. It found none that could be wrong: a survivor that
 lacks the last write answers only after a fence, which it gets once it has been forced.
+
+**A deletion that was overtaken.** One partition could confirm its part, a recovery undo that, and a slow partition confirm later. The statement then succeeded. It now ends with the same check as a write, and gets `40003`.
+It takes the last recovery from before it sends anything, so a confirmation that was long on its way counts as overtaken too. The test is `a_deletion_does_not_succeed_after_a_recovery_that_may_have_undone_part_of_it`.

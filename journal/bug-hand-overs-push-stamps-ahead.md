@@ -8,5 +8,9 @@ The check then reproduced it at will on five nodes. It hung all logs' fsyncs for
 **The cause.** A new leader starts above the last ceiling, and gives itself 0.1 s of room beyond it. If terms are shorter than that, the rooms add up. From reading, the lead goes round in a circle because
 a leader whose disk has stalled hands over at once, and a new leader takes its followers for sound until they have answered a heartbeat.
 
-**Still open.** No fix was tried, since there was no time left to check a change to hand-overs. `heir` could pass over a follower that has not yet told its condition. Less room would make a new leader renew its ceiling more often, with an fsync each time, just when clients are waiting.
-`stamps_stay_within_two_seconds_of_the_clock_however_often_the_leader_changes` is expected to fail.
+**Options.** A leader could hand its last stamp to its heir, but that needs a message, and does nothing for leaders that are deposed. Less room only makes the sum grow more slowly.
+
+**Fix.** The room was never needed. A new leader's clock has moved on since the last ceiling was logged, and each millisecond of that is a thousand stamps. So no ceiling is more than a lease, 1.5 s, ahead of the running clock,
+and a leader that has used up its stamps waits for the clock. That also replaces the separate brake on too many queries.
+
+**Tests.** `stamps_stay_within_a_lease_of_the_clock_however_often_the_leader_changes`, and `stamps_do_not_outrun_time_however_many_queries_or_leaders_there_are` with a real log.

@@ -33,7 +33,9 @@ their stamps on another node, `COPY TO`, `verify`, backups and their restore, th
 remainder beside its list of peers, off the data disk, before it serves. A recovery takes the remainder that has been out of use for longest on its machines, so ten in a row share none, whichever copies they are from.
 The tests are `test_restores_of_one_copy_on_the_same_machine_never_read_at_the_same_stamps` and `ten_recoveries_on_the_same_machines_share_no_stamps_whichever_copies_they_are_from`.
 
-**Still open.** Two restores on different machines have nothing in common but the copy, and the eleventh recovery must take a remainder again. If the clocks are slow then, it may answer a snapshot of the other. No fix is
+[Ids that leap](ending-snapshots.md) have since replaced all of this, and ended what follows.
+
+**Left open then.** Two restores on different machines have nothing in common but the copy, and the eleventh recovery must take a remainder again. If the clocks are slow then, it may answer a snapshot of the other. No fix is
 complete while stamps may not outrun time. A restore cannot tell slow clocks from right ones, so both must count microseconds from about the same stamp. They can only share those out by
 chance, and each halving of the chance halves the queries that a cluster can take.
 `a_snapshot_from_a_recovery_of_the_same_copies_on_other_machines_is_refused_with_slow_clocks` and `a_snapshot_from_over_nine_recoveries_ago_is_refused_with_slow_clocks` are expected to fail.

@@ -78,7 +78,7 @@ def test_clocks_that_jump_together_move_nothing_even_across_elections(cluster, e
         clocks.start([node])
     assert_time_is(cluster, RIGHT)
 
-    clocks.reboot_all(RIGHT, RIGHT, RIGHT)
+    clocks.restart_all(RIGHT, RIGHT, RIGHT)
     assert count(cluster) == count(cluster, snapshot=pin) == DAYS
     assert_time_is(cluster, RIGHT)
     wait_until_healthy(cluster)
@@ -120,10 +120,15 @@ def test_panels_are_cached_after_a_long_outage(cluster):
 
 
 @pytest.mark.parametrize("error", [100 * DAY, -100 * DAY], ids=["ahead", "behind"])
-def test_a_restart_with_wrong_clocks_loses_nothing_and_needs_no_operator(cluster, error):
+@pytest.mark.parametrize("rebooted", [False, True], ids=["restarted", "rebooted"])
+def test_a_restart_with_wrong_clocks_loses_nothing_and_needs_no_operator(cluster, error, rebooted):
     clocks = Clocks(cluster)
     pin = fill(cluster)
-    clocks.reboot_all(*[error] * 3)
+    (clocks.reboot_all if rebooted else clocks.restart_all)(*[error] * 3)
+    if rebooted:
+        with pytest.raises(psycopg.errors.SnapshotTooOld):
+            count(cluster, snapshot=pin)
+        pin = eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
     assert count(cluster) == count(cluster, snapshot=pin) == DAYS
     eventually(lambda: cluster.sql("INSERT INTO r VALUES (%s, 2)", [datetime.now(UTC)]))
 
@@ -142,7 +147,7 @@ def test_a_wrong_time_that_an_operator_accepted_is_undone_and_its_snapshots_stan
     [(during, wrong_now)] = cluster.sql("SELECT trefoil_snapshot(), now()")
     assert cluster.value("SELECT sum(rows) FROM system.trash") == DAYS
 
-    clocks.reboot_all(RIGHT, RIGHT, RIGHT)
+    clocks.restart_all(RIGHT, RIGHT, RIGHT)
     assert "100 days behind" in status(cluster)[1]
     eventually(lambda: cluster.sql("ACCEPT CLOCKS"))
     assert_time_is(cluster, RIGHT)

@@ -1,6 +1,5 @@
 """What old and lost disks can still do. Each test fails until its bug is mended."""
 
-import itertools
 import shutil
 import signal
 from contextlib import suppress
@@ -10,7 +9,7 @@ import pytest
 
 from harness import eventually, readings, wait_until
 from harness.readings import grid
-from harness.relays import Relays
+from test_lapses import write_lost_by_a_partition
 from test_old_disks import (
     back_up,
     lose_a_write_unnoticed,
@@ -60,72 +59,9 @@ def test_two_bad_disks_are_noticed_even_if_the_copy_was_made_while_the_third_nod
     expect_all_or_nothing(survivor, grid(10))
 
 
-def forget_a_snapshot_from_just_after_the_copy(cluster):
-    """Returns a snapshot that is below the copy's ceiling, and its rows, of which no disk has the last."""
-    emptied, old, survivor = cluster.nodes
-    stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
-    cluster.sql(readings.create())
-    write_in_turn(cluster, range(5))
-    survivor.kill()
-    seconds = itertools.count(5)
-
-    def attempt():
-        shutil.rmtree(old.dir / "backup", ignore_errors=True)
-        copied, restore, second = stamp(), back_up(old), next(seconds)
-        eventually(lambda: readings.copy(cluster, grid(range(second, second + 1))))
-        return (pin := stamp()) < copied + 900_000 and (pin, restore, grid(second + 1))
-
-    pin, restore, rows = wait_until(attempt, "a write and a snapshot have followed a copy closely")
-    cluster.kill([emptied, old])
-    wipe(emptied)()
-    restore()
-    reboot(cluster.nodes)
-    return pin, rows
-
-
-@known_issue("an honest cluster could have issued the same stamp, with the same disks")
-def test_a_snapshot_from_the_first_moments_of_a_forgotten_time_keeps_its_answer_or_is_refused(up):
-    # A ceiling that is renewed late may be below the snapshot, so one refusal proves nothing.
-    for _ in range(6):
-        cluster = up()
-        pin, rows = forget_a_snapshot_from_just_after_the_copy(cluster)
-        with suppress(psycopg.errors.SnapshotTooOld):
-            found = eventually(lambda: readings.read(cluster.node(3), snapshot=str(pin)))
-            if found != sorted(rows):
-                raise StillBroken(f"{len(found)} of the snapshot's {len(rows)} rows")
-        cluster.close()
-
-
 @known_issue("the catalog has forgotten nothing, and nobody who is up has heard of the lost write")
 def test_a_snapshot_keeps_its_answer_or_is_refused_when_only_a_partition_loses_a_write_unnoticed(unstarted):
-    cluster = unstarted(nodes=4)
-    with Relays(cluster) as relays:
-        arguments = {node: process.args[2:] for node, process in zip(cluster.nodes, cluster.processes)}
-        without_vote = lambda: cluster.sql("SELECT node FROM system.nodes WHERE NOT catalog_voter")
-        [[number]] = wait_until(lambda: len(found := without_vote()) == 1 and found, "three vote")
-        forgetful, tables = cluster.node(number), (f"t{count}" for count in itertools.count())
-
-        def make_a_table():
-            cluster.sql(readings.create(table := next(tables), shards=1))
-            eventually(lambda: readings.copy(cluster, grid(5), table))
-            holders = {cluster.node(it.node) for it in cluster.replicas(table)}
-            return forgetful in holders and (table, holders)
-
-        table, holders = wait_until(make_a_table, "a partition is on the node that has no vote")
-        cluster.settle()
-        (holder, ignorant), [outsider] = holders - {forgetful}, set(cluster.nodes) - holders
-        ignorant.kill()
-        relays.delays[forgetful.number, outsider.number] = 3600
-        restore = back_up(forgetful, with_mark=True)
-        eventually(lambda: readings.copy(holder, grid(range(5, 10)), table))
-        pin = str(eventually(lambda: holder.value("SELECT trefoil_snapshot()")))
-        assert eventually(lambda: readings.read(holder, table, snapshot=pin)) == sorted(grid(10))
-
-        cluster.kill([forgetful, holder])
-        relays.delays.clear()
-        restore()
-        for node in (forgetful, ignorant):
-            node.start(*arguments[node])
+    with write_lost_by_a_partition(unstarted(nodes=4), with_mark=True) as (ignorant, pin, table):
         with suppress(psycopg.errors.SnapshotTooOld):
             found = eventually(lambda: readings.read(ignorant, table, snapshot=pin))
             if found != sorted(grid(10)):

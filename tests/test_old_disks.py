@@ -338,34 +338,27 @@ def test_a_snapshot_from_a_time_that_two_bad_disks_have_forgotten_is_refused(clu
     for damage in damages:
         damage()
     reboot(cluster.nodes)
-    assert eventually(lambda: readings.read(survivor, snapshot=str(remembered))) == sorted(grid(5))
-    with pytest.raises(psycopg.errors.SnapshotTooOld):
-        eventually(lambda: readings.read(survivor, snapshot=str(forgotten)))
+    for pin in (remembered, forgotten):
+        with pytest.raises(psycopg.errors.SnapshotTooOld):
+            eventually(lambda: readings.read(survivor, snapshot=str(pin)))
+    assert eventually(lambda: readings.read(survivor)) == sorted(grid(5))
 
 
-@pytest.mark.parametrize("clocks", ["+15m", "-1m"])
-def test_a_snapshot_from_a_forgotten_time_is_refused_after_a_long_outage_or_with_slow_clocks(cluster, clocks):
-    emptied, old, survivor = cluster.nodes
-    stamp = lambda: eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+def test_a_disk_that_was_replaced_while_it_joined_comes_back_by_itself(cluster):
+    node = cluster.node(3)
     cluster.sql(readings.create())
     write_in_turn(cluster, range(5))
-    remembered = stamp()
-    survivor.kill()
-    restore = back_up(old)
-    copied = stamp()
-    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
-    forgotten = wait_until(lambda: (now := stamp()) > copied + 4_000_000 and now, "no copy's ceiling is this high")
-    cluster.kill([emptied, old])
-    wipe(emptied)()
-    restore()
-    for node in cluster.nodes:
-        node.forget_mark()
-        node.start(env=faketime.env(clocks))
-    later = wait_until(lambda: (now := stamp()) > forgotten and now, "stamps have passed the snapshot again")
-    for pin in (remembered, later):
-        assert eventually(lambda: readings.read(survivor, snapshot=str(pin))) == sorted(grid(5))
-    with pytest.raises(psycopg.errors.SnapshotTooOld):
-        eventually(lambda: readings.read(survivor, snapshot=str(forgotten)))
+    disk_id = (node.data / "disk").read_bytes()
+    for is_first_disk in (False, True):
+        node.kill()
+        wipe(node)()
+        if is_first_disk:
+            node.data.mkdir()
+            (node.data / "disk").write_bytes(disk_id)
+        node.start()
+        assert eventually(lambda: readings.read(node)) == sorted(grid(5))
+        assert_all_there(cluster, grid(5))
+    assert "another has replaced it" in node.log()
 
 
 def test_two_old_disks_that_share_a_group_only_with_an_absent_node_are_found_out_by_the_catalogs_voters(up):

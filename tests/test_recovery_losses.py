@@ -635,6 +635,22 @@ def test_lost_machines_that_return_give_way_to_a_real_recovery_that_had_a_copy_o
         assert eventually(lambda: readings.read(node)) == sorted(rows)
 
 
+def test_no_restore_of_a_copy_answers_the_snapshot_of_another(up):
+    cluster = up(nodes=1)
+    [node] = cluster.nodes
+    cluster.sql(readings.create())
+    stop_and_copy(cluster, cluster.nodes)
+    copied, pins = time.time(), []
+    for _ in range(12):
+        cluster.kill(cluster.running())
+        restore(node)
+        # Each restore goes over the same stamps.
+        node.start(env=faketime.env(f"-{time.time() - copied:.0f}"))
+        pins.append(eventually(lambda: node.value("SELECT trefoil_snapshot()")))
+        for earlier in pins[:-1]:
+            assert_pin_is_refused(node, earlier)
+
+
 @pytest.mark.parametrize("forks_the_catalog", [False, True])
 def test_a_recovery_does_not_choose_between_two_sides_of_a_fork_that_are_both_left(cluster, forks_the_catalog):
     forgetful, holder, ignorant = cluster.nodes

@@ -56,6 +56,11 @@ class Clocks:
         self.cluster.kill(self.cluster.running())
         for node in self.cluster.nodes:
             node.forget_mark()
+        self.restart_all(*errors)
+
+    def restart_all(self, *errors):
+        """The same, but every node keeps its mark, and so the cluster its snapshots."""
+        self.cluster.kill(self.cluster.running())
         self._write(errors)
         self.start(self.cluster.nodes)
 

@@ -8,8 +8,7 @@
 //! - If the catalog may have forgotten stamps too, [ids](SnapshotId) *leap* by a random amount. That ends the
 //!   snapshots which it does not remember, and those of any other cluster that goes on from the same disks.
 //!
-//! Stamps themselves never leap. The horizon, the trash, and a store's memory of writes that may be sent again
-//! all measure time by them.
+//! Stamps themselves never leap. The horizon, the trash and leases all measure time by them.
 
 use std::collections::BTreeMap;
 
@@ -59,7 +58,7 @@ impl Catalog {
     /// since every later write is stamped above that.
     pub fn pinned_stamp(&self, id: SnapshotId, fresh: Stamp) -> Result<Stamp> {
         let stamp = Stamp(id.0.saturating_sub(self.snapshots.shift));
-        let refusal = |why| ErrorKind::SnapshotTooOld.error(format!("snapshot {id} {why}"));
+        let refusal = |why: &str| ErrorKind::SnapshotTooOld.error(format!("snapshot {id} {why}"));
         self.check_barrier(stamp).map_err(|_| refusal(BEFORE_BARRIER))?;
         if stamp < fresh.horizon() {
             Err(refusal("is too old"))
@@ -68,7 +67,7 @@ impl Catalog {
                 "If trefoil_snapshot() returned it, disks have gone back in time, and saved writes may be lost.",
             ))
         } else if self.snapshots.shift != 0 && stamp.horizon() > fresh {
-            Err(refusal("is from another recovery of these disks, or was never issued"))
+            Err(refusal(&format!("{BEFORE_BARRIER}, or was never issued")))
         } else if stamp > fresh {
             Err(ErrorKind::InvalidParameter
                 .error(format!("snapshot {id} has not been issued"))
@@ -125,6 +124,11 @@ mod tests {
     use crate::Change;
     use crate::example::{SECOND, TABLE, at, catalog_with_windows};
 
+    fn of_three_voters() -> Catalog {
+        let voter = |node| trefoil_model::MemberId { node: NodeId(node), incarnation: 0 };
+        Catalog { voters: (1..=3).map(voter).collect(), ..catalog_with_windows(1) }
+    }
+
     /// Stands for the `nth` number that is drawn at random.
     fn drawn(nth: u64) -> u64 {
         (nth + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
@@ -161,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_pinned_snapshot_must_be_issued_and_is_good_for_ten_minutes() {
-        let new = catalog_with_windows(1);
+        let new = of_three_voters();
         for catalog in [&new, &lapsed(&new, 10, &[1, 2], 0), &restored(&new, 0, 1000)] {
             assert_eq!(pin(catalog, catalog, 2000), Ok(at(2000)));
             assert_eq!(pin(catalog, catalog, 1400), Ok(at(1400)));
@@ -175,7 +179,7 @@ mod tests {
 
     #[test]
     fn a_lapse_ends_the_snapshots_that_the_disks_remember_and_those_that_they_have_forgotten() {
-        let copy = catalog_with_windows(1);
+        let copy = of_three_voters();
         let after = lapsed(&copy, 1500, &[1, 2], 0);
         for second in [1499, 1500, 1501, 1990, 300 * 86_400] {
             assert_eq!(pin(&after, &copy, second), Err(ErrorKind::SnapshotTooOld));
@@ -185,7 +189,7 @@ mod tests {
 
     #[test]
     fn no_two_lapses_share_a_snapshot_whether_or_not_one_remembers_the_other() {
-        let copy = catalog_with_windows(1);
+        let copy = of_three_voters();
         let mut all = Vec::from_iter((0..30).map(|reboot| lapsed(&copy, 1500, &[1, 2], reboot)));
         for reboot in 30..60 {
             all.push(lapsed(all.last().unwrap(), 1500 + reboot as i64, &[1, 2], reboot));
@@ -195,7 +199,7 @@ mod tests {
 
     #[test]
     fn no_two_restores_share_a_snapshot_whatever_their_clocks_say() {
-        let copy = catalog_with_windows(1);
+        let copy = of_three_voters();
         for clocks in [0, 985, 1000, 1880] {
             let mut all = Vec::from_iter((0..30).map(|nth| restored(&copy, nth, clocks)));
             (30..60).for_each(|nth| all.push(restored(all.last().unwrap(), nth, clocks)));
@@ -210,7 +214,7 @@ mod tests {
 
     #[test]
     fn one_power_cut_raises_the_barrier_once_and_a_later_reboot_again() {
-        let first = lapsed(&catalog_with_windows(1), 1500, &[1, 2, 3], 7);
+        let first = lapsed(&of_three_voters(), 1500, &[1, 2, 3], 7);
         assert_eq!(pin(&lapsed(&first, 1600, &[2, 3], 7), &first, 1550), Ok(at(1550)));
         for later in [lapsed(&first, 1600, &[2, 3], 8), lapsed(&first, 1600, &[3, 9], 7)] {
             assert_eq!(pin(&later, &first, 1550), Err(ErrorKind::SnapshotTooOld));
@@ -219,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_lapse_moves_neither_the_time_nor_the_end_of_the_trash() {
-        let mut before = catalog_with_windows(1);
+        let mut before = of_three_voters();
         before.apply(at(10), &Change::DropTable(TABLE)).unwrap();
         let after = lapsed(&before, 20, &[1, 2], 0);
         let seen = |it: &Catalog| (it.time.at(at(30)), it.trash()[0].kept_until);
@@ -228,7 +232,7 @@ mod tests {
 
     #[test]
     fn ids_stay_within_a_bigint_however_often_they_leap() {
-        let mut catalog = catalog_with_windows(1);
+        let mut catalog = of_three_voters();
         for nth in 0..100_000 {
             let before = catalog.snapshot_id(at(1990));
             catalog.snapshots.leap(drawn(nth));
@@ -239,7 +243,7 @@ mod tests {
 
     #[test]
     fn an_outage_without_a_lapse_ends_only_the_snapshots_that_it_has_skipped() {
-        let (before, mut after) = (catalog_with_windows(1), catalog_with_windows(1));
+        let (before, mut after) = (of_three_voters(), of_three_voters());
         after.apply(at(1530), &Change::SkipStamps(at(1500))).unwrap();
         assert_eq!(
             [1499, 1529, 1531].map(|it| pin(&after, &before, it).is_ok()),

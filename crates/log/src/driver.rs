@@ -465,7 +465,8 @@ impl Driver {
         self.context.lineage.forget_peers();
         self.unsaved_refoundings = updates;
         self.removals.extend(removals.into_iter().map(|group| (group, oneshot::channel().0)));
-        self.context.reboots = self.context.reboots.one_more();
+        self.context.reboots =
+            self.context.reboots.one_more(rand::Rng::random(&mut self.context.rng));
         self.unsaved_reboots = Some(self.context.reboots);
         self.awaiting_next.push(reply);
     }

@@ -199,6 +199,7 @@ impl World {
             self.insist("a disk's admission", admit).await;
         }
         victim.start(false);
+        self.insist("the node to run", || async { victim.node().map(drop) }).await;
         self.insist("the cluster to get over it", || self.says_it_is_safe()).await;
     }
 
