@@ -188,6 +188,11 @@ impl Followers {
         self.known.get(&peer).map(|follower| follower.condition).unwrap_or_default()
     }
 
+    /// Whether it has said that it is not slow. A new leader has yet to hear that of anyone.
+    pub fn is_prompt(&self, peer: u64) -> bool {
+        self.known.get(&peer).is_some_and(|it| it.has_told_condition && !it.condition.is_slow)
+    }
+
     pub fn presence(&self, raft: &Raft<Storage>, peer: u64) -> Presence {
         let (answers, matched) = (self.answers(peer), matched(raft, peer));
         let floor = self.floor(peer).map_or(0, |floor| floor.index);

@@ -246,7 +246,7 @@ impl Lead {
                 && self.followers.presence(raft, *voter) == Presence::CaughtUp
                 && self.followers.condition(*voter).suits_a_leader()
         };
-        let is_slow = |voter: &u64| self.followers.condition(*voter).is_slow;
+        let is_slow = |voter: &u64| !self.followers.is_prompt(*voter);
         let mut fit = voters(raft).filter(is_fit);
         if !self.condition.suits_a_leader() {
             let rank = |it: &u64| (matched(raft, *it), is_wanted(member_id(*it)), is_preferred(it));

@@ -69,6 +69,21 @@ fn a_network_that_is_slow_everywhere_costs_one_election_at_most() {
 }
 
 #[test]
+fn an_election_while_all_nodes_are_slow_does_not_send_the_lead_round_in_a_circle() {
+    on_all_cores(0..50, |seed| {
+        let mut world = settled(seed);
+        let term =
+            |world: &World| (0..NODES).filter_map(|it| Some(world.status(it, FIVE)?.term.0)).max();
+        let before = term(&world).unwrap();
+        world.pause(world.leader(FIVE).unwrap(), FOR_EVER);
+        (0..NODES).for_each(|node| world.input(node, Input::Choked));
+        world.run_for(2 * SECOND).unwrap();
+        let elections = term(&world).unwrap() - before;
+        assert!((1..=4).contains(&elections), "seed {seed}: {elections} elections");
+    });
+}
+
+#[test]
 fn a_leader_that_keeps_hesitating_is_soon_borne_with() {
     on_all_cores(0..50, |seed| {
         let mut world = settled(seed);
