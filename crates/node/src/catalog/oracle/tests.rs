@@ -5,11 +5,13 @@
 
 use futures::FutureExt;
 use tokio::runtime::Handle;
+use trefoil_catalog::Lapse;
 use trefoil_log::{GroupSpec, Log};
 use trefoil_model::{LogIndex, LogPosition, MemberId, NodeId, Threshold};
 
 use super::*;
 use crate::catalog::copy::CatalogCopy;
+use crate::catalog::lapses::CatalogLapses;
 use crate::clock::Running;
 use crate::disk::Disk;
 use crate::net::packets::Outbox;
@@ -29,8 +31,11 @@ struct Elected {
 
 impl Elected {
     async fn new() -> Self {
-        let (dir, me) =
-            (tempfile::tempdir().unwrap(), MemberId { node: NodeId(1), incarnation: 0 });
+        Self::on(tempfile::tempdir().unwrap()).await
+    }
+
+    async fn on(dir: tempfile::TempDir) -> Self {
+        let me = MemberId { node: NodeId(1), incarnation: 0 };
         let disk = Arc::new(Disk::open(dir.path()).unwrap());
         let copy = CatalogCopy::new(Catalog::default());
         let peers = Peers::new(me, ClusterId(0), None, copy.watch(), Handle::current());
@@ -108,6 +113,16 @@ async fn the_entry_that_takes_stamps_over_a_gap_also_notes_the_gap() {
     assert!(successor.ceiling >= later);
     let skipped = successor.catalog.snapshot_id(later.minus(Duration::from_secs(9)));
     assert!(successor.catalog.pinned_stamp(skipped, later).is_err());
+}
+
+#[tokio::test]
+async fn a_new_leader_notes_a_lapse_before_its_first_stamp_even_if_it_has_restarted_since() {
+    let (dir, lapse) = (tempfile::tempdir().unwrap(), Lapse::from([(NodeId(1), 7)]));
+    let disk = Arc::new(Disk::open(dir.path()).unwrap());
+    CatalogLapses::serve(disk, &mut Handlers::default()).unwrap().add(lapse.clone()).await;
+    let node = Elected::on(dir).await;
+    node.applying(Reign::begin(&node.voter, &node.group, node.term)).await.unwrap();
+    assert!(node.voter.state.borrow().catalog.covers(&lapse));
 }
 
 #[tokio::test]
