@@ -7,7 +7,7 @@ node 1, which was drained and so not missed, and was not running. A failed wait 
 
 **Cause.** Both seeds have the same one. The stuck node's folder held only its disk's id, and the catalog listed that id among the node's former disks. The disk had been admitted, had not heard so, and was then replaced by another empty disk's request:
 in 70924 the operator swapped disks 40 ms after emptying one, and in 70320 the request of a disk that had been taken out came late. The catalog refuses a former disk's request, since it may be a late one itself.
-A real node then exited, and told its operator to empty a folder that was already empty.
+The seed took that refusal for one of a machine at a new address, and told the node to ask again, which it did for ever.
 
 **Options.** The catalog could admit a former disk as a new member. But then a late request of a real disk, taken out by mistake, would keep that disk from being taken back. Only the applicant knows that its request is not a late one.
 

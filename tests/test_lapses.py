@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import psycopg
 import pytest
 
-from harness import eventually, faketime, readings, wait_until
+from harness import eventually, faketime, readings, trefoil, wait_until
 from harness.cluster import Cluster, Node
 from harness.readings import grid
 from harness.relays import Relays
@@ -140,5 +140,6 @@ def test_after_a_power_cut_a_snapshot_has_one_id_and_the_right_time_everywhere(u
     assert cluster.sql(query, snapshot=pin) == [(pin, now, rows)]
     assert cluster.value("SELECT now() FROM pg_database LIMIT 1", snapshot=pin) == now
     assert pin in {it.snapshot for it in cluster.sql("SELECT snapshot FROM system.queries")}
+    trefoil("backup", tmp_path / "backup", "--url", cluster.url)
     [backup] = cluster.sql(f"BACKUP TO '{tmp_path / 'backup'}'")
     assert pin < backup.snapshot < snapshot(cluster)

@@ -20,6 +20,7 @@ pub struct Backup {
     /// The version of the format of this record, and of the replicas' files.
     pub format: u8,
     /// Its snapshot, in the cluster that it was taken of.
+    #[serde(rename = "stamp")]
     pub snapshot: SnapshotId,
     /// Its time, in microseconds since 1970.
     pub time: i64,

@@ -191,6 +191,7 @@ impl CatalogClient {
             self.tell_voters(&catalog, &Emptied(old)).await;
         }
         match (self.change(Change::Join(applicant.clone())).await, holder) {
+            (Err(spent), _) if spent == trefoil_catalog::disk_id_is_spent() => return Err(spent),
             // A replaced machine or container has its number, an empty disk and a new address. The
             // node's entry is moved there, so that the next attempt is that of any emptied disk.
             (Err(taken), Some(holder))
