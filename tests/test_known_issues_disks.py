@@ -69,10 +69,8 @@ def test_a_snapshot_keeps_its_answer_or_is_refused_when_only_a_partition_loses_a
 
 
 @known_issue("each survivor could be an old disk, and only the lost node could say that it is not")
-@pytest.mark.parametrize("after", [0, 8], ids=["at once", "long after its grace"])
-def test_two_sound_survivors_of_a_lost_node_come_back_from_a_power_cut(up, after):
-    cluster = up(grace="2s")
-    lose_one_and_reboot_the_rest(cluster, after)
+def test_two_sound_survivors_of_a_lost_node_come_back_from_a_power_cut_within_its_grace(cluster):
+    lose_one_and_reboot_the_rest(cluster)
     try:
         wait_until(lambda: [readings.read(cluster)], "it answers", timeout=10)
     except TimeoutError:

@@ -467,13 +467,12 @@ def test_a_power_cut_that_takes_a_disk_back_to_before_it_had_its_replicas_needs_
     assert eventually(lambda: readings.read(cluster)) == sorted(grid(10))
 
 
-def lose_one_and_reboot_the_rest(cluster, after=0):
+def lose_one_and_reboot_the_rest(cluster):
     *survivors, lost = cluster.nodes
     cluster.sql(readings.create())
     lost.kill()
     shutil.rmtree(lost.data)
     eventually(lambda: readings.copy(cluster, grid(5)))
-    time.sleep(after)
     cluster.kill(survivors)
     reboot(survivors)
 
@@ -486,9 +485,8 @@ def test_a_replacement_at_a_new_address_ends_the_wait_for_a_lost_node(cluster):
     assert eventually(lambda: readings.read(cluster.node(1))) == sorted(grid(5))
 
 
-def test_the_survivors_of_a_lost_node_refuse_until_the_command_that_they_name_and_then_have_every_row(up):
-    cluster = up(grace="2s")
-    lose_one_and_reboot_the_rest(cluster, after=4)
+def test_the_survivors_of_a_lost_node_refuse_until_the_command_that_they_name_and_then_have_every_row(cluster):
+    lose_one_and_reboot_the_rest(cluster)
     survivor = cluster.node(1)
     wait_until(lambda: any("recover --lost" in it.message for it in problems(survivor)), "it names the command")
     assert_refuses(survivor)
@@ -496,16 +494,15 @@ def test_the_survivors_of_a_lost_node_refuse_until_the_command_that_they_name_an
     assert eventually(lambda: readings.read(survivor)) == sorted(grid(5))
 
 
-def test_a_node_that_is_long_overdue_still_makes_a_majority_and_what_it_saves_then_is_waited_for(up):
-    """The first half is why the survivors of a lost node cannot write it off, and the second why they then wait."""
-    cluster = up(grace="2s")
+def test_a_node_that_is_back_within_its_grace_makes_a_majority_and_what_it_saves_then_is_waited_for(cluster):
+    """The first half is why the survivors of a lost node cannot write it off at once, and the second why they then wait."""
     forgetful, ignorant, overdue = cluster.nodes
     cluster.sql(readings.create())
     write_in_turn(cluster, range(5))
     overdue.kill()
     stamp = lambda: eventually(lambda: forgetful.value("SELECT trefoil_snapshot()"))
     gone = stamp()
-    wait_until(lambda: stamp() > gone + 6_000_000, "its grace is long over")
+    wait_until(lambda: stamp() > gone + 6_000_000, "it has been away for a while")
     ignorant.kill()
     restore = back_up(forgetful)
     overdue.start()

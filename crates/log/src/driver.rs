@@ -55,6 +55,7 @@ pub(crate) enum Input {
     Returned(MemberId),
     Removed(MemberId),
     Gone(MemberId),
+    Overdue(Vec<NodeId>),
     Abdicate(oneshot::Sender<()>),
     RevokeReceipts(Vec<MemberId>),
     LeaveReceipt(Vec<MemberId>, oneshot::Sender<Result<()>>),
@@ -168,6 +169,7 @@ impl Driver {
                 outbox,
                 reboots,
                 emptied: BTreeSet::new(),
+                overdue: Vec::new(),
                 receipts,
                 lineage: Lineage::new(run, lineage),
                 last_old_group: None,
@@ -266,6 +268,7 @@ impl Driver {
             }
             Input::Removed(member) => self.with_receipts(|receipts| receipts.note_emptied(member)),
             Input::Returned(member) => _ = self.context.emptied.remove(&member),
+            Input::Overdue(nodes) => self.context.overdue = nodes,
             Input::Gone(peer) => {
                 for (group, member) in self.members.iter_mut().filter(|(_, it)| !it.is_asleep()) {
                     member.give_up_on(raft_id(peer));

@@ -47,6 +47,7 @@ pub(crate) struct Lead {
     /// This member's own.
     pub condition: Condition,
     pub has_stalled_disk: bool,
+    pub overdue: Vec<NodeId>,
     pub stall: Stall,
     proposals: VecDeque<Proposal>,
     pub uncommitted_bytes: usize,
@@ -103,6 +104,7 @@ impl Lead {
             preferred,
             condition: Condition::default(),
             has_stalled_disk: false,
+            overdue: Vec::new(),
             stall: Stall::default(),
             proposals: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -215,7 +217,10 @@ impl Lead {
     /// The next step towards the roster, once the last has taken effect.
     pub fn next_step(&self, raft: &Raft<Storage>) -> Option<Step> {
         let roster = self.roster.as_ref()?;
-        let presence = |member: MemberId| self.followers.presence(raft, raft_id(member));
+        let presence = |member: MemberId| match self.followers.presence(raft, raft_id(member)) {
+            Presence::Silent if self.overdue.contains(&member.node) => Presence::Overdue,
+            presence => presence,
+        };
         let step =
             roster.next_step(&raft.store().record().membership, member_id(raft.id), presence);
         step.filter(|_| self.is_established(raft) && !raft.has_pending_conf())

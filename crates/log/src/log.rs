@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
-use trefoil_model::{Error, ErrorKind, LogIndex, MemberId, PartitionId, Result};
+use trefoil_model::{Error, ErrorKind, LogIndex, MemberId, NodeId, PartitionId, Result};
 
 use crate::budget::Budget;
 use crate::disk::{Disk, Record};
@@ -174,6 +174,12 @@ impl Log {
     /// out their timeouts. A mistake costs at most an election.
     pub fn note_gone(&self, peer: MemberId) {
         self.threads.inbox.send(Input::Gone(peer), None);
+    }
+
+    /// Names all the nodes that have been silent for the grace time. A leader that is [steered](Group::steer)
+    /// makes learners of their voters, as long as two others are left.
+    pub fn note_overdue(&self, nodes: Vec<NodeId>) {
+        self.threads.inbox.send(Input::Overdue(nodes), None);
     }
 
     /// Says that this node's links lose large messages. For a few seconds it then hands its leads to

@@ -8,6 +8,9 @@
 //! voters. One that is silent may come back, and it can then make up for a disk that was lost meanwhile.
 //! Of five voters, one that is silent is demoted at once, since that leaves enough. One that answers is
 //! not demoted while it is what lets the group lose another.
+//!
+//! The exception is a voter that is *overdue*: its node has been silent for the grace time. It is made a learner
+//! until it has caught up again. The other two then hold every write, so no [survey](crate::doubt) needs it.
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::MemberId;
@@ -31,6 +34,7 @@ pub struct Roster {
 /// What a leader knows of a member, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Presence {
+    Overdue,
     Silent,
     /// It cannot be counted on, but it is too early to give up on it.
     Unsure,
@@ -70,7 +74,9 @@ impl Roster {
         }
         let unwanted = || now.voters.iter().copied().filter(|voter| !self.voters.contains(voter));
         let may_shrink = now.voters.len() > self.voters.len().min(FEWEST_VOTERS);
-        let gone = unwanted().filter(|voter| may_shrink && presence(*voter) == Presence::Silent);
+        let gone = unwanted().filter(|voter| may_shrink && presence(*voter) <= Presence::Silent);
+        let overdue = (now.voters.iter().copied())
+            .filter(|voter| now.voters.len() > 2 && presence(*voter) == Presence::Overdue);
         let strays = now.learners.iter().filter(|it| !self.members().any(|wanted| wanted == *it));
         let absent = self.members().filter(|wanted| !now.members().any(|it| it == *wanted));
         let ready = (now.learners.iter().copied())
@@ -94,6 +100,7 @@ impl Roster {
             .chain(strays.copied().map(Step::Drop))
             .chain(absent.copied().map(Step::Add))
             .chain(ready.map(Step::Promote))
+            .chain(overdue.map(Step::Demote))
             .chain(abdication)
             .chain(relieved.map(Step::Demote))
             .find(keeps_a_majority)
@@ -145,6 +152,25 @@ mod tests {
             now = roster.take(step, &now);
         }
         story.join(", ")
+    }
+
+    #[test]
+    fn an_overdue_voter_is_a_learner_until_it_has_caught_up_and_two_voters_remain() {
+        let [me, second, third] = [1, 2, 3].map(member_id);
+        let roster = Roster { revision: 0, voters: vec![me, second, third], learners: Vec::new() };
+        let step =
+            |now: &Membership, those: &[MemberId], are| {
+                roster.next_step(now, me, |it| {
+                    if those.contains(&it) { are } else { Presence::CaughtUp }
+                })
+            };
+        let three = Membership::founded_by(&roster.voters);
+        assert_eq!(step(&three, &[third], Presence::Overdue), Some(Step::Demote(third)));
+        assert_eq!(step(&three, &[second, third], Presence::Overdue), None);
+        let two = roster.take(Step::Demote(third), &three);
+        assert_eq!(step(&two, &[second, third], Presence::Overdue), None);
+        assert_eq!(step(&two, &[third], Presence::Answering), None);
+        assert_eq!(step(&two, &[third], Presence::CaughtUp), Some(Step::Promote(third)));
     }
 
     #[test]

@@ -79,6 +79,7 @@ pub use crate::recovery::{NEW_ID, RecoveryPermit};
 use crate::recovery::{Parts, Recovery};
 pub use crate::renew::{finish_retiring, trust_disk};
 use crate::replica::host::{Host, Workshop};
+use crate::replica::overdue::keep_demoting_and_promoting;
 use crate::replica::scrub::keep_scrubbing;
 use crate::replica::seal::{keep_fetching_stragglers, keep_sealing};
 use crate::report::Notices;
@@ -364,6 +365,7 @@ async fn take_part(
     let steward =
         Steward { voter: voter.clone(), catalog: catalog.clone(), leaders: leaders.clone(), grace };
     vitals.spawn("the steward", steward.run());
+    vitals.spawn("overdue voters", keep_demoting_and_promoting(host.clone(), grace));
     let scrub_interval = config.scrub_interval.unwrap_or(DEFAULT_SCRUB_INTERVAL);
     vitals.spawn("the scrub", keep_scrubbing(host.clone(), leaders.clone(), scrub_interval));
     let seal_after = config.seal_after.unwrap_or(DEFAULT_SEAL_AFTER);

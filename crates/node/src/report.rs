@@ -49,7 +49,7 @@ impl Notices {
 pub(crate) struct Reporter {
     peers: Arc<Peers>,
     log: Arc<Log>,
-    voter: Arc<Voter>,
+    pub voter: Arc<Voter>,
     host: Arc<Host>,
     engine: Arc<LateEngine>,
     pub notices: Arc<Notices>,

@@ -64,6 +64,8 @@ pub(crate) struct Context {
     pub last_old_group: Option<PartitionId>,
     /// Members whose disks are known to be gone.
     pub emptied: BTreeSet<MemberId>,
+    /// Nodes that have been silent for so long that they are to lose their votes.
+    pub overdue: Vec<NodeId>,
     pub receipts: Receipts,
     pub lineage: Lineage,
     pub check_in: CheckIn,
@@ -501,6 +503,7 @@ impl Member {
         if let Some(lead) = &mut self.lead {
             (lead.condition, lead.has_stalled_disk) =
                 (condition, context.health.has_stalled_disk());
+            lead.overdue.clone_from(&context.overdue);
             lead.finish_round(&mut self.raft, &mut context.outbox);
         }
 

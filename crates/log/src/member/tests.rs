@@ -30,6 +30,7 @@ fn start(reboots: u64) -> (Member, Context) {
         check_in: CheckIn::default(),
         reboots: Reboots { count: reboots, doubted: reboots, bound: None },
         emptied: BTreeSet::new(),
+        overdue: Vec::new(),
         health: Health::default(),
         detector: Default::default(),
         ticks: 0,

@@ -8,7 +8,7 @@ use super::lineage::FOR_EVER;
 use super::node::{NODES, member};
 use super::weather::Weather;
 use super::world::World;
-use super::{SECOND, THREE, ms, on_all_cores};
+use super::{SECOND, THREE, endure_all, ms, on_all_cores};
 use crate::driver::Input;
 
 impl World {
@@ -93,4 +93,35 @@ fn no_survey_of_a_partition_ends_before_most_of_the_catalogs_voters_have_checked
         assert!(why.contains("the catalog's voters"), "{why}");
         assert!(world.goes_on_within(10), "{}", world.statuses());
     });
+}
+
+#[test]
+fn two_survivors_come_back_from_a_power_cut_once_the_third_is_overdue_and_give_it_its_vote_back() {
+    on_all_cores(0..50, |seed| {
+        let mut world = save_with_one_follower(seed);
+        world.crash(2, 20 * SECOND);
+        (0..2).for_each(|node| world.input(node, Input::Overdue(vec![member(2).node])));
+        world.run_for(2 * SECOND).unwrap();
+        (0..2).for_each(|node| world.reboot(node, ms(1)));
+        if seed.is_multiple_of(2) {
+            world.nodes[1].go_back();
+            world.kill(&[3, 4], ms(1));
+        }
+        assert!(world.goes_on_within(10), "{}", world.statuses());
+        let all_vote = |it: &World| it.status(0, THREE).unwrap().voters.len() == 3;
+        assert!(!all_vote(&world) && world.run_until(25 * SECOND, all_vote).unwrap());
+        world.checker.finish().unwrap();
+    });
+}
+
+/// Every node counts as overdue, so any voter that is silent for a moment is demoted.
+#[test]
+fn the_promises_hold_when_silent_voters_are_demoted() {
+    let total = endure_all(|seed| Weather {
+        demotes: true,
+        tells_of_losses: true,
+        peers_remember: seed.is_multiple_of(2),
+        ..Weather::upheavals(seed)
+    });
+    assert!(total.is_none_or(|total| total.covers_upheavals()), "the storms were too mild");
 }

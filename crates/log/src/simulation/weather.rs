@@ -43,6 +43,8 @@ pub struct Weather {
     pub tells_of_losses: bool,
     /// Whether half of the upheavals are clean stops.
     pub stops_cleanly: bool,
+    /// Whether the grace time is zero.
+    pub demotes: bool,
     /// Whether packets carry their marks. Those give most old disks away at once, and would leave the
     /// rules of doubt, which are there for the rest, with little to do.
     pub peers_remember: bool,
@@ -67,6 +69,7 @@ impl Weather {
             upheaval_gap: None,
             tells_of_losses: false,
             stops_cleanly: false,
+            demotes: false,
             peers_remember: false,
             sabotage: None,
         }
@@ -99,6 +102,7 @@ impl Weather {
             upheaval_gap: None,
             tells_of_losses: false,
             stops_cleanly: false,
+            demotes: false,
             peers_remember: true,
             sabotage: None,
         }

@@ -297,6 +297,9 @@ impl World {
         let (receipt, lineage) = (node.disk.receipt.clone(), node.disk.lineage.clone());
         node.driver =
             Some(Driver::new(node.me, options, reboots, receipt, lineage, self.rng.random()));
+        if self.weather.demotes {
+            self.input(me, Input::Overdue(self.nodes.iter().map(|it| it.me.node).collect()));
+        }
         if self.weather.sabotage == Some(TrustAnyDisk) {
             self.input(me, Input::BoundDoubt(PartitionId::CATALOG));
         }

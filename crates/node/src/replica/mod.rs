@@ -38,6 +38,7 @@ pub(crate) mod host;
 pub(crate) mod lead;
 mod leisure;
 mod lend;
+pub(crate) mod overdue;
 mod pace;
 mod priority_lock;
 mod quorum;

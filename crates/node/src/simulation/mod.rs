@@ -35,6 +35,7 @@ mod laggards;
 mod machine;
 mod network;
 mod orders;
+mod overdue;
 mod parts;
 mod poison;
 mod proxies;

@@ -166,6 +166,7 @@ impl World {
         *self.weather.lock() = Weather::fair();
         self.cuts.lock().clear();
         self.machines.iter().for_each(|machine| machine.start(false));
+        self.spawn(async { _ = self.force_groups_that_lost_one_of_two_voters().await });
         self.insist("a write to every partition", || clients.write_everywhere()).await;
         if let Some(storm) = clock_storm {
             self.insist("the right time, and every kept row", || storm.recover()).await;

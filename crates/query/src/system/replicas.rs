@@ -74,6 +74,8 @@ pub(super) struct ReplicaRow {
     unreachable: Option<String>,
     /// Whether the disk that it was on is gone.
     is_lost: bool,
+    /// Whether any replica that answers counts it among the voters.
+    is_voter: bool,
 }
 
 pub(super) async fn replicas(
@@ -81,10 +83,12 @@ pub(super) async fn replicas(
     tables: Vec<Arc<TableEntry>>,
 ) -> Vec<ReplicaRow> {
     let (mut reports, mut down, mut held_up) = (HashMap::new(), HashMap::new(), HashSet::new());
+    let mut voters = HashSet::new();
     for (node, report) in cluster.reports().await {
         match report {
             Ok(report) => {
                 for (&id, member) in &report.memberships.groups {
+                    voters.extend(member.voters.iter().map(|&voter| (voter, id)));
                     held_up.extend(member.lagging.iter().map(|peer| (peer.node, id)));
                     held_up.extend(member.is_full.then_some((node, id)));
                 }
@@ -109,6 +113,7 @@ pub(super) async fn replicas(
                     report: if is_lost { None } else { reports.remove(&(node, partition.id)) },
                     unreachable: down.get(&node).cloned(),
                     is_lost,
+                    is_voter: voters.contains(&(placement.member, partition.id)),
                 }
             }));
         }
@@ -184,6 +189,7 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.integer("task_bytes", |row| Some(progress(row)?.total_bytes));
     columns.integer("task_bytes_done", |row| Some(progress(row)?.done_bytes));
     columns.float("task_seconds_left", |row| Some(progress(row)?.time_left?.as_secs_f64()));
+    columns.boolean("voter", |row| Some(row.is_voter));
 }
 
 pub(super) struct TableRow {

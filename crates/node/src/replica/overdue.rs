@@ -1,0 +1,68 @@
+//! Taking the votes of a node that has been silent for the grace time, and giving them back.
+//!
+//! The catalog goes on listing its replicas, and each group's leader takes the steps. This only tells the log who is
+//! overdue, and wakes and steers the partitions concerned. The catalog's own group is always steered.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_log::Roster;
+use trefoil_model::{MemberId, NodeId, Result};
+
+use super::Replica;
+use super::host::Host;
+use crate::net::peers::Peers;
+use crate::net::vigil::SMALL_CLUSTER;
+
+const ROUND: Duration = Duration::from_secs(1);
+
+pub(crate) async fn keep_demoting_and_promoting(host: Arc<Host>, grace: Duration) -> Result<()> {
+    let (peers, mut told) = (&host.workshop.peers, Vec::new());
+    loop {
+        tokio::time::sleep(ROUND).await;
+        let mut overdue = peers.silent_for(grace);
+        overdue.sort();
+        if overdue != told {
+            host.log.note_overdue(overdue.clone());
+        }
+        let mut fellows = BTreeSet::new();
+        for replica in host.running() {
+            steer_if_concerned(&replica, &overdue, peers, &mut fellows);
+        }
+        // Groups that sleep send nothing, so their members' silence shows only if they are watched.
+        let watched =
+            fellows.iter().filter(|&&it| fellows.len() <= SMALL_CLUSTER || peers.is_suspect(it));
+        watched.for_each(|&node| _ = peers.clock(node));
+        told = overdue;
+    }
+}
+
+/// Also adds the nodes of the group's members to `fellows`.
+fn steer_if_concerned(
+    replica: &Replica,
+    overdue: &[NodeId],
+    peers: &Peers,
+    fellows: &mut BTreeSet<NodeId>,
+) {
+    let watch = replica.group.status();
+    let status = watch.borrow();
+    fellows.extend(status.voters.iter().chain(&status.learners).map(|member| member.node));
+    let absent = status.voters.iter().filter(|voter| overdue.contains(&voter.node)).count();
+    let can_demote = absent > 0 && 2 * absent < status.voters.len();
+    if !can_demote && status.learners.is_empty() {
+        return;
+    }
+    let (term, mut learners) = (status.term, status.learners.clone());
+    drop(status);
+
+    let partition = replica.partition.lock().clone();
+    let voters = Vec::from_iter(partition.replicas.iter().map(|placement| placement.member));
+    let is_back =
+        |it: &MemberId| voters.contains(it) && peers.knows(*it) && !peers.is_suspect(it.node);
+    if can_demote || learners.iter().any(is_back) {
+        learners.retain(|&it| partition.incoming.is_some_and(|new| new.placement.member == it));
+        replica.group.wake();
+        replica.group.steer(term, Roster { revision: partition.revision, voters, learners });
+    }
+}

@@ -1,0 +1,79 @@
+"""A node that has been silent for `grace` loses its votes, until it is back."""
+
+import signal
+
+import pytest
+
+from harness import eventually, readings, trefoil, wait_until
+from harness.readings import grid
+from test_old_disks import assert_all_there, assert_refuses, back_up, problems, reboot
+
+SHARDS = 6
+
+
+def lose_the_third_node(up, is_sealed=False):
+    """Returns once no group counts on it, and the other two have saved that."""
+    cluster = up(grace="2s", seal_after="1s" if is_sealed else "1h")
+    cluster.sql(readings.create(shards=SHARDS))
+    readings.copy(cluster, grid(5))
+    trefoil("status", "--wait", "--url", cluster.url)
+    if is_sealed:
+        wait_until(lambda: all(it.sealed for it in cluster.replicas()), "all are sealed")
+    cluster.node(3).kill()
+    wait_until(
+        lambda: all(it.voter == (it.node != 3) for it in cluster.replicas())
+        and any("group=0 step=Demote" in node.log() for node in cluster.nodes),
+        "it has no vote",
+    )
+    # Each takes an fsync on both nodes, which saves all that they know.
+    for table in ("one", "two"):
+        eventually(lambda name=table: cluster.sql(readings.create(name)))
+    return cluster
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM], ids=["power cut", "clean stop"])
+@pytest.mark.parametrize("is_sealed", [False, True], ids=["open", "sealed"])
+def test_two_survivors_come_back_from_a_reboot_and_give_the_third_its_votes_back(
+    up, how, is_sealed
+):
+    cluster = lose_the_third_node(up, is_sealed)
+    *survivors, lost = cluster.nodes
+    cluster.kill(survivors, how)
+    reboot(survivors)
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    assert eventually(lambda: readings.read(cluster)) == sorted(grid(10))
+
+    lost.start()
+    trefoil("status", "--wait", "--url", cluster.url)
+    assert_all_there(cluster, grid(10))
+    survivors[0].kill()
+    eventually(lambda: readings.copy(cluster, grid(range(10, 11))))
+
+
+def test_an_overdue_node_makes_no_majority_with_a_survivor_that_may_have_forgotten(up):
+    cluster = lose_the_third_node(up)
+    forgetful, holder, overdue = cluster.nodes
+    restore = back_up(forgetful, with_mark=True)
+    eventually(lambda: readings.copy(holder, grid(range(5, 10))))
+    cluster.kill([forgetful, holder])
+    restore()
+    forgetful.start()
+    overdue.start()
+    assert_refuses(overdue)
+    assert_refuses(forgetful)
+
+
+@pytest.mark.parametrize("remedy", ["it returns", "an operator gives it up"])
+def test_if_a_survivor_fails_before_the_third_votes_again_the_cluster_waits_for_it(up, remedy):
+    cluster = lose_the_third_node(up)
+    survivor, failed, overdue = cluster.nodes
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    failed.kill()
+    overdue.start()
+    assert_refuses(overdue)
+    assert any("node 2" in problem.message for problem in problems(survivor))
+    if remedy == "it returns":
+        failed.start()
+    else:
+        trefoil("recover", "--lost", 2, "--url", survivor.url)
+    assert eventually(lambda: readings.read(overdue)) == sorted(grid(10))
