@@ -24,7 +24,8 @@ use crate::disk::{Batch, Disk, Update};
 use crate::doubt::{Reboots, SILENCE_TICKS};
 use crate::health::Health;
 use crate::lead::Request;
-use crate::lineage::{self, Lineage, RunMark};
+use crate::lineage::{self, Lineage, RunMark, SharedLineage};
+use crate::lost_time::Clock;
 use crate::member::{APPEND_BYTES, Context, Member};
 use crate::membership::raft_id;
 use crate::packet::{Message, Note, Outbox, Packet};
@@ -42,6 +43,7 @@ pub(crate) enum Input {
     Prefer(PartitionId, Option<NodeId>),
     Rest(PartitionId, bool),
     Wake(PartitionId),
+    Forked(PartitionId, NodeId),
     Hold(PartitionId, Option<String>),
     HeardFrom(MemberId, oneshot::Sender<Result<RunMark>>),
     Check(MemberId, RunMark, oneshot::Sender<Result<()>>),
@@ -75,6 +77,8 @@ pub(crate) enum Input {
 pub(crate) struct Running {
     pub status: watch::Receiver<Status>,
     pub cache: Arc<Cache>,
+    pub me: MemberId,
+    pub lineage: SharedLineage,
 }
 
 /// What a round asks of the network and the disk.
@@ -137,6 +141,8 @@ pub(crate) struct Driver {
     started_at: usize,
     /// Why the disk can no longer be trusted.
     failure: Option<Error>,
+    /// Whether it has failed because the machine has [lost time](crate::lost_time), so that the mark must go.
+    pub has_lost_time: bool,
     reads: Vec<Read>,
     /// The last index and the bytes of each saved run of entries that is cached, oldest first.
     cached: VecDeque<(PartitionId, u64, usize)>,
@@ -171,7 +177,7 @@ impl Driver {
                 emptied: BTreeSet::new(),
                 overdue: Vec::new(),
                 receipts,
-                lineage: Lineage::new(run, lineage),
+                lineage: Arc::new(Lineage::new(run, lineage).into()),
                 last_old_group: None,
                 check_in: CheckIn::default(),
                 health: Health::default(),
@@ -199,12 +205,19 @@ impl Driver {
             node_notes: Vec::new(),
             started_at: 0,
             failure: None,
+            has_lost_time: false,
             reads: Vec::new(),
             cached: VecDeque::new(),
             cached_bytes: 0,
         };
         driver.with_receipts(|receipts| receipts.advance(true));
         driver
+    }
+
+    /// Has packets carry the clock of this `boot` of the machine.
+    pub fn keep_time_by(&mut self, clock: Clock, boot: u32) {
+        let era = boot.wrapping_add(self.context.reboots.count as u32);
+        self.context.lineage.write().clocks.go_by(clock, era);
     }
 
     pub fn handle(&mut self, input: Input) {
@@ -229,7 +242,7 @@ impl Driver {
                 self.context.uncommitted_bytes = awake.map(Member::uncommitted_bytes).sum();
                 self.with_receipts(Receipts::tick);
                 let Context { check_in, ticks, lineage, .. } = &mut self.context;
-                let voter = check_in.tick(*ticks, lineage.own_mark());
+                let voter = check_in.tick(*ticks, lineage.read().own_mark());
                 self.node_notes.extend(voter.map(|voter| (voter, Note::CheckIn)));
                 for group in std::mem::take(&mut self.awake) {
                     self.with(group, Member::tick);
@@ -243,13 +256,16 @@ impl Driver {
             Input::Steer(group, term, roster) => self.with(group, |it, _| it.steer(term, roster)),
             Input::Prefer(group, leader) => self.with(group, |it, _| it.prefer(leader)),
             Input::Rest(group, is_resting) => self.with(group, |it, _| it.rest(is_resting)),
+            Input::Forked(group, node) => {
+                self.with(group, |it, context| it.fork_from_node(node, context))
+            }
             Input::Wake(group) => self.with(group, Member::rouse),
             Input::Hold(group, why) => self.with(group, |it, context| it.hold(why, context)),
             Input::HeardFrom(peer, reply) => {
-                _ = reply.send(Ok(self.context.lineage.heard_from(peer)))
+                _ = reply.send(Ok(self.context.lineage.read().heard_from(peer)))
             }
             Input::Check(peer, heard, reply) => {
-                let verdict = self.context.lineage.check(peer, heard);
+                let verdict = self.context.lineage.read().check(peer, heard);
                 self.failure = self.failure.take().or(verdict.clone().err());
                 let _ = reply.send(verdict);
             }
@@ -282,7 +298,7 @@ impl Driver {
             }
             Input::RevokeReceipts(voters) => {
                 let me = self.context.me;
-                self.context.check_in.set_voters(me, &voters, &self.context.lineage);
+                self.context.check_in.set_voters(me, &voters, &self.context.lineage.read());
                 self.with_receipts(|receipts| receipts.revoke(me, &voters));
             }
             Input::LeaveReceipt(voters, reply) => {
@@ -327,7 +343,7 @@ impl Driver {
         !self.awake.is_empty()
             || writing.or(full).is_some()
             || self.context.receipts.needs_ticks()
-            || self.context.check_in.has_news(self.context.lineage.own_mark())
+            || self.context.check_in.has_news(self.context.lineage.read().own_mark())
     }
 
     /// Acts on a group's member, if it runs.
@@ -350,14 +366,15 @@ impl Driver {
         {
             return;
         }
-        if let Err(stale) = self.context.lineage.receive(packet.from, packet.marks) {
+        if let Err(stale) = self.context.lineage.write().receive(packet.from, packet.marks) {
+            self.has_lost_time = stale.kind == ErrorKind::Restart;
             self.failure = Some(stale);
             return;
         }
-        self.context.check_in.count_checks(self.context.me, &self.context.lineage);
+        self.context.check_in.count_checks(self.context.me, &self.context.lineage.read());
         self.context.detector.note_packet(raft_id(packet.from));
         // A packet of an earlier run may arrive late, and the disk have lost the batch that it speaks of.
-        let is_witnessed = self.context.lineage.remembers(packet.from, packet.marks.sender);
+        let is_witnessed = self.context.lineage.read().remembers(packet.from, packet.marks.sender);
         for (group, message) in packet.messages {
             if message.is_a_promise() && !is_witnessed {
                 continue;
@@ -428,7 +445,8 @@ impl Driver {
 
     fn running(&self, group: PartitionId) -> Running {
         let member = &self.members[&group];
-        Running { status: member.status(), cache: member.cache() }
+        let (me, lineage) = (self.context.me, self.context.lineage.clone());
+        Running { status: member.status(), cache: member.cache(), me, lineage }
     }
 
     /// The status shows the outcome by the time this returns.
@@ -465,7 +483,7 @@ impl Driver {
     ) {
         assert!(self.members.is_empty(), "groups are refounded before any is started");
         self.with_receipts(Receipts::waive);
-        self.context.lineage.forget_peers();
+        self.context.lineage.write().forget_peers();
         self.unsaved_refoundings = updates;
         self.removals.extend(removals.into_iter().map(|group| (group, oneshot::channel().0)));
         self.context.reboots =
@@ -517,7 +535,7 @@ impl Driver {
 
     fn saved(&mut self, batch: Batch) {
         self.context.health.writing = None;
-        batch.lineage.iter().for_each(|change| self.context.lineage.saved(change));
+        batch.lineage.iter().for_each(|change| self.context.lineage.write().saved(change));
         self.awaiting_current.drain(..).for_each(|reply| _ = reply.send(Ok(())));
         for update in batch.updates {
             self.with(update.group, |member, _| member.saved(&update));
@@ -568,7 +586,7 @@ impl Driver {
         }
         self.post_node_notes();
         let mut packets = self.context.outbox.take_packets(self.context.me);
-        packets.iter_mut().for_each(|it| it.marks = self.context.lineage.marks_for(it.to));
+        packets.iter_mut().for_each(|it| it.marks = self.context.lineage.read().marks_for(it.to));
         Ok(Output {
             packets: if self.is_suspended { Vec::new() } else { packets },
             batch: if self.context.health.writing.is_some() { None } else { self.take_batch() },
@@ -590,7 +608,7 @@ impl Driver {
         }
         self.context.health.writing = Some(0);
         self.awaiting_current = std::mem::take(&mut self.awaiting_next);
-        let lineage = Some(self.context.lineage.take_change());
+        let lineage = Some(self.context.lineage.write().take_change());
         Some(Batch { updates, removals, reboots, receipt, lineage })
     }
 

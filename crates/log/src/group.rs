@@ -15,6 +15,7 @@ use crate::cache::Cache;
 use crate::disk::Disk;
 use crate::driver::{Input, Running};
 use crate::lead::Request;
+use crate::lineage::{Recollection, SharedLineage};
 use crate::threads::{Inbox, closed};
 use crate::{Log, Roster, Status};
 
@@ -73,6 +74,8 @@ pub struct Group {
     id: PartitionId,
     status: watch::Receiver<Status>,
     cache: Arc<Cache>,
+    me: MemberId,
+    lineage: SharedLineage,
     /// Weak, so that the directory is free again as soon as the log is dropped.
     wal: Weak<dyn Disk + Send + Sync>,
     inbox: Inbox,
@@ -81,16 +84,37 @@ pub struct Group {
 }
 
 impl Group {
-    pub(crate) fn new(log: &Log, id: PartitionId, Running { status, cache }: Running) -> Self {
+    pub(crate) fn new(
+        log: &Log,
+        id: PartitionId,
+        Running { status, cache, me, lineage }: Running,
+    ) -> Self {
         Self {
             id,
             status,
             cache,
+            me,
+            lineage,
             wal: Arc::downgrade(&log.wal),
             inbox: log.threads.inbox.clone(),
             proposals: log.proposals.clone(),
             requests: log.requests.clone(),
         }
+    }
+
+    /// Stops the group on every member, since `node` has applied entries that this one's log lacks.
+    pub fn note_fork(&self, node: NodeId) {
+        self.inbox.send(Input::Forked(self.id, node), None);
+    }
+
+    /// What this node remembers `of` another.
+    pub fn recall(&self, of: MemberId) -> Recollection {
+        Recollection { by: self.me, of, marks: self.lineage.read().marks_for(of) }
+    }
+
+    /// Whether that shows this node to have gone back in time. The peer's next packet will then stop the log.
+    pub fn is_given_away_by(&self, &Recollection { by, of, marks }: &Recollection) -> bool {
+        of == self.me && self.lineage.read().check_all(by, marks).is_err()
     }
 
     /// Follows the group's status. The channel closes after the group has stopped. Do not hold on to

@@ -27,6 +27,7 @@
 //! | `membership`, `steering` | who votes, and the next step towards who should |
 //! | `doubt`, `mark` | how a member that starts makes sure that it has forgotten nothing |
 //! | `lineage`, `check_in` | what peers remember of a disk |
+//! | `lost_time` | whether the machine has been resumed from a snapshot |
 //! | `refound` | how groups are described and rewritten in a forced recovery |
 //! | `receipt` | how a node that was stopped cleanly proves that its disk has not |
 //! | `health`, `reserve` | what goes on when a disk is full or hangs |
@@ -53,6 +54,7 @@ mod lapse;
 mod lead;
 mod lineage;
 mod log;
+mod lost_time;
 mod mark;
 mod member;
 mod membership;
@@ -81,7 +83,7 @@ pub use files::is_panic_foreseen;
 pub use format::check_format;
 pub use group::{Entry, Failure, Group, GroupSpec};
 pub use lapse::{Lapse, Lapses};
-pub use lineage::RunMark;
+pub use lineage::{Recollection, RunMark};
 pub use log::Log;
 pub use options::Options;
 pub use refound::{FORCED_TERMS, Origin, Outline, Refounding};

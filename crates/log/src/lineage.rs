@@ -20,9 +20,13 @@
 //! Not caught: a copy that was made after the peers within reach last heard from its node.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, MemberId, Result};
+
+use crate::lost_time::{Clocks, Sightings, Times};
 
 /// How many runs a disk remembers. What a peer heard before the first of them is taken on trust.
 const RUNS: usize = 256;
@@ -52,6 +56,16 @@ pub(crate) struct Marks {
     pub checked: Option<RunMark>,
     /// A run of the receiver's that a leader has vouched for, unless `receiver` says as much.
     pub vouched: Option<RunMark>,
+    pub times: Option<Times>,
+}
+
+/// What one node remembers of another's disk and clock, for a call that does without the log's packets.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Recollection {
+    /// Who remembers.
+    pub by: MemberId,
+    pub(crate) of: MemberId,
+    pub(crate) marks: Marks,
 }
 
 /// What a node knows of one peer's disk.
@@ -70,6 +84,7 @@ pub(crate) struct Record {
     /// Where the runs before that one ended, oldest first. Only the first batch of a run has them.
     pub earlier: Option<Vec<RunMark>>,
     pub heard: BTreeMap<MemberId, Heard>,
+    pub sightings: Option<Sightings>,
 }
 
 impl Record {
@@ -77,11 +92,16 @@ impl Record {
         self.last = change.last;
         self.earlier = change.earlier.clone().or(self.earlier.take());
         self.heard.extend(&change.heard);
+        self.sightings = change.sightings.clone().or(self.sightings.take());
     }
 }
 
+/// Only the driver changes it.
+pub(crate) type SharedLineage = Arc<RwLock<Lineage>>;
+
 #[derive(Default)]
 pub(crate) struct Lineage {
+    pub clocks: Clocks,
     run: u64,
     /// The last batch that is durable.
     last: RunMark,
@@ -96,12 +116,13 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    pub fn new(run: u64, Record { last, earlier, heard }: Record) -> Self {
+    pub fn new(run: u64, Record { last, earlier, heard, sightings }: Record) -> Self {
         let mut earlier = earlier.unwrap_or_default();
         earlier.extend((last.batches > 0).then_some(last));
         earlier.drain(..earlier.len().saturating_sub(RUNS));
         let saved_runs = heard.iter().map(|(peer, it)| (*peer, it.directly.run)).collect();
-        Self { run, last, earlier, heard, saved_runs, ..Self::default() }
+        let clocks = Clocks::new(sightings.unwrap_or_default());
+        Self { clocks, run, last, earlier, heard, saved_runs, ..Self::default() }
     }
 
     pub fn is_first_run(&self) -> bool {
@@ -141,7 +162,13 @@ impl Lineage {
         let checked = self.checked.get(&peer).copied();
         let Heard { directly, vouched } = self.heard.get(&peer).copied().unwrap_or_default();
         let vouched = Some(vouched).filter(|it| it.batches > 0 && !directly.covers(*it));
-        Marks { sender: self.last, receiver: directly, checked, vouched }
+        Marks {
+            sender: self.last,
+            receiver: directly,
+            checked,
+            vouched,
+            times: self.clocks.times_for(peer),
+        }
     }
 
     /// Fails if the disk lacks what `peer` has `heard` from this node.
@@ -158,10 +185,26 @@ impl Lineage {
         )))
     }
 
-    /// Takes in the marks of a packet, unless they show that the disk is old.
-    pub fn receive(&mut self, peer: MemberId, marks: Marks) -> Result<()> {
+    /// Fails with `StaleDisk` if the marks show that the disk is old, and with `Restart` if the machine has lost time.
+    pub fn check_all(&self, peer: MemberId, marks: Marks) -> Result<()> {
         self.check(peer, marks.receiver)?;
         self.check(peer, marks.vouched.unwrap_or_default())?;
+        let Some(loss) = marks.times.and_then(|times| self.clocks.loss(peer, times)) else {
+            return Ok(());
+        };
+        Err(ErrorKind::Restart.error(format!(
+            "this machine has lost {loss:?} against node {}, and may have been resumed from a snapshot, \
+             so the node starts over without its mark",
+            peer.node
+        )))
+    }
+
+    /// Takes in the marks of a packet, unless they fail that check.
+    pub fn receive(&mut self, peer: MemberId, marks: Marks) -> Result<()> {
+        self.check_all(peer, marks)?;
+        if let Some(times) = marks.times {
+            self.clocks.receive(peer, times, marks.checked.is_some());
+        }
         self.checked.insert(peer, marks.receiver);
         let known = self.heard_from(peer);
         if marks.sender.batches > known.batches
@@ -186,6 +229,7 @@ impl Lineage {
             last: RunMark { run: self.run, batches: self.last.batches + 1 },
             earlier: (self.last.run != self.run).then(|| self.earlier.clone()),
             heard: unsaved.into_iter().map(|peer| (peer, self.heard[&peer])).collect(),
+            sightings: self.clocks.take_unsaved(),
         }
     }
 

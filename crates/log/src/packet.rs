@@ -21,7 +21,7 @@ use crate::membership::{Membership, member_id, raft_id};
 use crate::receipt;
 use crate::terms::Terms;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const RAFT: u8 = 0;
 const NOTE: u8 = 1;
 /// More than a frame needs besides the data of its entries, but for a rare membership.

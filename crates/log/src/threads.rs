@@ -25,6 +25,8 @@ use trefoil_model::{Error, ErrorKind, MemberId, Result};
 use crate::budget::Permit;
 use crate::disk::Batch;
 use crate::driver::{Driver, Input, Read};
+use crate::lost_time::raw_millis;
+use crate::mark::boot_id;
 use crate::packet::Packet;
 use crate::wal::Wal;
 use crate::{Lane, Options, Transport};
@@ -159,13 +161,20 @@ impl Threads {
         threads.assist("log-driver", move |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let _ = started.send(runtime.handle().clone());
+            let mark = options.mark.clone();
             let mut driver = Driver::new(me, options, reboots, receipt, lineage, rand::random());
+            driver.keep_time_by(Arc::new(raw_millis), boot_id());
             // Unanswered requests outlive the report of the failure, where their senders look for its cause.
             let (mut events, mut round) = (events, Vec::new());
             let driving = drive(&mut driver, &mut events, &mut round, &outlets, tick);
             let failure = without_panic(|| runtime.block_on(driving)).err();
             if let Some(error) = &failure {
                 tracing::error!("the log has failed, and all its groups stop: {error}");
+            }
+            if let Some(Err(error)) =
+                mark.filter(|_| driver.has_lost_time).map(std::fs::remove_file)
+            {
+                tracing::error!("cannot remove the mark: {error}");
             }
             report.send_replace(failure.clone());
             driver.stop(&failure.unwrap_or_else(closed));

@@ -41,6 +41,7 @@ const REWRITTEN: &[u8] = b"rewritten";
 const REBOOTS: &[u8] = b"reboots";
 const RECEIPT: &[u8] = b"receipt";
 const LAST_RUN: &[u8] = b"last run";
+const SIGHTINGS: &[u8] = b"sightings";
 const EARLIER_RUNS: &[u8] = b"earlier runs";
 /// Each peer has a key that begins with this, so that a batch writes only those that have news.
 const HEARD: &[u8] = b"heard ";
@@ -205,6 +206,7 @@ impl Wal {
             .map_err(failure)?;
         let heard = keys.iter().filter_map(|key| get(&self.engine, NO_GROUP, key).transpose());
         Ok(lineage::Record {
+            sightings: get(&self.engine, NO_GROUP, SIGHTINGS)?,
             last: get(&self.engine, NO_GROUP, LAST_RUN)?.unwrap_or_default(),
             earlier: get(&self.engine, NO_GROUP, EARLIER_RUNS)?,
             heard: heard.collect::<Result<_>>()?,
@@ -251,7 +253,8 @@ impl Wal {
 
         batch.reboots.iter().try_for_each(|reboots| put(&mut out, NO_GROUP, REBOOTS, reboots))?;
         batch.receipt.iter().try_for_each(|receipt| put(&mut out, NO_GROUP, RECEIPT, receipt))?;
-        if let Some(lineage::Record { last, earlier, heard }) = &batch.lineage {
+        if let Some(lineage::Record { last, earlier, heard, sightings }) = &batch.lineage {
+            sightings.iter().try_for_each(|all| put(&mut out, NO_GROUP, SIGHTINGS, all))?;
             put(&mut out, NO_GROUP, LAST_RUN, last)?;
             earlier.iter().try_for_each(|runs| put(&mut out, NO_GROUP, EARLIER_RUNS, runs))?;
             for entry in heard {

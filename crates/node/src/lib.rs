@@ -304,8 +304,14 @@ async fn take_part(
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
     let refusal = suspension.map(recovery::Suspension::refusal);
     let group = config.stamp_group.unwrap_or(trefoil_catalog::STAMP_GROUP);
-    let catalog =
-        CatalogClient::start(copy.clone(), leaders.clone(), refusal, group, &mut handlers, vitals);
+    let catalog = CatalogClient::start(
+        (copy.clone(), voter.group.clone()),
+        leaders.clone(),
+        refusal,
+        group,
+        &mut handlers,
+        vitals,
+    );
     let notices = Arc::<Notices>::default();
     let is_cloning = suspension.is_some_and(recovery::Suspension::is_cloning);
     let discovery = Discovery::serve(
@@ -374,6 +380,7 @@ async fn take_part(
     vitals
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
     vitals.spawn("lapses", voter.lapses.clone().keep_releasing(log.lapses(), catalog.clone()));
+    vitals.spawn("telling of forks", voter.clone().keep_telling_of_forks());
     vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle, inquiry));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     vitals.spawn("recovery", recovery.clone().run());

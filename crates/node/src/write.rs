@@ -435,8 +435,14 @@ mod tests {
             let copy = CatalogCopy::new(Catalog::default());
             let peers = Peers::new(ME, ClusterId(0), None, copy.watch(), Handle::current());
             let (leaders, vitals) = (Leaders::new(peers.clone()), Vitals::default());
-            let catalog =
-                CatalogClient::start(copy, leaders.clone(), None, 32, &mut handlers, &vitals);
+            let catalog = CatalogClient::start(
+                (copy, Arc::default()),
+                leaders.clone(),
+                None,
+                32,
+                &mut handlers,
+                &vitals,
+            );
             peers.serve(handlers);
             (leader, Writer::new(catalog, leaders))
         }

@@ -25,7 +25,7 @@ impl Member {
         if !self.may_have_forgotten(context) {
             return self.enter(context);
         }
-        if !is_marked && context.lineage.own_mark().is_none() {
+        if !is_marked && context.lineage.read().own_mark().is_none() {
             // Peers know a run by its batches, so there must be one before the doubt can end.
             self.raft.mut_store().amend();
         }
@@ -40,7 +40,7 @@ impl Member {
     }
 
     fn may_have_forgotten(&self, context: &Context) -> bool {
-        let is_new = context.lineage.is_first_run()
+        let is_new = context.lineage.read().is_first_run()
             || context.last_old_group.is_some_and(|last| self.group > last);
         !is_new || !self.is_marked(context)
     }
@@ -89,7 +89,7 @@ impl Member {
         let Some(doubt) = &self.doubt else { return true };
         match (message.msg_type, doubt.floor) {
             (MessageType::MsgHeartbeat, None) => {
-                if let Some(mark) = context.lineage.own_mark() {
+                if let Some(mark) = context.lineage.read().own_mark() {
                     let note = Note::Doubting { nonce: doubt.nonce, mark };
                     context.outbox.note(self.group, message.from, note);
                 }
@@ -144,7 +144,7 @@ impl Member {
         if !self.is_newcomer() && !self.has_leader() {
             self.raise_term(term);
             self.surveyors.insert(from, nonce);
-            if !context.lineage.has_saved_run_of(member_id(from)) {
+            if !context.lineage.read().has_saved_run_of(member_id(from)) {
                 self.raft.mut_store().amend();
             }
         }
@@ -186,7 +186,7 @@ impl Member {
                 }
                 _ if self.group != PartitionId::CATALOG && context.check_in.is_awaited => return,
                 // Those who report in the new term must learn of this run, and save that with the term.
-                Finding::Term(_) if context.lineage.own_mark().is_none() => return,
+                Finding::Term(_) if context.lineage.read().own_mark().is_none() => return,
                 Finding::Term(term) => {
                     (doubt.term, asks) = (term, true);
                     self.raise_term(term);
@@ -231,7 +231,7 @@ impl Member {
         } else if self.is_saved() {
             // Whoever has helped a run to its vote must be able to give any other copy of that disk away.
             let is_known =
-                |peer: &u64, _: &mut u64| context.lineage.has_saved_run_of(member_id(*peer));
+                |peer: &u64, _: &mut u64| context.lineage.read().has_saved_run_of(member_id(*peer));
             for (surveyor, nonce) in Vec::from_iter(self.surveyors.extract_if(.., is_known)) {
                 self.tell(surveyor, Note::Report { nonce, report: self.report(context) }, context);
             }

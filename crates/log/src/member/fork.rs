@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, NodeId, Result, Term};
 
 use super::{Context, Member};
+use crate::election::HEARTBEAT_TICKS;
 use crate::membership::{member_id, raft_id};
 use crate::packet::{Message, Note};
 use crate::refound::FORCED_TERMS;
@@ -196,6 +197,27 @@ impl Member {
         }
         self.raft.mut_store().amend().fork = Some(fork);
         self.raft.become_follower(self.raft.term, INVALID_ID);
+    }
+
+    /// For a node that need not be a member.
+    pub fn fork_from_node(&mut self, node: NodeId, context: &mut Context) {
+        if self.fork().is_none() && node != context.me.node {
+            let sides = [context.me.node.min(node), context.me.node.max(node)];
+            let fork = Fork { sides, forcings: forcings(self.raft.term) };
+            self.told_of_fork(self.raft.id, fork, context);
+        }
+    }
+
+    /// Says whether it has forked. It then tells the members for ever, since one that sleeps would never ask.
+    pub(super) fn repeats_fork(&self, context: &mut Context) -> bool {
+        let Some(fork) = self.fork() else { return false };
+        let (me, is_due) = (context.me, context.ticks.is_multiple_of(HEARTBEAT_TICKS));
+        for peer in
+            self.raft.store().record().membership.members().filter(|it| is_due && **it != me)
+        {
+            context.outbox.note(self.group, raft_id(*peer), Note::Forked(fork));
+        }
+        true
     }
 
     /// Says whether a fork keeps the member from hearing `message`. The leader of a forced group ends that.

@@ -61,7 +61,7 @@ impl Member {
             context.receipts.note_start(member, mark.run);
             // One of an earlier term vouches for nobody now, and may be from before a forced recovery.
             if term == message.term && member != context.me {
-                context.lineage.note_vouched(member, mark);
+                context.lineage.write().note_vouched(member, mark);
             }
         }
         if message.msg_type == MsgAppend && !message.context.is_empty() {

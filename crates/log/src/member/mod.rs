@@ -40,7 +40,7 @@ use crate::followers::everyone_has;
 use crate::gate::{Gate, Saved, is_acknowledgement};
 use crate::health::{Condition, Health};
 use crate::lead::{Lead, Request};
-use crate::lineage::Lineage;
+use crate::lineage::SharedLineage;
 use crate::membership::raft_id;
 use crate::packet::Outbox;
 use crate::receipt::Receipts;
@@ -67,7 +67,7 @@ pub(crate) struct Context {
     /// Nodes that have been silent for so long that they are to lose their votes.
     pub overdue: Vec<NodeId>,
     pub receipts: Receipts,
-    pub lineage: Lineage,
+    pub lineage: SharedLineage,
     pub check_in: CheckIn,
     pub health: Health,
     pub detector: Detector,
@@ -272,7 +272,7 @@ impl Member {
         if context.ticks.is_multiple_of(ELECTION_TICKS / 2) {
             self.save_commit(context);
         }
-        if self.doze(context) {
+        if self.repeats_fork(context) || self.doze(context) {
             return;
         }
         if let Some((lead, raft)) = self.lead_in(self.raft.term) {

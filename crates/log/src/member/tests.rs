@@ -25,7 +25,7 @@ fn start(reboots: u64) -> (Member, Context) {
         rng: SmallRng::seed_from_u64(0),
         outbox: Outbox::default(),
         receipts: Receipts::new(0, None),
-        lineage: Lineage::default(),
+        lineage: SharedLineage::default(),
         last_old_group: None,
         check_in: CheckIn::default(),
         reboots: Reboots { count: reboots, doubted: reboots, bound: None },

@@ -202,7 +202,16 @@ fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the
     resume_a_leader_from_before_its_last_write((0..64).step_by(4), |_, _, _| {});
 }
 
-/// A stated limit. The other two hold and hear just what they would if the entry had never been sent.
+#[test]
+fn a_resumed_leader_whose_clock_has_lost_time_waits_for_a_holder_that_is_down() {
+    resume_a_leader_from_before_its_last_write([4000, 8000], |world, cast, delay| {
+        world.nodes[cast.leader].clock_offset = -1500;
+        world.kill(&cast.holders, delay);
+        world.kill(&cast.ignorant, ms(1));
+    });
+}
+
+/// A stated limit, if the clock is moved on too. The other two hold and hear just what they would if the entry had never been sent.
 #[test]
 #[should_panic(expected = "has two different entries")]
 fn a_leader_that_goes_back_to_just_before_its_last_write_loses_nothing_while_the_holder_is_down() {

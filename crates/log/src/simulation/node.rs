@@ -108,6 +108,8 @@ pub struct Node {
     /// Its writes never end.
     pub is_hung: bool,
     pub mark: Option<Mark>,
+    /// How far its clock is ahead of the world's, in milliseconds, from its next start on.
+    pub clock_offset: i64,
     is_new: bool,
     /// Whether this disk has ever gone back.
     pub has_gone_back: bool,
@@ -137,6 +139,7 @@ impl Node {
             writing: None,
             is_hung: false,
             mark: None,
+            clock_offset: 0,
             is_new: true,
             has_gone_back: false,
             backup: Default::default(),

@@ -97,7 +97,7 @@ impl World {
             }
             12 => {
                 self.input(victim, Input::Full(true));
-                self.within(outage, victim, Local::Input(Input::Full(false)));
+                self.within(outage, victim, Local::Input(Input::Full(false).into()));
             }
             13 => {
                 self.input(victim, Input::Abdicate(oneshot::channel().0));

@@ -1,6 +1,8 @@
 //! The clock, the network and the faults: one queue of events, in order of time.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,13 +40,15 @@ pub enum Local {
     Round,
     Synced,
     Read(Read),
-    Input(Input),
+    Input(Box<Input>),
     Install(PartitionId, LogPosition),
     Restore(PartitionId),
 }
 
 pub struct World {
     pub now: Duration,
+    /// The same, for the nodes' clocks.
+    millis: Arc<AtomicI64>,
     pub weather: Weather,
     pub checker: Checker,
     pub steward: Option<Steward>,
@@ -66,6 +70,7 @@ impl World {
     pub fn new(seed: u64, weather: Weather) -> Self {
         let mut world = Self {
             now: Duration::ZERO,
+            millis: Arc::default(),
             weather,
             checker: Checker::default(),
             steward: None,
@@ -135,6 +140,7 @@ impl World {
         while !done(self) {
             let ((time, _), event) = self.events.pop_first().expect("clients never stop");
             self.now = time;
+            self.millis.store(time.as_millis() as i64, Relaxed);
             self.happen(event)?;
             if self.now > end {
                 return Ok(false);
@@ -228,6 +234,13 @@ impl World {
                         self.wipe(node, ms(100));
                         Ok(())
                     }
+                    Err(_)
+                        if self.nodes[node].driver.as_ref().is_some_and(|it| it.has_lost_time)
+                            && self.nodes[node].clock_offset < 0 =>
+                    {
+                        self.reboot(node, ms(100));
+                        Ok(())
+                    }
                     outcome => outcome,
                 };
             }
@@ -270,9 +283,9 @@ impl World {
             }
             Local::Read(read) => {
                 let outcome = read.perform(&node.disk);
-                self.within(self.weather.fsync, me, Local::Input(outcome));
+                self.within(self.weather.fsync, me, Local::Input(outcome.into()));
             }
-            Local::Input(input) => self.input(me, input),
+            Local::Input(input) => self.input(me, *input),
             Local::Install(group, position) => {
                 let replica = node.replicas.get_mut(&group).unwrap();
                 (replica.flushed, replica.applied) = (position, position);
@@ -295,8 +308,11 @@ impl World {
         let (node, options) = (&mut self.nodes[me], self.weather.options.clone());
         let reboots = node.open(trusts)?;
         let (receipt, lineage) = (node.disk.receipt.clone(), node.disk.lineage.clone());
-        node.driver =
-            Some(Driver::new(node.me, options, reboots, receipt, lineage, self.rng.random()));
+        let mut driver =
+            Driver::new(node.me, options, reboots, receipt, lineage, self.rng.random());
+        let (millis, offset) = (self.millis.clone(), node.clock_offset);
+        driver.keep_time_by(Arc::new(move || millis.load(Relaxed) + offset), 0);
+        node.driver = Some(driver);
         if self.weather.demotes {
             self.input(me, Input::Overdue(self.nodes.iter().map(|it| it.me.node).collect()));
         }

@@ -4,3 +4,4 @@ mod cluster;
 mod disks;
 mod recovery;
 mod replication;
+mod witnesses;

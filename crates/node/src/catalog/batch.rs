@@ -84,7 +84,7 @@ pub(super) struct Batcher {
 
 impl Batcher {
     pub fn new(client: &Arc<CatalogClient>, lane: Lane, tier: usize) -> Self {
-        let witnesses = Witnesses::new(client.leaders.clone(), lane);
+        let witnesses = Witnesses::new(client.leaders.clone(), client.seat.clone(), lane);
         Self { client: client.clone(), lane, tier, witnesses, route: None, swapped_until: None }
     }
 

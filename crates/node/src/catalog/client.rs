@@ -19,6 +19,7 @@ use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result, Stamp, TableI
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
 use super::oracle::{Petition, StampsWanted, Watch, Wish};
+use super::voter::Seat;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
@@ -70,6 +71,7 @@ pub(crate) struct CatalogClient {
     /// Who has asked to be admitted, and when.
     applicants: Mutex<VecDeque<(Applicant, Past, Instant)>>,
     pub(super) leaders: Arc<Leaders>,
+    pub(super) seat: Seat,
     /// The most nodes that share a proxy.
     pub(super) stamp_group: usize,
     hurry: Notify,
@@ -82,7 +84,7 @@ pub(crate) struct CatalogClient {
 
 impl CatalogClient {
     pub fn start(
-        copy: Arc<CatalogCopy>,
+        (copy, seat): (Arc<CatalogCopy>, Seat),
         leaders: Arc<Leaders>,
         refusal: Option<Error>,
         stamp_group: usize,
@@ -103,6 +105,7 @@ impl CatalogClient {
             withheld,
             applicants,
             leaders,
+            seat,
             stamp_group,
             hurry,
             readers,

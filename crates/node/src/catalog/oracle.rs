@@ -182,11 +182,12 @@ impl Oracle {
 
     async fn on_trust(
         self: Arc<Self>,
-        OnTrust(Petition { version, wish }): OnTrust,
+        OnTrust(Petition { version, wish }, recollection): OnTrust,
     ) -> Result<(Claim, Grant, Update), Rebuff> {
-        let status = self.voter.group().ok_or(Rebuff::NotLeader(None))?.status();
-        let Status { leading, leader, term, voters, .. } = status.borrow().clone();
-        if !leading || !matches!(wish, Wish::Stamps(_)) {
+        let group = self.voter.group().ok_or(Rebuff::NotLeader(None))?;
+        let Status { leading, leader, term, voters, .. } = group.status().borrow().clone();
+        let has_gone_back = recollection.is_some_and(|it| group.is_given_away_by(&it));
+        if !leading || has_gone_back || !matches!(wish, Wish::Stamps(_)) {
             return Err(Rebuff::NotLeader(leader));
         }
         let grant = self.submit(wish, Some(term)).await?;

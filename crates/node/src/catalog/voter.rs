@@ -8,12 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_catalog::{Catalog, Change};
 use trefoil_log::{Entry, Group, GroupSpec, Log};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Problem, Result, Stamp};
+use trefoil_model::{
+    ErrorKind, LogIndex, LogPosition, NodeId, PartitionId, Problem, Result, Stamp,
+};
 
 use super::copy::{CatalogCopy, Update};
 use super::lapses::CatalogLapses;
@@ -31,6 +34,7 @@ const FILE: &str = "voter";
 const SAVE_EVERY_ENTRIES: u64 = 1000;
 const READ_BYTES: usize = 1 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const TELL_OF_FORK_EVERY: Duration = Duration::from_millis(500);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// An entry of the catalog's log.
@@ -96,9 +100,21 @@ impl Call for CopyState {
     const LANE: Lane = Lane::Bulk;
 }
 
+/// Tells a voter that this node's copy of the catalog is from another history than the leader's.
+#[derive(Serialize, Deserialize)]
+struct CopyHasForked(NodeId);
+
+impl Call for CopyHasForked {
+    type Reply = ();
+    const NAME: &'static str = "copy-has-forked";
+}
+
+/// This node's member of the catalog's group, while it has one.
+pub(crate) type Seat = Arc<Mutex<Option<Group>>>;
+
 /// This node's seat among the catalog's voters, which stays empty on most nodes.
 pub(crate) struct Voter {
-    pub(super) group: Mutex<Option<Group>>,
+    pub group: Seat,
     pub state: watch::Sender<State>,
     /// How far the state in the file goes.
     saved: Mutex<LogPosition>,
@@ -120,9 +136,24 @@ impl Voter {
         let (saved, state) = (state.applied.into(), watch::Sender::new(state));
         let lapses = CatalogLapses::serve(disk.clone(), handlers)?;
         let voter =
-            Arc::new(Self { group: Mutex::default(), state, saved, copy, peers, lapses, disk });
+            Arc::new(Self { group: Seat::default(), state, saved, copy, peers, lapses, disk });
         handlers.serve(&voter, |voter, CopyState| async move { voter.state.borrow().clone() });
+        handlers.serve(&voter, |voter, CopyHasForked(node)| async move {
+            voter.group().inspect(|group| group.note_fork(node));
+        });
         Ok(voter)
+    }
+
+    /// Stops the catalog's group once this node's copy has forked. Its voters may be unable to tell by themselves.
+    pub async fn keep_telling_of_forks(self: Arc<Self>) -> Result<()> {
+        let news = CopyHasForked(self.peers.me.node);
+        loop {
+            tokio::time::sleep(TELL_OF_FORK_EVERY).await;
+            if self.check_copy().is_err() {
+                let nodes = Vec::from_iter(self.copy.get().nodes.keys().copied());
+                join_all(nodes.into_iter().map(|node| self.peers.call(node, &news))).await;
+            }
+        }
     }
 
     /// This node's member of the catalog's group, while it has one.

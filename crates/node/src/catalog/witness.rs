@@ -5,6 +5,9 @@
 //! moment after that, has seen no later term, and it does not matter who asks them. The asker does,
 //! while it asks the leader, and it asks only as many as it needs: the leader is one, and it may be
 //! one itself. A stamp that lacks its witnesses is thrown away, and the leader is asked to confirm.
+//!
+//! A machine that is resumed from a snapshot may still lead in the latest term. The log's packets would give it away,
+//! so these calls carry what those do: each witness's memory of the asker, and the asker's of the leader.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +15,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Catalog;
-use trefoil_log::Status;
+use trefoil_log::{Recollection, Status};
 use trefoil_model::{MemberId, NodeId, Term};
 
 use super::copy::Update;
 use super::oracle::{Grant, Petition};
-use super::voter::Voter;
+use super::voter::{Seat, Voter};
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Leaders, Rebuff};
@@ -25,9 +28,10 @@ use crate::net::leaders::{Leaders, Rebuff};
 /// How much later than the leader a witness may answer.
 const PATIENCE: Duration = Duration::from_millis(10);
 
-/// A petition for stamps, which the leader answers without confirming that it leads.
+/// A petition for stamps, which the leader answers without confirming that it leads, unless the asker's
+/// recollection gives it away.
 #[derive(Serialize, Deserialize)]
-pub(super) struct OnTrust(pub Petition);
+pub(super) struct OnTrust(pub Petition, pub Option<Recollection>);
 
 impl Call for OnTrust {
     type Reply = Result<(Claim, Grant, Update), Rebuff>;
@@ -53,20 +57,25 @@ impl Claim {
     }
 }
 
-/// Asks a voter of the catalog for the latest term that it has seen.
+/// Asks a voter of the catalog for the latest term that it has seen, and what it remembers of this member.
 #[derive(Serialize, Deserialize)]
-struct Testify;
+struct Testify(MemberId);
 
 impl Call for Testify {
-    /// Nothing, if it may have forgotten one.
-    type Reply = Option<(MemberId, Term)>;
+    /// Nothing, if it may have forgotten a term, or no leader's packets have been reaching it.
+    type Reply = Option<(Recollection, Term)>;
     const NAME: &'static str = "testify";
 }
 
 pub(super) fn serve(voter: &Arc<Voter>, handlers: &mut Handlers) {
-    handlers.serve(voter, |voter, Testify| async move {
-        let term = latest_term(&voter.group()?.status().borrow())?;
-        Some((voter.peers.me, term))
+    handlers.serve(voter, |voter, Testify(asker)| async move {
+        let group = voter.group()?;
+        let term = {
+            let status = group.status();
+            let status = status.borrow();
+            status.leader.and(latest_term(&status))?
+        };
+        Some((group.recall(asker), term))
     });
 }
 
@@ -78,14 +87,15 @@ pub(crate) fn latest_term(status: &Status) -> Option<Term> {
 /// One task's way to stamps.
 pub(super) struct Witnesses {
     leaders: Arc<Leaders>,
+    seat: Seat,
     lane: Lane,
     /// Where among the voters it begins to look. It moves on whenever they have let it down.
     turn: usize,
 }
 
 impl Witnesses {
-    pub fn new(leaders: Arc<Leaders>, lane: Lane) -> Self {
-        Self { turn: leaders.peers.me.node.0 as usize, leaders, lane }
+    pub fn new(leaders: Arc<Leaders>, seat: Seat, lane: Lane) -> Self {
+        Self { turn: leaders.peers.me.node.0 as usize, leaders, seat, lane }
     }
 
     /// Asks once, of the node that is thought to be the `leader`.
@@ -99,8 +109,10 @@ impl Witnesses {
         let voters: Vec<_> = catalog.voters.iter().map(|voter| voter.node).collect();
         let chosen = choose(&voters, leader, peers.me.node, self.turn, |it| peers.is_suspect(it));
 
-        let petition = OnTrust(petition);
-        let testimony = join_all(chosen.map(|node| peers.call_on(lane, node, &Testify)));
+        let (group, question) = (self.seat.lock().clone(), Testify(peers.me));
+        let known = group.as_ref().zip(catalog.nodes.get(&leader));
+        let petition = OnTrust(petition, known.map(|(group, leader)| group.recall(leader.member)));
+        let testimony = join_all(chosen.map(|node| peers.call_on(lane, node, &question)));
         let mut testimony = std::pin::pin!(futures::future::maybe_done(testimony));
         let hearing = async {
             testimony.as_mut().await;
@@ -113,7 +125,11 @@ impl Witnesses {
         };
         let _ = tokio::time::timeout(PATIENCE, testimony.as_mut()).await;
         let testimony = testimony.take_output().into_iter().flatten().flatten().flatten();
-        let is_confirmed = claim.is_borne_out_by(&Vec::from_iter(testimony));
+        let is_damning =
+            |it: &Recollection| group.as_ref().is_some_and(|own| own.is_given_away_by(it));
+        let terms = testimony.map(|(said, term)| (!is_damning(&said)).then_some((said.by, term)));
+        let is_confirmed =
+            terms.collect::<Option<Vec<_>>>().is_some_and(|terms| claim.is_borne_out_by(&terms));
         self.turn += usize::from(!is_confirmed);
         is_confirmed.then_some((grant, update))
     }

@@ -152,7 +152,7 @@ async fn a_query_is_told_to_wait_for_the_last_write_of_a_batch() {
 }
 
 #[tokio::test]
-async fn a_leader_whose_catalog_is_older_than_its_askers_gives_no_stamp() {
+async fn a_leader_whose_catalog_or_disk_is_older_than_its_asker_remembers_gives_no_stamp() {
     let node = Elected::new().await;
     let mut reign = node.reign().await;
     *node.voter.group.lock() = Some(node.group.clone());
@@ -168,7 +168,19 @@ async fn a_leader_whose_catalog_is_older_than_its_askers_gives_no_stamp() {
         let wish = Wish::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
         let petition = || Petition { version, wish: wish.clone() };
         assert_eq!(oracle.clone().petition(petition()).await.is_ok(), is_granted);
-        assert_eq!(oracle.clone().on_trust(OnTrust(petition())).await.is_ok(), is_granted);
+        assert_eq!(oracle.clone().on_trust(OnTrust(petition(), None)).await.is_ok(), is_granted);
+    }
+
+    let (me, asker) = (node.voter.peers.me, MemberId { node: NodeId(2), incarnation: 0 });
+    for (batches_heard_of, is_granted) in [(0u64, true), (1000, false)] {
+        let marks = ((0u64, 0u64), (1u64, batches_heard_of), [None::<()>; 3]);
+        let recollection = postcard::to_stdvec(&(asker, me, marks)).unwrap();
+        let wish = Wish::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
+        let call = OnTrust(
+            Petition { version: 0, wish },
+            Some(postcard::from_bytes(&recollection).unwrap()),
+        );
+        assert_eq!(oracle.clone().on_trust(call).await.is_ok(), is_granted);
     }
 }
 
