@@ -136,8 +136,7 @@ impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
         self.make(stamp, change)?;
-        self.version += 1;
-        self.changed = stamp;
+        self.begin_version(stamp);
         Ok(())
     }
 

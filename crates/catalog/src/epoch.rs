@@ -156,7 +156,9 @@ impl Catalog {
             time,
             epoch,
             changed,
+            past,
         } = self;
+        *past = Default::default();
         let highest = highest.max(*changed);
         let ceiling = highest.max(Stamp(now - time.offset()).plus(LEASE));
         snapshots.leap(id);

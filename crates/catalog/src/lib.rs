@@ -12,6 +12,7 @@ mod cluster_id;
 mod epoch;
 #[cfg(test)]
 mod example;
+mod fork;
 mod ledger;
 mod placement;
 mod proxies;

@@ -1,6 +1,6 @@
 //! The catalog's contents, and the questions that can be asked of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,9 @@ pub struct Catalog {
     pub snapshots: crate::Snapshots,
     /// The stamp of the last change.
     pub changed: Stamp,
+    /// Those of the changes before it, the latest first.
+    #[serde(default, deserialize_with = "trefoil_model::format::since_15")]
+    pub past: Arc<VecDeque<Stamp>>,
     /// The version at which a node last joined, moved or changed its disk.
     pub nodes_version: u64,
     /// The version of the formats that every node writes. Zero stands for the oldest that they know.
@@ -197,7 +200,7 @@ impl Catalog {
     /// which are most of a catalog and most of what changes in it. It also leaves out the passwords and secrets.
     pub fn outline(&self) -> Self {
         let mut outline = Self { version: 0, audit: AuditLog::default(), ..self.clone() };
-        (outline.secrets, outline.requests) = Default::default();
+        (outline.secrets, outline.requests, outline.past) = Default::default();
         Arc::make_mut(&mut outline.users).forget_passwords();
         for entry in outline.tables.values_mut().map(Arc::make_mut) {
             entry.windows.clear();

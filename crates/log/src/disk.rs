@@ -1,6 +1,6 @@
 //! What the driver asks of a disk, be it the write-ahead log or a simulated one.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 
 use raft::eraftpb::Entry;
@@ -9,11 +9,10 @@ use trefoil_model::{LogPosition, PartitionId, Result};
 
 use crate::cache::weight;
 use crate::doubt::Reboots;
-use crate::lineage;
 use crate::member::Fork;
 use crate::membership::Membership;
 use crate::receipt::Receipt;
-use crate::terms::Terms;
+use crate::{history, lineage};
 
 /// What a write may take besides its data: whole blocks, a new file, the file system's own records.
 const SLACK_BYTES: u64 = 128 << 10;
@@ -26,6 +25,8 @@ pub(crate) struct Ballot {
 }
 
 /// All that a member keeps besides its entries. It is written whole, with every change to them.
+///
+/// In format 12 two more numbers follow, which a new field would be read from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub ballot: Ballot,
@@ -43,11 +44,6 @@ pub(crate) struct Record {
     /// The node's count of reboots when the member was last shown to have forgotten nothing.
     pub cleared: u64,
     pub fork: Option<Fork>,
-    /// The last entry that every member is known to have had at one time. It may trail.
-    pub shared: u64,
-    /// The last entry that removed a member. That one still counts for `shared` until the entry is dropped, since
-    /// it may come back and ask whether the group has all that it had.
-    pub last_removal: u64,
 }
 
 /// One group's share of a batch.
@@ -60,8 +56,15 @@ pub(crate) struct Update {
     pub entries: Vec<Entry>,
     /// Entries up to its base can go.
     pub record: Record,
-    /// Those of the entries up to the base, if they have changed.
-    pub terms: Option<Terms>,
+    pub history: history::Saved,
+    pub given_up: GivenUp,
+}
+
+/// Entries on the disk that must be kept as a [tail](crate::tail) before an update voids them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct GivenUp {
+    pub indexes: Range<u64>,
+    pub bytes: u64,
 }
 
 /// What one fsync makes durable, all of it or none.
@@ -79,8 +82,10 @@ impl Batch {
     /// How much of the disk it may take.
     pub fn bytes(&self) -> u64 {
         let bytes = |it: &Update| {
-            let terms = it.terms.as_ref().map_or(0, Terms::bytes);
-            size_of::<Update>() + terms + it.entries.iter().map(weight).sum::<usize>()
+            let hashes =
+                it.history.hashes.as_ref().map_or(0, |all| all.len() * size_of::<[u64; 2]>());
+            let entries = it.entries.iter().map(weight).sum::<usize>();
+            size_of::<Update>() + hashes + entries + it.given_up.bytes as usize
         };
         self.updates.iter().map(bytes).sum::<usize>() as u64 + SLACK_BYTES
     }
@@ -90,7 +95,7 @@ impl Batch {
 pub(crate) trait Disk {
     fn record(&self, group: PartitionId) -> Result<Option<Record>>;
 
-    fn terms(&self, group: PartitionId) -> Result<Terms>;
+    fn history(&self, group: PartitionId) -> Result<history::Saved>;
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>>;
 

@@ -31,7 +31,7 @@ use crate::membership::raft_id;
 use crate::packet::{Message, Note, Outbox, Packet};
 use crate::receipt::{Receipt, Receipts};
 use crate::storage::Storage;
-use crate::{Failure, Fingerprint, GroupSpec, Options, Roster, Status};
+use crate::{Failure, Fingerprint, GroupSpec, Options, Roster, Status, Verdict};
 
 pub(crate) enum Input {
     Tick,
@@ -47,7 +47,7 @@ pub(crate) enum Input {
     Hold(PartitionId, Option<String>),
     HeardFrom(MemberId, oneshot::Sender<Result<RunMark>>),
     Check(MemberId, RunMark, oneshot::Sender<Result<()>>),
-    Compare(PartitionId, Fingerprint, oneshot::Sender<Result<bool>>),
+    Compare(PartitionId, Fingerprint, oneshot::Sender<Result<Verdict>>),
     ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
     Suspend(oneshot::Sender<Result<()>>),
     /// What to write and what to remove, of groups that have not been started.
@@ -66,6 +66,8 @@ pub(crate) enum Input {
     HasRoom(oneshot::Sender<Result<bool>>),
     Choked,
     Release(PartitionId, LogIndex),
+    /// The group's entries keep old files of the write-ahead log from being deleted.
+    Shorten(PartitionId),
     Restore(PartitionId, LogPosition, oneshot::Sender<Result<()>>),
     /// The batch that was last given out is durable.
     Saved(Batch),
@@ -271,7 +273,7 @@ impl Driver {
             }
             Input::Compare(group, theirs, reply) => {
                 let member = self.members.get(&group).ok_or_else(removed);
-                let _ = reply.send(member.map(|member| member.may_lack(&theirs)));
+                let _ = reply.send(member.map(|member| member.judge(&theirs)));
             }
             Input::ForceAlone(group, revision, reply) => match self.force_alone(group, revision) {
                 Ok(()) => self.awaiting_next.push(reply),
@@ -321,6 +323,7 @@ impl Driver {
             Input::Release(group, index) => {
                 self.with(group, |it, context| it.release(index, context))
             }
+            Input::Shorten(group) => self.with(group, |it, context| it.shorten(context)),
             Input::Restore(group, position, reply) => {
                 let _ = reply.send(self.restore(group, position));
             }
@@ -403,7 +406,7 @@ impl Driver {
     }
 
     fn request(&mut self, group: PartitionId, term: Term, request: Request) {
-        if matches!(&request, Request::Propose(data, _) if !self.admit(size_of::<Entry>() + data.len()))
+        if matches!(&request, Request::Propose(it, _) if !self.admit(size_of::<Entry>() + it.data.len()))
         {
             return request.refuse(Failure::Overloaded);
         }

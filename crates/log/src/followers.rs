@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState, Raft};
 
+use crate::chain;
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::gate::is_acknowledgement;
 use crate::health::Condition;
+use crate::history::Reached;
 use crate::steering::Presence;
 use crate::storage::Storage;
 
@@ -54,13 +56,6 @@ fn start_over(progress: &mut Progress, last: u64) {
     progress.next_idx = last;
 }
 
-/// Adds the checksum of the entry that an append follows, in a field that it has no use for.
-pub(crate) fn seal_append(raft: &Raft<Storage>, append: &mut Message) {
-    let before = raft.store().sample_at(append.index);
-    let before = before.filter(|(position, _)| position.term.0 == append.log_term);
-    append.reject_hint = before.map_or(0, |(_, checksum)| checksum.into());
-}
-
 impl Followers {
     pub fn new(raft: &Raft<Storage>) -> Self {
         let marks = [raft.raft_log.last_index(); 2];
@@ -91,7 +86,7 @@ impl Followers {
         if is_acknowledgement(message) && message.index >= raft.store().base() {
             // A follower acknowledges all that it knows to be committed, without comparing. It may
             // know that from a checkpoint, and this leader be deposed without either knowing.
-            if message.index > last || !raft.raft_log.match_term(message.index, message.log_term) {
+            if !chain::has(&raft.raft_log, message.index, message.log_term, message.reject_hint) {
                 return false;
             }
         }
@@ -125,17 +120,15 @@ impl Followers {
 
     /// Notes, and completes, a message that is about to leave.
     pub fn say(&mut self, raft: &mut Raft<Storage>, message: &mut Message) {
-        let everyone = everyone_has(raft);
-        if message.msg_type == MessageType::MsgAppend {
-            seal_append(raft, message);
+        if message.msg_type == MessageType::MsgHeartbeat {
+            // A follower sends the ticks back, and raft-rs ignores a context that it does not know.
+            let ticks = (self.ticks as u32).to_le_bytes().to_vec();
+            let context = postcard::to_extend(raft.store().history.reached(), ticks);
+            message.context = context.expect("numbers serialise").into();
+            message.index = everyone_has(raft);
         }
         let Some(progress) = raft.mut_prs().get_mut(message.to) else { return };
         match message.msg_type {
-            MessageType::MsgHeartbeat => {
-                // A follower sends the context back, and raft-rs ignores one that it does not know.
-                message.context = (self.ticks as u32).to_le_bytes().to_vec().into();
-                message.index = everyone;
-            }
             MessageType::MsgAppend if progress.state == ProgressState::Probe => {
                 let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
                 if let Some(follower) = self.known.get_mut(&message.to) {
@@ -229,6 +222,12 @@ impl Followers {
         let answering = raft.prs().iter().filter(|(peer, _)| self.answers(**peer));
         answering.map(|(_, progress)| progress.matched).min()
     }
+}
+
+/// Takes out of a heartbeat how far each member has got.
+pub(crate) fn take_reached(heartbeat: &mut Message) -> Option<Reached> {
+    let ticks = size_of::<u32>().min(heartbeat.context.len());
+    postcard::from_bytes(&heartbeat.context.split_off(ticks)).ok()
 }
 
 pub(crate) fn matched(raft: &Raft<Storage>, peer: u64) -> u64 {

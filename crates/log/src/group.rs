@@ -49,6 +49,13 @@ pub struct Entry {
     pub data: Bytes,
 }
 
+impl Entry {
+    pub(crate) fn of(entry: raft::eraftpb::Entry) -> Self {
+        let position = LogPosition { index: LogIndex(entry.index), term: Term(entry.term) };
+        Self { position, data: entry.data }
+    }
+}
+
 /// Why a proposal or a fence failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
@@ -130,7 +137,7 @@ impl Group {
         data: Bytes,
     ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
         let permit = self.proposals.take(data.len()).filter(|_| data.len() <= LARGEST_ENTRY);
-        self.request(term, permit, |reply| Request::Propose(data, reply), Failure::Unknown)
+        self.request(term, permit, |reply| Request::Propose(data.into(), reply), Failure::Unknown)
     }
 
     /// Notes the last index, after every earlier proposal, if this member leads in `term`. Resolves
@@ -170,11 +177,7 @@ impl Group {
         if let Some(damage) = entries.as_ref().err().filter(|it| it.kind == ErrorKind::Corrupt) {
             self.inbox.fail(damage.clone());
         }
-        let entry = |entry: raft::eraftpb::Entry| Entry {
-            position: LogPosition { index: LogIndex(entry.index), term: Term(entry.term) },
-            data: entry.data,
-        };
-        Ok(entries?.into_iter().map(entry).collect())
+        Ok(entries?.into_iter().map(Entry::of).collect())
     }
 
     /// Says that the state machine holds everything up to `index` durably, so that the log may drop

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType};
 use raft::{Raft, StateRole};
 use trefoil_model::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Term};
 
 use crate::budget::Reply;
+use crate::chain::{self, Payload};
 use crate::fences::Fences;
 use crate::followers::{Floor, Followers, matched};
 use crate::handover::{Handover, Urge};
@@ -21,7 +21,7 @@ use crate::{Failure, Options, Roster, RunMark};
 
 /// What only a leader can do.
 pub(crate) enum Request {
-    Propose(Bytes, Reply<LogIndex>),
+    Propose(Payload, Reply<LogIndex>),
     Fence(Reply<Fence>),
 }
 
@@ -85,7 +85,7 @@ fn vouching_entry(peer: u64, RunMark { run, batches }: RunMark) -> Entry {
 
 /// The member and the run that an entry vouches for, if it does.
 pub(crate) fn vouched_for(entry: &Entry) -> Option<(MemberId, RunMark)> {
-    let (&[peer, run, batches], []) = entry.context.as_chunks() else { return None };
+    let (&[peer, run, batches], []) = chain::split(entry).0.as_chunks() else { return None };
     let [peer, run, batches] = [peer, run, batches].map(u64::from_le_bytes);
     let is_normal = entry.entry_type == EntryType::EntryNormal;
     is_normal.then_some((member_id(peer), RunMark { run, batches }))
@@ -154,9 +154,9 @@ impl Lead {
             {
                 request.refuse(Failure::Overloaded);
             }
-            Request::Propose(data, reply) => {
-                let bytes = data.len();
-                let index = self.append(raft, Entry { data, ..Entry::default() });
+            Request::Propose(payload, reply) => {
+                let bytes = payload.data.len();
+                let index = self.append(raft, Entry::default(), payload);
                 self.uncommitted_bytes += bytes;
                 self.proposals.push_back(Proposal { index, bytes, reply });
             }
@@ -167,10 +167,9 @@ impl Lead {
         }
     }
 
-    fn append(&mut self, raft: &mut Raft<Storage>, entry: Entry) -> u64 {
-        assert!(raft.append_entry(&mut [entry]), "raft-rs is given no limit of its own");
+    fn append(&mut self, raft: &mut Raft<Storage>, entry: Entry, payload: Payload) -> u64 {
         self.has_news = true;
-        raft.raft_log.last_index()
+        chain::append(raft, entry, payload)
     }
 
     /// The floor for a member in doubt, once an entry has committed that was appended after it asked.
@@ -189,7 +188,7 @@ impl Lead {
             && !self.holds_proposals(raft)
             && raft.prs().get(peer).is_some()
         {
-            let index = self.append(raft, vouching_entry(peer, mark));
+            let index = self.append(raft, vouching_entry(peer, mark), Payload::default());
             self.followers.doubt(raft, peer, Floor { nonce, index, round: None });
         }
         None
@@ -235,7 +234,7 @@ impl Lead {
             let next = Membership { since: index, term: self.term, ..next };
             tracing::info!(group = %self.group, ?step, "changing the membership");
             self.followers.prune(raft);
-            raft.pending_conf_index = self.append(raft, next.to_entry());
+            raft.pending_conf_index = self.append(raft, next.to_entry(), Payload::default());
             if step.changes_voters() {
                 self.voters_change_at = index;
             }

@@ -31,11 +31,13 @@
 //! | `refound` | how groups are described and rewritten in a forced recovery |
 //! | `receipt` | how a node that was stopped cleanly proves that its disk has not |
 //! | `health`, `reserve` | what goes on when a disk is full or hangs |
+//! | `chain`, `history`, `tail` | whether two logs are of one history, and what is kept of entries that are given up |
 //! | `truncation` | which entries to drop |
 //! | `storage`, `cache`, `disk`, `wal`, `memory` | where the entries are |
 
 mod budget;
 mod cache;
+mod chain;
 mod check_in;
 mod detector;
 mod disk;
@@ -50,6 +52,7 @@ mod gate;
 mod group;
 mod handover;
 mod health;
+mod history;
 mod lapse;
 mod lead;
 mod lineage;
@@ -72,7 +75,7 @@ mod status;
 mod steering;
 mod stepped;
 mod storage;
-mod terms;
+mod tail;
 mod threads;
 mod trace;
 mod transport;
@@ -82,6 +85,7 @@ mod wal;
 pub use files::is_panic_foreseen;
 pub use format::check_format;
 pub use group::{Entry, Failure, Group, GroupSpec};
+pub use history::{Fingerprint, Hashes, Verdict};
 pub use lapse::{Lapse, Lapses};
 pub use lineage::{Recollection, RunMark};
 pub use log::Log;
@@ -90,5 +94,5 @@ pub use refound::{FORCED_TERMS, Origin, Outline, Refounding};
 pub use status::{Hold, Status};
 pub use steering::Roster;
 pub use stepped::{SimulatedDisk, SteppedLog};
-pub use terms::Fingerprint;
+pub use tail::{SET_ASIDE, Tail};
 pub use transport::{Lane, Transport};

@@ -14,10 +14,12 @@ use crate::budget::Budget;
 use crate::disk::{Disk, Record};
 use crate::driver::Input;
 use crate::packet::Packet;
-use crate::terms::{Fingerprint, sample_of, sampled_indexes};
 use crate::threads::{Threads, closed, without_panic};
 use crate::wal::Wal;
-use crate::{Group, GroupSpec, Lane, Lapses, Options, RunMark, Transport};
+use crate::{
+    Fingerprint, Group, GroupSpec, Hashes, Lane, Lapses, Options, RunMark, Tail, Transport,
+    Verdict, chain,
+};
 
 /// Room for control packets, fences and the like, which entries cannot crowd out.
 const CONTROL_BYTES: usize = 64 << 20;
@@ -121,8 +123,8 @@ impl Log {
         self.ask(|reply| Input::Check(peer, heard, reply)).await
     }
 
-    /// Stands for the entries of a group that the disk knows to be committed, if it has `member` for a voter. May
-    /// read the disk, on the caller's thread.
+    /// Stands for the disk's log of a group, if that has `member` for a voter. May read the disk, on the caller's
+    /// thread.
     pub fn fingerprint_as_voter(
         &self,
         group: PartitionId,
@@ -130,29 +132,37 @@ impl Log {
     ) -> Result<Option<Fingerprint>> {
         let record = self.wal.record(group)?.filter(|it| it.membership.voters.contains(&member));
         let Some(Record { base, commit, last, .. }) = record else { return Ok(None) };
-        let last = match LogIndex(commit.min(last)) {
-            index if index <= base.index => base,
-            index => self.saved_entry(group, index)?.position,
+        let position = |index| match LogIndex(index) {
+            index if index <= base.index => Ok(base),
+            index => self.saved_entry(group, index).map(|entry| entry.position),
         };
-        let (terms, mut samples) = (self.wal.terms(group)?, Vec::new());
-        for index in sampled_indexes(last.index.0) {
-            samples.extend(match index > base.index.0 {
-                true => self.wal.entry(group, index)?.as_ref().map(sample_of),
-                false => terms.sample_at(index),
-            });
+        let (committed, last) = (position(commit.min(last))?, position(last)?);
+        let (dropped, mut hashes) =
+            (self.wal.history(group)?.hashes.unwrap_or_default(), Hashes::new());
+        for index in Fingerprint::indexes(committed.index.0, last.index.0) {
+            let hash = match index > base.index.0 {
+                true => self.wal.entry(group, index)?.as_ref().map(chain::hash_of),
+                false => dropped.get(&index).copied(),
+            };
+            hashes.extend(hash.map(|hash| (index, hash)));
         }
-        Ok(Some(Fingerprint { last, samples }))
+        Ok(Some(Fingerprint { committed, last, hashes }))
     }
 
-    /// Whether what a former member had committed is from another history than this node's member has, or too old
-    /// to tell.
-    pub async fn may_lack(&self, group: PartitionId, theirs: Fingerprint) -> Result<bool> {
+    /// Holds a former member's log against that of this node's member.
+    pub async fn judge(&self, group: PartitionId, theirs: Fingerprint) -> Result<Verdict> {
         self.ask(|reply| Input::Compare(group, theirs, reply)).await
     }
 
     /// What its members are held back by. See [`Options::lapses`].
     pub fn lapses(&self) -> Lapses {
         self.lapses.clone()
+    }
+
+    /// Keeps the entries of a group after `index` as a [`Tail`] in `dir`, before the group is removed. Blocks.
+    pub fn keep_tail(&self, group: PartitionId, index: LogIndex, dir: &Path) -> Result<()> {
+        let Some(Record { base, last, .. }) = self.wal.record(group)? else { return Ok(()) };
+        Tail::copy(&*self.wal, dir, group, index.max(base.index).0 + 1..last + 1)
     }
 
     /// Says that a member's disk is gone, so that members in doubt stop waiting for its report.

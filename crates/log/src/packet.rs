@@ -15,11 +15,11 @@ use trefoil_model::{LogPosition, MemberId, PartitionId};
 
 use crate::Lane;
 use crate::doubt::Report;
+use crate::history::{Fingerprint, Hashes, Verdict};
 use crate::lineage::{Marks, RunMark};
 use crate::member::Fork;
 use crate::membership::{Membership, member_id, raft_id};
 use crate::receipt;
-use crate::terms::Terms;
 
 const VERSION: u8 = 4;
 const RAFT: u8 = 0;
@@ -48,8 +48,8 @@ pub(crate) enum Note {
     Started,
     /// The sender has skipped to this committed entry, perhaps past changes of membership.
     AskMembership(LogPosition),
-    /// The membership once all entries up to `as_of` have taken effect, and their terms.
-    Membership { as_of: u64, membership: Membership, terms: Terms },
+    /// The membership once all entries up to `as_of` have taken effect, and hashes of those that were skipped.
+    Membership { as_of: u64, membership: Membership, hashes: Hashes },
     /// The sender is in doubt, and asks its leader to vouch for it under this nonce. With a mark of its
     /// run, whose number is that of its process, as [receipts](crate::receipt) know it.
     Doubting { nonce: u64, mark: RunMark },
@@ -80,8 +80,10 @@ pub(crate) enum Note {
     Present,
     /// The group has forked.
     Forked(Fork),
-    /// The sender's last committed entry that has data, and a checksum of that.
-    Sample(LogPosition, u32),
+    /// What the sender's log holds.
+    Holds(Fingerprint),
+    /// What a leader whose log begins after `base` makes of one with this last committed entry and this end.
+    Judged { of: [LogPosition; 2], verdict: Verdict, base: LogPosition },
 }
 
 impl Message {
@@ -325,7 +327,7 @@ mod tests {
             Note::Membership {
                 as_of: 3,
                 membership: Membership::default(),
-                terms: Terms::default(),
+                hashes: [(3, 7)].into(),
             },
         );
         let packets = [encoded(append(5, 10)), outbox.take_packets(member_id(FROM))[0].encode()];

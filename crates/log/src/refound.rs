@@ -13,10 +13,11 @@ use trefoil_model::{
     ErrorKind, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
 };
 
-use crate::Log;
 use crate::disk::{Ballot, Record, Update};
 use crate::driver::Input;
+use crate::history::History;
 use crate::membership::Membership;
+use crate::{Fingerprint, Hashes, Log, chain};
 
 /// How far a forced recovery raises a group's term. Members that took no part in it cannot have got
 /// so far, so their entries are never taken for those that come after it.
@@ -35,6 +36,8 @@ pub struct Outline {
     pub ends: Vec<LogPosition>,
     /// Two nodes that have committed different entries, if it has heard of a fork.
     pub fork: Option<[NodeId; 2]>,
+    /// The hashes at which its own log, and those of its peers, are likely to end.
+    pub hashes: Hashes,
 }
 
 impl Outline {
@@ -53,13 +56,21 @@ impl Outline {
     /// member may have applied. One that is behind the other's base gets a whole checkpoint anyway.
     pub fn can_follow(&self, other: &Self) -> bool {
         let committed = self.committed.clamp(self.base.index, self.last().index);
-        committed < other.base.index || other.at(committed) == self.at(committed)
+        (committed < other.base.index || other.at(committed) == self.at(committed))
+            && self.agrees_through(committed, other)
     }
 
     /// The same, but not where the `other` log has dropped the entries that would show it.
     pub fn is_known_to_be_within(&self, other: &Self) -> bool {
         let committed = self.committed.clamp(self.base.index, self.last().index);
-        committed == LogIndex::default() || other.at(committed) == self.at(committed)
+        let has_hash = |log: &Self| log.hashes.contains_key(&committed.0);
+        let is_known = committed == LogIndex::default() || committed >= other.base.index;
+        self.can_follow(other) && (is_known || (has_hash(self) && has_hash(other)))
+    }
+
+    fn agrees_through(&self, index: LogIndex, other: &Self) -> bool {
+        let mut own = self.hashes.range(..=index.0);
+        own.all(|(index, hash)| other.hashes.get(index).is_none_or(|theirs| theirs == hash))
     }
 }
 
@@ -129,7 +140,8 @@ impl Refounding {
             }
             Origin::Follower | Origin::Empty => {}
         }
-        Ok(Update { group, reset, entries, record, terms: None })
+        let (history, given_up) = Default::default();
+        Ok(Update { group, reset, entries, record, history, given_up })
     }
 }
 
@@ -145,24 +157,32 @@ impl Log {
         let Some(Record { ballot, base, commit, last, fork, .. }) = self.wal.record(group)? else {
             return Ok(None);
         };
-        let mut ends: Vec<LogPosition> = Vec::new();
+        let (mut ends, mut held) = (Vec::<LogPosition>::new(), Hashes::new());
         for index in base.index.0 + 1..=last {
-            let position = self.saved_entry(group, LogIndex(index))?.position;
-            ends.pop_if(|end| end.term == position.term);
-            ends.push(position);
+            let entry = self.whole_entry(group, index)?;
+            held.insert(index, chain::hash_of(&entry));
+            ends.pop_if(|end| end.term.0 == entry.term);
+            ends.push(crate::Entry::of(entry).position);
         }
+        let own = Fingerprint::indexes(commit, last).filter_map(|it| Some((it, *held.get(&it)?)));
+        let (mut hashes, saved) = (Hashes::from_iter(own), self.wal.history(group)?);
+        let mut history =
+            History::new(saved.hashes.unwrap_or_default(), saved.reached.unwrap_or_default());
+        hashes.extend(history.hashes());
+        history.extend(last, held);
+        hashes.extend(history.hashes());
         let (term, fork) = (Term(ballot.term), fork.map(|fork| fork.sides));
-        Ok(Some(Outline { term, base, committed: LogIndex(commit), ends, fork }))
+        Ok(Some(Outline { term, base, committed: LogIndex(commit), ends, fork, hashes }))
+    }
+
+    fn whole_entry(&self, group: PartitionId, index: u64) -> Result<Entry> {
+        let missing = || ErrorKind::Corrupt.error(format!("entry {index} is missing from the log"));
+        self.wal.entry(group, index)?.ok_or_else(missing)
     }
 
     /// Reads an entry from the disk, whether or not it is committed.
     pub fn saved_entry(&self, group: PartitionId, index: LogIndex) -> Result<crate::Entry> {
-        let missing = || ErrorKind::Corrupt.error(format!("entry {index} is missing from the log"));
-        let entry = self.wal.entry(group, index.0)?.ok_or_else(missing)?;
-        Ok(crate::Entry {
-            position: LogPosition { index, term: Term(entry.term) },
-            data: entry.data,
-        })
+        self.whole_entry(group, index.0).map(crate::Entry::of)
     }
 
     /// Rewrites some groups and deletes the `others`, in one batch. No group may have been started.
@@ -191,7 +211,21 @@ mod tests {
             ends.push(next);
         }
         let base = position(base, base.min(1));
-        Outline { term: Term(9), base, committed: LogIndex(committed), ends, fork: None }
+        Outline { term: Term(9), base, committed: LogIndex(committed), ends, ..Outline::default() }
+    }
+
+    #[test]
+    fn a_member_cannot_follow_another_history_of_the_same_term() {
+        let with = |hash, log| Outline { hashes: [(3, hash)].into(), ..log };
+        for source in [outline(0, "11111", 5), outline(4, "1", 5)] {
+            for hash in [7, 8] {
+                let (own, source) = (with(hash, outline(0, "111", 3)), with(7, source.clone()));
+                assert_eq!(
+                    [own.can_follow(&source), own.is_known_to_be_within(&source)],
+                    [hash == 7; 2]
+                );
+            }
+        }
     }
 
     #[test]

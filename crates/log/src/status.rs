@@ -39,6 +39,9 @@ pub struct Status {
     /// from this one: it must get a checkpoint at or above this index from a peer, then call
     /// [`Group::restore`](crate::Group::restore).
     pub needs_checkpoint: Option<LogIndex>,
+    /// Whether it needs a checkpoint, and no peer could show that the group has all that this member has
+    /// committed. The state machine must then apply all that, and keep a copy of itself.
+    pub is_unproven: bool,
     /// What the member waits for, while it cannot be sure that its disk has forgotten nothing.
     pub doubt: Option<String>,
     /// Set while it is its group's only voter, and waits for [`Group::hold`](crate::Group::hold) to let it go.
@@ -54,6 +57,8 @@ pub struct Status {
     pub is_full: bool,
     /// Whether it is half way to being clogged, so that the state machine should save what it has.
     pub wants_release: bool,
+    /// Whether the write-ahead log will soon have to copy its entries, unless the state machine saves them.
+    pub is_overdue: bool,
     /// Whether it has stopped ticking. A change of this alone wakes no watcher.
     pub asleep: bool,
     /// Why the member has stopped for good, if it has. It then neither votes nor acknowledges.

@@ -14,9 +14,8 @@ use trefoil_model::{MemberId, PartitionId, Result};
 use crate::disk::{Batch, Disk, Record};
 use crate::driver::{Driver, Input};
 use crate::memory::MemoryDisk;
-use crate::terms::Terms;
 use crate::threads::{Event, Threads};
-use crate::{Log, Options, Transport};
+use crate::{Log, Options, Transport, history};
 
 /// What a [`SteppedLog`] has synced. It outlives the log, as a disk does a process.
 #[derive(Default)]
@@ -40,8 +39,8 @@ impl Disk for SimulatedDisk {
         self.0.lock().record(group)
     }
 
-    fn terms(&self, group: PartitionId) -> Result<Terms> {
-        self.0.lock().terms(group)
+    fn history(&self, group: PartitionId) -> Result<history::Saved> {
+        self.0.lock().history(group)
     }
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {

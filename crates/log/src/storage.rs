@@ -1,6 +1,6 @@
 //! One group's log as raft-rs sees it, answered from memory alone.
 //!
-//! It holds the term and size of every entry that has been handed to the disk; later ones are still
+//! It holds the term, size and hash of every entry that has been handed to the disk; later ones are still
 //! with raft-rs. When a follower needs data that has left the cache, raft-rs is told to wait, and
 //! the driver has it fetched.
 
@@ -12,11 +12,12 @@ use raft::eraftpb::{Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Term};
 
-use crate::GroupSpec;
 use crate::cache::{Cache, weight};
-use crate::disk::{Ballot, Disk, Record, Update};
-use crate::membership::Membership;
-use crate::terms::{Sample, Terms, sample_of};
+use crate::disk::{Ballot, Disk, GivenUp, Record, Update};
+use crate::history::{Hashes, History};
+use crate::member::APPEND_ENTRIES;
+use crate::membership::{Membership, raft_id};
+use crate::{GroupSpec, chain};
 
 /// A start reads so many bytes of entries at a time.
 const LOAD_BYTES: usize = 4 << 20;
@@ -27,7 +28,7 @@ struct Slot {
     /// A running total of the entries' bytes, before this one and with it.
     start: u64,
     end: u64,
-    checksum: u32,
+    hash: u64,
 }
 
 #[derive(Default)]
@@ -36,9 +37,9 @@ pub(crate) struct Storage {
     /// Whether the record has changed since the last update, and whether by a reset.
     amended: bool,
     was_reset: bool,
-    /// Those of the entries up to the base, and whether they have changed since the last update.
-    terms: Terms,
-    has_new_terms: bool,
+    pub history: History,
+    /// What the next update voids.
+    given_up: GivenUp,
     /// One for each entry after the record's base.
     slots: VecDeque<Slot>,
     /// Changes of membership that are in the log and have not taken effect.
@@ -60,7 +61,14 @@ impl Storage {
             ..Record::default()
         });
         let (mut index, last) = (record.base.index.0 + 1, record.last);
-        let mut storage = Self { record, terms: disk.terms(spec.id)?, ..Self::default() };
+        let saved = disk.history(spec.id)?;
+        let as_far_as_this =
+            || record.membership.members().map(|it| (raft_id(*it), record.commit)).collect();
+        let history = History::new(
+            saved.hashes.unwrap_or_default(),
+            saved.reached.unwrap_or_else(as_far_as_this),
+        );
+        let mut storage = Self { record, history, ..Self::default() };
         while index <= last {
             let entries = disk.entries(spec.id, index, last, LOAD_BYTES)?;
             if entries.is_empty() {
@@ -98,7 +106,7 @@ impl Storage {
     fn note(&mut self, entry: &Entry) {
         let start = self.slots.back().map_or(0, |slot| slot.end);
         let end = start + weight(entry) as u64;
-        self.slots.push_back(Slot { term: entry.term, start, end, checksum: sample_of(entry).1 });
+        self.slots.push_back(Slot { term: entry.term, start, end, hash: chain::hash_of(entry) });
         self.changes.extend(Membership::from_entry(entry));
     }
 
@@ -111,6 +119,7 @@ impl Storage {
         entries: Vec<Entry>,
     ) -> Update {
         if let Some(first) = entries.first() {
+            self.give_up(first.index);
             self.slots.truncate((first.index - self.base() - 1) as usize);
             self.changes.retain(|change| change.since < first.index);
         }
@@ -121,57 +130,31 @@ impl Storage {
         self.record.last = self.base() + self.slots.len() as u64;
         self.amended = false;
         let reset = std::mem::take(&mut self.was_reset);
-        let terms = std::mem::take(&mut self.has_new_terms).then(|| self.terms.clone());
-        Update { group, reset, entries, record: self.record.clone(), terms }
+        let (history, given_up) = (self.history.take_changes(), std::mem::take(&mut self.given_up));
+        Update { group, reset, entries, record: self.record.clone(), history, given_up }
     }
 
-    /// The first entry whose term is known.
-    pub fn remembered_from(&self) -> u64 {
-        self.terms.first().map_or(self.base(), |first| first.0)
-    }
-
-    /// An entry before the base, if its term is remembered.
-    pub fn dropped(&self, index: u64) -> Option<LogPosition> {
-        self.terms.at(LogIndex(index)).filter(|_| index < self.base())
-    }
-
-    /// Whether the term at `index` has been given up for later ones.
-    pub fn has_forgotten(&self, index: LogIndex) -> bool {
-        self.terms.has_forgotten(index)
-    }
-
-    /// Notes that every member has the entries up to `index`. That is not worth a write of its own.
-    pub fn note_shared(&mut self, index: u64) {
-        if self.record.last_removal <= self.base() {
-            self.record.shared = self.record.shared.max(index);
+    /// Has the next update keep the entries from `first` on as a [tail](crate::tail).
+    pub fn give_up(&mut self, first: u64) {
+        let last = self.record.last;
+        if first <= last {
+            let bytes = self.bytes_between(first - 1, last);
+            self.given_up = GivenUp { indexes: first..last + 1, bytes };
         }
     }
 
-    /// The terms of the entries up to `index`, dropped or not.
-    pub fn terms_through(&self, index: u64) -> Terms {
-        let mut terms = self.terms.clone();
-        let entries = (self.base() + 1..=index).map_while(|index| self.sample_at(index));
-        terms.extend(self.record.base, entries, self.record.shared);
-        terms
+    pub fn hash_at(&self, index: u64) -> Option<u64> {
+        let dropped = || self.history.hashes().get(&index).copied();
+        self.slot(index).map(|slot| slot.hash).or_else(dropped)
     }
 
-    /// The entry at `index`, unless it has been dropped and no sample is left of it.
-    pub fn sample_at(&self, index: u64) -> Option<Sample> {
-        let Some(slot) = self.slot(index) else { return self.terms.sample_at(index) };
-        Some((LogPosition { index: LogIndex(index), term: Term(slot.term) }, slot.checksum))
-    }
-
-    /// The last entry up to `index` that has data, with its checksum.
-    pub fn sample(&self, index: u64) -> Option<Sample> {
-        let mut slots = self.slots.iter().take(index.saturating_sub(self.base()) as usize);
-        self.sample_at(self.base() + 1 + slots.rposition(|slot| slot.checksum != 0)? as u64)
-    }
-
-    /// Learns from a peer's terms what it has skipped.
-    pub fn recall(&mut self, terms: Terms) {
-        if let Some(terms) = terms.through(self.record.base) {
-            (self.terms, self.has_new_terms, self.amended) = (terms, true, true);
-        }
+    /// What its history would be if it began after `index`.
+    pub fn history_through(&self, index: u64) -> History {
+        let dropped = self.history.hashes().iter().map(|(index, hash)| (*index, *hash));
+        let held = (self.base() + 1..=index).zip(self.slots.iter().map(|slot| slot.hash));
+        let mut history = History::new(Hashes::new(), self.history.reached().clone());
+        history.extend(index, dropped.chain(held));
+        history
     }
 
     pub fn changes(&self) -> impl Iterator<Item = &Membership> {
@@ -180,11 +163,7 @@ impl Storage {
 
     /// The next change of membership, if it is at or before `index`.
     pub fn take_change(&mut self, index: u64) -> Option<Membership> {
-        let change = self.changes.pop_front_if(|change| change.since <= index)?;
-        if self.record.membership.members().any(|old| change.members().all(|new| new != old)) {
-            self.record.last_removal = change.since;
-        }
-        Some(change)
+        self.changes.pop_front_if(|change| change.since <= index)
     }
 
     /// Whether the group has never had a member but its one founder, as far as this log knows.
@@ -199,7 +178,8 @@ impl Storage {
         self.changes.clear();
         self.cache.set_readable(position.index.0, position.index.0);
         self.cache.evict_through(u64::MAX);
-        (self.was_reset, self.terms) = (true, Terms::default());
+        self.was_reset = true;
+        self.history = History::new(Hashes::new(), self.history.reached().clone());
         let record = self.amend();
         (record.base, record.commit, record.last) = (position, position.index.0, position.index.0);
         record.ballot = ballot;
@@ -209,9 +189,7 @@ impl Storage {
     /// Drops the entries up to `index`, which has taken effect.
     pub fn truncate_through(&mut self, index: u64) {
         let term = Term(self.slot(index).expect("only entries of the log are dropped").term);
-        let terms = self.terms_through(index);
-        self.has_new_terms |= terms != self.terms;
-        self.terms = terms;
+        self.history = self.history_through(index);
         self.slots.drain(..(index - self.base()) as usize);
         self.cache.evict_through(index);
         self.amend().base = LogPosition { index: LogIndex(index), term };
@@ -259,6 +237,7 @@ impl raft::Storage for Storage {
         if !context.can_async() {
             return (low..high).map(|index| self.outline(index)).collect();
         }
+        let high = high.min(low + APPEND_ENTRIES);
         let max_bytes = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
         let mut entries = self.cache.get(low, high - 1, max_bytes);
         if entries.is_empty() && self.fetched.first().is_some_and(|entry| entry.index == low) {
@@ -291,13 +270,11 @@ impl raft::Storage for Storage {
         Ok(self.record.last)
     }
 
-    /// Only says where the log begins, and which terms led there. The data is the state machine's to fetch.
+    /// Only says where the log begins. The data is the state machine's to fetch.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
         let mut snapshot = Snapshot::default();
         snapshot.mut_metadata().index = self.base();
         snapshot.mut_metadata().term = self.record.base.term.0;
-        let terms = postcard::to_stdvec(&self.terms_through(self.base()));
-        snapshot.data = terms.expect("numbers serialise").into();
         Ok(snapshot)
     }
 }

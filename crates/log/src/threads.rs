@@ -137,9 +137,9 @@ impl Threads {
 
         let (_purger, end) = mpsc::channel();
         let disk = wal.clone();
-        threads.assist("log-purger", move |_| {
+        threads.assist("log-purger", move |inbox| {
             while end.recv_timeout(tick * TICKS_PER_PURGE) == Err(RecvTimeoutError::Timeout) {
-                disk.purge()?;
+                disk.purge()?.into_iter().all(|group| inbox.send(Input::Shorten(group), None));
             }
             Ok(())
         })?;

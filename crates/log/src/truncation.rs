@@ -24,6 +24,8 @@ pub(crate) struct Marks {
     pub everyone: u64,
     /// So does the log of every member that answers, if this one leads.
     pub everyone_answering: Option<u64>,
+    /// The write-ahead log will have to copy the entries up to here, unless they are dropped.
+    pub overdue: u64,
 }
 
 /// The last entry to drop now, if any.
@@ -41,7 +43,7 @@ pub(crate) fn cut(storage: &Storage, marks: Marks, options: &Options) -> Option<
         cut = cut.min(needed).max(base_for(CATCH_UP_FACTOR));
     }
     let step = storage.base_for_tail(cut, bytes / STEPS_PER_TAIL, entries / STEPS_PER_TAIL);
-    (step > storage.base()).then_some(cut)
+    (step.max(cut.min(marks.overdue)) > storage.base()).then_some(cut)
 }
 
 #[cfg(test)]
@@ -72,15 +74,16 @@ mod tests {
             ("and takes too long", 100, 0, Some(0), Some(20)),
         ];
         for (case, released, everyone, everyone_answering, expected) in cases {
-            let marks = Marks { released, everyone, everyone_answering };
+            let marks = Marks { released, everyone, everyone_answering, overdue: 0 };
             assert_eq!(cut(&storage, marks, &by_count), expected, "{case}");
             assert_eq!(cut(&storage, marks, &by_size), expected, "{case}");
         }
-        let marks = Marks { released: 100, everyone: 200, everyone_answering: None };
+        let marks = Marks { released: 100, everyone: 200, everyone_answering: None, overdue: 0 };
         assert_eq!(
             cut(&storage, marks, &Options::default()),
             None,
             "too little to be worth a write"
         );
+        assert_eq!(cut(&storage, Marks { overdue: 1, ..marks }, &Options::default()), Some(100));
     }
 }

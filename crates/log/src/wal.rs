@@ -26,16 +26,17 @@ use crate::disk::{Batch, Disk, Record, gather};
 use crate::doubt::Reboots;
 use crate::files::{Files, catch_folder_failure, purging};
 use crate::format::{check_alignment, check_format, note_format};
-use crate::lineage;
 use crate::mark::{Mark, boot_for};
 use crate::readers::{Readers, on_own_thread};
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
-use crate::terms::Terms;
+use crate::tail::{SET_ASIDE, Tail};
 use crate::threads::without_panic;
+use crate::{history, lineage};
 
 const RECORD: &[u8] = b"record";
-const TERMS: &[u8] = b"terms";
+const HASHES: &[u8] = b"hashes";
+const REACHED: &[u8] = b"reached";
 const SEQUENCE: &[u8] = b"sequence";
 const REWRITTEN: &[u8] = b"rewritten";
 const REBOOTS: &[u8] = b"reboots";
@@ -48,8 +49,9 @@ const HEARD: &[u8] = b"heard ";
 /// raft-engine files every key under a group.
 const NO_GROUP: u64 = u64::MAX;
 const FILES: u64 = 16;
-/// A read fails if its file is deleted after the entry was looked up. It is elsewhere by then.
-const READ_ATTEMPTS: usize = 3;
+/// A read fails if its file is deleted after the entry was looked up. It is elsewhere by then. Nor should
+/// one failed call end the log.
+const ATTEMPTS: usize = 3;
 
 struct Entries;
 
@@ -64,6 +66,7 @@ impl MessageExt for Entries {
 pub(crate) struct Wal {
     engine: Engine<Files>,
     files: Files,
+    set_aside: PathBuf,
     me: MemberId,
     /// Each with the boot that it names.
     marks: Vec<(File, Option<u32>)>,
@@ -174,6 +177,7 @@ impl Wal {
         let wal = Self {
             engine,
             files,
+            set_aside: dir.with_file_name(SET_ASIDE),
             me,
             marks,
             reserve,
@@ -216,10 +220,19 @@ impl Wal {
     /// Returns once the batch is durable. After an error nothing more may be written, unless it is
     /// a full disk: raft-engine takes such a write back before any fsync.
     pub fn write(&self, batch: &Batch) -> Result<()> {
-        let outcome = self.write_and_mark(batch);
+        let outcome = self.keep_tails(batch).and_then(|()| self.write_and_mark(batch));
         let lacks_room = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull);
         self.lacks_room.store(lacks_room, Ordering::Relaxed);
         outcome
+    }
+
+    fn keep_tails(&self, batch: &Batch) -> Result<()> {
+        for update in batch.updates.iter().filter(|it| !it.given_up.indexes.is_empty()) {
+            let copy =
+                || Tail::copy(self, &self.set_aside, update.group, update.given_up.indexes.clone());
+            (1..ATTEMPTS).fold(copy(), |outcome, _| outcome.or_else(|_| copy()))?;
+        }
+        Ok(())
     }
 
     fn write_and_mark(&self, batch: &Batch) -> Result<()> {
@@ -247,7 +260,9 @@ impl Wal {
             }
             out.add_entries::<Entries>(group, &update.entries).map_err(failure)?;
             put(&mut out, group, RECORD, &update.record)?;
-            update.terms.iter().try_for_each(|terms| put(&mut out, group, TERMS, terms))?;
+            let history::Saved { hashes, reached } = &update.history;
+            hashes.iter().try_for_each(|hashes| put(&mut out, group, HASHES, hashes))?;
+            reached.iter().try_for_each(|reached| put(&mut out, group, REACHED, reached))?;
         }
         batch.removals.iter().for_each(|group| out.add_command(group.0, Command::Clean));
 
@@ -270,20 +285,22 @@ impl Wal {
 
     /// Deletes old files if there are too many, after moving what is still needed out of them. It waits
     /// for room if it must. After an error there may be no other purge.
-    pub fn purge(&self) -> Result<()> {
+    ///
+    /// Returns the groups that have many entries in old files, which are moved unless they are dropped soon.
+    pub fn purge(&self) -> Result<Vec<PartitionId>> {
         let purge = || purging(|| catch_folder_failure(|| self.engine.purge_expired_files()));
         // It reads the entries that it moves. It may wait for long, so it takes nobody's turn.
         let purged = on_own_thread(purge);
         // The files are sound, but the engine may have forgotten what it had yet to write to them.
         purged
             .map_err(|error| ErrorKind::Restart.error(error.to_string()))?
-            .map(drop)
+            .map(|groups| groups.into_iter().map(PartitionId).collect())
             .map_err(failure)
     }
 
     fn read(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
         let read = || self.engine.get_entry::<Entries>(group.0, index);
-        (1..READ_ATTEMPTS).fold(read(), |outcome, _| outcome.or_else(|_| read())).map_err(failure)
+        (1..ATTEMPTS).fold(read(), |outcome, _| outcome.or_else(|_| read())).map_err(failure)
     }
 
     /// Has a purge or a write that is waiting fail instead.
@@ -305,8 +322,9 @@ impl Disk for Wal {
         get(&self.engine, group.0, RECORD)
     }
 
-    fn terms(&self, group: PartitionId) -> Result<Terms> {
-        Ok(get(&self.engine, group.0, TERMS)?.unwrap_or_default())
+    fn history(&self, group: PartitionId) -> Result<history::Saved> {
+        let hashes = get(&self.engine, group.0, HASHES)?;
+        Ok(history::Saved { hashes, reached: get(&self.engine, group.0, REACHED)? })
     }
 
     fn entry(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
@@ -333,7 +351,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::disk::Update;
+    use crate::disk::{GivenUp, Update};
     use crate::membership::member_id;
 
     type Model = BTreeMap<PartitionId, (Record, Vec<Entry>)>;
@@ -363,7 +381,8 @@ mod tests {
             log.extend(entries.iter().cloned());
         }
         record.last = record.base.index.0 + log.len() as u64;
-        let update = Update { group, reset, entries, record: record.clone(), terms: None };
+        let (history, given_up) = Default::default();
+        let update = Update { group, reset, entries, record: record.clone(), history, given_up };
         Batch { updates: vec![update], ..Batch::default() }
     }
 
@@ -408,6 +427,44 @@ mod tests {
         *bytes.last_mut().unwrap() ^= 1;
         std::fs::write(&last, bytes).unwrap();
         assert_eq!(verdict(dir.path(), &options), Err(ErrorKind::Corrupt));
+    }
+
+    #[test]
+    fn entries_that_are_given_up_are_in_a_file_before_they_are_overwritten() {
+        let (dir, group) = (tempfile::tempdir().unwrap(), PartitionId(7));
+        let wal = Wal::open(&dir.path().join("log"), member_id(1), &Options::default()).unwrap();
+        let write = |term, first, data: &[&'static str], indexes| {
+            let entry = |(index, data): (u64, &&'static str)| Entry {
+                index,
+                term,
+                data: (*data).into(),
+                ..Entry::default()
+            };
+            let (record, history) = Default::default();
+            let (entries, given_up) =
+                ((first..).zip(data).map(entry).collect(), GivenUp { indexes, bytes: 0 });
+            let update = Update { group, reset: false, entries, record, history, given_up };
+            wal.write(&Batch { updates: vec![update], ..Batch::default() })
+        };
+        write(1, 1, &["a", "", "b", "c"], 0..0).unwrap();
+        std::fs::write(&wal.set_aside, "no folder can be made here").unwrap();
+        assert!(write(2, 2, &["x"], 2..5).is_err() && wal.entry(group, 4).unwrap().is_some());
+        std::fs::remove_file(&wal.set_aside).unwrap();
+        write(2, 2, &["x"], 2..5).unwrap();
+
+        let path = std::fs::read_dir(&wal.set_aside).unwrap().next().unwrap().unwrap().path();
+        let read = || -> Result<Vec<_>> {
+            Tail::at(&path)
+                .unwrap()
+                .entries()?
+                .map(|it| it.map(|it| (it.position.index.0, it.data)))
+                .collect()
+        };
+        assert_eq!(read().unwrap(), [(3, "b".into()), (4, "c".into())]);
+        let mut bytes = std::fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        assert_eq!(read().unwrap_err().kind, ErrorKind::Corrupt);
     }
 
     #[test]

@@ -19,6 +19,7 @@
 //! allow-recovery  put there by `trefoil recover --data-dir`, while it runs
 //! retired       present from when the disk is found old or damaged until the node has a new name
 //! former-*/     what the disk held before that, until the cluster is known to have it all
+//! set-aside/    entries and replicas that it gave up, and that their groups are not known to have
 //! apply-delay   put there by an operator, to rehearse lag
 //! scratch/      queries' spills; emptied at each start
 //! ```
@@ -91,6 +92,10 @@ impl Disk {
         let ids =
             dirs.iter().filter_map(|dir| dir.file_name().to_str()?.parse().ok().map(PartitionId));
         Ok(ids.filter(|&id| id != PartitionId::CATALOG).collect())
+    }
+
+    pub fn set_aside(&self) -> PathBuf {
+        self.root.join(trefoil_log::SET_ASIDE)
     }
 
     pub fn scratch(&self) -> PathBuf {

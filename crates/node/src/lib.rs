@@ -82,6 +82,7 @@ use crate::replica::host::{Host, Workshop};
 use crate::replica::overdue::keep_demoting_and_promoting;
 use crate::replica::scrub::keep_scrubbing;
 use crate::replica::seal::{keep_fetching_stragglers, keep_sealing};
+pub use crate::replica::set_aside::{GivenUp, read_tail};
 use crate::report::Notices;
 use crate::sole_voter::Inquiry;
 use crate::threads::Threads;
@@ -381,7 +382,7 @@ async fn take_part(
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
     vitals.spawn("lapses", voter.lapses.clone().keep_releasing(log.lapses(), catalog.clone()));
     vitals.spawn("telling of forks", voter.clone().keep_telling_of_forks());
-    vitals.spawn("the catalog's voter", voter.keep_seat(log.clone(), oracle, inquiry));
+    vitals.spawn("the catalog's voter", voter.clone().keep_seat(log.clone(), oracle, inquiry));
     vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     vitals.spawn("recovery", recovery.clone().run());
     // An operator may restore a disk that the catalog on it has written off.
@@ -394,6 +395,10 @@ async fn take_part(
         vitals.spawn("the disk", renew::keep_revoking_receipts(copy.clone(), log.clone()));
         vitals.spawn("the disk", renew::keep_disowning(copy.clone(), peers.clone()));
     }
+    vitals.spawn(
+        "the disk",
+        replica::set_aside::look_after(host.clone(), voter.clone(), reporter.notices.clone()),
+    );
     vitals.spawn("the disk", former::look_after(disk.clone(), copy, me, reporter.notices.clone()));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());

@@ -5,14 +5,18 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use arrow::util::display::array_value_to_string;
 use console::style;
+use serde_json::json;
+use trefoil_model::{LogIndex, Rows};
+use trefoil_node::GivenUp;
 use trefoil_store::{BlockDescription, SegmentDescription};
 
 use crate::display::{Columns, bytes, count, counted};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// A segment file, or any folder above segments
+    /// A segment file, any folder above segments, or a .tail file from a node's set-aside folder
     path: PathBuf,
 
     /// How many of each segment's rows to show, in stored order
@@ -29,8 +33,11 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let segments = trefoil_store::inspect(&options.path, options.rows)
-        .with_context(|| format!("cannot inspect {}", options.path.display()))?;
+    let failed = || format!("cannot inspect {}", options.path.display());
+    if let Some(entries) = trefoil_node::read_tail(&options.path).with_context(failed)? {
+        return show_tail(entries, options.json);
+    }
+    let segments = trefoil_store::inspect(&options.path, options.rows).with_context(failed)?;
     if options.json {
         say!("{}", serde_json::to_string_pretty(&segments)?);
         return Ok(());
@@ -45,6 +52,42 @@ pub fn run(options: Options) -> Result<()> {
         _ => say!("{}\n{}", style("All together").bold(), summary(&segments)),
     }
     Ok(())
+}
+
+/// One line for each row, and for each entry of another kind.
+fn show_tail(entries: Vec<(LogIndex, GivenUp)>, as_json: bool) -> Result<()> {
+    for (LogIndex(entry), given_up) in entries {
+        let show = |kind: &str, what: serde_json::Value| match as_json {
+            true => say!("{}", json!({ "entry": entry, kind: what })),
+            false => say!("{}  {what}", style(format!("entry {entry}")).dim()),
+        };
+        match given_up {
+            GivenUp::Other(change) => show("change", change.into()),
+            GivenUp::Rows(parts) => {
+                for part in parts.iter() {
+                    let rows = part.decode()?;
+                    (0..rows.len()).for_each(|row| show("row", cells(&rows, row).into()));
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A row's time, tags and values.
+fn cells(rows: &Rows, row: usize) -> Vec<Option<String>> {
+    let time = arrow::temporal_conversions::timestamp_us_to_datetime(rows.times[row]);
+    let tags =
+        rows.tags.iter().map(|tag| Some(tag.dictionary[tag.codes[row] as usize].to_string()));
+    let values = rows
+        .values
+        .iter()
+        .map(|it| array_value_to_string(it, row).ok().filter(|_| it.is_valid(row)));
+    [time.map(|it| it.format("%FT%T%.6fZ").to_string())]
+        .into_iter()
+        .chain(tags)
+        .chain(values)
+        .collect()
 }
 
 /// One line for each order that was found.

@@ -197,17 +197,14 @@ impl Member {
                     {
                         return;
                     }
-                    let is_short = doubt.has_waited_enough();
                     self.passed_over = doubt.passed_over().map(|emptied| emptied.node);
                     doubt.set_floor(floor);
                     if is_marked {
-                        // The silent voters may have used the next term, and two terms show as a fork.
-                        let skipped = context.rng.random_range(1..1 << 24);
-                        let term = doubt.highest_term() + if is_short { skipped } else { 0 };
+                        let term = doubt.highest_term();
                         self.spend_vote(term);
                     }
                     match finding {
-                        Finding::Stranded(_) => self.leaders_base = Some(floor.index.0),
+                        Finding::Stranded(_) => self.ask_for_checkpoint(floor.index),
                         _ => self.enter(context),
                     }
                 }

@@ -9,8 +9,8 @@ use raft::eraftpb::{Message, MessageType};
 use trefoil_model::LogPosition;
 
 use super::{APPEND_BYTES, Context, Member};
+use crate::chain;
 use crate::doubt::reaches;
-use crate::followers::seal_append;
 use crate::membership::raft_id;
 use crate::packet::Note;
 
@@ -59,7 +59,7 @@ impl Member {
                 context: postcard::to_stdvec(&last).expect("numbers serialise").into(),
                 ..Message::default()
             };
-            seal_append(&self.raft, &mut append);
+            chain::add_hash(log, &mut append);
             if append.term > 0 {
                 context.outbox.raft(self.group, append);
             }

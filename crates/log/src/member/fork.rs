@@ -1,23 +1,30 @@
-//! What a group does once two of its members turn out to have committed different entries.
+//! How members compare their logs, and what a group does once two have committed different entries.
 //!
 //! Raft rules that out, so it proves that a disk forgot entries unnoticed, and that a majority went on
 //! without them. Each side may hold saved writes that the other lacks, and no rule can say which to give
 //! up. So every member that hears of the fork saves that, keeps its log as it is, and takes no more part
 //! in the group until an operator forces it.
 //!
+//! A member shows its [fingerprint](crate::history) to a leader that has yet to check its log, and to a peer that
+//! lacks one. Appends and acknowledgements name the [hash](crate::chain) of the entry that they rest on.
+//!
 //! A forced recovery gives up entries on purpose. So only terms between the same two of those are compared.
+
+#[cfg(test)]
+mod tests;
 
 use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType::MsgHeartbeat};
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, NodeId, Result, Term};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, NodeId, Result};
 
 use super::{Context, Member};
+use crate::chain;
 use crate::election::HEARTBEAT_TICKS;
+use crate::history::{Fingerprint, Verdict};
 use crate::membership::{member_id, raft_id};
 use crate::packet::{Message, Note};
 use crate::refound::FORCED_TERMS;
-use crate::terms::{Fingerprint, Sample, Terms, sample_of, sampled_indexes};
 
 /// The finding that two members' committed entries differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,144 +58,151 @@ impl Member {
         peer == self.raft.leader_id || members.any(|member| raft_id(*member) == peer)
     }
 
-    /// The committed entry here that cannot be of one log with `theirs`, which is committed too.
-    fn rival_of(&self, theirs: LogPosition) -> Option<LogPosition> {
-        let log = &self.raft.raft_log;
-        let index = theirs.index.0.clamp(log.store.remembered_from(), log.committed);
-        let ours = log.store.dropped(index).unwrap_or_else(|| self.position(index));
-        let differs = match theirs.index.cmp(&ours.index) {
-            std::cmp::Ordering::Less => theirs.term > ours.term,
-            std::cmp::Ordering::Equal => theirs.term != ours.term,
-            std::cmp::Ordering::Greater => theirs.term < ours.term,
-        };
-        differs.then_some(ours)
+    /// Its last committed entry, and its last.
+    fn ends(&self) -> [LogPosition; 2] {
+        [self.raft.raft_log.committed, self.raft.raft_log.last_index()].map(|it| self.position(it))
     }
 
-    /// Whether an entry that a peer knows to be committed shows a fork.
-    fn conflicts_with(&self, theirs: LogPosition) -> bool {
-        let now = forcings(self.raft.term);
-        self.rival_of(theirs).is_some_and(|it| [it.term.0, theirs.term.0].map(forcings) == [now; 2])
+    pub(super) fn fingerprint(&self) -> Fingerprint {
+        let ([committed, last], log) = (self.ends(), &self.raft.raft_log);
+        let hash = |index| Some((index, chain::hash_at(log, index)?));
+        let hashes = Fingerprint::indexes(committed.index.0, last.index.0).filter_map(hash);
+        Fingerprint { committed, last, hashes: hashes.collect() }
     }
 
-    /// Whether it has an entry at that very position with other data, as only a leader that was resumed with its
-    /// memory can bring about.
-    fn contradicts(&self, (position, checksum): Sample) -> bool {
-        let ours = self.raft.store().sample_at(position.index.0);
-        ours.is_some_and(|ours| ours.0 == position && ours.1 != checksum)
-            && forcings(position.term.0) == forcings(self.raft.term)
-    }
-
-    /// Whether a former member's entries show a fork, or are so old that they would not.
-    pub fn may_lack(&self, Fingerprint { last, samples }: &Fingerprint) -> bool {
-        self.conflicts_with(*last)
-            || samples.iter().any(|&sample| self.contradicts(sample))
-            || self.raft.store().has_forgotten(last.index)
-    }
-
-    /// Stops the group unless its committed entries are among those that a leader has dropped, up to `base`.
-    pub(super) fn compare_dropped(
-        &mut self,
-        from: u64,
-        (base, terms): (LogPosition, &Terms),
-        context: &mut Context,
-    ) -> Result<()> {
-        let shared = LogIndex(base.index.0.min(self.raft.raft_log.committed));
-        let mut samples = sampled_indexes(shared.0).filter_map(|index| terms.sample_at(index));
-        let differs = samples.any(|sample| self.contradicts(sample))
-            || terms.at(shared).is_some_and(|it| self.conflicts_with(it));
-        // Nothing shows that a checkpoint would not overwrite the only copy of some writes.
-        let is_unproven = terms.is_full()
-            && terms.has_forgotten(shared)
-            && forcings(base.term.0) == forcings(self.position(shared.0).term.0);
-        if (differs || is_unproven) && self.counts_on(from) {
-            self.fork_from(from, context);
-            return Ok(());
+    /// Holds a peer's log against the entries that have committed here.
+    pub fn judge(&self, theirs: &Fingerprint) -> Verdict {
+        let (log, LogPosition { index, term }) = (&self.raft.raft_log, theirs.committed);
+        let mut shared = 0;
+        for (&at, &hash) in theirs.hashes.range(..=log.committed) {
+            match chain::hash_at(log, at) {
+                Some(own) if own == hash => shared = at,
+                Some(_) if at <= index.0 => return Verdict::Forked,
+                _ => {}
+            }
         }
-        self.compare(from, base, context)
+        // Along one log, terms never fall.
+        let nearest = self.position(index.0.clamp(log.store.base(), log.committed));
+        if term != nearest.term && term.cmp(&nearest.term) != index.cmp(&nearest.index) {
+            Verdict::Forked
+        } else if index > nearest.index {
+            Verdict::Behind
+        } else if shared >= index.0 || index == nearest.index || theirs.hash_at(index) == 0 {
+            // Without a hash, it has committed nothing since it copied a peer.
+            Verdict::Has(index.max(LogIndex(shared)))
+        } else {
+            Verdict::Unknown
+        }
     }
 
-    /// Whether an append may be taken. Raft would believe any entry to be its own that has the same position.
-    pub(super) fn fits(&mut self, append: &eraftpb::Message, context: &mut Context) -> bool {
-        let before = LogPosition { index: LogIndex(append.index), term: Term(append.log_term) };
-        let before = (append.reject_hint > 0).then_some((before, append.reject_hint as u32));
+    pub(super) fn show_log(&self, to: u64, context: &mut Context) {
+        context.outbox.note(self.group, to, Note::Holds(self.fingerprint()));
+    }
+
+    /// A heartbeat names no commit beyond what its leader has checked. A candidate sees the log if it wins.
+    pub(super) fn show_log_unless_known(&self, to: u64, call: &Message, context: &mut Context) {
         let last = self.raft.raft_log.last_index();
-        let held = append.entries.iter().take_while(|entry| entry.index <= last).map(sample_of);
-        let Some((rival, _)) = before.into_iter().chain(held).find(|it| self.contradicts(*it))
-        else {
-            return true;
+        if !matches!(call, Message::Raft(it) if it.msg_type != MsgHeartbeat || it.commit >= last) {
+            self.show_log(to, context);
+        }
+    }
+
+    pub(super) fn shown_log(&mut self, from: u64, theirs: &Fingerprint, context: &mut Context) {
+        let (log, term, base) =
+            (&self.raft.raft_log, self.raft.term, self.raft.store().record().base);
+        let lead = self.lead.as_ref().filter(|lead| lead.is_current(&self.raft));
+        let lacks = |it: LogPosition| {
+            it.index > base.index
+                && !chain::has(log, it.index.0, it.term.0, theirs.hash_at(it.index))
         };
-        // Until then nothing is lost, and this node's packets will give the leader's disk away.
-        if rival.index.0 <= append.commit && self.counts_on(append.from) {
-            self.fork_from(append.from, context);
-        }
-        false
-    }
+        // A leader has every entry of its own term, and once established, all that committed before it.
+        let Fingerprint { committed, last, .. } = *theirs;
+        let has_lost_own = lead.is_some() && last.term.0 == term && lacks(last);
+        let knows_all =
+            lead.is_some_and(|it| it.is_established(&self.raft)) && committed.term.0 <= term;
+        let verdict =
+            if knows_all && lacks(committed) { Verdict::Forked } else { self.judge(theirs) };
+        let is_unforced =
+            [committed, self.ends()[0]].iter().all(|it| forcings(it.term.0) == forcings(term));
 
-    pub(super) fn fork_from(&mut self, peer: u64, context: &mut Context) {
-        let mut sides = [context.me.node, member_id(peer).node];
-        sides.sort();
-        self.note_fork(Fork { sides, forcings: forcings(self.raft.term) }, context);
-    }
-
-    /// A leader that was resumed with its memory may have given one position to two entries. Only their data shows that.
-    pub(super) fn send_sample(&self, to: u64, context: &mut Context) {
-        let log = &self.raft.raft_log;
-        if let Some((position, checksum)) = log.store.sample(log.applied) {
-            context.outbox.note(self.group, to, Note::Sample(position, checksum));
-        }
-    }
-
-    /// Such a leader may also lack its own last entries, which it confirmed without telling this member so.
-    pub(super) fn send_last(&self, leader: u64, term: u64, context: &mut Context) {
-        let log = &self.raft.raft_log;
-        let last = log.store.sample(log.last_index());
-        if let Some((position, checksum)) =
-            last.filter(|(at, _)| at.term.0 == term && at.index.0 > log.applied)
-        {
-            context.outbox.note(self.group, leader, Note::Sample(position, checksum));
-        }
-    }
-
-    pub(super) fn compare_sample(&mut self, from: u64, sample: Sample, context: &mut Context) {
-        let LogPosition { index, term } = sample.0;
-        let is_own = self.lead_in(term.0).is_some();
-        if is_own && index.0 > self.raft.raft_log.last_index() && self.counts_on(from) {
+        if has_lost_own || (verdict == Verdict::Forked && is_unforced) {
             self.fork_from(from, context);
-        } else if index.0 > self.raft.raft_log.applied {
-            self.send_sample(from, context);
-        } else if self.contradicts(sample) && self.counts_on(from) {
-            self.fork_from(from, context);
+        } else if verdict == Verdict::Behind {
+            self.show_log(from, context);
+        } else if lead.is_some() && (verdict == Verdict::Forked || committed.index < base.index) {
+            context.outbox.note(
+                self.group,
+                from,
+                Note::Judged { of: [committed, last], verdict, base },
+            );
         }
     }
 
-    /// Holds an entry that a peer knows to be committed against those that this member does.
-    pub(super) fn compare(
+    /// Only now does a member that is behind its leader's `base` ask for a checkpoint.
+    pub(super) fn judged(
         &mut self,
-        from: u64,
-        theirs: LogPosition,
-        context: &mut Context,
+        of: [LogPosition; 2],
+        verdict: Verdict,
+        base: LogPosition,
     ) -> Result<()> {
-        if self.conflicts_with(theirs) && self.counts_on(from) {
-            self.fork_from(from, context);
-        } else if let Some(LogPosition { index, term }) = self.rival_of(theirs)
-            && forcings(term.0) < forcings(self.raft.term)
-            && theirs.index <= index
-            && self.follows(from)
-        {
-            return Err(ErrorKind::StaleDisk.error(format!(
-                "a forced recovery has given up entry {index}, which was applied here"
-            )));
+        let index = of[0].index;
+        match verdict {
+            _ if of != self.ends() => return Ok(()),
+            Verdict::Has(shared) => {
+                self.raft.raft_log.commit_to(shared.0);
+                self.proven = shared.0;
+            }
+            Verdict::Forked if index >= base.index => {
+                return Err(ErrorKind::StaleDisk.error(format!(
+                    "a forced recovery has given up entry {index}, which was applied here"
+                )));
+            }
+            _ => {}
+        }
+        if !self.raft.raft_log.match_term(base.index.0, base.term.0) {
+            self.ask_for_checkpoint(base.index.max(LogIndex(self.leaders_base.unwrap_or(0))));
         }
         Ok(())
     }
 
-    pub(super) fn told_of_fork(&mut self, from: u64, fork: Fork, context: &mut Context) {
-        if fork.forcings == forcings(self.raft.term) && self.counts_on(from) {
-            self.note_fork(fork, context);
+    pub(super) fn ask_for_checkpoint(&mut self, at_least: LogIndex) {
+        self.leaders_base = Some(at_least.0);
+        self.is_unproven = self.proven < self.raft.raft_log.committed;
+    }
+
+    /// Takes a peer's word that an entry has committed. This log may have another at that position, which a later
+    /// fingerprint would show. But none follows once a checkpoint is on its way.
+    pub(super) fn commit_by_position(&mut self, index: u64, term: u64) {
+        if self.lead.is_some() || self.leaders_base <= Some(self.raft.raft_log.committed) {
+            self.raft.raft_log.maybe_commit(index, term);
         }
     }
 
-    fn note_fork(&mut self, fork: Fork, context: &mut Context) {
+    /// Whether an append may be taken. Raft would believe any entry to be its own that has the same position.
+    pub(super) fn fits(&mut self, append: &eraftpb::Message, context: &mut Context) -> bool {
+        let log = &self.raft.raft_log;
+        let held = append.entries.iter().take_while(|entry| entry.index <= log.last_index());
+        let twin = [(append.index, append.log_term, append.reject_hint)]
+            .into_iter()
+            .chain(held.map(|entry| (entry.index, entry.term, chain::hash_of(entry))))
+            .find(|&(index, term, hash)| chain::has_twin(log, index, term, hash));
+        // Until then nothing is lost, and this node's packets may give the leader's disk away.
+        if twin.is_some_and(|(index, ..)| index <= append.commit) {
+            self.fork_from(append.from, context);
+        }
+        twin.is_none()
+    }
+
+    fn fork_from(&mut self, peer: u64, context: &mut Context) {
+        let mut sides = [context.me.node, member_id(peer).node];
+        sides.sort();
+        self.told_of_fork(peer, Fork { sides, forcings: forcings(self.raft.term) }, context);
+    }
+
+    pub(super) fn told_of_fork(&mut self, from: u64, fork: Fork, context: &mut Context) {
+        if fork.forcings != forcings(self.raft.term) || !self.counts_on(from) {
+            return;
+        }
         tracing::error!(group = %self.group, "the group has forked: {}", fork.describe());
         let leader = Some(self.raft.leader_id).filter(|leader| *leader != INVALID_ID);
         let members = self.raft.store().record().membership.members().copied().map(raft_id);

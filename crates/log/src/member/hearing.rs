@@ -2,14 +2,14 @@
 
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, Result, Term};
+use trefoil_model::{ErrorKind, Result};
 
 use super::{Context, Member, internal};
 use crate::doubt::Doubt;
+use crate::followers::take_reached;
 use crate::lead::vouched_for;
 use crate::membership::member_id;
 use crate::packet::{Message, Note};
-use crate::terms::Terms;
 
 impl Member {
     pub fn receive(&mut self, from: u64, message: Message, context: &mut Context) -> Result<()> {
@@ -21,6 +21,7 @@ impl Member {
         }
         if message.is_a_call() {
             self.called_by(from, context);
+            self.show_log_unless_known(from, &message, context);
         }
         match message {
             Message::Raft(message) => self.receive_raft(*message, context),
@@ -75,17 +76,21 @@ impl Member {
             return Ok(());
         }
         let record = self.raft.store().record();
-        if matches!(message.msg_type, MsgHeartbeat | MsgAppend) {
-            if self.follows(message.from) {
-                context.detector.note_gap(message.from, self.raft.election_elapsed);
-            } else if is_current {
-                self.send_sample(message.from, context);
-                self.send_last(message.from, message.term, context);
-            }
+        if matches!(message.msg_type, MsgHeartbeat | MsgAppend) && self.follows(message.from) {
+            context.detector.note_gap(message.from, self.raft.election_elapsed);
         }
         match message.msg_type {
             MsgAppend | MsgHeartbeat
                 if self.awaiting_rival > 0 && message.term == self.raft.term =>
+            {
+                return Ok(());
+            }
+            // Each late answer to a heartbeat draws one, which would take it back to the leader that it has given up.
+            MsgAppend
+                if self.contest > 0
+                    && !self.has_leader()
+                    && message.term == self.raft.term
+                    && message.entries.is_empty() =>
             {
                 return Ok(());
             }
@@ -106,26 +111,12 @@ impl Member {
             {
                 self.patience.note_lesser_rival();
             }
-            MsgHeartbeat if is_current => self.everyone_has = message.index,
-            // Only this leader can have written that entry, so it has been resumed from before it did.
-            MsgAppendResponse
-                if !message.reject
-                    && (self.raft.state, self.raft.term)
-                        == (StateRole::Leader, message.log_term)
-                    && message.index > last =>
-            {
-                self.fork_from(message.from, context);
-                return Ok(());
-            }
-            // It acknowledges what it knows to be committed, and this log has something else there.
-            MsgAppendResponse
-                if !message.reject
-                    && self.raft.state == StateRole::Leader
-                    && message.index >= record.base.index.0
-                    && !self.raft.raft_log.match_term(message.index, message.log_term) =>
-            {
-                let own = self.position(message.index.min(self.raft.raft_log.committed));
-                context.outbox.note(self.group, message.from, Note::Committed(own));
+            MsgHeartbeat if is_current => {
+                self.everyone_has = message.index;
+                if let Some(reached) = take_reached(&mut message) {
+                    let base = record.base.index.0;
+                    self.raft.mut_store().history.set_reached(base, reached);
+                }
             }
             MsgTimeoutNow => {
                 // It may have been told only now that it is a voter.
@@ -136,21 +127,14 @@ impl Member {
             }
             MsgSnapshot => {
                 // As an empty append, it is acknowledged if this log reaches that far after all.
-                let mut snapshot = message.take_snapshot();
-                let base = snapshot.take_metadata();
-                let position = LogPosition { index: LogIndex(base.index), term: Term(base.term) };
-                let terms: Terms = postcard::from_bytes(&snapshot.data).unwrap_or_default();
-                self.compare_dropped(message.from, (position, &terms), context)?;
-                if self.fork().is_some() {
+                let (base, log) = (message.take_snapshot().take_metadata(), &self.raft.raft_log);
+                if base.index >= log.committed && !log.match_term(base.index, base.term) {
+                    self.show_log(message.from, context);
                     return Ok(());
                 }
-                let log = &self.raft.raft_log;
-                let reaches = base.index < log.committed || log.match_term(base.index, base.term);
-                if reaches {
-                    (message.msg_type, message.commit) = (MsgAppend, base.index);
-                    (message.index, message.log_term) = (base.index, base.term);
-                } else {
-                    self.leaders_base = self.leaders_base.max(is_current.then_some(base.index));
+                (message.msg_type, message.commit) = (MsgAppend, base.index);
+                (message.index, message.log_term) = (base.index, base.term);
+                if !self.fits(&message, context) {
                     return Ok(());
                 }
             }
@@ -176,14 +160,12 @@ impl Member {
                     lead.fences.answer(from, round);
                 }
             }
-            Note::Committed(position) => {
-                self.compare(from, position, context)?;
-                if self.fork().is_none() {
-                    self.announce(position);
-                }
-            }
-            Note::Sample(position, checksum) => {
-                self.compare_sample(from, (position, checksum), context)
+            Note::Committed(position) => self.announce(position),
+            Note::Holds(theirs) => self.shown_log(from, &theirs, context),
+            Note::Judged { of, verdict, base }
+                if self.follows(from) && !record.membership_in_doubt =>
+            {
+                self.judged(of, verdict, base)?;
             }
             Note::Forked(fork) => self.told_of_fork(from, fork, context),
             Note::Doubting { nonce, mark } => {
@@ -215,23 +197,30 @@ impl Member {
             {
                 // A new leader may not know yet that this much is committed, and may be unable to
                 // commit anything without the member that asks.
-                self.raft.raft_log.maybe_commit(skipped_to.index.0, skipped_to.term.0);
+                self.commit_by_position(skipped_to.index.0, skipped_to.term.0);
                 self.apply()?;
                 let log = &self.raft.raft_log;
                 let (as_of, membership) = (log.applied, log.store.record().membership.clone());
-                let terms = log.store.terms_through(as_of);
+                // A log that has missed a forced recovery has other entries than those that were skipped.
+                let is_same =
+                    as_of >= skipped_to.index.0 && self.position(as_of).term >= skipped_to.term;
+                // By the time that this arrives, it may have skipped further.
+                let ends = [skipped_to.index.0, as_of].into_iter().filter(|_| is_same);
+                let hashes =
+                    ends.flat_map(|it| log.store.history_through(it).hashes().clone()).collect();
                 context.outbox.note(
                     self.group,
                     from,
-                    Note::Membership { as_of, membership, terms },
+                    Note::Membership { as_of, membership, hashes },
                 );
             }
-            Note::Membership { as_of, membership, terms }
+            Note::Membership { as_of, membership, hashes }
                 if record.membership_in_doubt && as_of >= record.base.index.0 =>
             {
+                let base = record.base.index.0;
                 membership.adopt(&mut self.raft).map_err(internal)?;
                 self.raft.mut_store().amend().membership_in_doubt = false;
-                self.raft.mut_store().recall(terms);
+                self.raft.mut_store().history.extend(base, hashes);
             }
             _ => {}
         }

@@ -46,12 +46,14 @@ use crate::packet::Outbox;
 use crate::receipt::Receipts;
 use crate::storage::Storage;
 use crate::truncation::{self, Marks};
-use crate::{Failure, GroupSpec, Options, Status, trace};
+use crate::{Failure, GroupSpec, Options, Status, chain, trace};
 
 /// An append holds this much, or one entry.
 pub(crate) const APPEND_BYTES: usize = 1 << 20;
+/// For a follower that is catching up, it holds at most so many entries.
+pub(crate) const APPEND_ENTRIES: u64 = 64;
 /// How many appends may be on their way to one follower.
-const APPENDS_IN_FLIGHT: usize = 32;
+pub(crate) const APPENDS_IN_FLIGHT: usize = 32;
 
 /// What all the members on a node share.
 pub(crate) struct Context {
@@ -116,6 +118,12 @@ pub(crate) struct Member {
     announced: LogPosition,
     /// Where the leader's log begins, if that is beyond this one, or a floor that no leader will send.
     leaders_base: Option<u64>,
+    /// A leader has shown that the group has this member's entries up to here.
+    proven: u64,
+    /// That was not all that had committed here, when it last asked for a checkpoint.
+    is_unproven: bool,
+    /// The write-ahead log wants the entries up to here dropped.
+    overdue: u64,
     status: watch::Sender<Status>,
 }
 
@@ -169,6 +177,9 @@ impl Member {
             clogged: None,
             announced: LogPosition::default(),
             leaders_base: None,
+            proven: 0,
+            is_unproven: false,
+            overdue: 0,
             status: watch::Sender::default(),
         };
         member.restore(spec.applied)?;
@@ -255,9 +266,13 @@ impl Member {
     }
 
     fn step(&mut self, message: eraftpb::Message) {
+        let has_led = self.raft.state == StateRole::Leader;
         self.raft
             .step(message)
             .expect("raft-rs refuses only proposals, which do not come this way");
+        if !has_led && self.raft.state == StateRole::Leader {
+            chain::begin_term(&mut self.raft);
+        }
     }
 
     /// The lead, with raft-rs to act on, if this member leads in `term`.
@@ -316,12 +331,20 @@ impl Member {
 
     fn truncate(&mut self, context: &Context) {
         let released = self.released.min(self.raft.raft_log.applied);
-        let mut marks = Marks { released, everyone: self.everyone_has, everyone_answering: None };
+        let mut marks = Marks {
+            released,
+            everyone: self.everyone_has,
+            everyone_answering: None,
+            overdue: self.overdue,
+        };
         if let Some((lead, raft)) = self.lead_in(self.raft.term) {
             marks.everyone = everyone_has(raft);
             marks.everyone_answering = lead.followers.everyone_answering_has(raft);
+            let (base, committed) = (raft.store().base(), raft.raft_log.committed);
+            let reached =
+                Vec::from_iter(raft.prs().iter().map(|(id, it)| (*id, it.matched.min(committed))));
+            raft.mut_store().history.advance(base, reached.into_iter());
         }
-        self.raft.mut_store().note_shared(marks.everyone);
         if let Some(index) = truncation::cut(self.raft.store(), marks, &context.options) {
             self.raft.mut_store().truncate_through(index);
         }
@@ -362,6 +385,11 @@ impl Member {
         }
     }
 
+    pub fn shorten(&mut self, context: &Context) {
+        self.overdue = self.raft.raft_log.applied;
+        self.truncate(context);
+    }
+
     fn announce(&mut self, committed: LogPosition) {
         if reaches(committed, self.announced) {
             self.announced = committed;
@@ -386,12 +414,14 @@ impl Member {
         } else {
             // The log ends before a committed entry or contradicts it, so nothing that it holds
             // beyond can ever commit.
+            let unproven = log.unstable.offset.min(log.committed + 1);
             let ballot = if term > self.raft.term {
                 Ballot { term, vote: INVALID_ID }
             } else {
                 self.ballot()
             };
             let mut storage = std::mem::take(self.raft.mut_store());
+            storage.give_up(unproven);
             storage.reset(position, ballot);
             self.raft = new_raft(self.raft.id, storage)?;
             self.wake();
@@ -440,7 +470,7 @@ impl Member {
     pub fn take_fetch(&mut self) -> Option<(u64, u64)> {
         let from = self.raft.store().wanted.take().filter(|_| !self.is_fetching)?;
         self.is_fetching = true;
-        Some((from, self.raft.raft_log.persisted))
+        Some((from, self.raft.raft_log.persisted.min(from + APPEND_ENTRIES - 1)))
     }
 
     pub fn fetched(&mut self, entries: Vec<eraftpb::Entry>, context: &mut Context) {
@@ -461,7 +491,7 @@ impl Member {
         if self.raft.state == StateRole::Follower {
             // Two entries of one term are from one leader's log, so the earlier is committed too.
             let index = self.announced.index.0.min(self.raft.raft_log.last_index());
-            self.raft.raft_log.maybe_commit(index, self.announced.term.0);
+            self.commit_by_position(index, self.announced.term.0);
         }
         loop {
             let index = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
@@ -521,6 +551,7 @@ impl Member {
             } else if is_acknowledgement(&message) {
                 message.log_term = self.raft.raft_log.term(message.index).unwrap_or(0);
             }
+            chain::add_hash(&self.raft.raft_log, &mut message);
             context.outbox.raft(self.group, message);
         }
         if let Some(lead) = &mut self.lead {

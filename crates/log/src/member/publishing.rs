@@ -12,9 +12,12 @@ impl Member {
         let (raft, log) = (&self.raft, &self.raft.raft_log);
         let (base, membership) = (log.store.base(), &log.store.record().membership);
         let own_gap = (self.released < base).then_some(base);
-        let leaders_gap = self.leaders_base.filter(|base| *base > log.committed);
+        let leaders_gap =
+            self.leaders_base.filter(|base| *base > log.committed && self.fork().is_none());
         log.store.cache.set_readable(base, log.applied);
         let is_newcomer = log.store.record().is_newcomer;
+        // Nobody has counted on a newcomer for any entry.
+        let is_unproven = leaders_gap.is_some() && self.is_unproven && !is_newcomer;
         let doubt = self.doubt.as_ref().map(|doubt| doubt.describe(context.me, is_newcomer));
         let doubt = context.receipts.describe().or_else(|| self.hold.clone()).or(doubt);
         let doubt = self.fork().map(|fork| fork.describe()).or(doubt);
@@ -41,6 +44,8 @@ impl Member {
                 | set(&mut status.is_forked, self.fork().is_some())
                 | set(&mut status.is_full, !self.condition(context).has_room())
                 | set(&mut status.wants_release, wants_release)
+                | set(&mut status.is_overdue, self.released < self.overdue)
+                | set(&mut status.is_unproven, is_unproven)
                 | set(&mut status.term, Term(raft.term))
                 | set(&mut status.leader, leader)
                 | set(&mut status.leading, leading)

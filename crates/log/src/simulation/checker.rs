@@ -95,6 +95,8 @@ struct History {
 pub struct Checker {
     groups: BTreeMap<PartitionId, History>,
     refused: BTreeSet<ProposalId>,
+    /// A node that may have entries which its group has lost. Only then may a group fork.
+    pub outsider: Option<usize>,
     pub tally: Tally,
 }
 
@@ -102,6 +104,10 @@ impl Checker {
     pub fn last_committed(&self, group: PartitionId) -> LogPosition {
         let last = self.groups.get(&group).and_then(|history| history.entries.last_key_value());
         last.map_or_else(LogPosition::default, |(&index, &(term, _))| LogPosition { index, term })
+    }
+
+    pub fn entry(&self, group: PartitionId, index: u64) -> Option<(Term, Option<ProposalId>)> {
+        self.groups.get(&group)?.entries.get(&LogIndex(index)).copied()
     }
 
     /// A member read this entry, or a leader acknowledged it.

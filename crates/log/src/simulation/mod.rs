@@ -17,6 +17,7 @@ mod checker;
 mod clean_stops;
 mod client;
 mod failover;
+mod forks;
 mod lineage;
 mod node;
 mod stories;
@@ -70,12 +71,15 @@ fn on_all_cores<T: Send>(seeds: Range<u64>, run: impl Fn(u64) -> T + Sync) -> Ve
     })
 }
 
+fn chosen_seeds() -> Option<Range<u64>> {
+    let range = std::env::var("TREFOIL_SEEDS").ok()?;
+    let (from, to) = range.split_once("..").expect("a range, such as 17..18");
+    Some(from.parse().unwrap()..to.parse().unwrap())
+}
+
 /// Returns what happened in all, unless the seeds were chosen by hand.
 fn endure_all(weather: fn(u64) -> Weather) -> Option<Tally> {
-    let chosen = std::env::var("TREFOIL_SEEDS").ok().map(|range| {
-        let (from, to) = range.split_once("..").expect("a range, such as 17..18");
-        from.parse().unwrap()..to.parse().unwrap()
-    });
+    let chosen = chosen_seeds();
     let outcomes =
         on_all_cores(chosen.clone().unwrap_or(0..2000), |seed| endure(seed, weather(seed)));
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();

@@ -11,7 +11,7 @@ use trefoil_model::{
     ErrorKind, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Term,
 };
 
-use super::checker::{Checker, violation};
+use super::checker::{Checker, Tally, violation};
 use super::{FIVE, GROWING, THREE};
 use crate::disk::{Batch, Record};
 use crate::doubt::Reboots;
@@ -253,8 +253,18 @@ impl Node {
             if let Some(why) = &status.stopped {
                 return violation(format!("group {group} stopped on node {me}: {why}"));
             }
-            if status.is_forked {
+            if status.is_forked && checker.outsider.is_none() {
                 return violation(format!("group {group} says that it has forked, on node {me}"));
+            }
+            let Tally { old_disks, forced, .. } = checker.tally;
+            if status.is_unproven
+                && old_disks + forced == 0
+                && !self.has_gone_back
+                && checker.outsider.is_none()
+            {
+                return violation(format!(
+                    "group {group} cannot show that it has node {me}'s entries"
+                ));
             }
             if status.leading {
                 checker.leads(group, status.term, me)?;
@@ -276,7 +286,9 @@ impl Node {
                     replica.applied =
                         LogPosition { index: LogIndex(entry.index), term: Term(entry.term) };
                     let id = entry.data.first_chunk().copied().map(u64::from_le_bytes);
-                    checker.committed(group, replica.applied, id)?;
+                    if checker.outsider != Some(me) {
+                        checker.committed(group, replica.applied, id)?;
+                    }
                 }
             }
         }

@@ -341,6 +341,7 @@ impl World {
         output.packets.into_iter().for_each(|packet| self.send(me, packet));
         output.reads.into_iter().for_each(|read| self.within(ms(1), me, Local::Read(read)));
         if let Some(batch) = output.batch {
+            self.nodes[me].disk.check_keeps_tails(&batch, &self.checker)?;
             assert!(self.nodes[me].writing.replace(batch).is_none());
             self.within(self.weather.fsync, me, Local::Synced);
         }
@@ -410,7 +411,8 @@ impl World {
             let Some(needed) = status.needs_checkpoint.or(unasked.then_some(beyond)) else {
                 continue;
             };
-            let peers = self.nodes.iter().filter_map(|node| node.replicas.get(&group));
+            let peers = (0..NODES).filter(|node| self.checker.outsider != Some(*node));
+            let peers = peers.filter_map(|node| self.nodes[node].replicas.get(&group));
             let checkpoints =
                 peers.map(|peer| peer.applied).filter(|position| position.index >= needed);
             if let Some(position) = checkpoints.choose(&mut self.rng) {

@@ -6,7 +6,7 @@ use std::path::Path;
 use futures::FutureExt;
 use futures::future::select_all;
 use tokio::task::unconstrained;
-use trefoil_log::{Failure, Group, GroupSpec, Options, Roster};
+use trefoil_log::{Failure, Group, GroupSpec, Options, Roster, Verdict};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId};
 
 use crate::cluster::{Cluster, GROUP, member, poll, read, soon, until, write};
@@ -244,7 +244,13 @@ async fn a_fork_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it(
 #[tokio::test]
 async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted_since() {
     let options = Options { tail_entries: 4, ..Options::default() };
-    let (mut cluster, ignorant, common, saved) = fork(options, 100).await;
+    let (mut cluster, ignorant, _, saved) = fork(options, 100).await;
+    let fingerprint = |cluster: &Cluster, node| {
+        cluster.logs[&node].fingerprint_as_voter(GROUP, member(node)).unwrap().unwrap()
+    };
+    cluster.open(member(2)).unwrap();
+    let lost = fingerprint(&cluster, 2);
+    cluster.stop(2);
     let old = cluster.start(1).await;
     let term = until(&old, |status| status.leading).await.term;
     let checkpoint = write(&old, term, 10, 10).await;
@@ -265,8 +271,9 @@ async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted
 
     cluster.stop(4);
     cluster.start_at(4, checkpoint).await;
-    assert_eq!(cluster.logs[&4].may_lack(GROUP, common.into()).await, Ok(false));
-    assert_eq!(cluster.logs[&4].may_lack(GROUP, saved.into()).await, Ok(true));
+    let verdict = cluster.logs[&4].judge(GROUP, fingerprint(&cluster, 3)).await;
+    assert_ne!(verdict.unwrap(), Verdict::Forked);
+    assert_eq!(cluster.logs[&4].judge(GROUP, lost).await, Ok(Verdict::Forked));
 }
 
 #[tokio::test]
@@ -274,7 +281,7 @@ async fn a_follower_saves_that_its_last_entry_has_committed_although_no_other_fo
     let (cluster, groups, term) = Cluster::of_three(Options::default()).await;
     let last = write(&groups[0], term, 1, 10).await;
     let saved = || cluster.logs[&2].fingerprint_as_voter(GROUP, member(2));
-    poll(|| saved().is_ok_and(|it| it.is_some_and(|it| it.last == last))).await;
+    poll(|| saved().is_ok_and(|it| it.is_some_and(|it| it.committed == last))).await;
 }
 
 #[tokio::test]

@@ -6,7 +6,8 @@ use trefoil_backup::Location;
 use trefoil_model::{ErrorKind, Result};
 
 /// The folders of a data directory in which a node deletes what it does not know, by how their names begin.
-const NODES_FOLDERS: [&str; 5] = ["log", "replicas", "backups", "scratch", "former-"];
+const NODES_FOLDERS: [&str; 6] =
+    ["log", trefoil_log::SET_ASIDE, "replicas", "backups", "scratch", "former-"];
 /// The small files that it may come to have. A folder in the place of one would keep the node from starting.
 const NODES_FILES: [&str; 14] = [
     "allow-recovery",

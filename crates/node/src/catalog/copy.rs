@@ -155,12 +155,8 @@ impl CatalogCopy {
         let missing = current.version.saturating_sub(version) as usize;
         match recent.len().checked_sub(missing) {
             Some(known) => Update::Changes {
-                after: version,
-                base: match known.checked_sub(1) {
-                    _ if version > current.version => None,
-                    _ if version == current.version => Some(current.changed),
-                    last => last.map(|last| recent[last].0),
-                },
+                after: version.min(current.version),
+                base: current.stamp_of(version.min(current.version)),
                 changes: recent.range(known..).cloned().collect(),
             },
             None => {
@@ -173,8 +169,7 @@ impl CatalogCopy {
         }
     }
 
-    /// Fails once the copy has met changes that do not follow from it. Versions only count changes, so a
-    /// catalog that went on from a disk that had lost some has the same ones with other meanings.
+    /// Fails once the copy has met changes that do not follow from it.
     pub fn check_not_forked(&self) -> Result<()> {
         let Some(version) = self.forked_at.get() else { return Ok(()) };
         Err(ErrorKind::Unavailable.error(format!(
@@ -196,6 +191,9 @@ impl CatalogCopy {
         let before = catalog.version;
         match update {
             _ if self.forked_at.get().is_some() => {}
+            Update::Whole(whole) if whole.catalog.has_forked_from(&catalog) => {
+                self.note_fork(before)
+            }
             Update::Whole(whole) if whole.catalog.version > before => {
                 recent.clear();
                 catalog = whole.catalog;
@@ -203,11 +201,13 @@ impl CatalogCopy {
             Update::Whole(_) => {}
             Update::Changes { after, base, changes } => {
                 let known = before.checked_sub(after).expect("an update leaves no gap");
-                let theirs = match (known as usize).checked_sub(1) {
-                    Some(last) => changes.get(last).map(|(stamp, _)| *stamp),
-                    None => base,
-                };
-                if theirs.is_some_and(|stamp| stamp != catalog.changed) {
+                let theirs =
+                    [base].into_iter().chain(changes.iter().map(|(stamp, _)| Some(*stamp)));
+                let own = (after..).map(|version| catalog.stamp_of(version));
+                if theirs
+                    .zip(own)
+                    .any(|(theirs, own)| theirs.zip(own).is_some_and(|it| it.0 != it.1))
+                {
                     return self.note_fork(before);
                 }
                 for (stamp, change) in changes.into_iter().skip(known as usize) {
@@ -282,10 +282,13 @@ mod tests {
             copy.accept(Update::Changes { after: 0, base: None, changes });
             copy
         };
-        for (other, since) in [(&[1, 3][..], 2), (&[1, 3, 4], 2), (&[1, 3, 4], 0)] {
+        for (other, since) in [(&[1, 3][..], 2), (&[1, 3, 4], 2), (&[1, 3, 4], 0), (&[3], 2)] {
             let own = history(&[1, 2]);
             own.accept(history(other).since(since));
             assert!(own.check_not_forked().is_err() && own.get().version == 2, "{other:?}");
+            let own = history(&[1, 2]);
+            own.accept(Update::Whole(history(other).get().into()));
+            assert!(own.check_not_forked().is_err() && own.get().version == 2, "{other:?}, whole");
         }
     }
 

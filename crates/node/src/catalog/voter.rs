@@ -53,6 +53,19 @@ impl Command {
     }
 }
 
+/// The change in an entry, if somebody asked for it and the cluster would not make it again by itself.
+pub(crate) fn requested_change(entry: &Entry) -> Option<Change> {
+    let (Command::Change(_, Change::Once(request, change))
+    | Command::Change12(_, Change::Once(request, change))) =
+        postcard::from_bytes(&entry.data).ok()?
+    else {
+        return None;
+    };
+    let has_subject = request.subjects != Default::default()
+        || matches!(*change, Change::CreateTable { .. } | Change::Together(_));
+    has_subject.then_some(*change)
+}
+
 /// What the log comes to, up to `applied`.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -294,6 +307,11 @@ impl Voter {
             if let Ok(state) = self.peers.call(voter.node, &CopyState).await
                 && state.applied.index >= at_least.max(self.state.borrow().applied.index)
             {
+                if state.catalog.has_forked_from(&self.copy.get()) {
+                    // The copy takes note of that, and this voter's side stays as it is.
+                    self.copy.accept(Update::Whole(state.catalog.into()));
+                    break;
+                }
                 // The next attempt writes a new file.
                 if let Err(error) = self.save(state.clone()).await {
                     tracing::warn!("cannot save a copy of the catalog's state: {error}");

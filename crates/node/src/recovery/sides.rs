@@ -1,10 +1,7 @@
 //! A group that has forked has saved writes on both sides, and only an operator may choose between them.
 
-use std::collections::BTreeMap;
-
-use trefoil_catalog::Catalog;
 use trefoil_log::{FORCED_TERMS, Outline};
-use trefoil_model::{Error, ErrorKind, LogIndex, NodeId, PartitionId, Result, TableId, Term};
+use trefoil_model::{Error, ErrorKind, LogIndex, NodeId, PartitionId, Result, Term};
 
 use super::survey::Holdings;
 
@@ -27,45 +24,22 @@ pub(super) fn check_one_is_left(group: PartitionId, logs: &[(NodeId, &Outline)])
 pub(super) fn check_one_catalog_is_left(all: &[&Holdings]) -> Result<()> {
     let logs = Vec::from_iter(all.iter().map(|it| (it.member.node, &it.catalog_log)));
     check_one_is_left(PartitionId::CATALOG, &logs)?;
-    check_ids_agree(all)?;
+    // This shows a fork of which no voter has heard.
+    let Some(latest) = all.iter().max_by_key(|it| it.catalog.version) else { return Ok(()) };
+    if let Some(other) = all.iter().find(|it| it.catalog.has_forked_from(&latest.catalog)) {
+        return Err(refusal(PartitionId::CATALOG, [latest.member.node, other.member.node]));
+    }
     let Some(best) = all.iter().max_by_key(|it| end(&it.catalog_log)) else { return Ok(()) };
     let is_current = |log: &Outline| forcings(log) >= forcings(&best.catalog_log);
     if !logs.iter().any(|(_, log)| log.fork.is_some() && is_current(log)) {
         return Ok(());
     }
     let head = best.tentative.as_ref().unwrap_or(&best.catalog);
-    let differs = |Holdings { catalog, .. }: &Holdings| {
-        catalog.version > head.version
-            || catalog.changed > head.changed
-            || (catalog.version == head.version && catalog.changed != head.changed)
-    };
-    match all.iter().find(|it| differs(it)) {
+    match all
+        .iter()
+        .find(|it| it.catalog.version > head.version || it.catalog.has_forked_from(head))
+    {
         Some(other) => Err(refusal(PartitionId::CATALOG, [best.member.node, other.member.node])),
-        None => Ok(()),
-    }
-}
-
-/// What an id was given to.
-#[derive(PartialEq)]
-enum Bearer {
-    Table { request: u64 },
-    Partition { table: TableId, first: i64, shard: u32 },
-}
-
-fn bearers(catalog: &Catalog) -> impl Iterator<Item = (u64, Bearer)> {
-    let tables = catalog.tables.values().map(|it| (it.id.0, Bearer::Table { request: it.request }));
-    tables.chain(catalog.partitions().map(|it| {
-        (it.id.0, Bearer::Partition { table: it.table, first: it.time.first, shard: it.shard })
-    }))
-}
-
-/// One history gives each id once. So this shows a fork of which no voter has heard.
-fn check_ids_agree(all: &[&Holdings]) -> Result<()> {
-    let Some(latest) = all.iter().max_by_key(|it| it.catalog.version) else { return Ok(()) };
-    let given = BTreeMap::from_iter(bearers(&latest.catalog));
-    let differs = |(id, bearer)| given.get(&id).is_some_and(|it| *it != bearer);
-    match all.iter().find(|it| bearers(&it.catalog).any(differs)) {
-        Some(other) => Err(refusal(PartitionId::CATALOG, [latest.member.node, other.member.node])),
         None => Ok(()),
     }
 }
@@ -99,7 +73,14 @@ mod tests {
         let at = |&(index, term)| LogPosition { index: LogIndex(index), term: Term(term) };
         let (base, ends) = (at(&(base, base.min(1))), Vec::from_iter(ends.iter().map(at)));
         let LogPosition { index: committed, term } = ends[ends.len() - 1];
-        Outline { term, base, committed, ends, fork: fork.map(|sides| sides.map(NodeId)) }
+        Outline {
+            term,
+            base,
+            committed,
+            ends,
+            fork: fork.map(|sides| sides.map(NodeId)),
+            ..Outline::default()
+        }
     }
 
     #[test]

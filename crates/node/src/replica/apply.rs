@@ -55,9 +55,12 @@ impl Replica {
         let (mut turn, mut idle_since) = (None, tokio::time::Instant::now());
         let (mut overdue, mut overdraft) = (self.overdue.subscribe(), workshop.buffers.overdraft());
         loop {
-            let now = status.borrow_and_update().clone();
+            let mut now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
             let applied = self.store.applied().index;
+            // What is set aside must have all that has committed here.
+            now.needs_checkpoint
+                .take_if(|_| now.is_unproven && applied < now.committed && !self.is_condemned());
             self.arrears.lock().note(applied, now.committed, Instant::now());
             let is_full = workshop.buffers.is_full(&self.store);
             // Its share of the budget may have shrunk since the flushing task last looked.
@@ -321,7 +324,7 @@ fn rows_of(part: &EncodedRows) -> Result<Rows> {
 }
 
 /// `None` for an entry of the log's own.
-fn decode(Entry { data, .. }: &Entry) -> Result<Option<Command>> {
+pub(super) fn decode(Entry { data, .. }: &Entry) -> Result<Option<Command>> {
     let command = (!data.is_empty()).then(|| trefoil_model::decode_sharing(data)).transpose();
     command.map_err(|error| ErrorKind::Corrupt.error(error.to_string()))
 }

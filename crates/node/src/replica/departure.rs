@@ -8,34 +8,36 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_log::Fingerprint;
+use trefoil_log::{Fingerprint, Verdict};
 use trefoil_model::{ErrorKind, PartitionId, Result, Severity};
 
 use super::host::Host;
+use super::set_aside;
 use crate::net::call::{Call, Handlers};
 use crate::threads::blocking;
 
 /// How often a node looks whether an operator has taken a kept replica away.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Asks a member whether these committed entries may be from another history than its own.
+/// Asks a member what it makes of a former member's log.
 #[derive(Serialize, Deserialize)]
 struct Conflicts(PartitionId, Fingerprint);
 
 impl Call for Conflicts {
-    type Reply = Result<bool>;
+    type Reply = Result<Verdict>;
     const NAME: &'static str = "conflicts";
 }
 
 pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Conflicts(id, theirs)| async move {
-        host.log.may_lack(id, theirs).await
-    });
+    handlers
+        .serve(host, |host, Conflicts(id, theirs)| async move { host.log.judge(id, theirs).await });
 }
 
 impl Host {
     /// Whether a replica that no longer belongs here has committed entries that its partition lacks. Fails until
     /// a majority has said. One that stored its own demotion has been following a leader, and need not ask.
+    ///
+    /// Otherwise, whatever they cannot show that they have is [set aside](set_aside).
     pub(super) async fn has_forked(&self, id: PartitionId) -> Result<bool> {
         let (peers, log, catalog) =
             (&self.workshop.peers, self.log.clone(), self.catalog.copy.get());
@@ -48,15 +50,28 @@ impl Host {
         };
         let Some((partition, own)) = blocking(look).await? else { return Ok(false) };
         let nodes = partition.replicas.iter().filter(|it| it.member != me).map(|it| it.member.node);
-        let call = Conflicts(id, own);
+        let (committed, call) = (own.committed, Conflicts(id, own));
         let replies = join_all(nodes.map(|node| peers.call(node, &call))).await;
         let asked = replies.len();
-        let answers = Vec::from_iter(replies.into_iter().flatten().flatten());
-        if answers.contains(&true) || 2 * answers.len() >= asked {
-            return Ok(answers.contains(&true));
-        }
-        Err(ErrorKind::Unavailable
-            .error("too few of its successors say that they have its entries"))
+        let answers = replies.into_iter().flatten().flatten().filter(|it| *it != Verdict::Behind);
+        let answers = Vec::from_iter(answers);
+        let proven = match answers.iter().max() {
+            Some(Verdict::Forked) => return Ok(true),
+            _ if 2 * answers.len() < asked => {
+                return Err(ErrorKind::Unavailable
+                    .error("too few of its successors say that they have its entries"));
+            }
+            Some(Verdict::Has(index)) => Some(*index),
+            _ => None,
+        };
+        let (log, disk) = (self.log.clone(), self.workshop.disk.clone());
+        blocking(move || {
+            if proven.is_none() {
+                set_aside::keep_folder(&disk, id, committed)?;
+            }
+            log.keep_tail(id, proven.unwrap_or_default(), &disk.set_aside()).map(|()| false)
+        })
+        .await
     }
 
     /// Names such a replica in `status`, and returns once an operator has taken its folder away.
@@ -64,7 +79,7 @@ impl Host {
         let dir = self.workshop.disk.replicas().join(id.to_string());
         let message = format!(
             "node {} keeps {}, since partition {id} has gone on without saved writes that this replica \
-             has, or for too long to tell; copy the data directory to read them, and delete the folder to end this",
+             has; copy the data directory to read them, and delete the folder to end this",
             self.workshop.peers.me.node,
             dir.display()
         );

@@ -19,6 +19,7 @@
 //! - [delete] counts the rows of a `DELETE`, and logs it;
 //! - [backup] sends its files to a backup, or takes them from one;
 //! - [holding] says how far it has got, for a forced recovery;
+//! - [set_aside] keeps what it gives up, unless its group is known to have that;
 //! - [status] adds up all replicas for the metrics;
 //! - [host] starts and removes replicas as the catalog says, unless a [departure] shows lost writes.
 
@@ -48,6 +49,7 @@ pub(crate) mod roster;
 mod salvage;
 pub(crate) mod scrub;
 pub(crate) mod seal;
+pub(crate) mod set_aside;
 mod status;
 pub(crate) mod strain;
 mod threshold;

@@ -62,6 +62,10 @@ impl Replica {
         at_least: LogIndex,
         workshop: &Workshop,
     ) -> Result<()> {
+        if self.group.status().borrow().is_unproven {
+            let (replica, disk) = (self.clone(), workshop.disk.clone());
+            workshop.flushes.run(move || super::set_aside::keep_store(&disk, &replica)).await?;
+        }
         self.progress.send_modify(|now| _ = now.setback.get_or_insert(ReplicaState::Copying));
         let incoming = self.partition.lock().incoming;
         let incoming = incoming.filter(|it| it.placement.member == workshop.peers.me);

@@ -77,6 +77,7 @@ impl Replica {
             while !workshop.buffers.wants_flush(&self.store)
                 && !self.awaits_flush.load(Ordering::Relaxed)
                 && !self.group.status().borrow().wants_release
+                && !self.group.status().borrow().is_overdue
                 && Instant::now() < turn
                 && tokio::time::timeout(FLUSH_WHEN_QUIET_FOR, progress.changed()).await.is_ok()
             {

@@ -1,0 +1,230 @@
+//! The folder `set-aside`: what a node has given up, and that nobody could show to be elsewhere.
+//!
+//! The log puts the entries that it overwrites there, as [`Tail`]s. Most are writes that a deposed leader failed to
+//! commit, and that were then sent again. Those are deleted here. A replica puts links to its files there, if its group
+//! has forgotten too much to vouch for them. `status` names what stays, until an operator takes it away.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hasher};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use trefoil_log::{Entry, Group, Tail};
+use trefoil_model::{LogIndex, LogPosition, PartitionId, Parts, Result, Severity};
+
+use super::host::Host;
+use super::{Command, Replica, apply};
+use crate::catalog::voter::{Voter, requested_change};
+use crate::disk::{Disk, exists, remove_dir_if_present};
+use crate::report::Notices;
+use crate::threads::blocking;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// For so many looks, a group's new entries are searched for a tail's writes. Senders give up sooner.
+const LOOKS_FOR_A_TAIL: usize = 180;
+const READ_BYTES: usize = 4 << 20;
+const KIND: &str = "set_aside";
+
+/// What an entry that was given up would have done. That is the same if it is sent again.
+#[derive(Serialize)]
+pub enum GivenUp {
+    /// It would have written these.
+    Rows(Parts),
+    /// A deletion, or a change of the catalog.
+    Other(String),
+}
+
+impl GivenUp {
+    /// Nothing, for an entry that nobody could miss.
+    fn of(group: PartitionId, entry: &Entry) -> Result<Option<Self>> {
+        if group == PartitionId::CATALOG {
+            return Ok(requested_change(entry).map(|change| Self::Other(format!("{change:?}"))));
+        }
+        Ok(match apply::decode(entry)? {
+            Some(Command::Write { rows, .. }) => Some(Self::Rows(rows)),
+            Some(Command::Delete { delete, .. }) => Some(Self::Other(format!("{:?}", delete.rows))),
+            Some(Command::Verify | Command::Install { .. }) | None => None,
+        })
+    }
+
+    fn key(self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&postcard::to_stdvec(&self).expect("plain data serialises"));
+        hasher.finish()
+    }
+}
+
+/// What a file of entries that were given up holds, if `path` is named like one.
+pub fn read_tail(path: &Path) -> Result<Option<Vec<(LogIndex, GivenUp)>>> {
+    let Some(tail) = Tail::at(path) else { return Ok(None) };
+    let mut all = Vec::new();
+    for entry in tail.entries()? {
+        let entry = entry?;
+        all.extend(GivenUp::of(tail.group, &entry)?.map(|it| (entry.position.index, it)));
+    }
+    Ok(Some(all))
+}
+
+/// Keeps a running replica as it is now.
+pub(super) fn keep_store(disk: &Disk, replica: &Replica) -> Result<()> {
+    let store = &replica.store;
+    let pinned = if replica.is_condemned() { store.pin_files() } else { store.checkpoint() }?;
+    keep_files(disk, replica.id, pinned.position(), pinned.files())
+}
+
+/// Keeps the files of a replica that has stopped.
+pub(super) fn keep_folder(disk: &Disk, id: PartitionId, at: LogPosition) -> Result<()> {
+    let files = paths_in(&disk.replicas().join(id.to_string()))?.into_iter();
+    let named = |path: PathBuf| Some((path.file_name()?.to_str()?.to_owned(), path));
+    keep_files(disk, id, at, files.filter_map(named).collect())
+}
+
+fn keep_files(
+    disk: &Disk,
+    id: PartitionId,
+    at: LogPosition,
+    files: Vec<(String, PathBuf)>,
+) -> Result<()> {
+    let dir = disk.set_aside().join(format!("{id}-{}-{}", at.index.0, at.term.0));
+    let (draft, sync) = (dir.with_extension("new"), |path: &Path| File::open(path)?.sync_all());
+    if !exists(&dir)? {
+        remove_dir_if_present(&draft).and_then(|()| fs::create_dir_all(&draft))?;
+        for (name, from) in files {
+            if exists(&from)? && !from.is_dir() {
+                let to = draft.join(name);
+                // The replicas may be on another file system.
+                fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop))?;
+                sync(&to)?;
+            }
+        }
+        sync(&draft).and_then(|()| fs::rename(&draft, &dir))?;
+        tracing::warn!("partition {id} is not known to have all of {}", dir.display());
+    }
+    Ok(sync(&disk.set_aside()).and_then(|()| sync(disk.root()))?)
+}
+
+fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
+    if !exists(dir)? {
+        return Ok(Vec::new());
+    }
+    fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect()
+}
+
+/// The search of a group's log for the writes of one tail.
+struct Search {
+    tail: Tail,
+    /// The keys of those that have yet to be found.
+    missing: HashSet<u64>,
+    next: LogIndex,
+    looks: usize,
+}
+
+impl Search {
+    fn new(tail: Tail) -> Result<Self> {
+        let mut missing = HashSet::new();
+        for entry in tail.entries()? {
+            missing.extend(GivenUp::of(tail.group, &entry?)?.map(GivenUp::key));
+        }
+        Ok(Self { missing, next: tail.first, looks: 0, tail })
+    }
+
+    /// Reads on, and leaves in the tail only what is still missing. That changes its name.
+    fn advance(&mut self, group: Option<&Group>) -> Result<()> {
+        let (id, before) = (self.tail.group, self.missing.len());
+        let key = |entry: &Entry| GivenUp::of(id, entry).map(|it| it.map(GivenUp::key));
+        if let Some(group) = group.filter(|_| self.looks < LOOKS_FOR_A_TAIL) {
+            let status = group.status().borrow().clone();
+            (self.next, self.looks) = (self.next.max(status.first_index), self.looks + 1);
+            while self.next <= status.committed && !self.missing.is_empty() {
+                let entries = group.read(self.next, READ_BYTES).unwrap_or_default();
+                let Some(last) = entries.last() else { break };
+                self.next = LogIndex(last.position.index.0 + 1);
+                entries
+                    .iter()
+                    .flat_map(key)
+                    .flatten()
+                    .for_each(|key| _ = self.missing.remove(&key));
+            }
+        }
+        if self.missing.len() < before || before == 0 {
+            let is_settled = |entry: &Entry| {
+                key(entry).is_ok_and(|key| key.is_none_or(|it| !self.missing.contains(&it)))
+            };
+            let rest = self.tail.entries()?.filter(|it| !it.as_ref().is_ok_and(is_settled));
+            let rest = Tail::write(self.tail.path.parent().expect("it was listed"), id, rest)?;
+            fs::remove_file(&self.tail.path)?;
+            self.tail = rest.unwrap_or_else(|| self.tail.clone());
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Searches(BTreeMap<PathBuf, Search>);
+
+impl Searches {
+    /// Returns what is left in `dir`.
+    fn sift(
+        &mut self,
+        dir: &Path,
+        group: impl Fn(PartitionId) -> Option<Group>,
+    ) -> Result<Vec<PathBuf>> {
+        let (mut paths, mut earlier) = (paths_in(dir)?, std::mem::take(&mut self.0));
+        paths.retain_mut(|path| {
+            let Some(tail) = Tail::at(path) else { return path.extension().is_none() };
+            let search = earlier.remove(path).map_or_else(|| Search::new(tail), Ok);
+            // One that cannot be read or rewritten stays as it is.
+            let Ok(mut search) = search else { return true };
+            let is_gone = search.advance(group(search.tail.group).as_ref()).is_ok()
+                && search.missing.is_empty();
+            path.clone_from(&search.tail.path);
+            self.0.insert(path.clone(), search);
+            !is_gone
+        });
+        paths.sort();
+        Ok(paths)
+    }
+}
+
+/// Deletes what the groups turn out to have, and reports the rest.
+pub(crate) async fn look_after(
+    host: Arc<Host>,
+    voter: Arc<Voter>,
+    notices: Arc<Notices>,
+) -> Result<()> {
+    let (mut searches, node) = (Searches::default(), host.workshop.peers.me.node);
+    loop {
+        let (host, voter) = (host.clone(), voter.clone());
+        let sift = move || {
+            let group = |id| match id {
+                PartitionId::CATALOG => voter.group(),
+                _ => host.groups().into_iter().find(|it| it.0 == id).map(|it| it.1),
+            };
+            (searches.sift(&host.workshop.disk.set_aside(), group), searches)
+        };
+        let left;
+        (left, searches) = blocking(sift).await;
+        match left.as_deref() {
+            Ok([]) => notices.withdraw(KIND),
+            Ok([first, rest @ ..]) => {
+                let more = if rest.is_empty() {
+                    String::new()
+                } else {
+                    format!(" and {} more", rest.len())
+                };
+                let message = format!(
+                    "node {node} keeps {}{more}, with writes that the cluster is not known to have; none was \
+                     confirmed and then lost, unless a disk has gone back in time; `trefoil inspect` shows them, \
+                     and deleting them ends this",
+                    first.display()
+                );
+                notices.post(KIND, Severity::Warning.problem(KIND, message));
+            }
+            Err(error) => tracing::debug!("cannot look at what is set aside: {error}"),
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
