@@ -13,7 +13,7 @@ The node's session token was likewise sent along with the user's keys. An endpoi
 
 Clusters still share files, so a prune reads the others' records too. The simulation of overlapping backups and prunes runs with three clusters as well as with one.
 
-A backup of format 12 has no id. Its key for decoy salts looked like one, but a copy of a cluster has the same. So no prune retires such a backup.
+A backup of format 12 has no id. Its key for decoy salts looked like one, but a copy of a cluster has the same. So no prune retires such a backup. The release of format 12 does not parse the new names, and its prune would take their files for garbage. A place that has its backups therefore gets a record in `finishing/` that it cannot read, at which its prune stops.
 
 **Smaller mismatches with S3**, all found by reading, have tests in `tests/test_backup_stores.py`: a download that breaks after 30 s is resumed, a place is claimed by a conditional put, a prune deletes a thousand objects in each request, and an upload that fails or is called off is aborted.
 

@@ -97,6 +97,8 @@ def test_keep_leaves_a_backup_that_names_no_cluster(old, cluster):
     name = max(listing(place, "backups/*")).name
     trefoil("backup", place, "--keep", 1, "--url", cluster.url)
     trefoil("backup", place, f"--verify={name}", "--url", cluster.url)
+    [stop] = listing(place, "finishing/*")
+    assert stop.read_text().startswith('{"format":15}'), "the old program's prune must stop at it"
 
 
 def test_a_backup_restores_with_every_row_and_user(old, cluster):

@@ -22,7 +22,7 @@ use trefoil_model::{ErrorKind, Result};
 
 use crate::index::{BACKUPS, DATA};
 use crate::names::{BackupName, FileName, leaf, without_draft};
-use crate::take::FINISHING;
+use crate::take::{FINISHING, LATER_FORMAT};
 use crate::{Backup, Part, Repository};
 
 const PRUNED: &str = "pruned";
@@ -124,6 +124,7 @@ impl Repository {
         for name in self.names_after(FINISHING, &prunes).await? {
             match self.read_in(FINISHING, &name.to_string()).await {
                 Ok(backup) => needed.add(&backup, false),
+                Err(_) if name.to_string() == LATER_FORMAT => {}
                 // It has been finished or given up.
                 Err(_) if !self.has(&format!("{FINISHING}/{name}")).await? => {}
                 Err(error) => return Err(error),

@@ -15,6 +15,9 @@ use crate::names::{BackupName, FileName, is_id, leaf};
 use crate::{Backup, Part, PartFile, Repository};
 
 pub(crate) const FINISHING: &str = "finishing";
+/// A release of format 12 does not see backups that bear a cluster's id, and would prune their files. It stops at
+/// this record in `finishing` instead, as one of a later format.
+pub(crate) const LATER_FORMAT: &str = "9999999999-Z-000000000000000000";
 const DAMAGED: &str = "damaged";
 
 /// How a place stood when a backup began.
@@ -24,6 +27,7 @@ pub struct Start {
     pub latest: Option<String>,
     generation: u64,
     number: u64,
+    has_had_format_12: bool,
     /// Each note of damage, with the object that it names.
     damage: HashMap<String, String>,
 }
@@ -112,11 +116,13 @@ impl Repository {
     pub async fn start(&self) -> Result<Start> {
         // A backup removes the notes after it has become the latest, so they are read first.
         let (damage, prunes) = (self.damage().await?, self.prunes().await?);
-        let latest = self.names_after(BACKUPS, &prunes).await?.pop();
+        let mut names = self.names_after(BACKUPS, &prunes).await?;
+        let has_had_format_12 = names.iter().any(|it| it.cluster.is_none());
+        let latest = names.pop();
         let number =
             latest.as_ref().or(prunes.retired.values().max()).map_or(0, |it| it.number) + 1;
         let latest = latest.map(|name| name.to_string());
-        Ok(Start { latest, generation: prunes.generation, number, damage })
+        Ok(Start { latest, generation: prunes.generation, number, has_had_format_12, damage })
     }
 
     /// Whether a backup that began now would begin in the same way. If not, it must start again.
@@ -148,6 +154,10 @@ impl Repository {
     ) -> Result<String> {
         let mended = self.check_new_damage(start, backup).await?;
         let name = BackupName::new(start.number, backup.snapshot, time, cluster);
+        if start.has_had_format_12 {
+            let record = serde_json::json!({ "format": backup.format });
+            self.put(&format!("{FINISHING}/{LATER_FORMAT}"), &record).await?;
+        }
         let intent = format!("{FINISHING}/{name}");
         self.put(&intent, backup).await?;
         if let Err(error) = self.check_not_pruned(start).await {
