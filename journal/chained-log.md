@@ -40,6 +40,7 @@ Every other storm requires that no uncommitted entry is voided without a tail, a
 - **A commit by position destroyed entries after their log had been judged.** A follower takes a leader's word that an index and term have committed. With two histories in one term, it committed its own lost entries just after it had been told that
   the group had all that it had committed, and the checkpoint replaced them. About one seed in 300 showed it, and none while terms were still skipped at random. A member that waits for a checkpoint commits nothing by position.
 - **"Unproven" was first computed as `proven < committed`.** In 9 of 2,000 honest storms a member was then unproven. A new leader's appends can move the commit on after the verdict, and a member that skips twice got hashes only up to its first checkpoint. Both were mended at once.
+- **A newcomer dropped the window that it had just been sent**, since it had yet to hear where the members were. A test on real files found that. The positions come with the hashes.
 - **A slow leader took over 1.2 s to replace in 18 of 4,000 seeds**, with fingerprints or without. The test's hundred seeds had missed those until the packets changed. Each late answer to a heartbeat draws an empty append, which took the followers back just after they had given up.
   They ignore such an append during their contest, which leaves 1 of 4,000, at 1.4 s.
 

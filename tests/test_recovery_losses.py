@@ -731,14 +731,10 @@ def test_a_recovery_deletes_no_rows_for_a_forked_catalog_of_which_no_voter_has_h
     until_listening(holder)
 
     outcome = recover(holder, forgetful, ignorant, check=False)
-    if same_ids == "are in use":
-        assert "may be on different sides" in outcome.stderr, outcome.stdout
-        follower.kill()
-        recover(holder, forgetful, ignorant, follower)
-        assert eventually(lambda: holder.value("SELECT count(*) FROM kept")) == 1
-    else:
-        assert f"node {holder.number} sets aside a replica" in outcome.stdout, outcome.stdout + outcome.stderr
-        wait_until(lambda: list(holder.data.glob("former-*")), "the holder has kept its replica")
+    assert "may be on different sides" in outcome.stderr, outcome.stdout
+    follower.kill()
+    recover(holder, forgetful, ignorant, follower)
+    assert eventually(lambda: holder.value("SELECT count(*) FROM kept")) == 1
 
 
 def test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_writes(up):

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import eventually, readings, trefoil, wait_until
+from harness.fsync import Fsyncs
 from harness.readings import grid
 
 TABLE = "CREATE TABLE t (time timestamptz, k text, v int, PRIMARY KEY (time, k)) WITH (shards = 1)"
@@ -41,8 +42,9 @@ def log_on_the_leader_alone(cluster, fsyncs, key):
 
 
 @pytest.mark.parametrize("is_sent_again", [False, True])
-def test_a_write_that_is_overwritten_is_kept_unless_the_new_log_has_it(unstarted, fsyncs, is_sent_again):
+def test_a_write_that_is_overwritten_is_kept_unless_the_new_log_has_it(unstarted, tmp_path, is_sent_again):
     """Its holder would see just the same if the write had been confirmed, and another disk had gone back since."""
+    fsyncs = Fsyncs(tmp_path)
     cluster, keys = unstarted().start(fsyncs.env), (f"only-copy-{number}" for number in range(100))
     cluster.sql(TABLE)
     cluster.sql(insert("before"))
@@ -95,11 +97,12 @@ def test_a_replica_that_a_checkpoint_replaces_is_kept_unless_its_group_can_vouch
         copied = max(it.applied_index for it in cluster.replicas())
         while min(it.first_index for it in cluster.replicas()) <= 2 * copied:
             write_until_the_logs_have_dropped_it(cluster, 20)
+        cluster.kill(cluster.nodes)
         cluster.stop()
         shutil.rmtree(late.data)
         (late.dir / "copy").rename(late.data)
         for node in cluster.nodes:
-            trefoil("recover", "--trust-disk", node.dir / "config.toml")
+            trefoil("recover", "--trust-disk", node.dir / "config.toml", "--replace")
         cluster.start()
     else:
         write_until_the_logs_have_dropped_it(cluster, 20)

@@ -15,7 +15,7 @@ use trefoil_model::{LogPosition, MemberId, PartitionId};
 
 use crate::Lane;
 use crate::doubt::Report;
-use crate::history::{Fingerprint, Hashes, Verdict};
+use crate::history::{Fingerprint, Hashes, Reached, Verdict};
 use crate::lineage::{Marks, RunMark};
 use crate::member::Fork;
 use crate::membership::{Membership, member_id, raft_id};
@@ -48,8 +48,8 @@ pub(crate) enum Note {
     Started,
     /// The sender has skipped to this committed entry, perhaps past changes of membership.
     AskMembership(LogPosition),
-    /// The membership once all entries up to `as_of` have taken effect, and hashes of those that were skipped.
-    Membership { as_of: u64, membership: Membership, hashes: Hashes },
+    /// The membership once all entries up to `as_of` have taken effect, and their [history](crate::history).
+    Membership { as_of: u64, membership: Membership, hashes: Hashes, reached: Reached },
     /// The sender is in doubt, and asks its leader to vouch for it under this nonce. With a mark of its
     /// run, whose number is that of its process, as [receipts](crate::receipt) know it.
     Doubting { nonce: u64, mark: RunMark },
@@ -328,6 +328,7 @@ mod tests {
                 as_of: 3,
                 membership: Membership::default(),
                 hashes: [(3, 7)].into(),
+                reached: [(TO, 2)].into(),
             },
         );
         let packets = [encoded(append(5, 10)), outbox.take_packets(member_id(FROM))[0].encode()];

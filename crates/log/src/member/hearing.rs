@@ -211,16 +211,23 @@ impl Member {
                 context.outbox.note(
                     self.group,
                     from,
-                    Note::Membership { as_of, membership, hashes },
+                    Note::Membership {
+                        as_of,
+                        membership,
+                        hashes,
+                        reached: log.store.history.reached().clone(),
+                    },
                 );
             }
-            Note::Membership { as_of, membership, hashes }
+            Note::Membership { as_of, membership, hashes, reached }
                 if record.membership_in_doubt && as_of >= record.base.index.0 =>
             {
                 let base = record.base.index.0;
                 membership.adopt(&mut self.raft).map_err(internal)?;
                 self.raft.mut_store().amend().membership_in_doubt = false;
-                self.raft.mut_store().history.extend(base, hashes);
+                let history = &mut self.raft.mut_store().history;
+                history.set_reached(base, reached);
+                history.extend(base, hashes);
             }
             _ => {}
         }

@@ -181,7 +181,7 @@ fn fuzz_the_write_ahead_log() {
     let (dir, whole) = (cluster.dir(1), cluster.dir(100));
     copy(&dir, &whole);
     let file = last_file(&dir);
-    trefoil_fuzz::Fuzzer::new(60).run(&[fs::read(&file).unwrap()], |_, bytes| {
+    trefoil_fuzz::Fuzzer::new(400).run(&[fs::read(&file).unwrap()], |_, bytes| {
         cluster.power_off(1);
         copy(&whole, &dir);
         fs::write(&file, bytes).unwrap();
@@ -222,7 +222,7 @@ async fn fork(options: Options, rivals: usize) -> (Cluster, Group, LogPosition, 
     copy(&cluster.dir(100), &cluster.dir(1));
     fs::write(mark, old_mark).unwrap();
     let (old, ignorant) = (cluster.start(1).await, cluster.start(3).await);
-    let rival = write(&old, until(&old, |status| status.leading).await.term, rivals, 10).await;
+    let rival = write(&old, until(&old, |status| status.leading).await.term, rivals, 11).await;
     until(&ignorant, |status| status.committed >= rival.index).await;
     cluster.stop(1);
     (cluster, ignorant, common, saved)
@@ -249,7 +249,9 @@ async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted
         cluster.logs[&node].fingerprint_as_voter(GROUP, member(node)).unwrap().unwrap()
     };
     cluster.open(member(2)).unwrap();
-    let lost = fingerprint(&cluster, 2);
+    let mut lost = fingerprint(&cluster, 2);
+    // It was stopped before it had saved that.
+    lost.committed = saved;
     cluster.stop(2);
     let old = cluster.start(1).await;
     let term = until(&old, |status| status.leading).await.term;
@@ -272,7 +274,7 @@ async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted
     cluster.stop(4);
     cluster.start_at(4, checkpoint).await;
     let verdict = cluster.logs[&4].judge(GROUP, fingerprint(&cluster, 3)).await;
-    assert_ne!(verdict.unwrap(), Verdict::Forked);
+    assert!(matches!(verdict, Ok(Verdict::Has(_) | Verdict::Behind)), "{verdict:?}");
     assert_eq!(cluster.logs[&4].judge(GROUP, lost).await, Ok(Verdict::Forked));
 }
 
