@@ -62,7 +62,23 @@ def test_the_answer_has_postgres_types_and_digits(both, sql):
 def test_beside_a_double_it_is_a_double_in_a_plan_that_is_cached(both, sql):
     plan = "\n".join(line for (line,) in both[0].execute(f"EXPLAIN {sql}"))
     assert not any(word in plan for word in ("numeric", "float8(", "float4(", "Binary")), plan
+    assert is_cached(both[0], sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(v * k) FROM m JOIN (VALUES ('a', 0.10), ('b', 2)) f (site, k) USING (site)",
+        "WITH limits AS (SELECT 0.25 AS low) SELECT count(*) FROM m, limits WHERE v > low",
+        "SELECT site, 100.0 * count(r) / nullif(count(*), 0), sum(n * 0.1) FROM m GROUP BY 1",
+    ],
+)
+def test_a_panel_that_works_on_numerics_has_a_cached_plan(both, sql):
+    assert is_cached(both[0], sql)
+
+
+def is_cached(connection, sql):
     for _ in range(3):
-        both[0].execute(sql)
-    cached = both[0].execute("SELECT bool_or(plan = 'cached') FROM system.queries WHERE sql = %s", [sql])
-    assert cached.fetchone() == (True,)
+        connection.execute(sql)
+    cached = connection.execute("SELECT bool_or(plan = 'cached') FROM system.queries WHERE sql = %s", [sql])
+    return cached.fetchone()[0]

@@ -234,6 +234,9 @@ pub fn key(array: &ArrayRef) -> Result<ArrayRef> {
             other => other,
         })
     }
+    if let Some(keys) = crate::number::short::trimmed(array) {
+        return Ok(keys);
+    }
     let read = reader(array);
     let keys = (0..array.len()).map(|row| of(read(row))).collect::<Result<Vec<_>>>()?;
     to_array(&keys, array.data_type())

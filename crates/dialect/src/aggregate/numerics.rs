@@ -45,8 +45,9 @@ impl Fold for Numerics {
         Ok(args[0].as_binary().clone())
     }
 
-    fn add(&self, state: &mut Self::State, rows: &Self::Rows, row: usize) {
-        self.merge(state, &(1, Sum(Some(Numeric::decode(rows.value(row))))));
+    fn add(&self, (count, Sum(sum)): &mut Self::State, rows: &Self::Rows, row: usize) {
+        *count += 1;
+        sum.take_if(|sum| sum.add_encoded(rows.value(row)).is_err());
     }
 
     fn merge(&self, (count, Sum(sum)): &mut Self::State, (more, Sum(other)): &Self::State) {

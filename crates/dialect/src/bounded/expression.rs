@@ -3,13 +3,14 @@
 use std::ops::Add;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::ScalarValue;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column, InListExpr, Literal, TryCastExpr};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use serde::{Deserialize, Serialize};
+use trefoil_scalar::Numeric;
 
 use super::rules::{self, Argument, NUMERIC};
 use super::text::{expanded_bytes, longest};
@@ -175,6 +176,13 @@ impl Footprint {
         Self { longest_numeric: self.longest_numeric.max(longest), ..self }
     }
 
+    /// Takes note of some constants, and gives the size of the longest. A `numeric` must have few digits.
+    pub fn add_constants(&mut self, values: &ArrayRef) -> Option<usize> {
+        let Some(numerics) = values.as_binary_opt::<i64>() else { return Some(longest(values)) };
+        let is_short = |bytes| Numeric::digits_of(bytes) <= rules::MAX_SCALE as usize;
+        numerics.iter().flatten().all(is_short).then(|| self.note_numeric(rules::NUMERIC_BYTES))
+    }
+
     /// The size of a lookup's value. It searches its arrays, and takes one element.
     fn lookup(&mut self, call: &ScalarFunctionExpr, input: &Schema, depth: usize) -> Option<Size> {
         let ((keys, arrays), mut widest) = (call.args().split_at(call.args().len() / 2), 0);
@@ -186,7 +194,7 @@ impl Footprint {
             let constant = array.downcast_ref::<Literal>()?.value();
             let ScalarValue::List(array) = constant else { return None };
             self.listed_bytes += super::constant_bytes(constant);
-            widest = widest.max(longest(array.values()));
+            widest = widest.max(self.add_constants(array.values())?);
         }
         (self.listed_bytes <= MAX_LISTED_BYTES).then_some(())?;
         let size = Size::of(FIXED_BYTES + if is_fixed(call.return_type()) { 0 } else { widest });
@@ -269,6 +277,11 @@ fn listed_bytes(list: &[Expression]) -> Option<usize> {
 /// Whether every value of this type takes the same room.
 pub fn is_fixed(ty: &DataType) -> bool {
     ty.is_primitive() || matches!(ty, DataType::Boolean | DataType::Null)
+}
+
+/// Whether it is a type that bounded expressions can work on.
+pub fn is_plain(ty: &DataType) -> bool {
+    is_fixed(ty) || is_text(ty) || *ty == NUMERIC
 }
 
 pub(super) fn is_text(ty: &DataType) -> bool {

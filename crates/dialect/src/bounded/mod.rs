@@ -28,7 +28,7 @@ use datafusion::physical_expr::aggregate::LoweredAggregateBuilder;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use trefoil_model::Filter;
 
-pub use self::expression::{Footprint, is_fixed};
+pub use self::expression::{Footprint, is_fixed, is_plain};
 pub use self::text::expanded_bytes;
 pub use self::text::{constant_bytes, widest_row};
 

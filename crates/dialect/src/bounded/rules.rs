@@ -18,7 +18,7 @@ use datafusion::physical_expr::expressions::{
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use trefoil_scalar::{Numeric, cast_target};
 
-use super::expression::{Size, is_fixed, is_text};
+use super::expression::{Size, is_fixed, is_plain, is_text};
 use super::text::is_small_pattern;
 
 /// How Arrow holds a `numeric`.
@@ -27,7 +27,7 @@ pub(super) const NUMERIC: DataType = DataType::LargeBinary;
 pub(super) const NUMERIC_BYTES: usize = 256;
 /// Arithmetic takes more than linear time in the digits, so there must be few.
 const MAX_NUMERIC_BYTES: usize = 8 * NUMERIC_BYTES;
-const MAX_SCALE: i64 = 100;
+pub(super) const MAX_SCALE: i64 = 100;
 /// The longest unit, zone, format, or pattern of `LIKE`.
 const MAX_NAME_BYTES: usize = 256;
 /// What a value of a fixed width may become as text.
@@ -111,10 +111,9 @@ pub(super) fn result(
     arguments: &[Argument],
     ty: &DataType,
 ) -> Option<Size> {
-    let is_plain = |it: &Argument| is_fixed(&it.ty) || is_text(&it.ty) || it.ty == NUMERIC;
     // A few letters of text can spell a number of thousands of digits.
     let reads_digits = *ty == NUMERIC && arguments.iter().any(|it| is_text(&it.ty));
-    (arguments.iter().all(is_plain) && !reads_digits).then_some(())?;
+    (arguments.iter().all(|it| is_plain(&it.ty)) && !reads_digits).then_some(())?;
     let sizes = || arguments.iter().map(|argument| argument.size_as(ty));
     let (sum, widest) = (sizes().fold(Size::default(), Size::add), sizes().reduce(Size::max));
     let size = if let Some(call) = expr.downcast_ref::<ScalarFunctionExpr>() {

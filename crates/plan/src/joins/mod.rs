@@ -173,12 +173,11 @@ impl Rewriter<'_> {
             LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
             _ => false,
         };
-        let is_plain = |ty: &DataType| bounded::is_fixed(ty) || ty.is_string();
         let qualifies = is_one_row
             && *kind == JoinType::Inner
             && self.allowed >= Rewrites::Filters
             && (keys.is_empty() || join.null_equality == NullEquality::NullEqualsNothing)
-            && small.schema().fields().iter().all(|field| is_plain(field.data_type()));
+            && small.schema().fields().iter().all(|field| bounded::is_plain(field.data_type()));
         if !qualifies {
             return Ok(None);
         }
@@ -217,7 +216,7 @@ impl Rewriter<'_> {
         columns.extend(all.filter(|it| keys.iter().all(|(_, key)| *key != it)));
         let types =
             columns.iter().map(|it| it.get_type(small.schema())).collect::<Result<Vec<_>>>()?;
-        if !qualifies || !types.iter().all(|ty| bounded::is_fixed(ty) || ty.is_string()) {
+        if !qualifies || !types.iter().all(bounded::is_plain) {
             return Ok(None);
         }
         let mut plan = select(small, columns.clone())?;

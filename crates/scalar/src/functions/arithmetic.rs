@@ -11,7 +11,8 @@ use trefoil_model::Result;
 use super::{MIXED_NUMBERS, Table};
 use crate::column::internal;
 use crate::function::Context;
-use crate::number::{division_by_zero, out_of_range, overflow, underflow};
+use crate::number::short::Short;
+use crate::number::{division_by_zero, out_of_range, overflow, short, underflow};
 use crate::{Argument, Rounding, Type, Value};
 
 type Kernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
@@ -75,6 +76,9 @@ pub(super) fn add_to(table: &mut Table) {
     table.strict("+(numeric) numeric", |a, _| Ok(a[0].owned()));
     table.strict("-(numeric) numeric", |a, _| Ok(a[0].numeric().negated().into()));
     table.strict("abs @(numeric) numeric", |a, _| Ok(a[0].numeric().abs().into()));
+    table.quick("+", |a, rows| short::apply(a, rows, Short::plus));
+    table.quick("-", |a, rows| short::apply(a, rows, Short::minus));
+    table.quick("*", |a, rows| short::apply(a, rows, Short::times));
 }
 
 /// As the processor does, a shift takes its count modulo the width, and drops the bits that leave.

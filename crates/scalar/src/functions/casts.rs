@@ -6,7 +6,7 @@ use trefoil_model::{ErrorKind, Result, cut_name};
 
 use super::{Table, named};
 use crate::function::Context;
-use crate::number::{out_of_range, overflow, underflow};
+use crate::number::{out_of_range, overflow, short, underflow};
 use crate::time::{self, DAY, DateOrder, Interval, Unit};
 use crate::{Function, Numeric, Rounding, TimeStyle, Type, Value, text};
 
@@ -52,6 +52,7 @@ pub(super) fn add_to(table: &mut Table) {
         let signatures = format!("{ty}(decimal) {ty}; {ty}_array(decimal[]) {ty}[]");
         table.strict(&signatures, |a, cx| convert(&a[0], Type::Decimal, cx.result, TimeStyle::UTC));
     }
+    table.quick("numeric", |a, _| short::of_integers(&a[0].values));
 
     table.strict("as_name(text) text", |a, _| Ok(cut_name(a[0].text()).into()));
     table.strict("as_names(text[]) text[]", |a, _| {

@@ -2,6 +2,7 @@
 
 mod numeric;
 mod picture;
+pub(crate) mod short;
 mod transcendental;
 
 use std::fmt::{self, LowerExp, Write};

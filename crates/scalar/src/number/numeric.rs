@@ -326,6 +326,9 @@ impl Numeric {
 
     /// About how many digits the number has that these bytes [stand for](Self::decode). They leave out its zeros.
     pub fn digits_of(bytes: &[u8]) -> usize {
+        if let [2, high, low] = *bytes {
+            return 1 + usize::from(u16::from_be_bytes([high, low]));
+        }
         let [class @ (1 | 3), first, second, .., _, high, low] = *bytes else { return 1 };
         let mask = if class == 1 { 0xff } else { 0 };
         let whole = usize::from(u16::from_be_bytes([first ^ mask, second ^ mask]));

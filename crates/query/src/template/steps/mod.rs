@@ -159,7 +159,11 @@ impl Steps {
             LogicalPlan::TableScan(scan) if let Some(groups) = GroupedTable::of(scan) => {
                 Leaf::Groups(groups.clone())
             }
-            LogicalPlan::Values(values) => Leaf::Constant(constant(&values.values, plan)?),
+            LogicalPlan::Values(values) => {
+                let rows = constant(&values.values, plan)?;
+                rows.columns().iter().try_for_each(|it| before.add_constants(it).map(drop))?;
+                Leaf::Constant(rows)
+            }
             LogicalPlan::EmptyRelation(empty) => {
                 let rows = vec![Vec::new(); usize::from(empty.produce_one_row)];
                 Leaf::Constant(constant(&rows, plan)?)
@@ -246,8 +250,7 @@ fn reduces(plan: &LogicalPlan) -> bool {
 fn constant(rows: &[Vec<Expr>], plan: &LogicalPlan) -> Option<RecordBatch> {
     let schema = nullable(plan.schema().as_arrow());
     let column = |(at, field): (usize, &arrow::datatypes::FieldRef)| {
-        // The steps' footprints take a `numeric` to be no longer than earlier steps have made one.
-        let ty = Some(field.data_type()).filter(|ty| bounded::is_fixed(ty) || ty.is_string())?;
+        let ty = Some(field.data_type()).filter(|ty| bounded::is_plain(ty))?;
         if rows.is_empty() {
             return Some(arrow::array::new_empty_array(ty));
         }
