@@ -328,8 +328,13 @@ class ExpressionTrial:
         client.execute(
             f"SET TimeZone = '{zone}'; SET trefoil.layout = {random.choice(LAYOUTS)}; SET trefoil.distribute = '{staged}'"
         )
+        order = random.choice(["MDY", "MDY", "DMY", "YMD"])
+        for connection in (client, self.oracle):
+            connection.execute(f"SET DateStyle = {order}")
         ours, theirs = reply(client, sql, parameters), reply(self.oracle, sql, parameters)
         verdict = judge(ours, theirs)
+        if verdict.kind == EQUAL and ours.types != theirs.types and "extract" not in sql:
+            verdict = Verdict(DIFFERENT, "a double stands for a numeric")
         if verdict.kind == DIFFERENT and getattr(ours, "sqlstate", "").startswith("22"):
             if self.has_failing_part(maker, ours.sqlstate):
                 verdict = Verdict("an error in an operand that PostgreSQL did not need")
@@ -346,5 +351,5 @@ class ExpressionTrial:
             self.confirmed.add(signature)
         if verdict.kind == DIFFERENT:
             self.outcome.findings.append(
-                f"seed {self.seed}, expression {number}, in {zone}: {verdict.detail}\n  {sql}\n  with: {parameters}"
+                f"seed {self.seed}, expression {number}, in {zone} and {order}: {verdict.detail}\n  {sql}\n  with: {parameters}"
             )

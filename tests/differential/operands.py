@@ -32,9 +32,9 @@ VALUES = {
     "text": ["", "a", "abc", "ABC def", "power", "T00012", "  pad  ", "a,b,,c", "Größe 12.5°", "a%b_c\\d"]
     + ["it's", "x\ny", "12", "-1.5", "true", "2027-01-04", "abcabc", "select"],
     "bytea": ["\\x", "\\x00ff", "abc", "\\001\\\\"],
-    "date": sorted({clock[:10] for clock in _items(CLOCKS)}) + _ENDLESS,
+    "date": sorted({clock[:10] for clock in _items(CLOCKS)}) + ["04.03.06"] + _ENDLESS,
     "time": "00:00 00:00:00.5 04:05:06.789 12:00 13:30:59.999999 23:59:59 24:00".split(),
-    "timestamp": _items(CLOCKS) + _ENDLESS,
+    "timestamp": _items(CLOCKS) + ["04/03/06 10:00"] + _ENDLESS,
     "timestamptz": _items(CLOCKS) + [f"{clock}+00" for clock in _items(CLOCKS) if ":" in clock] + _ENDLESS,
     "interval": _items(
         """0 | 1 day | 24 hours | 1 mon | 30 days | -1 day | 90 minutes | 1.5 s | 9 days 2 hours | 36:00:00
