@@ -6,7 +6,7 @@ emptied at once. The catalog then had two of four voters, and no majority for go
 **The cause.** The planner dropped the first voter that had to go, whatever became of the rest. The group's leader then demoted it as long
 as a bare majority of the rest had answered lately.
 
-**The fix.** While the voters become fewer, the [planner](../crates/catalog/src/repair/plan.rs) drops a silent one before a sound one. A
+**The fix.** While the voters become fewer, the [planner](../crates/catalog/src/repair/voters.rs) drops a silent one before a sound one. A
 [leader](../crates/log/src/steering.rs) does not demote a voter that answers if the group could then no longer lose one, and could before.
 The second rule covers a voter that dies after the plan was made.
 

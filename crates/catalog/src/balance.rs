@@ -1,22 +1,24 @@
 //! Which of a window's places each shard gets, when shards differ in size.
 //!
-//! [`place`](crate::place) gives every node as many replicas as the next. But a hash puts large sites
+//! [`place`](crate::place) gives every node its share of the replicas. But a hash puts large sites
 //! together as often as apart, and once a node holds only a few shards, that no longer averages out. A
 //! shard holds the same sites in every window, so an earlier window says how heavy each will be.
 //!
 //! Only whole plans change hands, which keeps all that placement has seen to: counts, leads and zones.
-//! Two shards swap whenever that lowers the sum of the squares of the loads, on nodes and on each
-//! layout of each node.
+//! The first plans are on the nodes that hold least, so the heaviest shards start out with those. Two shards
+//! then swap whenever that lowers the sum of the squares of the loads, on nodes and on each layout of each
+//! node. Each square is divided by the size of its node's disk, which makes the loads proportional to those.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use crate::ShardPlan;
+use crate::{Health, ShardPlan};
 
 /// Each pass tries every pair of shards. Later ones find next to nothing.
 const PASSES: usize = 6;
 
 /// Deals the `plans` out again, to shards of these `weights`.
-pub fn balance(plans: &[ShardPlan], weights: &[u64]) -> Vec<ShardPlan> {
+pub fn balance(plans: &[ShardPlan], weights: &[u64], health: &Health) -> Vec<ShardPlan> {
     assert_eq!(plans.len(), weights.len(), "each shard has a weight");
     // An account is a node, or a layout on a node. Each plan is charged to those of its replicas.
     let mut numbers = HashMap::new();
@@ -29,11 +31,17 @@ pub fn balance(plans: &[ShardPlan], weights: &[u64]) -> Vec<ShardPlan> {
         };
         keys.map(number).collect()
     };
-    let mut dealt: Vec<_> = plans.iter().map(|plan| (plan, accounts_of(plan))).collect();
+    let mut heaviest_first = Vec::from_iter(0..plans.len());
+    heaviest_first.sort_by_key(|&shard| Reverse(weights[shard]));
+    let mut by_shard = Vec::from_iter(heaviest_first.into_iter().zip(plans));
+    by_shard.sort_by_key(|&(shard, _)| shard);
+    let mut dealt: Vec<_> = by_shard.iter().map(|&(_, plan)| (plan, accounts_of(plan))).collect();
     let mut loads = vec![0.0; numbers.len()];
     for ((_, accounts), &weight) in dealt.iter().zip(weights) {
         accounts.iter().for_each(|&account| loads[account] += weight as f64);
     }
+    let (mut sizes, size_of) = (vec![0.0; numbers.len()], health.disk_sizes());
+    numbers.iter().for_each(|((member, _), &account)| sizes[account] = size_of(member.node));
 
     for _ in 0..PASSES {
         for (a, b) in (0..plans.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
@@ -41,7 +49,8 @@ pub fn balance(plans: &[ShardPlan], weights: &[u64]) -> Vec<ShardPlan> {
             let rising = dealt[a].1.iter().filter(|it| !dealt[b].1.contains(it));
             let falling = dealt[b].1.iter().filter(|it| !dealt[a].1.contains(it));
             let changes = rising.map(|&it| (it, shift)).chain(falling.map(|&it| (it, -shift)));
-            let growth = |(account, by): (usize, f64)| by * (2.0 * loads[account] + by);
+            let growth =
+                |(account, by): (usize, f64)| by * (2.0 * loads[account] + by) / sizes[account];
             if changes.clone().map(growth).sum::<f64>() < 0.0 {
                 changes.for_each(|(account, by)| loads[account] += by);
                 dealt.swap(a, b);
@@ -56,7 +65,8 @@ mod tests {
     use trefoil_model::{Table, Tag};
 
     use super::*;
-    use crate::{NodeEntry, REPLICAS, place};
+    use crate::REPLICAS;
+    use crate::repair::story::Story;
 
     /// The shards of 400 sites, the largest of which is forty times the smallest.
     fn weights(shards: u32, fleet: u32) -> Vec<u64> {
@@ -69,8 +79,7 @@ mod tests {
     }
 
     fn plans(nodes: u32, shards: u32) -> Vec<ShardPlan> {
-        let nodes: Vec<_> = (1..=nodes).map(|node| NodeEntry::numbered(node, None)).collect();
-        place(&Vec::from_iter(&nodes), &[], shards, 3, 0)
+        Story::in_zones(&"- ".repeat(nodes as usize)).place(shards)
     }
 
     /// The busiest node's load over the mean: in all, and in the layout where that is worst.
@@ -94,7 +103,8 @@ mod tests {
             let plans = plans(nodes, shards);
             let trial = |fleet| {
                 let weights = weights(shards, fleet);
-                [&plans, &balance(&plans, &weights)].map(|plans| busiest(nodes, plans, &weights))
+                [&plans, &balance(&plans, &weights, &Health::default())]
+                    .map(|plans| busiest(nodes, plans, &weights))
             };
             let trials: Vec<_> = (0..20).map(trial).collect();
             let worst =
@@ -112,8 +122,8 @@ mod tests {
     fn plans_only_change_hands_and_equal_shards_keep_theirs() {
         let plans = plans(7, 20);
         let count = |among: &[ShardPlan], plan| among.iter().filter(|it| *it == plan).count();
-        let dealt = balance(&plans, &weights(20, 0));
+        let dealt = balance(&plans, &weights(20, 0), &Health::default());
         assert!(plans.iter().all(|plan| count(&plans, plan) == count(&dealt, plan)));
-        assert_eq!(balance(&plans, &[5; 20]), plans);
+        assert_eq!(balance(&plans, &[5; 20], &Health::default()), plans);
     }
 }

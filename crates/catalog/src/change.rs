@@ -126,7 +126,7 @@ pub struct Applicant {
     pub disk: u128,
     /// Where it is reached.
     pub addresses: Addresses,
-    /// The rack or data centre that it may fail together with.
+    /// The failure domains that it is in, widest first, such as `a/rack3/host7`.
     pub zone: Option<String>,
     /// How many nodes it knows the cluster to have, itself included.
     pub expected_nodes: usize,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trefoil_model::{Column, ColumnType, Stamp, Table, TableDefinition, TableId};
 
-use crate::{Catalog, Change, NodeEntry, place};
+use crate::{Catalog, Change, NodeEntry, Placement, ShardPlan};
 
 pub const SECOND: i64 = 1_000_000;
 pub const TABLE: TableId = TableId(1);
@@ -45,7 +45,9 @@ pub fn open_window(second: i64) -> Change {
 }
 
 pub fn open_window_of(table: TableId, second: i64) -> Change {
-    let shards = place(&[&NodeEntry::numbered(1, None)], &[], 1, 1, 0);
+    let member = NodeEntry::numbered(1, None).member;
+    let replicas = vec![Placement { member, layout: 0, newcomer: false }];
+    let shards = vec![ShardPlan { replicas, leader: member.node }];
     Change::OpenWindow { table, time: second * SECOND, shards, map: Default::default() }
 }
 

@@ -40,13 +40,14 @@ pub use change::{Applicant, Change, table_was_dropped};
 pub use cluster_id::ClusterId;
 pub use epoch::{Basis, Epoch};
 pub use ledger::{Excerpt, Ledger};
-pub use placement::{REPLICAS, ShardPlan, place};
+pub use placement::{DiskReport, Health, REPLICAS, ShardPlan, check_zone, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
 pub use redundancy::{
-    Answers, MemberReport, Memberships, TOO_FEW_NODES, own_shortcoming, risks, why_needed,
+    Answers, MemberReport, Memberships, TOO_FEW_NODES, ZONE_REDUNDANCY, own_shortcoming, risks,
+    why_needed, zone_risks,
 };
 pub use reinstate::{DiskHistory, FORMER_DISKS, disk_id_is_spent};
-pub use repair::{Action, Health, LossCosts, Step, plan_repairs};
+pub use repair::{Action, HeldBack, LossCosts, Plan, Step, plan_repairs};
 pub use requests::{Fate, Request, Requests, Subjects, request_is_too_old};
 pub use restore::{RESTORE_LEASE, RestoreStep, restore_was_dropped};
 pub use retention::window_has_expired;

@@ -77,7 +77,7 @@ pub struct NodeEntry {
     pub disk: u128,
     /// Where it is reached.
     pub addresses: Addresses,
-    /// The rack or data centre that it may fail together with.
+    /// The failure domains that it is in, widest first, such as `a/rack3/host7`.
     pub zone: Option<String>,
     /// Whether everything is to be moved off it.
     pub draining: bool,
@@ -286,13 +286,8 @@ impl Catalog {
     }
 }
 
+#[cfg(test)]
 impl NodeEntry {
-    /// Whether the two may fail together. A node without a zone is a zone of its own.
-    pub fn shares_zone_with(&self, other: &Self) -> bool {
-        self.zone.is_some() && self.zone == other.zone
-    }
-
-    #[cfg(test)]
     pub(crate) fn numbered(node: u32, zone: Option<&str>) -> Self {
         Self {
             member: MemberId { node: NodeId(node), incarnation: 0 },

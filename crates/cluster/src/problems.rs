@@ -3,7 +3,7 @@
 //! `system.problems`, `trefoil status`, `trefoil verify` and `GET /ready` only read this list, so they
 //! cannot disagree.
 
-use trefoil_catalog::{Catalog, risks};
+use trefoil_catalog::{Catalog, risks, zone_risks};
 use trefoil_model::{NodeId, Problem, ReplicaState, Result, Severity};
 
 use crate::{Cluster, NodeReport, clocks};
@@ -27,7 +27,9 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
     problems.extend(answered().flat_map(|(_, report)| report.problems.iter().cloned()));
     problems.extend(answered().filter_map(|(node, report)| failed_replicas(node, report)));
     let memberships = answered().map(|(node, report)| (node, &report.memberships));
-    problems.extend(risks(catalog, &memberships.collect()));
+    let answers = memberships.collect();
+    problems.extend(risks(catalog, &answers));
+    problems.extend(zone_risks(catalog, &answers));
     problems.extend(catalog.clock_problems(&clocks::leads(reports)));
     if answered().any(|(_, report)| report.formats[0] < report.formats[1]) {
         let unfinished =

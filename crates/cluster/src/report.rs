@@ -84,6 +84,10 @@ pub struct NodeStatus {
     pub rebuild_left: [u64; 2],
     /// All the bytes of those tasks.
     pub rebuild_bytes: u64,
+    /// If it leads the catalog of a cluster with zones: how many of them could not be lost.
+    pub zones_at_risk: Option<u64>,
+    /// If it leads the catalog: how many replicas are not rebuilt or moved, for want of room.
+    pub repairs_held_back: u64,
     /// Some of the replicas that are not ready, or that lag.
     pub unsettled: Vec<ReplicaStatus>,
 }

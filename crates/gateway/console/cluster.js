@@ -4,7 +4,7 @@ import { records } from "./api.js";
 import { Chart, colour } from "./chart.js";
 import { byId, el, fill, refill, count, duration, sum } from "./dom.js";
 import { layoutCards } from "./layouts.js";
-import { mapKey, nodeMap, troubles } from "./map.js";
+import { mapKey, nodeMap, troubles, zoneVerdict } from "./map.js";
 
 const SHOWN_SECONDS = 300;
 /** Each layout's share is of so many of the last steps, which make a minute. */
@@ -63,7 +63,7 @@ export function show(overview) {
     refreshNow();
   };
   const { tiles, cards } = nodeMap(nodes, names, chosenNode, choose);
-  refill(byId("nodes-note"), mapKey(nodes));
+  refill(byId("nodes-note"), [...mapKey(nodes), ...zoneVerdict(nodes)]);
   refill(byId("tiles"), tiles);
   refill(byId("nodes"), cards);
   showProblems(nodes);

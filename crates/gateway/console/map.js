@@ -103,3 +103,10 @@ export function mapKey(nodes) {
   const key = ([name, look]) => el("span.key", el(`span.replica.${look}`, { style: { "--done": "50%" } }), name);
   return ["Each square is a replica.", ...Object.entries(looks).map(key)];
 }
+
+/** Whether any zone can be lost, if the cluster has zones. Only the catalog's leader says. */
+export function zoneVerdict(nodes) {
+  const atRisk = nodes.map((node) => node.status?.zones_at_risk).find((zones) => zones != null);
+  if (atRisk === undefined) return [];
+  return [atRisk ? el("span.pill.bad", `${counted(atRisk, "zone")} cannot be lost`) : el("span.pill", "any one zone can be lost")];
+}

@@ -14,6 +14,7 @@ use crate::handover::{Handover, Urge};
 use crate::health::Condition;
 use crate::membership::{Membership, member_id, raft_id};
 use crate::packet::{Note, Outbox};
+use crate::reserve::fits_the_reserve;
 use crate::stall::{Progress, Stall};
 use crate::steering::{Presence, Step};
 use crate::storage::Storage;
@@ -142,15 +143,18 @@ impl Lead {
     }
 
     pub fn request(&mut self, raft: &mut Raft<Storage>, request: Request) {
+        let needs_room = !matches!(&request, Request::Propose(data, _) if fits_the_reserve(data));
+        let has_room =
+            if needs_room { Condition::has_room } else { |it: Condition| !it.is_clogged };
         match request {
             _ if !self.held.is_empty() => self.held.push(request),
             Request::Propose(..) if self.holds_proposals(raft) => self.held.push(request),
-            Request::Propose(..) if !self.enough_are(raft, |it| !it.is_full) => {
+            Request::Propose(..) if needs_room && !self.enough_are(raft, |it| !it.is_full) => {
                 request.refuse(Failure::DiskFull);
             }
             Request::Propose(..)
                 if self.uncommitted_bytes >= self.uncommitted_limit
-                    || !self.enough_are(raft, Condition::has_room) =>
+                    || !self.enough_are(raft, has_room) =>
             {
                 request.refuse(Failure::Overloaded);
             }

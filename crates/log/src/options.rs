@@ -78,6 +78,11 @@ impl Options {
         self.uncommitted_bytes = self.uncommitted_bytes.min(self.backlog_bytes / 2);
     }
 
+    /// With fewer bytes free on its disk, the log may refuse entries.
+    pub fn least_free_bytes(&self) -> u64 {
+        2 * (self.wal_bytes as u64 / crate::wal::FILES)
+    }
+
     /// The driver's unit of time.
     pub(crate) fn tick(&self) -> Duration {
         (self.election_timeout / ELECTION_TICKS as u32).max(Duration::from_millis(1))

@@ -14,6 +14,12 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use trefoil_model::Result;
 
+/// Whether an entry's data is small enough to go into the reserve: none, or a one-byte marker. Moving a
+/// replica takes only such entries, so a full disk can still be emptied.
+pub(crate) fn fits_the_reserve(data: &[u8]) -> bool {
+    data.len() <= 1
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Plan {
     ballast: u64,

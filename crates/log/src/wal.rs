@@ -48,7 +48,7 @@ const EARLIER_RUNS: &[u8] = b"earlier runs";
 const HEARD: &[u8] = b"heard ";
 /// raft-engine files every key under a group.
 const NO_GROUP: u64 = u64::MAX;
-const FILES: u64 = 16;
+pub(crate) const FILES: u64 = 16;
 /// A read fails if its file is deleted after the entry was looked up. It is elsewhere by then. Nor should
 /// one failed call end the log.
 const ATTEMPTS: usize = 3;

@@ -49,7 +49,7 @@ pub struct Config {
     /// The free bytes on its disk below which it has the trash purged. By default a twentieth of the
     /// disk, from 128 MiB to 16 GiB.
     pub keep_free: Option<u64>,
-    /// The rack or data centre that it may fail together with. Replicas are kept in different ones.
+    /// The failure domains that it is in, widest first, such as `a/rack3/host7`.
     pub zone: Option<String>,
     /// How long another node may be away before its replicas are rebuilt; five minutes by default.
     /// The setting of whichever node leads the catalog counts.

@@ -23,6 +23,7 @@ mod fence;
 mod former;
 mod found;
 mod identity;
+mod inventory;
 mod join;
 mod net;
 mod public_folder;
@@ -364,13 +365,18 @@ async fn take_part(
     renew::serve(&log, &mut handlers);
     bad_sector::serve(catalog.clone(), peers.clone(), &mut handlers);
     reinstate::serve(copy.clone(), log.clone(), &peers, &mut handlers);
-    catalog::windows::serve(&log, &mut handlers);
+    vitals.spawn("measuring the disk", inventory::serve(host.clone(), config, &mut handlers));
     vitals.spawn("checking links", net::echo::serve(peers.clone(), log.clone(), &mut handlers));
     let handlers = peers.serve(handlers);
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);
-    let steward =
-        Steward { voter: voter.clone(), catalog: catalog.clone(), leaders: leaders.clone(), grace };
+    let steward = Steward {
+        voter: voter.clone(),
+        catalog: catalog.clone(),
+        leaders: leaders.clone(),
+        grace,
+        findings: reporter.findings.clone(),
+    };
     vitals.spawn("the steward", steward.run());
     vitals.spawn("overdue voters", keep_demoting_and_promoting(host.clone(), grace));
     let scrub_interval = config.scrub_interval.unwrap_or(DEFAULT_SCRUB_INTERVAL);

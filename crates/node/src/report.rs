@@ -13,6 +13,7 @@ use trefoil_log::{Group, Log};
 use trefoil_model::{PartitionId, Problem, Severity};
 use trefoil_resources::Budget;
 
+use crate::catalog::findings::Findings;
 use crate::catalog::voter::Voter;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
@@ -53,6 +54,7 @@ pub(crate) struct Reporter {
     host: Arc<Host>,
     engine: Arc<LateEngine>,
     pub notices: Arc<Notices>,
+    pub findings: Arc<Mutex<Findings>>,
     started: Instant,
 }
 
@@ -64,8 +66,9 @@ pub(crate) fn serve(
     engine: Arc<LateEngine>,
     handlers: &mut Handlers,
 ) -> Arc<Reporter> {
-    let started = Instant::now();
-    let reporter = Arc::new(Reporter { peers, log, voter, host, engine, notices, started });
+    let (findings, started) = (Arc::default(), Instant::now());
+    let reporter =
+        Arc::new(Reporter { peers, log, voter, host, engine, notices, findings, started });
     handlers.serve(&reporter, |reporter, Report| async move { reporter.report() });
     reporter
 }
@@ -122,6 +125,9 @@ impl Reporter {
             ..NodeStatus::default()
         };
         self.host.describe(&mut status);
+        let Findings { held_back, zone_risks } = &*self.findings.lock();
+        status.zones_at_risk = zone_risks.as_ref().map(|risks| risks.len() as u64);
+        status.repairs_held_back = held_back.replicas();
         status
     }
 
@@ -172,6 +178,7 @@ impl Reporter {
                 .conflicts()
                 .into_iter()
                 .chain(replacements)
+                .chain(self.findings.lock().held_back.problems())
                 .chain(self.notices.0.lock().values().cloned())
                 .collect(),
         }

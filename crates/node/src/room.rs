@@ -11,6 +11,7 @@ use trefoil_resources::Share;
 use crate::Config;
 use crate::catalog::client::CatalogClient;
 use crate::disk::Disk;
+use crate::inventory::size_and_available;
 use crate::threads::blocking;
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -80,10 +81,10 @@ fn oldest_trash_on(catalog: &Catalog, me: MemberId) -> Option<TrashItem> {
 async fn needs_room(disk: &Disk, keep_free: Option<u64>, purged: Vec<PartitionId>) -> bool {
     let replicas = disk.replicas();
     blocking(move || {
-        let is_low = rustix::fs::statvfs(&replicas).is_ok_and(|disk| {
+        let is_low = size_and_available(&replicas).is_some_and(|(size, available)| {
             let (least, most) = WANTED_FREE_BYTES;
-            let by_default = (disk.f_blocks * disk.f_frsize / 20).clamp(least, most);
-            disk.f_bavail * disk.f_frsize < keep_free.unwrap_or(by_default)
+            let by_default = (size / 20).clamp(least, most);
+            available < keep_free.unwrap_or(by_default)
         });
         is_low && !purged.iter().any(|id| replicas.join(id.to_string()).exists())
     })

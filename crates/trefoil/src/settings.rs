@@ -66,9 +66,9 @@ pub struct Settings {
     #[arg(long, hide = true)]
     pub peers_file: Option<PathBuf>,
 
-    /// The rack or data centre that this node may fail together with. A partition's replicas are
-    /// kept in different zones.
-    #[arg(long, env = "TREFOIL_ZONE", value_name = "NAME")]
+    /// The failure domains that this node is in, widest first, such as a or a/rack3/host7. A
+    /// partition's replicas are kept as far apart as they can be.
+    #[arg(long, env = "TREFOIL_ZONE", value_name = "PATH")]
     pub zone: Option<String>,
 
     /// A folder that a reboot empties, for the mark by which a node knows that its disk is as it
@@ -323,6 +323,9 @@ impl Settings {
         ensure!(!has_port(&host), "--advertise takes a host name without a port, not {host}");
         let advertised = |service| format!("{host}:{}", ports.of(service).port());
 
+        let zone = self.zone.clone().filter(|zone| !zone.is_empty());
+        zone.as_deref().map_or(Ok(()), trefoil_catalog::check_zone)?;
+
         let join: Vec<_> = self.join.iter().filter(|peer| !peer.is_empty()).cloned().collect();
         if let Some(peer) = join.iter().find(|peer| !has_port(peer)) {
             bail!("--join takes host:port, where the port is a node's base port + 3, not {peer}");
@@ -350,7 +353,7 @@ impl Settings {
             log_limit_bytes: tuning.log_limit.map(|size| size.0),
             wal_bytes: tuning.wal_size.map(|size| size.0),
             seal_after: tuning.seal_after.map(|span| span.0),
-            zone: self.zone.clone(),
+            zone,
             grace: tuning.grace.map(|span| span.0),
             copy_rate: tuning.copy_rate.map(|size| size.0),
             scrub_interval: tuning.scrub_interval.map(|span| span.0),

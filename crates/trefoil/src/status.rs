@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use console::style;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use trefoil_catalog::ZONE_REDUNDANCY;
 use trefoil_model::Severity;
 
 use crate::client::{self, Client};
@@ -43,6 +44,7 @@ pub struct Options {
 struct Node {
     node: u32,
     state: String,
+    zone: Option<String>,
     postgres_address: String,
     catalog_voter: Option<bool>,
     catalog_leader: Option<bool>,
@@ -141,12 +143,17 @@ impl Status {
         warnings.extend(self.problems.iter().map(|problem| problem.message.clone()));
         let is_healthy =
             unready == 0 && self.problems.iter().all(|it| it.severity() == Severity::Warning);
+        let has_zones = nodes.iter().any(|node| node.zone.is_some());
+        let can_lose_a_zone =
+            has_zones.then(|| self.problems.iter().all(|it| it.kind != ZONE_REDUNDANCY));
+        let what = if can_lose_a_zone == Some(true) { "node or zone" } else { "node" };
 
         if as_json {
             let report = json!({
                 "cluster": self.cluster,
                 "healthy": is_healthy,
                 "can_lose_a_node": self.can_lose_a_node(),
+                "can_lose_a_zone": can_lose_a_zone,
                 "warnings": warnings,
                 "problems": self.problems,
                 "nodes": self.nodes,
@@ -169,9 +176,9 @@ impl Status {
         if is_healthy {
             let up = counted(nodes.iter().filter(|node| node.is_up()).count(), "node");
             let healthy = style("healthy:").green().bold();
-            say!("{healthy} {up} up, {all} ready, and any one node can be lost");
+            say!("{healthy} {up} up, {all} ready, and any one {what} can be lost");
         } else if self.can_lose_a_node() {
-            say!("any one node can still be lost");
+            say!("any one {what} can still be lost");
         }
         Ok(())
     }
@@ -215,7 +222,7 @@ fn node_listing(nodes: &[Node]) -> Columns {
             _ => "",
         };
         listing.row([
-            node.node.to_string(),
+            node.zone.iter().fold(node.node.to_string(), |id, zone| format!("{id} in {zone}")),
             if node.is_up() || is_retired { state.green() } else { state.red() }.to_string(),
             node.postgres_address.clone(),
             catalog.into(),

@@ -17,11 +17,14 @@
 //! A sealed partition needs no leader, since its group sleeps. It still needs its voters, to take a
 //! late write and to replace a replica.
 
+mod zones;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{MemberId, NodeId, PartitionId, Problem, Severity};
 
+pub use self::zones::{ZONE_REDUNDANCY, zone_risks};
 use crate::{Catalog, REPLICAS};
 
 /// The kind of the problem that a cluster of one or two nodes always has.

@@ -210,3 +210,36 @@ fn a_disk_is_needed_unless_each_of_its_groups_has_a_majority_and_two_copies_with
         assert_eq!(why.is_some(), is_needed, "{case}");
     }
 }
+
+#[test]
+fn a_zone_can_be_lost_if_the_sound_voters_outside_it_are_a_majority_of_every_group() {
+    let partition = "1 of 1 partitions (2)";
+    let cases: [(_, Arrange, &[_]); 8] = [
+        ("-----", |it| it.stop("1"), &[]),
+        ("abcab", |_| {}, &[]),
+        ("abcaa", |_| {}, &[("a", "the catalog")]),
+        ("aabbc", |_| {}, &[("a", partition)]),
+        ("abcab", |it| it.stop("4"), &[("b", "the catalog")]),
+        ("abcde", |it| it.stop("1"), &[("b", partition), ("c", partition)]),
+        // The catalog has parted the replicas, but the group has not.
+        ("abbca", |it| it.move_replica("123"), &[("b", partition)]),
+        ("abbca", |it| it.move_replica("124"), &[]),
+    ];
+    for (zones, arrange, expected) in cases {
+        let mut scene = Scene::new();
+        for (entry, zone) in scene.catalog.nodes.values_mut().zip(zones.chars()) {
+            Arc::make_mut(entry).zone = (zone != '-').then(|| format!("{zone}/rack"));
+        }
+        arrange(&mut scene);
+        let answers = scene.nodes.iter().map(|(&node, report)| (node, report)).collect();
+        let problem = |(zone, groups): &(&str, &str)| {
+            let message = format!("cannot lose zone {zone}: {groups} would have no majority");
+            Severity::Unhealthy.problem(ZONE_REDUNDANCY, message)
+        };
+        assert_eq!(
+            zone_risks(&scene.catalog, &answers),
+            Vec::from_iter(expected.iter().map(problem)),
+            "{zones}"
+        );
+    }
+}

@@ -9,14 +9,18 @@
 //! The whole state of a move is in the catalog, so a new leader carries on where the last stopped.
 //! [`plan_repairs`] decides what to begin; the steps themselves are in `step`.
 
-mod census;
+mod even_out;
+mod held_back;
 mod loss;
 mod plan;
-mod queue;
 mod step;
 #[cfg(test)]
+pub(crate) mod story;
+#[cfg(test)]
 mod tests;
+mod voters;
 
+pub use held_back::HeldBack;
 pub use loss::LossCosts;
-pub use plan::{Health, plan_repairs};
+pub use plan::{Plan, plan_repairs};
 pub use step::{Action, Step};

@@ -2,173 +2,155 @@
 //!
 //! Redundancy comes first, newest windows first, as those take the writes and most of the queries, and
 //! the trash last. Within a window, the layout whose loss [costs most](LossCosts) comes first.
-//! Evening out waits until every node is up and nothing is short of a replica.
+//! [Evening out](super::even_out) waits until every node is up or lost, and no repair waits for its turn.
+//!
+//! Every move that is needed is assigned to a node and counted, but begins only if that node is not busy.
+//! So a move never settles for a worse node, and later moves go elsewhere rather than queue behind it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use trefoil_model::{MemberId, NodeId};
+use foldhash::HashMap;
+use trefoil_model::{MemberId, PartitionId};
 
-use super::census::{Census, Duty};
-use super::queue::Queues;
+use super::held_back::{HeldBack, Obstacle};
 use super::{Action, LossCosts, Step};
-use crate::{Catalog, Incoming, NodeEntry, Partition, Placement, REPLICAS};
+use crate::placement::census::{Census, Duty, WindowCensus};
+use crate::placement::health::limit;
+use crate::placement::rule::{Cost, Vacancy};
+use crate::{Catalog, Health, Incoming, Partition, Placement, REPLICAS};
 
-/// How many replicas a node builds at once: to restore redundancy, and merely to even things out.
+/// How many replicas a node builds at once to restore redundancy.
 const REBUILDS_PER_NODE: usize = 4;
-/// Much of a small move is waiting for the catalog and the group, which a second move can overlap.
-const TRANSFERS_PER_NODE: usize = 2;
+/// So many cells on either side share a lost node's replicas with its own, which could not hold them.
+const REBUILD_REACH: usize = 2;
 
-/// Which nodes cannot be counted on.
+/// What to do about the cluster as it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Health {
-    /// Those that do not answer now. They get nothing new.
-    pub down: BTreeSet<NodeId>,
-    /// Those among them that have been down for longer than the grace time. They are replaced.
-    pub lost: BTreeSet<NodeId>,
-    /// Those on which a move has lately got nowhere. They get only what no other node can take.
-    pub stuck: BTreeSet<NodeId>,
+pub struct Plan {
+    /// The steps to take now. Planning again once they are in the catalog gives the next ones.
+    pub steps: Vec<Step>,
+    /// The repairs that are not made, for want of room.
+    pub held_back: HeldBack,
 }
 
-/// The steps to take now. Planning again once they are in the catalog gives the next ones.
-pub fn plan_repairs(catalog: &Catalog, health: &Health, costs: &LossCosts) -> Vec<Step> {
-    let takers = takers(catalog, health).map(|entry| entry.member.node).collect();
-    let queues = Queues::new(Census::of(catalog), takers);
-    let mut planner = Planner { catalog, health, costs, queues };
-    let mut partitions: Vec<&Partition> = catalog.partitions().map(|p| &**p).collect();
-    partitions.sort_by_cached_key(|it| {
-        let gone = it.replicas.iter().filter(|replica| planner.is_gone(replica.member));
-        let cost = gone.map(|replica| costs.of(it.table, replica.layout)).max();
-        (catalog.is_in_trash(it), Reverse(it.time.first), Reverse(cost))
+/// Plans the next moves of replicas, leads and votes.
+pub fn plan_repairs(catalog: &Catalog, health: &Health, costs: &LossCosts) -> Plan {
+    // A lost node keeps its share until it holds nothing, which is for long if its repair is held back.
+    let census = Census::of(catalog, health, |entry, account| {
+        let is_replaced =
+            health.lost.contains(&entry.member.node) && account.duties.of(Duty::Replica) == 0;
+        !entry.draining && !is_replaced
     });
+    let can_take =
+        |&node: &usize| !census.accounts[node].is_down && !census.topology.nodes[node].draining;
+    let takers = Vec::from_iter((0..census.accounts.len()).filter(can_take));
+    let spares_on = |&node: &usize| {
+        let spares = census.accounts[node].disk.into_iter().flat_map(|disk| &disk.spares);
+        spares.map(move |(&partition, &layout)| (partition, (node, layout)))
+    };
+    let spares = takers.iter().flat_map(spares_on).collect();
+    let (plan, is_waiting) = Default::default();
+    let mut planner = Planner { catalog, health, costs, census, takers, spares, plan, is_waiting };
 
-    let mut steps = Vec::from_iter(planner.voters());
-    steps.extend(partitions.iter().filter_map(|partition| planner.restore(partition)));
-    if steps.is_empty() && health.down == health.lost {
-        steps = planner.even_out(&partitions);
+    let windows = catalog.tables.values().flat_map(|entry| entry.all_windows());
+    let mut windows = Vec::from_iter(windows.map(|window| &window.partitions[..]));
+    windows.sort_by_cached_key(|it| (catalog.is_in_trash(&it[0]), Reverse(it[0].time.first)));
+
+    planner.plan.steps.extend(planner.voters());
+    windows.iter().for_each(|window| planner.restore_window(window));
+    if planner.plan.steps.is_empty() && !planner.is_waiting && health.down == health.lost {
+        planner.even_out(&windows);
     }
-    steps
+    planner.plan
 }
 
-/// The nodes that can be given something.
-fn takers<'a>(catalog: &'a Catalog, health: &'a Health) -> impl Iterator<Item = &'a NodeEntry> {
-    let nodes = catalog.nodes.values().map(|entry| &**entry);
-    nodes.filter(|entry| !health.down.contains(&entry.member.node) && !entry.draining)
-}
-
-/// How many of `members` are in the zone of `node`.
-fn zone_mates(
-    catalog: &Catalog,
-    node: &NodeEntry,
-    members: impl Iterator<Item = MemberId>,
-) -> usize {
-    members.filter(|other| catalog.nodes[&other.node].shares_zone_with(node)).count()
-}
-
-/// How many replicas would share a zone with one on `node`, once `without` has gone.
-fn crowding(
-    catalog: &Catalog,
-    partition: &Partition,
-    node: NodeId,
-    without: Option<MemberId>,
-) -> usize {
-    let others = partition.replicas.iter().map(|replica| replica.member);
-    zone_mates(catalog, &catalog.nodes[&node], others.filter(|&other| Some(other) != without))
-}
-
-/// What a move does for evenness. Zones come before shares.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Gain {
-    parts_replicas: bool,
-    /// See [`Census::relief`].
-    relief: i64,
-}
-
-struct Planner<'a> {
-    catalog: &'a Catalog,
+pub(super) struct Planner<'a> {
+    pub catalog: &'a Catalog,
     health: &'a Health,
     costs: &'a LossCosts,
-    queues: Queues,
+    pub census: Census<'a>,
+    /// The positions of the nodes that can be given something.
+    pub takers: Vec<usize>,
+    /// A taker that still has the files of a partition, and their layout.
+    pub spares: HashMap<PartitionId, (usize, usize)>,
+    pub plan: Plan,
+    /// Whether a move waits for a node that is busy.
+    is_waiting: bool,
+}
+
+/// A replica that is to be built.
+#[derive(Clone, Copy)]
+pub(super) struct Need<'a> {
+    pub partition: &'a Partition,
+    pub layout: usize,
+    pub replaces: Option<MemberId>,
 }
 
 impl Planner<'_> {
-    fn is_gone(&self, member: MemberId) -> bool {
+    pub fn is_gone(&self, member: MemberId) -> bool {
         !self.catalog.is_current(member) || self.health.lost.contains(&member.node)
     }
 
-    fn must_go(&self, member: MemberId) -> bool {
+    pub fn must_go(&self, member: MemberId) -> bool {
         self.is_gone(member) || self.catalog.nodes[&member.node].draining
     }
 
-    fn answers(&self, member: MemberId) -> bool {
+    pub fn answers(&self, member: MemberId) -> bool {
         self.catalog.is_current(member) && !self.health.down.contains(&member.node)
     }
 
-    /// Replaces one voter at a time, and adds as many as are missing.
-    fn voters(&self) -> Option<Step> {
-        let Catalog { voters, leaving_voters, nodes, .. } = self.catalog;
-        let staying = nodes.values().filter(|entry| !self.must_go(entry.member)).count();
-        let wanted = if staying >= 5 { 5 } else { REPLICAS };
-
-        let mut to = voters.clone();
-        let first = |test: &dyn Fn(MemberId) -> bool| voters.iter().position(|&voter| test(voter));
-        let must_go = first(&|voter| self.is_gone(voter)).or(first(&|voter| self.must_go(voter)));
-        // While the voters become fewer, a silent one goes before a sound one, or it would weigh more.
-        let shrinks = voters.len() > wanted && (must_go.is_some() || !leaving_voters.is_empty());
-        let silent = first(&|voter| shrinks && !self.answers(voter));
-        if let Some(goes) = silent.or(must_go) {
-            to.remove(goes);
-        }
-        while to.len() < wanted {
-            let is_new = |entry: &&NodeEntry| !to.contains(&entry.member);
-            // One that is leaving is taken back as a last resort. It may be waiting for a lost successor.
-            let crowding = |entry: &&NodeEntry| {
-                let mates = zone_mates(self.catalog, entry, to.iter().copied());
-                (leaving_voters.contains(&entry.member), mates)
-            };
-            let takers = takers(self.catalog, self.health).filter(is_new);
-            let Some(taker) = takers.min_by_key(crowding) else { break };
-            to.push(taker.member);
-        }
-        // A voter that is away may come back, so it is not dropped below three with no successor.
-        let keeps_enough = to.len() >= voters.len().min(REPLICAS);
-        (to != *voters && keeps_enough).then(|| Step::Voters { from: voters.clone(), to })
+    pub fn has_majority(&self, partition: &Partition) -> bool {
+        let answering = partition.replicas.iter().filter(|replica| self.answers(replica.member));
+        answering.count() > partition.replicas.len() / 2
     }
 
-    /// The step that a partition needs to have three replicas on nodes that are staying.
-    fn restore(&mut self, partition: &Partition) -> Option<Step> {
-        if let Some(incoming) = partition.incoming {
-            let is_hopeless = self.must_go(incoming.placement.member)
-                || (self.is_stuck(incoming) && self.can_do_without(partition, incoming));
-            return is_hopeless.then(|| partition.step(Action::Abandon));
+    pub fn positions(&self, members: impl IntoIterator<Item = MemberId>) -> Vec<usize> {
+        members.into_iter().map(|member| self.census.topology.position(member.node)).collect()
+    }
+
+    /// Sees to it that each partition gets three replicas on nodes that are staying.
+    fn restore_window(&mut self, partitions: &[Arc<Partition>]) {
+        let mut needs = Vec::from_iter(partitions.iter().filter_map(|it| self.need_of(it)));
+        if needs.is_empty() {
+            return;
+        }
+        needs.sort_by_cached_key(|need| {
+            let is_missing = need.replaces.is_some_and(|old| self.is_gone(old));
+            Reverse(is_missing.then(|| self.costs.of(need.partition.table, need.layout)))
+        });
+        let mut window = self.census.window(partitions);
+        for need in needs {
+            if let Some(incoming) = need.partition.incoming {
+                let is_in_vain = self.is_in_vain(&window, need, incoming.placement.member);
+                self.plan.steps.extend(is_in_vain.then(|| need.partition.step(Action::Abandon)));
+                continue;
+            }
+            match self.best_taker(&window, need) {
+                Ok(best) => self.assign(&mut window, need, best.node, REBUILDS_PER_NODE),
+                Err(None) => {}
+                Err(Some(obstacle)) => {
+                    let (node, bytes) =
+                        (need.replaces.map(|old| old.node), self.census.size(need.partition));
+                    self.plan.held_back.add(obstacle, node, bytes);
+                }
+            }
+        }
+    }
+
+    /// The replica that a partition is building, or else the one that it needs and could build.
+    fn need_of<'p>(&self, partition: &'p Partition) -> Option<Need<'p>> {
+        if let Some(Incoming { placement, replaces, .. }) = partition.incoming {
+            return Some(Need { partition, layout: placement.layout, replaces });
         }
         let replicas = &partition.replicas;
-        let answering = replicas.iter().filter(|replica| self.answers(replica.member)).count();
-        if answering <= replicas.len() / 2 {
-            return None;
-        }
-        let first =
-            |test: fn(&Self, MemberId) -> bool| replicas.iter().find(|r| test(self, r.member));
-        let (layout, replaces) = match first(Self::is_gone).or(first(Self::must_go)) {
+        let leaving = replicas.iter().filter(|replica| self.must_go(replica.member));
+        let (layout, replaces) = match leaving.min_by_key(|old| !self.is_gone(old.member)) {
             Some(old) => (old.layout, Some(old.member)),
             None if replicas.len() < REPLICAS => (self.rarest_layout(partition), None),
             None => return None,
         };
-        let incoming = self.best_move(partition, layout, replaces)?;
-        self.begin(partition, incoming, REBUILDS_PER_NODE)
-    }
-
-    fn is_stuck(&self, incoming: Incoming) -> bool {
-        self.health.stuck.contains(&incoming.placement.member.node)
-    }
-
-    /// Whether a move only evens things out, or could be made to a node that is not stuck.
-    fn can_do_without(&mut self, partition: &Partition, incoming: Incoming) -> bool {
-        let Incoming { placement, replaces, .. } = incoming;
-        replaces.is_some_and(|old| !self.must_go(old))
-            || self
-                .best_move(partition, placement.layout, replaces)
-                .is_some_and(|it| !self.is_stuck(it))
+        self.has_majority(partition).then_some(Need { partition, layout, replaces })
     }
 
     fn rarest_layout(&self, partition: &Partition) -> usize {
@@ -178,95 +160,79 @@ impl Planner<'_> {
         (0..layouts).min_by_key(copies).expect("a table has a layout")
     }
 
-    /// The moves of the greatest [`Gain`] that any has. Lesser ones wait, even for a node that is busy,
-    /// since the greater ones usually make them needless. With nothing to move, it evens out the leads.
-    fn even_out(&mut self, partitions: &[&Partition]) -> Vec<Step> {
-        let (idle, moving): (Vec<&Partition>, Vec<_>) =
-            partitions.iter().partition(|it| it.incoming.is_none() && !it.unsettled);
-        let gains: Vec<_> = idle.iter().map(|it| Some(self.best_transfer(it)?.0)).collect();
-        // A move that brings no node nearer to its share only makes way for another. There may be a
-        // direct one among the partitions that are moving now, so it waits for those.
-        let least = Gain { parts_replicas: false, relief: 1 };
-        let wanted = gains.iter().flatten().copied().max();
-        let wanted = if moving.is_empty() { wanted } else { wanted.max(Some(least)) };
-
-        let step = |(partition, gain): (&Partition, Option<Gain>)| match gain {
-            None => self.better_leader(partition),
-            Some(_) if gain < wanted => None,
-            // The moves that were begun meanwhile may have lessened it.
-            Some(_) => {
-                let (gain, incoming) = self.best_transfer(partition)?;
-                (Some(gain) >= wanted)
-                    .then(|| self.begin(partition, incoming, TRANSFERS_PER_NODE))?
-            }
-        };
-        idle.into_iter().zip(gains).filter_map(step).collect()
+    /// Whether to give up the replica that `new` is building.
+    fn is_in_vain(&self, window: &WindowCensus, need: Need, new: MemberId) -> bool {
+        let is_optional = need.replaces.is_some_and(|old| !self.must_go(old));
+        let has_alternative = || self.best_taker(window, need).is_ok_and(|best| !best.is_stuck);
+        let (topology, others) = (&self.census.topology, self.others(need));
+        let crowding =
+            |member: MemberId| topology.crowding(topology.position(member.node), &others);
+        let is_back = |old| is_optional && self.answers(old) && crowding(old) < crowding(new);
+        self.must_go(new)
+            || need.replaces.is_some_and(is_back)
+            || (self.health.stuck.contains(&new.node) && (is_optional || has_alternative()))
     }
 
-    /// The best move that parts two of a partition's replicas in one zone, or spreads a layout.
-    fn best_transfer(&mut self, partition: &Partition) -> Option<(Gain, Incoming)> {
-        let transfer = |old: &Placement| {
-            let incoming = self.best_move(partition, old.layout, Some(old.member));
-            let incoming = incoming.filter(|&it| !self.is_stuck(it))?;
-            let ends = [old.member.node, incoming.placement.member.node];
-            let [before, after] =
-                ends.map(|node| crowding(self.catalog, partition, node, Some(old.member)));
-            let (census, duty) = (&self.queues.census, Duty::Layout(old.layout));
-            let [from, to] = ends.map(|node| census.share(partition, duty, node));
-            let is_better = after < before || (after == before && from.should_give_to(to));
-            let relief = || census.relief(partition, duty, ends, self.queues.takers.len() as i64);
-            is_better.then(|| (Gain { parts_replicas: after < before, relief: relief() }, incoming))
-        };
-        partition.replicas.iter().filter_map(transfer).min_by_key(|&(gain, _)| Reverse(gain))
+    /// The positions of the replicas that stay.
+    fn others(&self, need: Need) -> Vec<usize> {
+        let members = need.partition.replicas.iter().map(|replica| replica.member);
+        self.positions(members.filter(|&member| Some(member) != need.replaces))
     }
 
-    fn better_leader(&mut self, partition: &Partition) -> Option<Step> {
-        let share = |node| self.queues.census.share(partition, Duty::Lead, node);
-        let fit = partition.replicas.iter().filter(|replica| !self.must_go(replica.member));
-        let to = fit.map(|replica| replica.member.node).min_by_key(|&node| share(node))?;
-        let from = partition.preferred_leader;
-        share(from).should_give_to(share(to)).then(|| {
-            self.queues.census.count(partition, Duty::Lead, from, -1);
-            self.queues.census.count(partition, Duty::Lead, to, 1);
-            partition.step(Action::Prefer(to))
-        })
+    /// What each taker would cost, that could hold a replica beside the `vacancy`'s others.
+    pub fn offers<'s>(
+        &'s self,
+        window: &'s WindowCensus,
+        partition: &'s Partition,
+        vacancy: Vacancy<'s>,
+    ) -> impl Iterator<Item = Cost> + Clone + 's {
+        // Two replicas never share a node, even if one of them is on a disk that is gone.
+        let is_free = move |node: &&usize| {
+            let member = self.census.topology.nodes[**node].member;
+            !vacancy.others.contains(node) && partition.placements().all(|it| it.member != member)
+        };
+        self.takers.iter().filter(is_free).map(move |&node| self.census.cost(window, vacancy, node))
     }
 
-    /// The node that is furthest from the other replicas, and then has least of the layout.
-    fn best_move(
-        &mut self,
-        partition: &Partition,
-        layout: usize,
-        replaces: Option<MemberId>,
-    ) -> Option<Incoming> {
-        let (catalog, stuck) = (self.catalog, &self.health.stuck);
-        let crowding = |node| {
-            let is_free = partition.placements().all(|p| p.member != catalog.nodes[&node].member);
-            // Two replicas never share a node, even if one of them is on a disk that is gone.
-            let mut others = partition.replicas.iter().filter(|r| Some(r.member) != replaces);
-            let is_apart = others.all(|replica| replica.member.node != node);
-            // Being stuck is worse than sharing a zone with all the others.
-            let handicap = if stuck.contains(&node) { REPLICAS + 1 } else { 0 };
-            (is_free && is_apart).then(|| crowding(catalog, partition, node, replaces) + handicap)
+    /// The best node that has room for a repair. Without one, what is in the way, if there are nodes at all.
+    fn best_taker(&self, window: &WindowCensus, need: Need) -> Result<Cost, Option<Obstacle>> {
+        let Need { partition, layout, replaces } = need;
+        let (topology, others) = (&self.census.topology, self.others(need));
+        let spare = self.spares.get(&partition.id).map(|&(node, _)| node);
+        // A node that has a new disk gets back what it has lost.
+        let home = spare.or(replaces.map(|old| topology.position(old.node)));
+        let bytes = self.census.size(partition);
+        let vacancy =
+            Vacancy { others: &others, layout: Some(layout), bytes, home, reach: REBUILD_REACH };
+
+        // Draining a lost node is how an operator says that it will not return.
+        let may_return = replaces.and_then(|old| self.census.holder(old));
+        let may_return = may_return.filter(|&old| !topology.nodes[old].draining);
+        let before = may_return.map(|old| topology.crowding(old, &others));
+        let is_stopgap = |offer: &Cost| before.is_some_and(|before| offer.crowding > before);
+        let has_room = |offer: &Cost| {
+            let limit = if is_stopgap(offer) { limit::STOPGAP } else { limit::REPAIR };
+            spare == Some(offer.node) || self.census.accounts[offer.node].has_room(bytes, limit)
         };
-        // A node that has a new disk is still counted as holding what it has lost.
-        let renewed = replaces.map(|old| &catalog.nodes[&old.node]);
-        let renewed = renewed.filter(|entry| self.answers(entry.member) && !entry.draining);
-        let renewed = renewed.map(|entry| entry.member.node).and_then(|node| {
-            Some((crowding(node)?, Default::default(), self.queues.census.building(node), node))
-        });
-        let (.., node) =
-            self.queues.best(partition, layout, crowding).into_iter().chain(renewed).min()?;
-        let member = catalog.nodes[&node].member;
+        let obstacle =
+            |offer| if is_stopgap(&offer) { Obstacle::ZoneIsAway } else { Obstacle::NoRoom };
+        let offers = self.offers(window, partition, vacancy);
+        offers.clone().filter(has_room).min().ok_or_else(|| offers.map(obstacle).max())
+    }
+
+    /// Counts a move, and begins it unless its node is building `at_once` replicas already.
+    pub fn assign(&mut self, window: &mut WindowCensus, need: Need, to: usize, at_once: usize) {
+        let Need { partition, layout, replaces } = need;
+        let from = replaces.and_then(|old| self.census.holder(old));
+        self.census.count_move(window, (partition, layout), from, to);
+        if self.census.accounts[to].building >= at_once {
+            self.is_waiting = true;
+            return;
+        }
+        self.census.accounts[to].building += 1;
+        let placement =
+            Placement { member: self.census.topology.nodes[to].member, layout, newcomer: true };
         let rank = self.costs.rank(partition.table, layout);
-        Some(Incoming { placement: Placement { member, layout, newcomer: true }, replaces, rank })
-    }
-
-    /// Begins a move, unless its node is busy: then it waits, since a worse node would last longer.
-    fn begin(&mut self, partition: &Partition, incoming: Incoming, limit: usize) -> Option<Step> {
-        (self.queues.census.building(incoming.placement.member.node) < limit).then(|| {
-            self.queues.begin(partition, incoming);
-            partition.step(Action::Begin(incoming))
-        })
+        self.plan.steps.push(partition.step(Action::Begin(Incoming { placement, replaces, rank })));
     }
 }

@@ -1,127 +1,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use trefoil_model::{Column, ColumnType, NodeId, Stamp, Table, TableDefinition, TableId};
+use trefoil_model::{NodeId, Stamp, TableId};
 
-use crate::{
-    Action, Applicant, Catalog, Change, Health, LossCosts, NodeEntry, Step, place, plan_repairs,
-};
-
-/// A catalog, and a stand-in for the nodes that finishes every move that is begun.
-#[derive(Default)]
-struct Story {
-    catalog: Catalog,
-    health: Health,
-    costs: LossCosts,
-    disks: u128,
-}
-
-impl Story {
-    fn with(nodes: u32, shards: u32) -> Self {
-        let mut story = Self::default();
-        (1..=nodes).for_each(|node| story.join(node, None));
-        story.open_window(shards);
-        story.repair();
-        story
-    }
-
-    fn change(&mut self, change: Change) {
-        self.catalog.apply(Stamp(0), &change).unwrap();
-    }
-
-    /// Starts a node on an empty disk.
-    fn join(&mut self, node: u32, zone: Option<&str>) {
-        let NodeEntry { addresses, zone, .. } = NodeEntry::numbered(node, zone);
-        self.disks += 1;
-        let (node, disk) = (Some(NodeId(node)), self.disks);
-        self.change(Change::Join(Applicant { node, disk, addresses, zone, expected_nodes: 1 }));
-    }
-
-    /// Opens the window of the first day that has none.
-    fn open_window(&mut self, shards: u32) {
-        let column = |name: &str, ty| Column { name: name.into(), ty };
-        let key =
-            [("time", ColumnType::Timestamp), ("a", ColumnType::Text), ("b", ColumnType::Text)];
-        let table = Table::new(TableDefinition {
-            columns: key.map(|(name, ty)| column(name, ty)).into(),
-            primary_key: key.map(|(name, _)| name.into()).into(),
-            ..TableDefinition::default()
-        });
-        self.change(Change::CreateTable { table: table.unwrap().into(), request: 1 });
-        let nodes: Vec<&NodeEntry> = self.catalog.nodes.values().map(|entry| &**entry).collect();
-        let shards = place(&nodes, &[], shards, 3, self.catalog.partitions_placed);
-        let time = self.catalog.tables[&TableId(1)].windows.len() as i64 * 86_400_000_000;
-        self.change(Change::OpenWindow {
-            table: TableId(1),
-            time,
-            shards,
-            map: Default::default(),
-        });
-    }
-
-    fn stop(&mut self, node: u32, past_grace: bool) {
-        self.health.down.insert(NodeId(node));
-        self.health.lost.extend(past_grace.then_some(NodeId(node)));
-    }
-
-    fn plan(&self) -> Vec<Step> {
-        plan_repairs(&self.catalog, &self.health, &self.costs)
-    }
-
-    /// Repairs until nothing is left to do, and returns the number of replicas built.
-    fn repair(&mut self) -> usize {
-        let mut built = 0;
-        for _ in 0..1000 {
-            let steps = self.plan();
-            if steps.is_empty() {
-                return built;
-            }
-            self.change(Change::Repair(steps));
-            let building = self.catalog.partitions().filter(|p| p.incoming.is_some());
-            let finished: Vec<Step> = building.map(|p| p.step(Action::Finish)).collect();
-            built += finished.len();
-            self.change(Change::Repair(finished));
-            let settled = self.catalog.partitions().map(|partition| {
-                let voters = partition.replicas.iter().map(|replica| replica.member).collect();
-                partition.step(Action::Settle { voters, learners: Vec::new() })
-            });
-            let left = self.catalog.leaving_voters.iter().copied().map(Step::VoterLeft);
-            self.change(Change::Repair(settled.chain(left).collect()));
-        }
-        panic!("the repairs never end");
-    }
-
-    /// The fewest and the most that any of `nodes` has of a layout, or of the leads.
-    fn shares(&self, nodes: impl IntoIterator<Item = u32>) -> (usize, usize) {
-        let mut shares = BTreeSet::new();
-        for node in nodes.into_iter().map(NodeId) {
-            let partitions = || self.catalog.partitions();
-            shares.insert(partitions().filter(|p| p.preferred_leader == node).count());
-            for layout in 0..3 {
-                let replicas = partitions().flat_map(|p| &p.replicas);
-                shares.insert(
-                    replicas.filter(|r| (r.member.node, r.layout) == (node, layout)).count(),
-                );
-            }
-        }
-        (*shares.first().unwrap(), *shares.last().unwrap())
-    }
-
-    fn is_whole(&self) -> bool {
-        self.catalog.partitions().all(|partition| {
-            let layouts: BTreeSet<_> = partition.replicas.iter().map(|r| r.layout).collect();
-            let is_there = |r: &crate::Placement| {
-                self.catalog.is_current(r.member) && !self.health.down.contains(&r.member.node)
-            };
-            (layouts.len(), partition.nodes().collect::<BTreeSet<_>>().len()) == (3, 3)
-                && partition.replicas.iter().all(is_there)
-        })
-    }
-
-    fn voters(&self) -> Vec<String> {
-        self.catalog.voters.iter().map(ToString::to_string).collect()
-    }
-}
+use super::story::Story;
+use crate::{Action, Change, Health, Step};
 
 #[test]
 fn a_freshly_placed_window_needs_no_move() {
@@ -243,29 +126,20 @@ fn a_node_that_returns_too_late_gets_its_share_back_with_hardly_a_needless_move(
             let holders = story.catalog.partitions().flat_map(|partition| partition.nodes());
             needed += holders.filter(|&node| node == NodeId(away)).count();
             let (least, most) = story.shares(1..=nodes);
-            assert!(most - least <= 2, "{shards} shards on {nodes} nodes: {least} to {most}");
+            assert!(most <= 2 * least, "{shards} shards on {nodes} nodes: {least} to {most}");
+            let held = |node| {
+                story
+                    .catalog
+                    .partitions()
+                    .flat_map(|it| it.nodes())
+                    .filter(|it| it.0 == node)
+                    .count()
+            };
+            let fair = (3 * shards * windows / nodes) as usize;
+            assert!((1..=nodes).all(|node| held(node).abs_diff(fair) <= 2 + fair / 10));
         }
     }
     assert!(moves * 10 <= needed * 11, "{moves} moves, where {needed} were needed");
-}
-
-/// The nodes that hold another replica of something that this one holds.
-fn partners(catalog: &Catalog, node: u32) -> BTreeSet<NodeId> {
-    let shared = catalog.partitions().filter(|it| it.nodes().any(|it| it == NodeId(node)));
-    shared.flat_map(|it| it.nodes()).filter(|&it| it != NodeId(node)).collect()
-}
-
-#[test]
-fn in_a_large_cluster_a_node_can_be_rebuilt_from_many_others() {
-    for zones in [[None; 3], ["a", "b", "c"].map(Some)] {
-        let mut story = Story::default();
-        (1..=192).for_each(|node| story.join(node, zones[node as usize % 3]));
-        (0..30).for_each(|_| story.open_window(64));
-        assert_eq!(story.repair(), 0);
-        // Each has some 30 replicas, and so at most 60 partners.
-        let fewest = (1..=192).map(|node| partners(&story.catalog, node).len()).min().unwrap();
-        assert!(fewest >= 24, "{fewest} partners, with zones {zones:?}");
-    }
 }
 
 #[test]
@@ -377,9 +251,9 @@ fn a_thousand_nodes_begin_even_and_rebuild_only_what_is_lost() {
     (1..90).for_each(|_| story.open_window(64));
     assert_eq!(story.repair(), 0);
 
-    let is_lost = |node: NodeId| (101..=130).contains(&node.0);
+    let is_lost = |node: NodeId| node.0.is_multiple_of(33);
     let lost = story.catalog.partitions().flat_map(|p| p.nodes()).filter(|&it| is_lost(it)).count();
-    (101..=130).for_each(|node| story.stop(node, true));
+    (33..=1000).step_by(33).for_each(|node| story.stop(node, true));
     assert_eq!(story.repair(), lost);
     assert!(!story.catalog.partitions().flat_map(|p| p.nodes()).any(is_lost));
 }

@@ -230,7 +230,7 @@ impl Member {
     fn has_room_for(&self, append: &eraftpb::Message, context: &Context) -> bool {
         context.health.takes_entries(self.clogged)
             || !self.minds_room()
-            || append.entries.iter().all(|entry| entry.data.is_empty())
+            || append.entries.iter().all(|entry| crate::reserve::fits_the_reserve(&entry.data))
     }
 
     /// Only what is committed counts. The rest may have to be overwritten before anything can go.

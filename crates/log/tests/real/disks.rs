@@ -153,8 +153,9 @@ async fn an_entry_that_rots_while_the_log_is_open_fails_the_log() {
 async fn a_full_disk_refuses_proposals_but_still_elects_and_fences() {
     // No disk has room for the reserve of so large a log.
     let (_cluster, group, term) = alone(Options { wal_bytes: 1 << 60, ..Options::default() }).await;
-    assert_eq!(soon(group.propose(term, vec![1].into())).await, Err(Failure::DiskFull));
+    assert_eq!(soon(group.propose(term, vec![1, 2].into())).await, Err(Failure::DiskFull));
     assert_eq!(soon(group.fence(term)).await.unwrap().index, LogIndex(1));
+    assert_eq!(soon(group.propose(term, vec![1].into())).await, Ok(LogIndex(2)), "a marker fits");
 }
 
 #[tokio::test]

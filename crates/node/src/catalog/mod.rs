@@ -7,6 +7,8 @@
 mod batch;
 pub(crate) mod client;
 pub(crate) mod copy;
+mod disks;
+pub(crate) mod findings;
 pub(crate) mod lapses;
 pub(crate) mod oracle;
 pub(crate) mod steward;

@@ -1,23 +1,27 @@
 //! Seeing repairs through, on whichever node leads the catalog.
 //!
-//! The steward watches which nodes answer, asks [`plan_repairs`] what to begin, and takes each move
-//! that the catalog shows one stage further. It keeps nothing that a successor would need, and two
-//! stewards at once do no harm: every step and every roster names the revision that it was made for.
+//! The steward watches which nodes answer and how full they are, asks [`plan_repairs`] what to begin, and
+//! takes each move that the catalog shows one stage further. It keeps nothing that a successor would need,
+//! and two stewards at once do no harm: every step and every roster names the revision that it was made for.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use trefoil_catalog::{Action, Catalog, Change, Health, LossCosts, Partition, Step, plan_repairs};
+use trefoil_catalog::{
+    Action, Catalog, Change, Health, LossCosts, Partition, Plan, Step, plan_repairs,
+};
 use trefoil_log::Roster;
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, ReplicaState, Result};
 
 use super::client::CatalogClient;
+use super::disks::Disks;
+use super::findings::{Findings, keep_judging_zones};
 use super::stuck::{Headway, Stuck};
 use super::voter::Voter;
-use super::windows::HasRoom;
 use crate::net::leaders::{Electorate, Leaders};
 use crate::queries::GetLossCosts;
 use crate::replica::lead::Mark;
@@ -36,6 +40,7 @@ pub(crate) struct Steward {
     pub catalog: Arc<CatalogClient>,
     pub leaders: Arc<Leaders>,
     pub grace: Duration,
+    pub findings: Arc<Mutex<Findings>>,
 }
 
 impl Steward {
@@ -46,29 +51,32 @@ impl Steward {
                 |it: &Arc<Catalog>| it.voters.contains(&me) || it.leaving_voters.contains(&me);
             drop(catalog.wait_for(has_seat).await);
             tokio::time::sleep(ROUND).await;
-            self.serve_while_leading().await;
+            tokio::select! {
+                biased;
+                () = self.serve_while_leading() => {}
+                () = keep_judging_zones(&self.findings, &self.leaders.peers, &self.catalog.copy) => {}
+            }
+            *self.findings.lock() = Findings::default();
         }
     }
 
     async fn serve_while_leading(&self) {
         let (mut absences, mut stuck) = (Absences::default(), Stuck::default());
-        let (mut planned_for, mut costs) = (None, None);
+        let (mut planned_for, mut costs, mut disks) = (None, None, Disks::default());
         let (mut moves, mut moving) = (JoinSet::new(), HashSet::<PartitionId>::new());
         let (mut seen, mut unfinished) = (Arc::<Catalog>::default(), BTreeSet::new());
         while self.voter.role().1 {
             let catalog = self.catalog.copy.get();
-            let health = absences.observe(self.silent_nodes(&catalog), Instant::now(), self.grace);
-            let health = Health { stuck: stuck.nodes(Instant::now()), ..health };
+            let mut health =
+                absences.observe(self.silent_nodes(&catalog), Instant::now(), self.grace);
+            health.stuck.extend(stuck.nodes(Instant::now()));
+            disks.add_to(&mut health, &self.leaders.peers, &catalog).await;
             let situation = (catalog.version, health.clone());
             let mut steps = Vec::new();
             if planned_for.as_ref() != Some(&situation) {
-                steps = self.plan(&catalog, &situation.1, &mut costs).await;
+                let plan = self.plan(&catalog, &health, &mut costs).await;
+                (steps, self.findings.lock().held_back) = (plan.steps, plan.held_back);
                 planned_for = steps.is_empty().then_some(situation);
-                // The next round plans without them.
-                for node in self.full_takers(&steps, &health).await {
-                    stuck.note_full(node, Instant::now());
-                    steps.clear();
-                }
             }
 
             let is_moving = |it: &&Arc<Partition>| it.incoming.is_some() || it.unsettled;
@@ -114,22 +122,22 @@ impl Steward {
         }
     }
 
-    /// The steps to take now. Only if they begin a move does it ask the nodes for `costs`.
+    /// What to do now. Only if that begins a move does it ask the nodes for `costs`.
     async fn plan(
         &self,
         catalog: &Arc<Catalog>,
         health: &Health,
         costs: &mut Option<(LossCosts, Instant)>,
-    ) -> Vec<Step> {
+    ) -> Plan {
         costs.take_if(|(_, asked)| asked.elapsed() > COSTS_LIFE);
         loop {
             let known = costs.as_ref().map(|(costs, _)| costs.clone()).unwrap_or_default();
             let situation = (catalog.clone(), health.clone());
-            let steps = blocking(move || plan_repairs(&situation.0, &situation.1, &known)).await;
+            let plan = blocking(move || plan_repairs(&situation.0, &situation.1, &known)).await;
             let begins =
                 |step: &Step| matches!(step, Step::Partition { action: Action::Begin(_), .. });
-            if costs.is_some() || !steps.iter().any(begins) {
-                return steps;
+            if costs.is_some() || !plan.steps.iter().any(begins) {
+                return plan;
             }
             let up = catalog.nodes.keys().filter(|node| !health.down.contains(node));
             let asked = up.step_by(catalog.nodes.len().div_ceil(COSTS_SAMPLE));
@@ -138,23 +146,6 @@ impl Steward {
             replies.await.into_iter().flatten().for_each(|costs| sum.merge(costs));
             *costs = Some((sum, Instant::now()));
         }
-    }
-
-    /// The nodes that these steps would give a replica, not knowing that they have no room for it.
-    async fn full_takers(&self, steps: &[Step], health: &Health) -> Vec<NodeId> {
-        let taker = |step: &Step| match step {
-            Step::Partition { action: Action::Begin(it), .. } => Some(it.placement.member.node),
-            _ => None,
-        };
-        let takers = BTreeSet::from_iter(steps.iter().filter_map(taker));
-        let if_full = async |&node: &NodeId| {
-            matches!(self.leaders.peers.call(node, &HasRoom).await, Ok(false)).then_some(node)
-        };
-        join_all(takers.difference(&health.stuck).map(if_full))
-            .await
-            .into_iter()
-            .flatten()
-            .collect()
     }
 
     fn silent_nodes(&self, catalog: &Catalog) -> Vec<NodeId> {

@@ -14,8 +14,6 @@ use trefoil_model::{NodeId, PartitionId};
 const STUCK_AFTER: Duration = Duration::from_secs(20);
 /// Giving up a move frees the room that it took, which must not make its node the best for it again.
 const SHUNNED_FOR: Duration = Duration::from_secs(300);
-/// A node that says that it is full is asked again after this long.
-const FULL_FOR: Duration = Duration::from_secs(10);
 
 /// How far a new replica has come: the bytes that it has copied, and the entries that it has applied.
 pub(super) type Headway = [u64; 2];
@@ -24,7 +22,6 @@ pub(super) type Headway = [u64; 2];
 pub(super) struct Stuck {
     moves: HashMap<PartitionId, Move>,
     shunned: HashMap<NodeId, Instant>,
-    full: HashMap<NodeId, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,18 +56,13 @@ impl Stuck {
         }
     }
 
-    pub fn note_full(&mut self, node: NodeId, now: Instant) {
-        self.full.insert(node, now);
-    }
-
     pub fn forget(&mut self, partition: PartitionId) {
         self.moves.remove(&partition);
     }
 
     pub fn nodes(&mut self, now: Instant) -> BTreeSet<NodeId> {
         self.shunned.retain(|_, since| now - *since < SHUNNED_FOR);
-        self.full.retain(|_, since| now - *since < FULL_FOR);
-        self.shunned.keys().chain(self.full.keys()).copied().collect()
+        self.shunned.keys().copied().collect()
     }
 }
 

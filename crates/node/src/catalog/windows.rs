@@ -4,16 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use trefoil_catalog::{
-    Catalog, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Weight, assign_keys, balance,
-    place,
+    Catalog, Health, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Weight, assign_keys,
+    balance, place,
 };
-use trefoil_log::Log;
 use trefoil_model::{ErrorKind, Result, ShardMap};
 
-use crate::net::call::{Call, Handlers};
-use crate::net::peers::{Peers, Ping};
+use crate::inventory::{GetDiskSummary, Inventory};
+use crate::net::peers::Peers;
 use crate::net::vigil::SMALL_CLUSTER;
 use crate::replica::weigh::Weigh;
 use crate::threads::blocking;
@@ -21,24 +19,10 @@ use crate::threads::blocking;
 /// A write may be waiting for the window, and a weight that is missing only makes it less even.
 const WEIGHING_PATIENCE: Duration = Duration::from_millis(200);
 
-/// Asks whether a node's disk would take a new replica's log. It stands for a ping too.
-#[derive(Serialize, Deserialize)]
-pub(super) struct HasRoom;
-
-impl Call for HasRoom {
-    type Reply = bool;
-    const NAME: &'static str = "has-room";
-    const TIMEOUT: Duration = Ping::TIMEOUT;
-}
-
-pub(crate) fn serve(log: &Arc<Log>, handlers: &mut Handlers) {
-    handlers.serve(log, |log, HasRoom| async move { log.has_room().await });
-}
-
 /// Where the shards of the window that holds `time` should go, and which of them its large keys.
 pub(crate) async fn plan(
     peers: &Arc<Peers>,
-    catalog: &Catalog,
+    catalog: &Arc<Catalog>,
     entry: &TableEntry,
     time: i64,
 ) -> Result<(Vec<ShardPlan>, ShardMap)> {
@@ -51,41 +35,44 @@ pub(crate) async fn plan(
     }
     // In a large cluster the steward's last ping will do. Of a thousand new ones, some would be late.
     let is_large = nodes.len() > SMALL_CLUSTER;
-    let has_room = async |node| {
-        let answer = peers.call(node, &HasRoom);
+    let ask = async |node| {
+        let answer = peers.call(node, &GetDiskSummary);
         if !is_large || peers.clock(node).is_none() {
-            return answer.await.ok();
+            return answer.await.map(Some);
         }
-        Some(!matches!(tokio::time::timeout(WEIGHING_PATIENCE, answer).await, Ok(Ok(false))))
+        Ok(tokio::time::timeout(WEIGHING_PATIENCE, answer).await.ok().and_then(Result::ok))
     };
-    let answers = join_all(nodes.iter().map(|entry| has_room(entry.member.node)));
+    let answers = join_all(nodes.iter().map(|entry| ask(entry.member.node)));
     let (answers, weights) = tokio::join!(answers, weigh(peers, entry, time));
-    let (mut up, mut full, mut away) = (Vec::new(), Vec::new(), Vec::new());
-    for (&entry, has_room) in nodes.iter().zip(answers) {
+    let mut health = Health::default();
+    for (entry, answer) in nodes.iter().zip(answers) {
+        let node = entry.member.node;
         // Whoever answered may be on another disk by now than the one that `entry` names.
-        match has_room.filter(|_| peers.knows(entry.member)) {
-            Some(true) => up.push(entry),
-            Some(false) => full.push(entry),
-            None => away.push(entry),
+        match answer.ok().filter(|_| peers.knows(entry.member)) {
+            Some(Some(Inventory { is_writable, disk })) => {
+                health.disks.insert(node, disk);
+                health.stuck.extend((!is_writable).then_some(node));
+            }
+            Some(None) => {}
+            None => _ = health.down.insert(node),
         }
     }
-    // A full node only makes up three replicas, and catches up when it has room.
-    up.extend(full.into_iter().take(REPLICAS.saturating_sub(up.len())));
     // An absent member may be an empty disk that was taken away again before it ever ran. A group that
     // was founded on two of those could neither take a write nor replace them.
-    if up.len() <= nodes.len().min(REPLICAS) / 2 {
-        let few = format!("only {} of the nodes that could hold a new window answer", up.len());
+    let up = nodes.len() - health.down.len();
+    if up <= nodes.len().min(REPLICAS) / 2 {
+        let few = format!("only {up} of the nodes that could hold a new window answer");
         return Err(ErrorKind::Unavailable.error(few));
     }
-    let (shards, layouts) = (entry.table.shards, entry.table.layouts.len());
-    let plans = place(&up, &away, shards, layouts, catalog.partitions_placed);
-    let Some(weights) = weights else { return Ok((plans, ShardMap::default())) };
-    let table = entry.table.clone();
-    let even_out = move || {
+    let nodes = Vec::from_iter(nodes.iter().map(|entry| entry.member.node));
+    let (catalog, table) = (catalog.clone(), entry.table.clone());
+    let plan = move || {
+        let plans = place(&catalog, &health, &nodes, table.shards, table.layouts.len());
+        let Some(weights) = weights else { return (plans, ShardMap::default()) };
         let (map, rows) = assign_keys(&table, &weights);
-        (balance(&plans, &rows), map)
+        (balance(&plans, &rows, &health), map)
     };
-    Ok(blocking(even_out).await)
+    Ok(blocking(plan).await)
 }
 
 /// The shards of the window before, or else of the one after. One that does not say counts as average.

@@ -266,6 +266,12 @@ impl Peers {
         self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }
 
+    /// How many failure domains this node shares with another.
+    pub fn domains_shared_with(&self, node: NodeId) -> usize {
+        let nodes = &self.catalog.borrow().nodes;
+        nodes.get(&self.me.node).zip(nodes.get(&node)).map_or(0, |(a, b)| a.domains_shared_with(b))
+    }
+
     /// Resolves once a node that the caller is waiting for is [late](super::peer), which may be never.
     pub async fn until_late(self: &Arc<Self>, node: NodeId) {
         let peer =

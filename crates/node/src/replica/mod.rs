@@ -88,7 +88,8 @@ enum Command {
         stamp: Stamp,
         rows: Parts,
     },
-    /// Marks the position at which every replica is about to be audited.
+    /// Marks the position at which every replica is about to be audited. It is one byte, so a log takes
+    /// it even while its disk is full.
     Verify,
     /// Gives a partition that has never been written to the rows of a backup, which have this content.
     Install {

@@ -4,9 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use trefoil_cluster::{NodeStatus, ReplicaStatus};
-use trefoil_model::{ReplicaState, Task};
+use trefoil_model::{PartitionId, ReplicaState, Task};
 
 use super::host::Host;
+use crate::inventory::size_and_available;
 use crate::room::REPLICA_BYTES;
 
 /// A replica that is ready is listed all the same if it lags this much.
@@ -14,13 +15,17 @@ const NOTABLE_LAG: Duration = Duration::from_millis(100);
 const MAX_LISTED: usize = 128;
 
 impl Host {
+    /// The bytes of each replica that the catalog has accepted. It visits them all.
+    pub fn replica_bytes(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        let counted = self.running().into_iter().filter(|it| it.counts_for(self.workshop.peers.me));
+        counted.map(|replica| (replica.id, replica.store.stats().bytes))
+    }
+
     /// Fills in what concerns the replicas and their disk. It visits each replica, so it is no job for the
     /// control thread.
     pub fn describe(&self, status: &mut NodeStatus) {
-        if let Ok(disk) = rustix::fs::statvfs(self.workshop.disk.root()) {
-            (status.disk_free, status.disk_size) =
-                (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
-        }
+        (status.disk_size, status.disk_free) =
+            size_and_available(self.workshop.disk.root()).unwrap_or_default();
         status.states.insert("failed".into(), self.unstarted());
         for replica in self.running() {
             let (report, lag) = (replica.report(), replica.arrears.lock().lag(Instant::now()));

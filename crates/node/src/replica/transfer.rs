@@ -8,6 +8,7 @@
 //! a new checkpoint and fetches only the segments that the folder lacks. That also lets a long copy
 //! catch up with its source before it is installed, by when the log may have moved far on.
 
+use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -15,6 +16,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
+use trefoil_catalog::Placement;
 use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, NodeId, ReplicaState, Result, Task};
 use trefoil_resources::metrics;
 use trefoil_store::{Damage, MANIFEST_NAME, still_to_copy};
@@ -25,6 +28,7 @@ use super::host::Workshop;
 use super::lend::{Borrow, Fetch, LOAN_LAPSES_AFTER, Renew, Wanted};
 use super::pace::Meter;
 use crate::disk::remove_dir_if_present;
+use crate::inventory::GetDiskSummary;
 use crate::net::call::NoReply;
 use crate::threads::blocking;
 
@@ -41,9 +45,24 @@ const MAX_ROUNDS: usize = 4;
 struct Drawbacks {
     must_start_over: bool,
     is_silent: bool,
+    /// Its disk is full or hangs, so it may never flush what it is to lend.
+    is_unwritable: bool,
+    /// The copy would have to be sorted, which takes many times as long as sending it.
+    has_another_layout: bool,
+    /// Bytes cost more between zones than within one.
+    shared_domains: Reverse<usize>,
     /// This node's copies from it, which spreads them over both survivors.
     copies: usize,
     leads: bool,
+}
+
+/// Another replica of the partition.
+#[derive(Clone, Copy)]
+struct Source {
+    node: NodeId,
+    is_unwritable: bool,
+    has_another_layout: bool,
+    shared_domains: usize,
 }
 
 /// One copy, from one peer. While it exists it counts among that peer's.
@@ -91,7 +110,7 @@ impl Replica {
         workshop: &Workshop,
     ) -> Result<LogPosition> {
         let _turn = workshop.copies.acquire().await;
-        let mut untried = self.peers(workshop);
+        let mut untried = self.sources(workshop).await;
         let mut failures = String::new();
         while let Some(mut transfer) = Transfer::choose(self, workshop, &mut untried) {
             let (id, peer) = (self.id, transfer.peer);
@@ -120,7 +139,7 @@ impl Replica {
         damage: &Arc<Damage>,
         workshop: &Workshop,
     ) -> Vec<PathBuf> {
-        let (mut untried, mut donors) = (self.peers(workshop), Vec::new());
+        let (mut untried, mut donors) = (self.sources(workshop).await, Vec::new());
         while let Some(mut transfer) = Transfer::choose(self, workshop, &mut untried) {
             let damage = damage.clone();
             match transfer.round(Wanted::Damaged, move |staging| damage.files_needed(staging)).await
@@ -132,9 +151,24 @@ impl Replica {
         donors
     }
 
-    /// The other nodes that hold the partition.
-    fn peers(&self, workshop: &Workshop) -> Vec<NodeId> {
-        self.partition.lock().nodes().filter(|&node| node != workshop.peers.me.node).collect()
+    /// The replicas on other nodes. In a planned move, the one that is to be replaced is among them.
+    async fn sources(&self, workshop: &Workshop) -> Vec<Source> {
+        let (peers, partition) = (&workshop.peers, self.partition.lock().clone());
+        let layout = partition.placements().find(|it| it.member == peers.me).map(|it| it.layout);
+        let source = async |replica: &Placement| {
+            let node = replica.member.node;
+            let is_writable = peers.knows(replica.member)
+                && !peers.is_suspect(node)
+                && peers.call(node, &GetDiskSummary).await.is_ok_and(|it| it.is_writable);
+            Source {
+                node,
+                is_unwritable: !is_writable,
+                has_another_layout: Some(replica.layout) != layout,
+                shared_domains: peers.domains_shared_with(node),
+            }
+        };
+        join_all(partition.replicas.iter().filter(|it| it.member.node != peers.me.node).map(source))
+            .await
     }
 
     /// Removes what a copy left that turned out not to be needed.
@@ -172,17 +206,21 @@ impl<'a> Transfer<'a> {
     fn choose(
         replica: &'a Arc<Replica>,
         workshop: &'a Workshop,
-        untried: &mut Vec<NodeId>,
+        untried: &mut Vec<Source>,
     ) -> Option<Self> {
         let leader = replica.group.status().borrow().leader;
         let mut sources = workshop.sources.lock();
-        let drawbacks = |peer: NodeId| Drawbacks {
-            must_start_over: !has_files(&replica.staging(peer)),
-            is_silent: workshop.peers.is_suspect(peer),
-            copies: sources.iter().filter(|&&source| source == peer).count(),
-            leads: leader == Some(peer),
+        let drawbacks = |source: Source| Drawbacks {
+            must_start_over: !has_files(&replica.staging(source.node)),
+            is_silent: workshop.peers.is_suspect(source.node),
+            is_unwritable: source.is_unwritable,
+            has_another_layout: source.has_another_layout,
+            shared_domains: Reverse(source.shared_domains),
+            copies: sources.iter().filter(|&&busy| busy == source.node).count(),
+            leads: leader == Some(source.node),
         };
-        let peer = untried.remove((0..untried.len()).min_by_key(|&at| drawbacks(untried[at]))?);
+        let peer =
+            untried.remove((0..untried.len()).min_by_key(|&at| drawbacks(untried[at]))?).node;
         sources.push(peer);
         let staging = replica.staging(peer);
         Some(Self { replica, workshop, peer, staging, last_heard: Instant::now() })

@@ -141,6 +141,11 @@ impl Machine {
         job()
     }
 
+    /// The size of its disk and the room on it. Those of the real disk are no part of a seed.
+    pub fn disk_space(&self) -> (u64, u64) {
+        (1 << 40, 1 << 40)
+    }
+
     pub(super) fn node(&self) -> Option<Arc<RunningNode>> {
         self.node.lock().clone()
     }

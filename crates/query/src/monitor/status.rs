@@ -55,6 +55,8 @@ impl Monitor {
             (&metrics::REPLICA_LIMIT, limit),
             (&metrics::MERGE_DEBT, status.merge_debt),
             (&metrics::STORED_BYTES, status.stored_bytes),
+            (&metrics::ZONES_AT_RISK, status.zones_at_risk.unwrap_or(0)),
+            (&metrics::REPAIRS_HELD_BACK, status.repairs_held_back),
             (&metrics::DISK_FREE, status.disk_free),
             (&metrics::DISK_SIZE, status.disk_size),
             (&metrics::MEMORY, status.memory_bytes),

@@ -246,9 +246,10 @@ impl Cluster for Node {
             for ((time, shard), rows) in rows.split(&table, |_| (table.shards, &map)) {
                 let catalog = self.catalog();
                 if !catalog.tables[&id].windows.contains_key(&time) {
-                    let up: Vec<_> = catalog.nodes.values().map(|node| &**node).collect();
-                    let placed = catalog.partitions_placed;
-                    let shards = place(&up, &[], table.shards, table.layouts.len(), placed);
+                    let (nodes, health) =
+                        (Vec::from_iter(catalog.nodes.keys().copied()), Default::default());
+                    let shards =
+                        place(&catalog, &health, &nodes, table.shards, table.layouts.len());
                     self.world.change(Change::OpenWindow {
                         table: id,
                         time,

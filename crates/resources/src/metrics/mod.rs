@@ -79,6 +79,10 @@ metrics! {
     REBUILDS: Counter = "rebuilds", "Replicas that were copied whole from a peer";
     DAMAGE: Counter = "damaged_replicas", "Times that a replica was found damaged";
 
+    // The cluster, on the catalog's leader. They are 0 on every other node.
+    ZONES_AT_RISK: Gauge = "zones_at_risk", "Zones that the cluster could not lose, as the catalog's leader sees it";
+    REPAIRS_HELD_BACK: Gauge = "repairs_held_back", "Replicas that the catalog's leader does not rebuild, for want of room";
+
     // The disk.
     FSYNC: Histogram[file] = "fsync_seconds", "The time to make a write durable, in the log or in a replica's files";
     DISK_FREE: Gauge = "disk_free_bytes", "The free space on the data disk";

@@ -1,0 +1,117 @@
+//! Telling the catalog's leader how large this node's disk is, and what is on it.
+//!
+//! The disk is measured in the background, so that an answer never waits for it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use trefoil_catalog::DiskReport;
+use trefoil_model::Result;
+
+use crate::Config;
+use crate::net::call::{Call, Handlers};
+use crate::net::lane::Lane;
+use crate::net::peers::Ping;
+use crate::replica::host::Host;
+use crate::threads::blocking;
+
+/// The pause between measurements, and what each replica adds to it, since each is visited.
+const ROUND: Duration = Duration::from_secs(1);
+const ROUND_PER_REPLICA: Duration = Duration::from_micros(200);
+
+/// What a node says about its disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    /// Whether its log takes entries now. It does not while the disk is full, or hangs.
+    pub is_writable: bool,
+    pub disk: Arc<DiskReport>,
+}
+
+/// Asks for an inventory without its lists. It stands for a ping too.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetDiskSummary;
+
+impl Call for GetDiskSummary {
+    type Reply = Inventory;
+    const NAME: &'static str = "disk-summary";
+    const TIMEOUT: Duration = Ping::TIMEOUT;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetInventory;
+
+impl Call for GetInventory {
+    type Reply = Inventory;
+    const NAME: &'static str = "inventory";
+    const LANE: Lane = Lane::Bulk;
+    const TIMEOUT: Duration = Duration::from_secs(3);
+}
+
+/// Serves both calls, and returns the task that keeps their answers fresh.
+pub(crate) fn serve(
+    host: Arc<Host>,
+    config: &Config,
+    handlers: &mut Handlers,
+) -> impl Future<Output = Result<()>> + use<> {
+    let (measured, latest) = watch::channel(None::<Arc<DiskReport>>);
+    let source = Arc::new(Source { log: host.log.clone(), latest });
+    handlers.serve(&source, |source, GetInventory| async move { source.inventory().await });
+    handlers.serve(&source, |source, GetDiskSummary| async move {
+        let Inventory { is_writable, disk } = source.inventory().await;
+        Inventory { is_writable, disk: disk.summary().into() }
+    });
+
+    let mut options = trefoil_log::Options::default();
+    options.wal_bytes = config.wal_bytes.map_or(options.wal_bytes, |bytes| bytes as usize);
+    let reserved = options.least_free_bytes();
+    async move {
+        loop {
+            let host = host.clone();
+            let report = blocking(move || measure(&host, reserved)).await;
+            let pause = ROUND + ROUND_PER_REPLICA * report.replicas.len() as u32;
+            measured.send_replace(Some(report.into()));
+            tokio::time::sleep(pause).await;
+        }
+    }
+}
+
+struct Source {
+    log: Arc<trefoil_log::Log>,
+    latest: watch::Receiver<Option<Arc<DiskReport>>>,
+}
+
+impl Source {
+    async fn inventory(&self) -> Inventory {
+        let disk =
+            self.latest.clone().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        Inventory { is_writable: self.log.has_room().await, disk: disk.unwrap_or_default() }
+    }
+}
+
+/// A disk that does not say how large it is has no room.
+fn measure(host: &Host, reserved: u64) -> DiskReport {
+    let replicas = BTreeMap::from_iter(host.replica_bytes());
+    let stored = replicas.values().sum();
+    let (size, available) = size_and_available(&host.workshop.disk.replicas()).unwrap_or_default();
+    DiskReport {
+        size,
+        free: available.saturating_sub(reserved),
+        stored,
+        replicas,
+        spares: BTreeMap::new(),
+    }
+}
+
+/// The bytes of the file system that `path` is on, and how many of them are free.
+pub(crate) fn size_and_available(path: &Path) -> Option<(u64, u64)> {
+    #[cfg(all(test, target_os = "linux"))]
+    if let Some(machine) = crate::simulation::here() {
+        return Some(machine.disk_space());
+    }
+    let disk = rustix::fs::statvfs(path).ok()?;
+    Some((disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
+}
