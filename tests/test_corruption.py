@@ -1,9 +1,13 @@
 """Damaged files are never served, and are repaired from the other replicas without an operator."""
 
+import os
+import signal
+
 import psycopg
 import pytest
 
 from harness import Load, eventually, readings, wait_until
+from harness.cluster import text_of
 from harness.readings import ORDERS, grid
 from test_sealing import sealed_cluster
 from test_verify import ROWS, faults, load, segment_of, swap_in_forgery
@@ -188,3 +192,29 @@ def test_three_replicas_that_are_damaged_in_different_places_mend_one_another(cl
     assert any("salvaged partition" in log for log in cluster.logs().values())
     for layout in ORDERS:
         assert readings.read(cluster, layout=layout) == sorted([*rows, late])
+
+
+def test_a_scrub_that_a_restart_cuts_short_goes_on_where_it_was(up):
+    cluster = up(nodes=1, scrub_interval="200ms")
+    cluster.sql(readings.create(shards=16))
+    readings.copy(cluster, grid(100, turbines=256))
+    cluster.sql("CHECKPOINT")
+    replicas = sorted((r for r in cluster.replicas() if r.rows), key=lambda r: r.partition)
+    node, first, last = cluster.node(1), replicas[0], replicas[-1]
+    segments = [segment_of(cluster, replica) for replica in (first, last)]
+
+    def is_killed_between_them():
+        with node.paused():
+            done = text_of(node.data / "scrub")
+            if done and first.partition <= int(done) < last.partition:
+                os.kill(node.pid, signal.SIGKILL)
+                return True
+
+    wait_until(is_killed_between_them, "the scrub is in the middle of a pass")
+    wait_until(lambda: not node.is_running(), "the node has ended")
+    for segment in segments:
+        flip(segment, 0.2)
+    node.start("--config", node.dir / "config.toml", "--scrub-interval", "100h")
+    wait_until(lambda: not (node.data / "scrub").exists(), "the pass is over")
+    wait_until(lambda: state_of(cluster, last) == "repairing", "it has found the damage ahead of it")
+    assert state_of(cluster, first) == "ready", "it has not begun again"

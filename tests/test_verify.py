@@ -169,3 +169,23 @@ def test_two_replicas_that_differ_are_not_served_until_the_third_has_decided(clu
     absent.start()
     assert eventually(lambda: readings.read(witness)) == sorted(rows)
     assert eventually(lambda: readings.read(witness, layout=replica.layout)) == sorted(rows)
+
+
+def test_a_range_of_time_verifies_only_the_windows_that_it_touches(cluster):
+    for table in ["readings", "others"]:
+        cluster.sql(readings.create(table, shards=1))
+        readings.insert(cluster, [readings.row(-day * 86400) for day in range(3)], table)
+    windows = sorted({(r.window_start, r.partition) for r in cluster.replicas()})
+    [(first, oldest), (second, middle), (third, _)] = windows[:3]
+
+    def verified(*flags):
+        report = json.loads(trefoil("verify", "--json", "--url", cluster.url, *flags).stdout)
+        return {replica["partition"] for replica in report["replicas"]}
+
+    assert verified("--table", "readings", "--from", second, "--until", third) == {middle}
+    assert verified("--table", "readings", "--until", readings.at(-86400)) == {oldest, middle}
+    assert len(verified("--from", f"{first:%F}", "--until", f"{second:%F}")) == 2
+    recent = "SELECT DISTINCT partition FROM trefoil_verify('readings', now() - interval '1 day')"
+    assert {partition for (partition,) in cluster.sql(recent)} == {it for _, it in windows[2:]}
+    for flags in [("--from", "soon"), ("--from", third, "--until", first), ("--table", "none")]:
+        assert trefoil("verify", "--url", cluster.url, *flags, check=False).returncode != 0

@@ -72,7 +72,7 @@ enum Command {
     Status(status::Options),
     /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree, and
     /// none is missing.
-    Verify(client::Options),
+    Verify(verify::Options),
     /// Move everything off a node, so that it can be stopped for good.
     Drain(drain::Options),
     /// Forget a node that has been drained and stopped.

@@ -13,13 +13,31 @@ use serde::Deserialize;
 use serde_json::json;
 use trefoil_catalog::TOO_FEW_NODES;
 
-use crate::client::{self, Client, Options};
+use crate::client::{self, Client, quoted_text};
 use crate::display::{self, Columns, count, counted};
 use crate::problems::{Problem, problems};
 
 /// The comparison wakes every sleeping group, and some then need an election before they count.
 const SETTLING: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Only this table
+    #[arg(long, value_name = "NAME")]
+    table: Option<String>,
+
+    /// Only the windows that have times from this one on, such as 2027-01-31 or '2027-01-31 12:00+01'
+    #[arg(long, value_name = "TIME")]
+    from: Option<String>,
+
+    /// Only the windows that have times before this one
+    #[arg(long, value_name = "TIME", alias = "to")]
+    until: Option<String>,
+
+    #[command(flatten)]
+    client: client::Options,
+}
 
 /// A row of `trefoil_verify()`.
 #[derive(Deserialize)]
@@ -41,11 +59,13 @@ impl Finding {
     }
 }
 
-pub async fn run(options: Options) -> Result<()> {
+pub async fn run(Options { table, from, until, client: options }: Options) -> Result<()> {
     let client = Client::connect(&options.url).await?;
     let started = Instant::now();
+    let arguments = [table, from, until].map(|it| it.as_deref().map_or("NULL".into(), quoted_text));
+    let call = format!("trefoil_verify({})", arguments.join(", "));
     let records = client
-        .records("SELECT * FROM trefoil_verify() ORDER BY table_name, \"partition\", node")
+        .records(&format!("SELECT * FROM {call} ORDER BY table_name, \"partition\", node"))
         .await?;
     let findings: Vec<Finding> = client::typed(&records)?;
     let faults: Vec<_> = findings.iter().filter(|finding| !finding.agreed()).collect();

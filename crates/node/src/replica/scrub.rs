@@ -2,11 +2,14 @@
 //!
 //! A pass takes the node's replicas one at a time. It compares the digest that each has kept with
 //! its peers', which reads no file, and then recomputes each segment's digest from its rows. After
-//! each file it rests, so that it takes a fixed share of one thread however much there is to read.
+//! each file it rests, so that it takes a fixed share of one thread however much there is to read. A pass
+//! may take weeks, so it leaves a bookmark, and goes on from there after a restart.
 //!
 //! A replica that the others outvote is replaced. Replicas that differ without a majority are *disputed*, and
 //! serve nothing until there is one.
 
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -21,8 +24,10 @@ use trefoil_store::Scrub;
 use super::host::Host;
 use super::lead::Mark;
 use super::roster::Inspect;
+use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Electorate, Leaders};
+use crate::threads::blocking;
 use crate::verify::{DigestAt, outvote};
 
 /// It rests for this many times as long as it has worked.
@@ -58,23 +63,64 @@ pub(crate) async fn keep_scrubbing(
     let interval = interval.max(SHORTEST_INTERVAL);
     let pause = FIRST_COMPARISON_AFTER.min(interval);
     let passes = async {
-        sleep(pause + interval / FIRST_PASS_SOONER).await;
+        let mut bookmark = Bookmark::load(&host.workshop.disk).await;
+        let is_resuming = bookmark.last_done.is_some();
+        sleep(pause + if is_resuming { Duration::ZERO } else { interval / FIRST_PASS_SOONER })
+            .await;
+        host.until_all_started().await;
         loop {
             let next_pass = sleep(interval);
             for id in running(&host) {
-                compare_with_peers(&host, &leaders, id).await;
-                scrub(&host, id).await;
+                if Some(id) > bookmark.last_done {
+                    compare_with_peers(&host, &leaders, id).await;
+                    scrub(&host, id).await;
+                    bookmark.advance(id).await;
+                }
             }
+            bookmark.clear().await;
             next_pass.await;
         }
     };
     tokio::join!(keep_comparing(&host, &leaders, pause), passes).1
 }
 
-/// In an order that differs from one process to the next. Only ids are held while the scrub waits,
-/// since a replica cannot be removed until everyone has let go of it.
+/// Oldest first. Only ids are held while the scrub waits, since a replica cannot be removed until everyone
+/// has let go of it.
 fn running(host: &Host) -> Vec<PartitionId> {
-    host.running().iter().map(|replica| replica.id).collect()
+    let mut ids = Vec::from_iter(host.running().iter().map(|replica| replica.id));
+    ids.sort_unstable();
+    ids
+}
+
+/// How far the pass has come. Its file holds a partition's id as text, and is there only during a pass.
+///
+/// Losing it only has replicas checked twice. So it is never synced, and its errors are ignored.
+struct Bookmark {
+    file: PathBuf,
+    last_done: Option<PartitionId>,
+}
+
+impl Bookmark {
+    async fn load(disk: &Disk) -> Self {
+        let file = disk.root().join("scrub");
+        blocking(move || {
+            let id = fs::read_to_string(&file).ok().and_then(|text| text.trim().parse().ok());
+            Self { file, last_done: id.map(PartitionId) }
+        })
+        .await
+    }
+
+    async fn advance(&mut self, done: PartitionId) {
+        self.last_done = Some(done);
+        let file = self.file.clone();
+        let _ = blocking(move || fs::write(file, format!("{done}\n"))).await;
+    }
+
+    async fn clear(&mut self) {
+        self.last_done = None;
+        let file = self.file.clone();
+        let _ = blocking(move || fs::remove_file(file)).await;
+    }
 }
 
 async fn scrub(host: &Host, id: PartitionId) -> Option<()> {

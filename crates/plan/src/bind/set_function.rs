@@ -10,7 +10,7 @@ use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{Expr, LogicalPlan, cast, lit};
 use datafusion::sql::sqlparser::ast;
 use trefoil_dialect::{POSITIONS, SERIES};
-use trefoil_model::ErrorKind;
+use trefoil_model::{ColumnType, ErrorKind};
 
 use super::expression::call;
 use super::from::Source;
@@ -161,7 +161,12 @@ impl Binder<'_> {
         } else if with_ordinality {
             return Err(refusal(&format!("{name} WITH ORDINALITY"), "Use row_number()."));
         } else {
-            let arguments = self.expressions(arguments)?;
+            let mut arguments = self.expressions(arguments)?;
+            if name == "trefoil_verify" {
+                for time in arguments.iter_mut().skip(1) {
+                    *time = self.convert(time.clone(), &ColumnType::Timestamp.arrow())?;
+                }
+            }
             if arguments.iter().any(|argument| !super::is_constant(argument)) {
                 return Err(refusal(&format!("{name} with arguments that vary"), "Use constants."));
             }

@@ -21,7 +21,7 @@ use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_cluster::{
     Cluster, MonitorRequest, Selection, Settings, Snapshot, find_problems, require,
 };
-use trefoil_model::{Client, ErrorKind, Result, Role, Stamp, UserId};
+use trefoil_model::{Client, Result, Role, Stamp, UserId};
 use trefoil_plan::system::SystemTables;
 
 use self::computed::{computed, guarded};
@@ -123,22 +123,7 @@ impl SystemTables for System {
         arguments: &[Expr],
         snapshot: Option<&Snapshot>,
     ) -> Result<Arc<dyn TableProvider>> {
-        let (_, mut tables) = self.catalog(snapshot);
-        if !arguments.is_empty() {
-            let name = match arguments {
-                [Expr::Literal(name, _)] => name.try_as_str().flatten(),
-                _ => None,
-            };
-            let usage = "trefoil_verify takes the name of one table, as a literal, or nothing";
-            let name = name.ok_or_else(|| ErrorKind::InvalidParameter.error(usage))?;
-            let meant =
-                trefoil_model::find_named(tables.iter().map(|it| (&*it.table.name, it.id)), name);
-            tables.retain(|entry| Some(entry.id) == meant);
-            if tables.is_empty() {
-                let message = format!("table \"{name}\" does not exist");
-                return Err(ErrorKind::UndefinedTable.error(message));
-            }
-        }
+        let tables = verify::select(self.catalog(snapshot).1, arguments)?;
         let cluster = self.cluster.clone();
         // It has every replica read all its files.
         Ok(guarded(verify::columns, self.guard("trefoil_verify()"), move || {

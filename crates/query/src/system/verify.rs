@@ -6,9 +6,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Expr;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::Cluster;
-use trefoil_model::{ErrorKind, ReplicaAudit};
+use trefoil_model::{ErrorKind, ReplicaAudit, Result, TimeRange};
 
 use super::computed::Columns;
 
@@ -18,6 +20,49 @@ pub(super) struct Row {
     audit: ReplicaAudit,
     outcome: &'static str,
     detail: Option<String>,
+}
+
+/// What `trefoil_verify(table, from, until)` asks for, of these tables: the windows that have a part in that
+/// time. An argument that is null or left out sets no bound.
+pub(super) fn select(
+    mut tables: Vec<Arc<TableEntry>>,
+    arguments: &[Expr],
+) -> Result<Vec<Arc<TableEntry>>> {
+    let usage = || {
+        ErrorKind::InvalidParameter
+            .error("trefoil_verify takes a table's name, a first time and a time to end before")
+            .with_hint("Each is a constant, and may be NULL or left out.")
+    };
+    let (mut name, mut time) = (None, TimeRange { first: i64::MIN, last: i64::MAX });
+    for (at, argument) in arguments.iter().enumerate() {
+        let Expr::Literal(value, _) = argument else { return Err(usage()) };
+        match (at, value) {
+            (..=2, _) if value.is_null() => {}
+            (0, _) => name = value.try_as_str().ok_or_else(usage)?,
+            (1, ScalarValue::TimestampMicrosecond(Some(from), _)) => time.first = *from,
+            (2, ScalarValue::TimestampMicrosecond(Some(until), _)) => {
+                time.last = until.saturating_sub(1)
+            }
+            _ => return Err(usage()),
+        }
+    }
+    if time.is_empty() {
+        return Err(
+            ErrorKind::InvalidParameter.error("the time to verify must end after it begins")
+        );
+    }
+    if let Some(name) = name {
+        let meant =
+            trefoil_model::find_named(tables.iter().map(|it| (&*it.table.name, it.id)), name);
+        tables.retain(|entry| Some(entry.id) == meant);
+        if tables.is_empty() {
+            return Err(ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist")));
+        }
+    }
+    for entry in &mut tables {
+        Arc::make_mut(entry).windows.retain(|_, window| window.time.overlaps(time));
+    }
+    Ok(tables)
 }
 
 pub(super) async fn verify(cluster: Arc<dyn Cluster>, tables: Vec<Arc<TableEntry>>) -> Vec<Row> {
