@@ -102,7 +102,7 @@ fn measure(host: &Host, reserved: u64) -> DiskReport {
         free: available.saturating_sub(reserved),
         stored,
         replicas,
-        spares: BTreeMap::new(),
+        spares: host.workshop.spares.layouts(),
     }
 }
 

@@ -58,6 +58,8 @@ pub struct Health {
     pub lost: BTreeSet<NodeId>,
     /// Those on which a replica would get nowhere for now. They get only what no other node can take.
     pub stuck: BTreeSet<NodeId>,
+    /// Whether one that was lost has only just returned, and may still be finding its spares.
+    pub is_any_returning: bool,
     /// Their disks. One that is missing here is taken to be of the average size, and to have room.
     pub disks: BTreeMap<NodeId, Arc<DiskReport>>,
 }

@@ -59,7 +59,8 @@ pub fn plan_repairs(catalog: &Catalog, health: &Health, costs: &LossCosts) -> Pl
 
     planner.plan.steps.extend(planner.voters());
     windows.iter().for_each(|window| planner.restore_window(window));
-    if planner.plan.steps.is_empty() && !planner.is_waiting && health.down == health.lost {
+    let is_calm = health.down == health.lost && !health.is_any_returning;
+    if planner.plan.steps.is_empty() && !planner.is_waiting && is_calm {
         planner.even_out(&windows);
     }
     planner.plan

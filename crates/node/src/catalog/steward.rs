@@ -31,6 +31,8 @@ use crate::verify::{AuditAt, DigestAt};
 
 const ROUND: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// By then a node that was lost has heard what was moved, and has reported its spares.
+const RETURN_TAKES: Duration = Duration::from_secs(5);
 /// For how long it goes by the same [`LossCosts`], and how many nodes it asks for them.
 const COSTS_LIFE: Duration = Duration::from_secs(60);
 const COSTS_SAMPLE: usize = 32;
@@ -156,16 +158,26 @@ impl Steward {
 
 /// Since when each silent node has been so. A new leader starts counting afresh.
 #[derive(Default)]
-struct Absences(BTreeMap<NodeId, Instant>);
+struct Absences {
+    since: BTreeMap<NodeId, Instant>,
+    /// When a node that was lost last came back.
+    last_return: Option<Instant>,
+}
 
 impl Absences {
     fn observe(&mut self, silent: Vec<NodeId>, now: Instant, grace: Duration) -> Health {
-        let since = |node| (node, self.0.get(&node).copied().unwrap_or(now));
-        self.0 = silent.into_iter().map(since).collect();
-        let lost = self.0.iter().filter(|&(_, &since)| now - since > grace);
+        let mut others = std::mem::take(&mut self.since);
+        self.since
+            .extend(silent.into_iter().map(|node| (node, others.remove(&node).unwrap_or(now))));
+        let is_lost = |since: &Instant| now - *since > grace;
+        if others.values().any(is_lost) {
+            self.last_return = Some(now);
+        }
+        let lost = self.since.iter().filter(|(_, since)| is_lost(since));
         Health {
-            down: self.0.keys().copied().collect(),
+            down: self.since.keys().copied().collect(),
             lost: lost.map(|(&node, _)| node).collect(),
+            is_any_returning: self.last_return.is_some_and(|it| now - it < RETURN_TAKES),
             ..Health::default()
         }
     }

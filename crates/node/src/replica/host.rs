@@ -24,6 +24,7 @@ use super::eviction::Eviction;
 use super::lead::{self, Inbox};
 use super::leisure::Leisure;
 use super::pace::{Meter, Throttle};
+use super::spares::Spares;
 use super::{Progress, Replica, delay, lend, quorum, roster, strain, upkeep, weigh};
 use crate::Config;
 use crate::catalog::client::CatalogClient;
@@ -76,6 +77,7 @@ pub(crate) struct Workshop {
     /// Counting the rows of deletions, which must not wait for one either.
     pub(super) counts: Pool,
     pub(super) apply_delay: Mutex<Duration>,
+    pub spares: Spares,
 }
 
 impl Workshop {
@@ -106,6 +108,7 @@ impl Workshop {
             copies: Semaphore::new(COPIES_AT_ONCE),
             sources: Mutex::default(),
             apply_delay: Mutex::default(),
+            spares: Spares::default(),
             sending: Throttle::new(copy_rate),
             receiving: Throttle::new(copy_rate),
             installs: Pool::new(&threads.background, slots.min(2)),
@@ -114,10 +117,11 @@ impl Workshop {
         }
     }
 
-    /// With the sizes of blocks and buffers that the node was given, if it was given any.
+    /// With the sizes of blocks and buffers that the node was given, if any, and its grace time.
     pub fn sized(mut self, config: &Config) -> Self {
         self.sizes.block_rows = config.block_rows.unwrap_or(self.sizes.block_rows);
         self.sizes.buffer_bytes = config.buffer_bytes.unwrap_or(self.sizes.buffer_bytes);
+        self.spares.grace = config.grace.unwrap_or(crate::DEFAULT_GRACE);
         self
     }
 }
@@ -182,6 +186,7 @@ impl Host {
         lend::serve(&host, handlers);
         damage::serve(&host, handlers);
         super::departure::serve(&host, handlers);
+        super::spares::serve(&host, handlers);
         strain::serve(&host, handlers);
         super::scrub::serve(&host, handlers);
         vitals.spawn("reading the delay", delay::keep_reading(host.clone()));
@@ -374,7 +379,10 @@ impl Host {
                 continue;
             }
 
-            let mut must_retry = !awaiting_retry.is_empty();
+            let spares = &self.workshop.spares;
+            has_strays |=
+                !spares.is_empty() && spares.give_up_unwanted(&catalog, self.log.has_room().await);
+            let mut must_retry = !awaiting_retry.is_empty() || !spares.is_empty();
             let saved = settled.borrow_and_update().clone();
             if let Some(saved) = saved.filter(|_| has_strays) {
                 left_at.retain(|_, version| saved.version < *version);
@@ -431,7 +439,7 @@ impl Host {
         let (placed, kept) = (self.placed_here(latest), self.placed_here(saved));
         let mut strays = BTreeSet::from_iter(self.workshop.disk.stored_partitions()?);
         strays.extend(self.slots.borrow().keys());
-        strays.retain(|id| !placed.contains(id));
+        strays.retain(|id| !placed.contains(id) && !self.workshop.spares.has(*id));
         let all = strays.len();
         strays.retain(|id| !kept.contains(id) && !left_at.contains_key(id));
         let are_others = strays.len() < all;
@@ -489,6 +497,7 @@ impl Host {
             Some((false, _, failures)) => failures,
             None => 0,
         };
+        self.workshop.spares.take(id);
         let stop = CancellationToken::new();
         let replica = self.open(posting, failures >= PATIENT_OPENINGS, &stop).await;
         if let (Err(error), 0) = (&replica, failures) {
@@ -631,7 +640,12 @@ impl Host {
         self.slots.send_modify(|slots| slot = slots.remove(&id));
         slot.iter().for_each(|slot| slot.stop.cancel());
         async move {
-            if let Some(replica) = slot.and_then(|slot| slot.replica.ok()) {
+            let mut spare = None;
+            if let Some(Slot { replica: Ok(replica), layout, .. }) = slot {
+                if let Some(removals) = removals {
+                    let _turn = removals.acquire().await;
+                    spare = self.spare_of(replica.clone(), layout).await;
+                }
                 replica.wind_up().await;
             }
             let Some(removals) = removals else { return (id, Ok(())) };
@@ -645,7 +659,11 @@ impl Host {
                 #[cfg(all(test, target_os = "linux"))]
                 crate::simulation::note_removal(id, &self.catalog.copy.get());
                 self.log.remove(id).await?;
-                Ok(blocking(move || remove_dir_if_present(&dir)).await?)
+                match spare {
+                    Some(spare) => self.workshop.spares.keep(id, spare),
+                    None => blocking(move || remove_dir_if_present(&dir)).await?,
+                }
+                Ok(())
             };
             let outcome = removal.await;
             if outcome.is_err() {

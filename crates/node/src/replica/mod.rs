@@ -50,6 +50,7 @@ mod salvage;
 pub(crate) mod scrub;
 pub(crate) mod seal;
 pub(crate) mod set_aside;
+mod spares;
 mod status;
 pub(crate) mod strain;
 mod threshold;

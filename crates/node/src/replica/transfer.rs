@@ -109,6 +109,16 @@ impl Replica {
         at_least: LogIndex,
         workshop: &Workshop,
     ) -> Result<LogPosition> {
+        // The entries that it has missed may have changed nothing but the group's members.
+        let holders = Vec::from_iter(self.partition.lock().nodes());
+        if let Some(position) =
+            self.position_of_equal_peer(&workshop.peers, holders, at_least).await
+        {
+            let replica = self.clone();
+            let skip =
+                move || replica.store.apply(position, None).and_then(|()| replica.store.flush());
+            return workshop.flushes.run(skip).await;
+        }
         let _turn = workshop.copies.acquire().await;
         let mut untried = self.sources(workshop).await;
         let mut failures = String::new();

@@ -77,6 +77,7 @@ metrics! {
     REBUILD_LEFT: Gauge[task] = "rebuild_left_bytes", "What replicas have yet to copy from peers, and to sort into their own order";
     REBUILD_COPIED: Counter = "rebuild_copied_bytes", "Bytes of replicas that were fetched from peers";
     REBUILDS: Counter = "rebuilds", "Replicas that were copied whole from a peer";
+    REPLICAS_KEPT: Counter = "replicas_kept", "Replicas that came back to this node while it still had their files";
     DAMAGE: Counter = "damaged_replicas", "Times that a replica was found damaged";
 
     // The cluster, on the catalog's leader. They are 0 on every other node.

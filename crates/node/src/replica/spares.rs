@@ -1,0 +1,144 @@
+//! Keeping the files of replicas that were replaced while this node was away.
+//!
+//! The catalog's leader will soon move replicas here again, and prefers those that the node has *spares* of.
+//! A spare is only a folder. Its log is gone, so it comes back as a newcomer to its group, like any other
+//! replica, and counts only once its digest has been recomputed. But it need not be copied.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::{Catalog, PartitionKey};
+use trefoil_model::{LogIndex, LogPosition, NodeId, PartitionId, Result, Stamp};
+use trefoil_store::View;
+
+use super::Replica;
+use super::host::Host;
+use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
+
+/// Spares are given up once nothing has moved for this long. No move is planned while a node is down
+/// within its grace time, so that is added.
+const UNWANTED_AFTER: Duration = Duration::from_secs(30);
+
+/// Asks how far a replica that is in service has come, and what it holds there.
+#[derive(Serialize, Deserialize)]
+struct GetContent(PartitionId);
+
+impl Call for GetContent {
+    type Reply = Result<(LogPosition, Option<Content>)>;
+    const NAME: &'static str = "content";
+}
+
+/// Stamps rise along a log. So replicas for which this is equal have applied the same writes.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Content {
+    last_write: Stamp,
+    digest: u128,
+}
+
+impl Content {
+    fn of(view: &View) -> Option<Self> {
+        let is_whole = !view.is_unwritten() && view.unfinished_write().is_none();
+        is_whole.then(|| Self { last_write: view.last_write(), digest: view.digest() })
+    }
+}
+
+pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, GetContent(id)| async move {
+        let view = host.counted_replica(id).await?.view(None, Duration::ZERO).await?;
+        Ok((view.position(), Content::of(&view)))
+    });
+}
+
+/// A folder that is kept, with its partition and its layout.
+pub(super) type Spare = (PartitionKey, usize);
+
+#[derive(Default)]
+pub(crate) struct Spares {
+    kept: Mutex<BTreeMap<PartitionId, Spare>>,
+    /// When one was last kept, or a move was last seen under way.
+    last_hope: Mutex<Option<Instant>>,
+    pub(super) grace: Duration,
+}
+
+impl Spares {
+    pub fn layouts(&self) -> BTreeMap<PartitionId, usize> {
+        self.kept.lock().iter().map(|(&id, &(_, layout))| (id, layout)).collect()
+    }
+
+    pub(super) fn has(&self, id: PartitionId) -> bool {
+        self.kept.lock().contains_key(&id)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.kept.lock().is_empty()
+    }
+
+    pub(super) fn keep(&self, id: PartitionId, spare: Spare) {
+        self.kept.lock().insert(id, spare);
+        *self.last_hope.lock() = Some(Instant::now());
+    }
+
+    /// Notes that the folder belongs to a replica again.
+    pub(super) fn take(&self, id: PartitionId) {
+        if self.kept.lock().remove(&id).is_some() {
+            trefoil_resources::metrics::REPLICAS_KEPT.inc();
+        }
+    }
+
+    /// Forgets those that will not be asked for, or all if the disk is full. Says whether there were any.
+    pub(super) fn give_up_unwanted(&self, catalog: &Catalog, has_room: bool) -> bool {
+        let mut last_hope = self.last_hope.lock();
+        if catalog.partitions().any(|partition| partition.incoming.is_some()) {
+            *last_hope = Some(Instant::now());
+        }
+        let is_too_late = last_hope.is_some_and(|it| it.elapsed() > self.grace + UNWANTED_AFTER);
+        let mut kept = self.kept.lock();
+        let before = kept.len();
+        kept.retain(|_, (key, _)| has_room && !is_too_late && catalog.partition(*key).is_some());
+        kept.len() < before
+    }
+}
+
+impl Host {
+    /// Makes the files of a replica that has been stopped fit for a spare, if they are worth keeping.
+    ///
+    /// One that saw itself being replaced was moved on purpose, and must not attract its partition back.
+    pub(super) async fn spare_of(&self, replica: Arc<Replica>, layout: usize) -> Option<Spare> {
+        let (peers, catalog) = (&self.workshop.peers, self.catalog.copy.get());
+        let last_seen = replica.partition.lock().clone();
+        let was_away = last_seen.incoming.is_none()
+            && replica.counts_for(peers.me)
+            && replica.group.status().borrow().voters.contains(&peers.me);
+        (was_away && !catalog.nodes.get(&peers.me.node)?.draining).then_some(())?;
+        let successors = Vec::from_iter(catalog.partition(last_seen.key())?.nodes());
+        replica.position_of_equal_peer(peers, successors, LogIndex(0)).await?;
+        self.workshop.flushes.run(move || replica.store.flush()).await.ok()?;
+        Some((last_seen.key(), layout))
+    }
+}
+
+impl Replica {
+    /// The position, at or above an index, of a replica on one of these nodes that holds just what this does.
+    pub(super) async fn position_of_equal_peer(
+        &self,
+        peers: &Arc<Peers>,
+        nodes: Vec<NodeId>,
+        at_least: LogIndex,
+    ) -> Option<LogPosition> {
+        let own = Content::of(&self.store.view()).filter(|_| !self.is_condemned())?;
+        for node in nodes {
+            if node != peers.me.node
+                && !peers.is_suspect(node)
+                && let Ok(Ok((position, content))) = peers.call(node, &GetContent(self.id)).await
+                && position.index >= at_least
+            {
+                return (content? == own).then_some(position);
+            }
+        }
+        None
+    }
+}
