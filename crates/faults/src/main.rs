@@ -40,9 +40,13 @@ struct Options {
     #[arg(long, value_delimiter = ',', default_value = DEFAULT_FAULTS)]
     faults: Vec<Kind>,
 
-    /// Inject every kind of fault
+    /// Inject every kind of fault, and with `--zones` the loss of zones too
     #[arg(long, conflicts_with = "faults")]
     all_faults: bool,
+
+    /// Put the nodes in three zones, as a fault that loses zones does by itself
+    #[arg(long)]
+    zones: bool,
 
     /// Also delete rows and alter a table, with one more client on each node and a table of their own
     #[arg(long)]
@@ -106,6 +110,7 @@ async fn main() -> Result<ExitCode> {
     let mut options = Options::parse();
     if options.all_faults {
         options.faults = Kind::value_variants().to_vec();
+        options.faults.retain(|kind| options.zones || !kind.needs_zones());
     }
     let passed = match &options.check {
         Some(history) => {
@@ -119,7 +124,7 @@ async fn main() -> Result<ExitCode> {
 }
 
 async fn run(options: &Options) -> Result<bool> {
-    let small_disks = options.faults.contains(&Kind::FillDisk);
+    let small_disks = options.faults.iter().any(Kind::fills_disks);
     if small_disks && std::env::var_os(OWN_MOUNTS).is_none() {
         let mut again = Command::new("unshare");
         again.args(["--map-root-user", "--mount"]).arg(std::env::current_exe()?);
@@ -141,6 +146,7 @@ async fn run(options: &Options) -> Result<bool> {
             ports: Ports::new(options.base_port),
             settings: options.set.clone(),
             small_disks,
+            zones: options.zones || options.faults.iter().any(Kind::needs_zones),
             faketime: options.faults.iter().any(Kind::sets_clocks).then(faketime).transpose()?,
             fsyncs: options.stalls.map(|_| build_fsync_library(&dir)).transpose()?,
         };

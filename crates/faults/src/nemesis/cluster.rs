@@ -36,6 +36,8 @@ pub struct Plan {
     /// Lines for every node's `config.toml`.
     pub settings: Vec<String>,
     pub small_disks: bool,
+    /// Whether the nodes stand in three zones.
+    pub zones: bool,
     /// The libfaketime to load into each node.
     pub faketime: Option<PathBuf>,
     /// The library that can hold up fsyncs, to load instead.
@@ -115,7 +117,8 @@ impl Cluster {
              advertise = '{address}'\njoin = {join:?}\n{}\n",
             self.plan.settings.join("\n")
         );
-        fs::write(self.path(node, "config.toml"), config)?;
+        let zone = self.plan.zones.then(|| format!("zone = '{}'\n", super::zones::zone_of(node)));
+        fs::write(self.path(node, "config.toml"), config + &zone.unwrap_or_default())?;
         for port in port..port + PORTS_OF_NODE {
             self.network.guard(node, port).await?;
         }

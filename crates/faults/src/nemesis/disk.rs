@@ -111,6 +111,27 @@ pub fn fill(filler: &Path) -> Result<()> {
     }
 }
 
+/// Grows or shrinks the filler of a [small](mount_small) disk, until the node's replicas take about 72% of the
+/// room that they have.
+pub fn nearly_fill(disk: &Path) -> Result<()> {
+    /// What a node keeps free for a log of the default size.
+    const RESERVED: u64 = 64 << 20;
+    let mut files = Vec::new();
+    list_live(&disk.join("data/replicas"), &mut files);
+    let stored: u64 = files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+    let filler = File::options().create(true).append(true).open(disk.join("filler"))?;
+    let space = rustix::fs::fstatvfs(&filler)?;
+    let room = filler.metadata()?.len() + space.f_bavail * space.f_frsize;
+    let length = room.saturating_sub(RESERVED + stored * 28 / 72).max(1);
+    let before = filler.metadata()?.len();
+    match length.checked_sub(before).filter(|&more| more > 0) {
+        Some(more) => {
+            Ok(rustix::fs::fallocate(&filler, rustix::fs::FallocateFlags::empty(), before, more)?)
+        }
+        None => Ok(filler.set_len(length)?),
+    }
+}
+
 /// Builds the library that lets the fsyncs of a node be held up, and returns its path.
 pub fn build_fsync_library(dir: &Path) -> Result<PathBuf> {
     let (source, library) = (dir.join("fsync.c"), dir.join("fsync.so"));

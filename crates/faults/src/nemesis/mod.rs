@@ -17,6 +17,7 @@ mod network;
 mod ports;
 mod power_cuts;
 mod recoveries;
+mod zones;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -119,9 +120,21 @@ pub enum Kind {
     Readdress,
     /// Put an earlier copy of one node's disk back together with its mark, as in a resumed machine
     Resume,
+    /// Kill, freeze or cut off each of three zones in turn, for longer than `grace`
+    LoseZone,
+    /// The same, while the other zones' disks are 72% full (needs `unshare`, and user namespaces)
+    LoseZoneNearlyFull,
 }
 
 impl Kind {
+    pub fn needs_zones(&self) -> bool {
+        matches!(self, Kind::LoseZone | Kind::LoseZoneNearlyFull)
+    }
+
+    pub fn fills_disks(&self) -> bool {
+        matches!(self, Kind::FillDisk | Kind::LoseZoneNearlyFull)
+    }
+
     pub fn sets_clocks(&self) -> bool {
         matches!(self, Kind::SkewClock | Kind::JumpClocks | Kind::RestartWithWrongClocks)
     }
@@ -174,8 +187,10 @@ impl<'a> Nemesis<'a> {
     /// whole after one.
     pub async fn run(mut self, kinds: &[Kind], duration: Duration) -> Result<()> {
         let deadline = Instant::now() + duration;
-        let harmless: Vec<_> =
-            kinds.iter().filter(|k| !k.destroys() && **k != Kind::Rolling).collect();
+        let harmless: Vec<_> = kinds
+            .iter()
+            .filter(|k| !k.destroys() && !k.needs_zones() && **k != Kind::Rolling)
+            .collect();
         let mut round = Vec::new();
         self.wait(CALM).await;
         for turn in 0.. {
@@ -193,6 +208,10 @@ impl<'a> Nemesis<'a> {
                         return Ok(());
                     }
                     self.inject(kind, &[node]).await?;
+                }
+            } else if kind.needs_zones() {
+                if !self.lose_each_zone(kind).await? {
+                    return Ok(());
                 }
             } else if kind.destroys() {
                 self.all_have_before = self.workload.recorder.now();
@@ -246,6 +265,9 @@ impl<'a> Nemesis<'a> {
             Kind::RestartWithWrongClocks => nodes,
             Kind::ReplaceDisks => nodes,
             Kind::RestartContainer | Kind::RestoreStopped => &nodes[..2],
+            Kind::LoseZone | Kind::LoseZoneNearlyFull => {
+                &nodes[..nodes.partition_point(|&it| zones::zone_of(it) == zones::zone_of(node))]
+            }
             _ => &nodes[..1],
         };
         let rest = &nodes[hit.len()..];
@@ -327,6 +349,9 @@ impl<'a> Nemesis<'a> {
             Kind::Restore => self.restore(nodes).await?,
             Kind::Recover => detail = self.recover(nodes).await?,
             Kind::Readdress => detail = self.readdress(nodes).await?,
+            Kind::LoseZone | Kind::LoseZoneNearlyFull => {
+                detail = self.lose_zone(kind, hit, rest).await?
+            }
             Kind::FillDisk => self.fill(hit).await?,
             Kind::JumpClocks | Kind::RestartWithWrongClocks => {
                 detail = self.jump_clocks(nodes, hit.len()).await?;

@@ -141,11 +141,6 @@ impl Machine {
         job()
     }
 
-    /// The size of its disk and the room on it. Those of the real disk are no part of a seed.
-    pub fn disk_space(&self) -> (u64, u64) {
-        (1 << 40, 1 << 40)
-    }
-
     pub(super) fn node(&self) -> Option<Arc<RunningNode>> {
         self.node.lock().clone()
     }
@@ -241,8 +236,9 @@ impl Machine {
             buffer_bytes: Some(setup.buffer_bytes),
             seal_after: Some(setup.seal_after),
             grace: Some(setup.grace),
-            // The room on the real disk is no part of a seed.
+            // A disk that is nearly full must not cost a story its trash.
             keep_free: Some(0),
+            zone: super::zones::zone_of(self.id).map(Into::into),
             stamp_group: super::proxies::group(),
             ..Config::default()
         };

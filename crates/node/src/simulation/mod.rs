@@ -7,6 +7,7 @@
 //!
 //! In storms of another kind, an operator is `replacing` disks as soon as the cluster says that it is safe.
 //! In a third kind there are `failing_calls` on files too. In a fourth, writes come in `parts`.
+//! In a fifth, whole `zones` are lost.
 //!
 //! | replaced | by |
 //! | --- | --- |
@@ -44,6 +45,7 @@ mod replacing;
 mod restores;
 mod weather;
 mod world;
+mod zones;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -89,7 +89,7 @@ impl World {
         self.within_timeout("the cluster to say that it is safe", || self.says_it_is_safe()).await;
     }
 
-    async fn within_timeout<F: Future<Output = Option<()>>>(
+    pub async fn within_timeout<F: Future<Output = Option<()>>>(
         &self,
         what: &str,
         attempt: impl Fn() -> F,
@@ -105,7 +105,7 @@ impl World {
     }
 
     /// What `system.problems` says on any node.
-    async fn problems(&self) -> Option<Vec<trefoil_model::Problem>> {
+    pub async fn problems(&self) -> Option<Vec<trefoil_model::Problem>> {
         let node = self.any_machine().node()?;
         let asked = node.clone();
         node.run(async move { find_problems(&asked.cluster).await }).await

@@ -23,7 +23,7 @@ use super::machine::Machine;
 use super::network::Link;
 use super::orders::Orders;
 use super::weather::{Setup, Weather, ms};
-use super::{ambient, failing_calls, replacing};
+use super::{ambient, failing_calls, replacing, zones};
 use crate::report::Report;
 
 /// As fine as tokio's timers.
@@ -72,7 +72,7 @@ pub fn run_what_is_ready(runtime: &Runtime) {
 /// Runs one seed, on a thread that has done nothing else. Panics at a broken promise.
 pub fn run(seed: u64, dir: &Path) -> Tally {
     ambient::take_over(seed);
-    let (setup, runtime) = (Setup::draw(), new_runtime());
+    let (setup, runtime) = (zones::adapt(Setup::draw()), new_runtime());
     let (weather, faults) = (Weather::stormy(), faults::schedule(STORM));
     let machine = |id: u32| Machine::new(NodeId(id), dir.join(id.to_string()));
     let world: &World = Box::leak(Box::new(World {
@@ -149,7 +149,7 @@ impl World {
             return Some(());
         }
         let mut tasks = JoinSet::new();
-        if !replacing::is_wanted() {
+        if !replacing::is_wanted() && !zones::are_wanted() {
             self.unleash(faults);
         }
         clients.start(&mut tasks);
@@ -158,6 +158,7 @@ impl World {
         clock_storm.inspect(|storm| storm.start(&mut tasks));
         match replacing::is_wanted() {
             true => self.operate(clients).await,
+            false if zones::are_wanted() => self.lose_each_zone(clients).await,
             false => sleep(STORM).await,
         }
         tasks.shutdown().await;

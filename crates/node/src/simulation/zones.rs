@@ -1,0 +1,185 @@
+//! A storm of another kind: each of three zones is lost in turn, for longer than the grace time, and returns.
+//!
+//! The weather is as bad as in any storm, and the clients are as busy. In half of the outages the other
+//! zones' disks are nearly full. Nobody ever helps.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout};
+use trefoil_catalog::{Catalog, Partition};
+use trefoil_cluster::Cluster;
+use trefoil_model::{NodeId, PartitionId, Severity};
+use trefoil_resources::metrics;
+
+use super::clients::Clients;
+use super::machine::Machine;
+use super::network::Traffic;
+use super::weather::{Setup, any, ms, up_to};
+use super::world::{World, world};
+use super::{endure_all, seeds_to_run};
+
+/// Set in a process whose seed is to be such a storm.
+const WANTED: &str = "TREFOIL_SIMULATED_ZONES";
+const ZONES: [&str; 3] = ["a", "b", "c"];
+const DISK: u64 = 1 << 40;
+/// Milliseconds for one attempt at something, and more than any outage lasts.
+const ATTEMPT: u64 = 5000;
+const UNTIL_HEALED: u64 = 3_600_000;
+
+static ARE_DISKS_NEARLY_FULL: AtomicBool = AtomicBool::new(false);
+
+#[derive(Clone, Copy, Debug)]
+enum Outage {
+    Crash,
+    PowerCut,
+    Pause,
+    CutOff,
+}
+
+pub fn are_wanted() -> bool {
+    std::env::var_os(WANTED).is_some()
+}
+
+pub fn adapt(setup: Setup) -> Setup {
+    if are_wanted() { Setup { nodes: any(&[5, 6, 7]), grace: ms(1500), ..setup } } else { setup }
+}
+
+/// Neighbouring ids share a zone, as when a cluster is started a zone at a time.
+pub fn zone_of(node: NodeId) -> Option<&'static str> {
+    are_wanted().then(|| ZONES[((node.0 - 1) * 3 / world().setup.nodes) as usize])
+}
+
+impl Machine {
+    /// The size of its disk and the room on it. Those of the real disk are no part of a seed.
+    ///
+    /// On a disk that is nearly full, the replicas take 72% of their room, however they grow.
+    pub fn disk_space(&self) -> (u64, u64) {
+        let node = self.node().filter(|_| ARE_DISKS_NEARLY_FULL.load(Relaxed));
+        let stored =
+            node.map(|it| it.cluster.host.replica_bytes().map(|(_, bytes)| bytes).sum::<u64>());
+        let reserved = trefoil_log::Options::default().least_free_bytes();
+        (DISK, stored.map_or(DISK, |stored| reserved + stored * 28 / 72))
+    }
+}
+
+/// The partitions that have two replicas in one zone, or are about to.
+fn crowded(catalog: &Catalog) -> BTreeSet<PartitionId> {
+    let is_crowded = |partition: &Partition| {
+        let replaced = partition.incoming.and_then(|it| it.replaces).map(|old| old.node);
+        let staying = partition.nodes().filter(|&node| Some(node) != replaced);
+        let nodes = staying.chain(partition.incoming.map(|it| it.placement.member.node));
+        BTreeSet::from_iter(nodes.map(zone_of)).len() < ZONES.len()
+    };
+    catalog.partitions().filter(|it| is_crowded(it)).map(|it| it.id).collect()
+}
+
+impl World {
+    pub async fn lose_each_zone(&'static self, clients: Clients) {
+        let mut zones = ZONES;
+        zones.shuffle(&mut rand::rng());
+        self.until("the first writes", || clients.write_everywhere()).await;
+        for zone in zones {
+            self.until("any zone to be dispensable", || self.can_lose_a_zone()).await;
+            self.lose_zone(zone, clients).await;
+        }
+        self.until("the last zone to be back", || self.can_lose_a_zone()).await;
+        self.checker.count("replicas kept", metrics::REPLICAS_KEPT.get());
+    }
+
+    /// An attempt may pick a node that is paused, and would then never end.
+    async fn until<F: Future<Output = Option<()>>>(&self, what: &str, attempt: impl Fn() -> F) {
+        self.within_timeout(what, async || timeout(ms(ATTEMPT), attempt()).await.ok()?).await;
+    }
+
+    async fn can_lose_a_zone(&self) -> Option<()> {
+        self.problems().await?.iter().all(|it| it.severity < Severity::Unhealthy).then_some(())
+    }
+
+    async fn lose_zone(&'static self, zone: &str, clients: Clients) {
+        let outage = any(&[Outage::Crash, Outage::PowerCut, Outage::Pause, Outage::CutOff]);
+        let are_nearly_full = rand::random();
+        tracing::info!("zone {zone} is lost: {outage:?}; disks are nearly full: {are_nearly_full}");
+        ARE_DISKS_NEARLY_FULL.store(are_nearly_full, Relaxed);
+        if are_nearly_full {
+            // The catalog's leader must have heard of it.
+            sleep(ms(5000)).await;
+            self.until("any zone to be dispensable", || self.can_lose_a_zone()).await;
+        }
+        let (lost, others): (Vec<_>, Vec<_>) =
+            self.machines.iter().partition(|it| zone_of(it.id) == Some(zone));
+        lost.iter().for_each(|machine| self.take_away(machine, outage, &others));
+
+        self.until("a write without the zone", || clients.write_everywhere()).await;
+        let catalog = || others[0].node().expect("it runs").cluster.catalog();
+        if are_nearly_full {
+            let says_so = async || {
+                self.problems().await?.iter().any(|it| it.kind == "repair_held_back").then_some(())
+            };
+            self.until("repairs to be held back", says_so).await;
+            sleep(up_to(ms(3000))).await;
+            assert_eq!(crowded(&catalog()), [].into(), "a zone is rebuilt on nearly full disks");
+            self.checker.count("zones held back", 1);
+        } else {
+            let is_rebuilt = async || {
+                let is_elsewhere = |node| zone_of(node) != Some(zone);
+                catalog()
+                    .partitions()
+                    .all(|it| it.nodes().all(is_elsewhere) && !it.unsettled)
+                    .then_some(())
+            };
+            // Some zones return in the middle of their rebuild.
+            match rand::random_bool(0.7) {
+                true => self.until("the zone to be rebuilt", is_rebuilt).await,
+                false => sleep(up_to(ms(3000))).await,
+            }
+            self.checker.count_if(!crowded(&catalog()).is_empty(), "zones rebuilt");
+        }
+
+        tracing::info!("zone {zone} returns");
+        self.cuts.lock().clear();
+        for machine in lost {
+            machine.condition.lock().paused_until = None;
+            machine.start(false);
+        }
+        self.until("the zone to be back", || self.can_lose_a_zone()).await;
+        ARE_DISKS_NEARLY_FULL.store(false, Relaxed);
+    }
+
+    fn take_away(&self, machine: &Machine, outage: Outage, others: &[&Machine]) {
+        match outage {
+            Outage::Crash => machine.crash(&self.checker),
+            Outage::PowerCut => {
+                machine.crash(&self.checker);
+                machine.reboot();
+            }
+            Outage::Pause => {
+                machine.condition.lock().paused_until = Some(Instant::now() + ms(UNTIL_HEALED))
+            }
+            Outage::CutOff => {
+                for traffic in [Traffic::Calls, Traffic::Control, Traffic::Entries] {
+                    for other in others {
+                        self.cut((machine.id, other.id, traffic), ms(UNTIL_HEALED));
+                        self.cut((other.id, machine.id, traffic), ms(UNTIL_HEALED));
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn each_zone_can_be_lost_in_turn_also_with_nearly_full_disks() {
+    let outcomes = endure_all(seeds_to_run(), |command| _ = command.env(WANTED, "1"));
+    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+    failures.iter().for_each(|failure| println!("{failure}"));
+    assert_eq!(failures.len(), 0, "seeds that failed");
+
+    let storms = outcomes.len() as u64;
+    for what in ["zones held back", "zones rebuilt", "replicas kept"] {
+        let times = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum::<u64>();
+        println!("{times:>9} {what}");
+        assert!(2 * times >= storms || storms < 60, "the storms had too few {what}");
+    }
+}
