@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has only {{ $value | humanize1024 }}B free on its data disk."
 
+      - alert: TrefoilZoneAtRisk
+        expr: max by (job) (trefoil_zones_at_risk) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster could not lose {{ $value }} of its zones. See trefoil status."
+
       - alert: TrefoilRebuilding
         expr: sum by (instance) (trefoil_replicas{state=~"rebuilding|copying|sorting"}) > 0
         for: 5m

@@ -13,6 +13,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -122,6 +123,15 @@ def disk_filled(cluster, fsyncs):
     disk = shutil.disk_usage(cluster.dir)
     with open(cluster.dir / "filler", "wb") as filler:
         os.posix_fallocate(filler.fileno(), 0, disk.free - disk.total // 12)
+    yield
+
+
+@fault("TrefoilZoneAtRisk")
+def all_nodes_in_one_zone(cluster, fsyncs):
+    for node in cluster.nodes:
+        node.kill(signal.SIGTERM)
+        node.start(env={"TREFOIL_ZONE": "a"})
+        cluster.settle()
     yield
 
 
