@@ -237,12 +237,12 @@ impl SystemTables for Remote {
         arguments: &[Expr],
         snapshot: Option<&Snapshot>,
     ) -> Result<Arc<dyn TableProvider>> {
-        // A table's name is short, and the node refuses anything else.
+        // Names and times are short. The node refuses a boolean, and a fourth argument.
         let value = |argument: &Expr| {
             let small = argument.as_literal().filter(|value| value.size() < 4096);
-            small.cloned().unwrap_or(ScalarValue::Null)
+            small.cloned().unwrap_or(ScalarValue::from(false))
         };
-        let arguments = encode_scalars(&Vec::from_iter(arguments.iter().take(2).map(value)))?;
+        let arguments = encode_scalars(&Vec::from_iter(arguments.iter().take(4).map(value)))?;
         let table = self.system(SystemTable::Verify(arguments, snapshot.is_some()))?;
         table.ok_or_else(|| ErrorKind::Internal.error("trefoil_verify has no table"))
     }
