@@ -14,8 +14,8 @@ from harness.readings import grid, row
 from test_repair import assert_sound, until_held_by
 
 MIB = 1 << 20
-#: With a `wal_size` of 16 MiB, what a node keeps free for its log.
-RESERVED = 2 * MIB
+#: With a `wal_size` of 16 MiB, what a node sets aside for its log and that log's reserve.
+FOR_THE_LOG = 18 * MIB
 
 
 @pytest.fixture
@@ -52,9 +52,13 @@ exec unshare --map-root-user --mount sh -c \\
     monkeypatch.setattr(command, "BINARY", wrapper)
 
 
+def data_of(node):
+    return Path(f"/proc/{node.pid}/root{node.data}")
+
+
 def leave_free(node, free):
     """Fills a node's small disk with a file that is not its own."""
-    filler = Path(f"/proc/{node.pid}/root{node.data}/filler")
+    filler = data_of(node) / "filler"
     disk = os.statvfs(filler.parent)
     assert disk.f_blocks * disk.f_frsize == 200 * MIB
     filler.write_bytes(bytes(disk.f_bavail * disk.f_frsize - free))
@@ -159,7 +163,8 @@ def test_a_lost_zone_is_held_back_while_disks_are_over_half_full_until_it_is_dra
     before = {(r.partition, r.node): r.bytes for r in cluster.replicas("notes")}
     for node in others:
         stored = sum(size for (_, holder), size in before.items() if holder == node.number)
-        leave_free(node, RESERVED + stored * 46 // 54)
+        log = sum(file.stat().st_size for file in (data_of(node) / "log").iterdir())
+        leave_free(node, FOR_THE_LOG - log + stored * 46 // 54)
 
     lost.kill()
     wait_until(lambda: total(others, "repairs_held_back") == 24, "every repair is held back")

@@ -22,6 +22,9 @@ use crate::threads::blocking;
 /// The pause between measurements, and what each replica adds to it, since each is visited.
 const ROUND: Duration = Duration::from_secs(1);
 const ROUND_PER_REPLICA: Duration = Duration::from_micros(200);
+/// The room that the log may yet grow into is not free. On a disk that is small for its `wal_size`, only one
+/// part in so many is set aside for that, or nothing could ever be rebuilt there.
+const DISK_PER_LOG_GROWTH: u64 = 8;
 
 /// What a node says about its disk.
 #[derive(Serialize, Deserialize)]
@@ -67,11 +70,10 @@ pub(crate) fn serve(
 
     let mut options = trefoil_log::Options::default();
     options.wal_bytes = config.wal_bytes.map_or(options.wal_bytes, |bytes| bytes as usize);
-    let reserved = options.least_free_bytes();
     async move {
         loop {
-            let host = host.clone();
-            let report = blocking(move || measure(&host, reserved)).await;
+            let (host, options) = (host.clone(), options.clone());
+            let report = blocking(move || measure(&host, &options)).await;
             let pause = ROUND + ROUND_PER_REPLICA * report.replicas.len() as u32;
             measured.send_replace(Some(report.into()));
             tokio::time::sleep(pause).await;
@@ -93,10 +95,14 @@ impl Source {
 }
 
 /// A disk that does not say how large it is has no room.
-fn measure(host: &Host, reserved: u64) -> DiskReport {
+fn measure(host: &Host, log: &trefoil_log::Options) -> DiskReport {
     let replicas = BTreeMap::from_iter(host.replica_bytes());
     let stored = replicas.values().sum();
     let (size, available) = size_and_available(&host.workshop.disk.replicas()).unwrap_or_default();
+    let files = std::fs::read_dir(host.workshop.disk.log()).into_iter().flatten().flatten();
+    let log_bytes = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+    let growth = (log.wal_bytes as u64).saturating_sub(log_bytes).min(size / DISK_PER_LOG_GROWTH);
+    let reserved = log.least_free_bytes() + growth;
     DiskReport {
         size,
         free: available.saturating_sub(reserved),

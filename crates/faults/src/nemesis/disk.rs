@@ -114,15 +114,18 @@ pub fn fill(filler: &Path) -> Result<()> {
 /// Grows or shrinks the filler of a [small](mount_small) disk, until the node's replicas take about 72% of the
 /// room that they have.
 pub fn nearly_fill(disk: &Path) -> Result<()> {
-    /// What a node keeps free for a log of the default size.
-    const RESERVED: u64 = 64 << 20;
-    let mut files = Vec::new();
-    list_live(&disk.join("data/replicas"), &mut files);
-    let stored: u64 = files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+    const WAL_SIZE: u64 = 512 << 20;
+    let [stored, log] = ["data/replicas", "data/log"].map(|folder| {
+        let mut files = Vec::new();
+        list_live(&disk.join(folder), &mut files);
+        files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum::<u64>()
+    });
     let filler = File::options().create(true).append(true).open(disk.join("filler"))?;
     let space = rustix::fs::fstatvfs(&filler)?;
     let room = filler.metadata()?.len() + space.f_bavail * space.f_frsize;
-    let length = room.saturating_sub(RESERVED + stored * 28 / 72).max(1);
+    let for_the_log =
+        WAL_SIZE / 8 + WAL_SIZE.saturating_sub(log).min(space.f_blocks * space.f_frsize / 8);
+    let length = room.saturating_sub(for_the_log + stored * 28 / 72).max(1);
     let before = filler.metadata()?.len();
     match length.checked_sub(before).filter(|&more| more > 0) {
         Some(more) => {

@@ -59,7 +59,8 @@ impl Machine {
         let node = self.node().filter(|_| ARE_DISKS_NEARLY_FULL.load(Relaxed));
         let stored =
             node.map(|it| it.cluster.host.replica_bytes().map(|(_, bytes)| bytes).sum::<u64>());
-        let reserved = trefoil_log::Options::default().least_free_bytes();
+        let log = trefoil_log::Options::default();
+        let reserved = log.least_free_bytes() + log.wal_bytes as u64;
         (DISK, stored.map_or(DISK, |stored| reserved + stored * 28 / 72))
     }
 }
