@@ -1,0 +1,62 @@
+# Losing a zone
+
+## The problem
+
+Placement counted replicas, and knew one level of failure, and that only while three zones were up. Trials on real processes showed what followed.
+
+| trial | before | with the rule below |
+| --- | --- | --- |
+| nine nodes started a zone at a time, and the first zone lost | voters 3, 2 and 0; every query and write got `57P03` | 2, 2 and 1; both go on |
+| a zone away beyond `grace` and back, then another lost | the same; 1 of 64 new partitions wholly in one zone | both go on; none |
+| a zone lost with replicas at 72% of their room | repair filled the others; 0 of 16 sites could write, even after it was back | 16 of 16; the disks grew by two points |
+| four disks of 600 MB and two of 200, filled to half | the small ones filled up | 54 to 72% full, of which some is the log |
+| six nodes grow to twelve | 46 of 112 copies from their own layout and zone | 97 of 97 |
+
+## One rule
+
+[`Cost`](../crates/catalog/src/placement/rule.rs) ranks the nodes for a vacancy. A new window is a series of vacancies, a repair is one, and a move is
+worth making if it lowers the graver parts of that cost. The catalog's voters go by its first part, crowding. It replaced a ring for new windows, queues for repairs and a third search for voters.
+
+- **Crowding** counts the other members in each of a node's domains, widest first.
+- **A share** is the part of all partitions that a node should hold. It follows the disks, clamped by the zones: each of three zones holds everything, however small.
+- **A quota** is the share of one window, rounded either way. What the rounding leaves open goes to the node with the fewest bytes for its share.
+- **Layouts** are assigned after the nodes. That is an edge colouring, so every node can always get each layout equally often, to within one.
+
+Three voters in three zones are safer than five of which one zone has three. So a cluster such as 3, 1 and 1 nodes keeps three.
+
+## Options
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| what weighs a node | the size of its file system | Its replicas plus what is free. On a shared disk that changes each second, and quotas with it. It still decides how *full* the node is, so a laptop whose disk is 95% full of other things repairs as ever. |
+| where sizes live | the steward asks for them every few seconds | In the catalog. Every change delays stamps, and a new leader needs nothing from the last. No format changed. |
+| evening out each window exactly | quotas with a band | The least sum of squares. By arithmetic, six shards on disks of 3, 3, 3, 3, 1 and 1 then round the same way in every window, and the small disks fill first. |
+| when a zone counts as lost | never: a repair that would crowd more than the lost replica did is a *stopgap*, with its own limit of 50% | Counting a zone's dead nodes. That needs a threshold, and says nothing of racks, or of a zone whose survivors are full. |
+| how an operator asks for the rebuild | `DRAIN NODE`, which already meant that a node will not return | A new statement. |
+| a full disk that cannot be emptied | the log takes the one-byte marker of an audit from its reserve | Letting changes of membership use the reserve, which was our first guess. They already did. It was the audit before `Finish` that a full majority refused. |
+| a node that returns too late | it drops each log, keeps the files if a peer holds the same, and is preferred for them | Keeping the member running. It would be a voter of a forgotten membership for hours. |
+
+## What went wrong on the way
+
+- **Moves that never ended.** A plan counts moves that must wait for a busy node, so that later ones go elsewhere. A move that began could then rest on one that was never made,
+  and 60 nodes growing to 90 had not settled after five minutes of planning. Within one plan, a node either gives or takes.
+- **Meeting new partners came before load.** Small disks then reached 77% where large ones had 68%.
+- **Repairs went to the nearest cell first.** A zone of six at 70% ended between 80 and 89%. Repairs treat two cells on either side as their own.
+- **The log filled a small disk during a repair.** A replica whose log still reaches back is rebuilt from that, and so is written twice. What the log may yet grow by is not counted as free.
+
+## What it costs
+
+Layouts are even within each window, and bytes and leads over all windows. Over all windows, layouts are only a preference: after a node of seven had been lost and
+brought back, with four shards and twenty windows, nodes had 8 to 14 replicas of a layout, where the old planner kept them within two. A move for that alone would undo one made for bytes.
+
+## Under load
+
+    cargo xtask faults --nodes 6 --faults lose-zone,lose-zone-nearly-full
+
+Each zone was killed, frozen or cut off, twice, on a host with a load average above 200. Every promise was kept. The longest stall on the other nodes was 0.91 s for writes and 0.88 s for fresh reads.
+
+## The process that ended while its disk filled
+
+It happened once, in the trial at 72%, and its log was lost. **The cause was not found.** The old program was run through 64 rounds of disks that shrank
+to between 0 and 8 MiB of room under writes and repairs, with a `wal_size` of 1 and of 16 MiB. Logs found their disks full 260 times, and no process ended, panicked or started over.
+By reading, a full disk makes a node wait or start over in the same process. Those disks were in memory, so the kernel may have killed it for want of that.
