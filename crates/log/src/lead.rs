@@ -143,7 +143,7 @@ impl Lead {
     }
 
     pub fn request(&mut self, raft: &mut Raft<Storage>, request: Request) {
-        let needs_room = !matches!(&request, Request::Propose(data, _) if fits_the_reserve(data));
+        let needs_room = !matches!(&request, Request::Propose(it, _) if fits_the_reserve(&it.data));
         let has_room =
             if needs_room { Condition::has_room } else { |it: Condition| !it.is_clogged };
         match request {

@@ -4,7 +4,7 @@
 //! This prints the table of `journal/copysets.md`:
 //!
 //! ```sh
-//! TREFOIL_CELLS=3,6,9,18,36,1000 cargo test --release -p trefoil-catalog copysets -- --nocapture
+//! TREFOIL_CELLS=3,6,9,18,1000 cargo test --release -p trefoil-catalog copysets -- --nocapture
 //! ```
 
 use std::cell::Cell;
