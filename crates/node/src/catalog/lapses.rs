@@ -43,12 +43,15 @@ pub(crate) struct CatalogLapses {
 }
 
 impl CatalogLapses {
-    pub fn serve(disk: Arc<Disk>, handlers: &mut Handlers) -> Result<Arc<Self>> {
-        let saved: BTreeSet<Lapse> = disk.load(FILE)?.unwrap_or_default();
+    pub fn serve(disk: Arc<Disk>, handlers: &mut Handlers) -> Arc<Self> {
+        // The other voters have been told too, so a damaged file is no reason to give up the disk.
+        let warn = |error: &_| tracing::warn!("cannot read the catalog's lapses: {error}");
+        let saved: BTreeSet<Lapse> =
+            disk.load(FILE).inspect_err(warn).ok().flatten().unwrap_or_default();
         let unnoted = watch::Sender::new(saved.clone());
         let lapses = Arc::new(Self { unnoted, saved: saved.into(), disk });
         handlers.serve(&lapses, |lapses, Lapsed(lapse)| lapses.add(lapse));
-        Ok(lapses)
+        lapses
     }
 
     pub(super) fn unnoted(&self) -> BTreeSet<Lapse> {

@@ -147,7 +147,7 @@ impl Voter {
         let state: State = disk.load(FILE)?.unwrap_or_default();
         copy.accept(Update::Whole(state.catalog.clone().into()));
         let (saved, state) = (state.applied.into(), watch::Sender::new(state));
-        let lapses = CatalogLapses::serve(disk.clone(), handlers)?;
+        let lapses = CatalogLapses::serve(disk.clone(), handlers);
         let voter =
             Arc::new(Self { group: Seat::default(), state, saved, copy, peers, lapses, disk });
         handlers.serve(&voter, |voter, CopyState| async move { voter.state.borrow().clone() });

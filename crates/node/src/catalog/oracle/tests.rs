@@ -119,7 +119,7 @@ async fn the_entry_that_takes_stamps_over_a_gap_also_notes_the_gap() {
 async fn a_new_leader_notes_a_lapse_before_its_first_stamp_even_if_it_has_restarted_since() {
     let (dir, lapse) = (tempfile::tempdir().unwrap(), Lapse::from([(NodeId(1), 7)]));
     let disk = Arc::new(Disk::open(dir.path()).unwrap());
-    CatalogLapses::serve(disk, &mut Handlers::default()).unwrap().add(lapse.clone()).await;
+    CatalogLapses::serve(disk, &mut Handlers::default()).add(lapse.clone()).await;
     let node = Elected::on(dir).await;
     node.applying(Reign::begin(&node.voter, &node.group, node.term)).await.unwrap();
     assert!(node.voter.state.borrow().catalog.covers(&lapse));
