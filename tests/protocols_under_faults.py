@@ -165,6 +165,8 @@ class Client:
             rows = self.call(protocol, node, "query", sql, settings)
         except Failure as failure:
             run.note(f"{what}: {failure.code}", how=how, began=began, message=str(failure))
+            if failure.code == "72000" and pinned_to and pinned_to.since < faults.LAPSES.end_snapshots_before:
+                return None
             if failure.code not in QUERY_ERRORS | (set() if pinned_to else run.trash_errors(began)):
                 run.violation("UndocumentedError", (how, failure.code, str(failure)))
             return None
@@ -206,6 +208,7 @@ class Client:
 def keep_breaking(run, cluster, rng, seconds):
     """Goes on until the time is up and every fault has come once."""
     until = now() + seconds
+    threading.Thread(target=faults.LAPSES.watch, args=(cluster.url, run.over), daemon=True).start()
     rounds = (fault for _ in itertools.count() for fault in rng.sample(faults.FAULTS, len(faults.FAULTS)))
     for count, fault in enumerate(rounds):
         if count >= len(faults.FAULTS) and now() > until:

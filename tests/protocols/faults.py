@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import threading
 import time
 
 from harness import wait_until
@@ -12,17 +13,44 @@ from .clients import Failure, Http
 from .history import TABLE
 
 
-def wait_until_ready(url):
-    def is_ready():
-        with contextlib.suppress(Failure), contextlib.closing(Http(url)) as client:
-            return client.is_ready()
+def _is_ready(url):
+    with contextlib.suppress(Failure), contextlib.closing(Http(url)) as client:
+        return client.is_ready()
 
-    wait_until(is_ready, "/ready says that the cluster can lose any one node")
+
+def wait_until_ready(url):
+    wait_until(lambda: _is_ready(url), "/ready says that the cluster can lose any one node")
+
+
+class Lapses:
+    """Knows which snapshots may have ended, because two nodes were without their marks at once."""
+
+    def __init__(self):
+        self.lock, self.unmarked, self.end_snapshots_before = threading.Lock(), [], -float("inf")
+
+    def note_marks_lost(self, nodes):
+        with self.lock:
+            self.unmarked += nodes
+            if len(set(self.unmarked)) > 1:
+                self.end_snapshots_before = float("inf")
+
+    def watch(self, url, over):
+        """Runs in a thread of its own, so that no fault waits for it."""
+        while not over.wait(0.2):
+            if (losses := len(self.unmarked)) and _is_ready(url):
+                with self.lock:
+                    if len(self.unmarked) == losses:
+                        self.unmarked.clear()
+                        self.end_snapshots_before = min(self.end_snapshots_before, time.monotonic())
+
+
+LAPSES = Lapses()
 
 
 def _restart(cluster, rng, nodes, how=signal.SIGKILL, keeps_marks=True, seconds=4):
     cluster.kill(nodes, how)
     if not keeps_marks:
+        LAPSES.note_marks_lost(nodes)
         for node in nodes:
             node.forget_mark()
     time.sleep(rng.uniform(0, seconds))
