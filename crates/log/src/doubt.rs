@@ -262,11 +262,13 @@ impl Doubt {
     pub fn lapse(&self, group: PartitionId) -> Option<Lapse> {
         let memberships = self.reports.values().map(|report| &report.membership);
         let voters = &memberships.max_by_key(|membership| membership.order())?.voters;
-        let reboot = |voter: &MemberId| match self.reports.get(voter) {
-            Some(report) => Some((voter.node, report.doubted_reboot?)),
-            None => Some((voter.node, voter.incarnation.into())),
-        };
-        let reboots = Vec::from_iter(voters.iter().filter_map(reboot));
+        // The reporters come last, so that a node's present disk stands for it, and not an earlier one.
+        let silent = voters.iter().filter(|voter| !self.reports.contains_key(voter));
+        let mut reboots =
+            Vec::from_iter(silent.map(|voter| (voter.node, voter.incarnation.into())));
+        let reported =
+            |voter: &MemberId| Some((voter.node, self.reports.get(voter)?.doubted_reboot?));
+        reboots.extend(voters.iter().filter_map(reported));
         (reboots.len() > voters.len() / 2).then(|| Lapse {
             is_of_catalog: group == PartitionId::CATALOG,
             reboots: reboots.into_iter().collect(),
@@ -386,11 +388,11 @@ mod tests {
             ("LLMMM", 0),
             ("LLMMS", 3),
         ] {
-            let all = voters(0, &Vec::from_iter(1..=group.len() as u64));
+            let all = voters(0, &Vec::from_iter((1..=group.len() as u64).map(|node| node << 32)));
             let mut doubt = Doubt::new(0);
             for (id, voter) in (1..).zip(group.chars()).filter(|&(_, voter)| voter != 'S') {
                 let doubted_reboot = (voter == 'L').then_some(id);
-                doubt.note(member_id(id), Report { doubted_reboot, ..report(1, 5, &all) });
+                doubt.note(member_id(id << 32), Report { doubted_reboot, ..report(1, 5, &all) });
             }
             assert_eq!(
                 doubt.lapse(PartitionId(1)).map_or(0, |it| it.reboots.len()),
@@ -398,6 +400,14 @@ mod tests {
                 "{group}"
             );
         }
+    }
+
+    #[test]
+    fn a_lapse_names_the_reboot_of_a_node_whose_earlier_disk_still_has_a_vote() {
+        let (mut doubt, both) = (Doubt::new(0), voters(0, &[1, 2]));
+        doubt.note(member_id(1), Report { doubted_reboot: Some(77), ..report(1, 5, &both) });
+        let reboots = doubt.lapse(PartitionId(1)).unwrap().reboots;
+        assert_eq!(reboots, [(member_id(1).node, 77)].into());
     }
 
     #[test]
