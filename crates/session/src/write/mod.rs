@@ -12,6 +12,7 @@
 mod batch;
 mod binary;
 mod builder;
+mod collisions;
 mod conflict;
 mod conform;
 mod copy;

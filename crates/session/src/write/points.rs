@@ -15,6 +15,7 @@ use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 
 use super::builder::{Field, RowsBuilder, in_column, null_key};
+use super::collisions::{self, Origin, Trace, collision_with, good_rows};
 use super::line_protocol::{Parser, Point, Precision, Value};
 use super::{BATCH_BYTES, Load, Numbering, Refusals, most_text_in_a_row, too_much_text};
 use crate::Session;
@@ -39,15 +40,6 @@ struct Target {
     /// One for each of `rows`.
     origins: Vec<Origin>,
     most_text: usize,
-}
-
-/// Where a row came from.
-#[derive(Clone, Copy)]
-struct Origin {
-    line: u32,
-    /// What was rounded off its time.
-    nanoseconds: i16,
-    is_refused: bool,
 }
 
 /// A request that is being read.
@@ -87,12 +79,14 @@ impl Session {
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
         let Request { targets, mut refusals, .. } = request;
         for mut target in targets {
-            let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals));
+            let (rows, traces) =
+                off_the_reactor(text.len() / 8, || target.take(precision, &mut refusals));
             let mut load = target.load;
             (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
             std::mem::swap(&mut load.memory, &mut memory);
             load.save_keeping_memory(rows).await.map_err(worth_resending)?;
+            traces.into_iter().for_each(Trace::remember);
             (refusals.saved, memory) = (load.saved, load.memory);
         }
         self.progress.lock().unfinished = None;
@@ -179,12 +173,20 @@ impl Target {
     }
 
     /// Takes the rows of the good lines.
-    fn take(&mut self, refusals: &mut Refusals) -> Rows {
+    fn take(&mut self, precision: Precision, refusals: &mut Refusals) -> (Rows, Vec<Trace>) {
         let (rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
-        refuse_collisions(&rows, &mut origins, refusals);
+        let report = |line, other| {
+            refusals.add(line as usize, || at_line(collision_with(other), line as usize));
+        };
+        let traces = match precision {
+            Precision::Nanoseconds => {
+                collisions::refuse((self.load.id, &rows), &mut origins, report)
+            }
+            _ => Vec::new(),
+        };
         match origins.iter().any(|origin| origin.is_refused) {
-            true => rows.select(good_rows(&origins)),
-            false => rows,
+            true => (rows.select(good_rows(&origins)), traces),
+            false => (rows, traces),
         }
     }
 
@@ -213,39 +215,6 @@ impl Target {
         }
         Ok(())
     }
-}
-
-fn good_rows(origins: &[Origin]) -> Vec<u32> {
-    (0..).zip(origins).filter(|(_, origin)| !origin.is_refused).map(|(row, _)| row).collect()
-}
-
-/// Refuses each point that only rounding has given the key of an earlier one.
-fn refuse_collisions(rows: &Rows, origins: &mut [Origin], refusals: &mut Refusals) {
-    if origins.iter().all(|origin| origin.nanoseconds == origins[0].nanoseconds) {
-        return;
-    }
-    let tags = |row: u32| rows.tags.iter().map(move |tag| tag.codes[row as usize]);
-    let by_key = |&a: &u32, &b: &u32| {
-        rows.times[a as usize].cmp(&rows.times[b as usize]).then_with(|| tags(a).cmp(tags(b)))
-    };
-    let mut sorted = good_rows(origins);
-    sorted.sort_by(by_key);
-    for of_one_key in sorted.chunk_by(|a, b| by_key(a, b).is_eq()) {
-        let first = origins[of_one_key[0] as usize];
-        for &row in of_one_key {
-            let Origin { line, nanoseconds, is_refused } = &mut origins[row as usize];
-            if *nanoseconds != first.nanoseconds {
-                *is_refused = true;
-                refusals.add(*line as usize, || at_line(collides_with(first.line), *line as usize));
-            }
-        }
-    }
-}
-
-fn collides_with(line: u32) -> Error {
-    ErrorKind::BadData
-        .error(format!("it has the tags of line {line}, and another time within the same microsecond"))
-        .with_hint("Times are kept in microseconds. Give such points one time to merge them, or a tag that tells them apart.")
 }
 
 fn no_such_column(table: &Table, name: &str) -> Error {
