@@ -219,19 +219,23 @@ impl Writer {
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let (is_attempt, rows) = (attempt.is_some(), rows.clone());
-        let save = Save { partition: partition.id, id, rows, may_be_repeats, is_attempt };
+        let wants_verdict = is_attempt || write.counts_new_rows || write.may_keep_text;
+        let save =
+            Save { partition: partition.id, id, rows, may_be_repeats, is_attempt, wants_verdict };
         let logged = self.send(electorate, &save, abandoned).await?;
         let recovered = self.last_recovery();
-        let may_keep_text = write.may_keep_text || logged.values > write.values;
-        if !(is_attempt || write.counts_new_rows || may_keep_text) {
+        if let Some(verdict) = logged.verdict {
+            return Ok((verdict, recovered));
+        }
+        // A column that the statement did not know of may have text too.
+        if !wants_verdict && logged.values <= write.values {
             return Ok((Verdict::Applied { added: 0 }, recovered));
         }
 
         let catalog = self.catalog.copy.get();
         let nodes = Vec::from_iter(catalog.partition(partition.key()).unwrap_or(partition).nodes());
-        let (call, leader) =
-            (GetVerdict(partition.id, id, logged.index), self.leaders.guess(electorate));
-        let asking = Box::pin(call.ask(&self.leaders.peers, leader, &nodes));
+        let call = GetVerdict(partition.id, id, logged.index);
+        let asking = Box::pin(call.ask(&self.leaders.peers, &nodes));
         let verdict = abandoned.run_until_cancelled(asking).await;
         match verdict.unwrap_or_else(|| Err(ErrorKind::Cancelled.error("the statement has ended")))
         {

@@ -406,6 +406,11 @@ impl Replica {
         self.applier.lock().writers.verdict(id)
     }
 
+    /// The same, but `None` also while an entry is being applied. Cheap.
+    pub fn verdict_unless_busy(&self, id: WriteId) -> Option<Verdict> {
+        self.applier.try_lock()?.writers.verdict(id)
+    }
+
     /// Applies an entry that deletes rows, at `stamp`.
     pub fn apply_delete(&self, position: LogPosition, stamp: Stamp, delete: &Delete) -> Result<()> {
         self.directory.check_healthy()?;

@@ -63,6 +63,7 @@ pub(crate) struct Save {
     pub may_be_repeats: bool,
     /// Whether the id is a client's, which may have sent a later one through another node.
     pub is_attempt: bool,
+    pub wants_verdict: bool,
     /// Last, since one more byte after them would have the buffer of the message copied.
     pub rows: Parts,
 }
@@ -73,6 +74,8 @@ pub(crate) struct Logged {
     pub index: LogIndex,
     /// How many values the table had by then.
     pub values: usize,
+    /// If it was wanted, and the leader had it at once.
+    pub verdict: Option<trefoil_store::Verdict>,
 }
 
 impl Call for Save {
@@ -160,10 +163,14 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
             false => save.rows,
         };
         let table = replica.partition.lock().table;
-        let index = replica.save(save.id, rows, &host.workshop).await?;
+        let index = replica.clone().save(save.id, rows, &host.workshop).await?;
+        let verdict = match save.wants_verdict {
+            true => verdict::if_prompt(&replica, save.id, index).await,
+            false => None,
+        };
         let values =
             host.catalog.copy.get().tables.get(&table).map_or(0, |it| it.table.values.len());
-        Ok(Logged { index, values })
+        Ok(Logged { index, values, verdict })
     });
     handlers.serve(host, |host, AwaitApplying(partition)| async move {
         let replica = host.member_of(partition)?;

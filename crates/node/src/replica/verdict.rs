@@ -21,8 +21,8 @@ use crate::net::leaders::PATIENCE;
 use crate::net::peers::Peers;
 use crate::threads::blocking;
 
-/// The leader applies a small write well within this.
-const ASK_OTHERS_AFTER: Duration = Duration::from_millis(20);
+/// A leader applies a small write well within this, and can then give the verdict in its reply.
+const LEADERS_PATIENCE: Duration = Duration::from_millis(20);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Asks a replica about a write that is committed at an index.
@@ -51,6 +51,16 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     });
 }
 
+/// The verdict on a write that a leader has just committed, if it has that soon.
+pub(super) async fn if_prompt(
+    leader: &Arc<Replica>,
+    id: WriteId,
+    index: LogIndex,
+) -> Option<Verdict> {
+    leader.wait_until(|applied| applied.index >= index, LEADERS_PATIENCE).await.ok()?;
+    leader.store.verdict_unless_busy(id)
+}
+
 async fn verdict_in(replica: &Arc<Replica>, id: WriteId) -> Option<Verdict> {
     let replica = replica.clone();
     blocking(move || replica.store.verdict(id)).await
@@ -69,17 +79,9 @@ pub(crate) fn attempt_is_stale() -> Error {
 }
 
 impl GetVerdict {
-    /// The first answer of any of these nodes. The `leader` is asked first.
-    pub async fn ask(
-        &self,
-        peers: &Arc<Peers>,
-        leader: NodeId,
-        nodes: &[NodeId],
-    ) -> Result<Verdict> {
+    /// The first answer of any of these nodes.
+    pub async fn ask(&self, peers: &Arc<Peers>, nodes: &[NodeId]) -> Result<Verdict> {
         let ask = |node: NodeId| async move {
-            if node != leader {
-                sleep(ASK_OTHERS_AFTER).await;
-            }
             let mut deadline = Instant::now() + PATIENCE;
             loop {
                 match peers.call(node, self).await.unwrap_or_else(|failure| Err(failure.into())) {
@@ -90,10 +92,7 @@ impl GetVerdict {
                 }
             }
         };
-        let mut asking = vec![Box::pin(ask(leader))];
-        for &node in nodes {
-            asking.extend((node != leader).then(|| Box::pin(ask(node))));
-        }
+        let asking = Vec::from_iter(nodes.iter().copied().map(ask).map(Box::pin));
         select_ok(asking).await.map(|(verdict, _)| verdict)
     }
 }
