@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from harness import eventually, trefoil
+from harness import eventually, trefoil, wait_until
 
 TIME = datetime(2026, 3, 1, tzinfo=UTC)
 COLUMNS = "time timestamptz, k int, kw float8, wind float8, note text, PRIMARY KEY (time, k)"
@@ -176,6 +176,29 @@ def test_of_clients_that_race_for_keys_just_one_is_told_that_it_added_each(share
         told = [(client, rows) for client, rows in enumerate(pool.map(claim, range(6))) if rows]
     assert sum(rows for _, rows in told) == 49
     assert read(shared_cluster, f"SELECT kw, count(*) FROM {table} GROUP BY 1 ORDER BY 1") == told
+
+
+@pytest.mark.parametrize("prompt", [1, 2, 3])
+def test_any_one_replica_can_tell_a_count_and_that_an_attempt_is_stale(cluster, prompt):
+    table = create(cluster, shards=1)
+    by_insert(cluster, table, "kw", 1, None)
+    lagging = [node for node in cluster.nodes if node is not cluster.node(prompt)]
+    for node in lagging:
+        (node.data / "apply-delay").write_text("60000")
+    wait_until(lambda: all("apply-delay" in node.log() for node in lagging), "two nodes lag")
+
+    def send(attempt):
+        statement = f"COPY {table} (time, k) FROM STDIN (ATTEMPT '8f3a0c6d51e2b947/{attempt}')"
+        with connection.cursor().copy(statement) as copy:
+            copy.write_row([TIME, 9])
+
+    with cluster.connect() as connection:
+        rows = ", ".join(f"('{TIME}', {k})" for k in range(3))
+        insert = f"INSERT INTO {table} VALUES {rows} ON CONFLICT DO NOTHING"
+        assert connection.execute(insert).rowcount == 2
+        send(2)
+        with pytest.raises(psycopg.Error, match="a higher number has been saved"):
+            send(1)
 
 
 def test_history_that_is_sent_again_is_counted_and_merged_rightly(shared_cluster):
