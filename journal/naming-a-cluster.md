@@ -53,6 +53,8 @@ except in containers, which lose it. The `join` list is in the config, so a lone
   ones know no new address. The catalog keeps the former addresses, and its voters call them each second.
 - *A disk whose files cannot be read can take its epoch from its config.* Configs keep the old id, so the nodes that missed a recovery would have
   vouched for its survivor. The id is in a file's name instead.
+- *An id says whose a backup is.* After a total loss, `init` with the old config gives an empty cluster the same id, and its `--keep` would delete
+  the only backup. A backup's name also has a hash of something that is drawn at each founding.
 - *The 2 s for which a lone node listens after a reboot can go.* It is the only guard when a machine's config goes back with its disk.
 
 ## What is left

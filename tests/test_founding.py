@@ -171,6 +171,20 @@ def test_up_grows_a_cluster_of_one_node(up):
     assert_everywhere(cluster.start(), rows)
 
 
+def test_a_cluster_that_is_founded_again_with_the_same_id_deletes_no_earlier_backup(up, tmp_path):
+    cluster, rows = start_with_rows(up, 1)
+    [node], place = cluster.nodes, tmp_path / "place"
+    only = json.loads(trefoil("backup", place, "--json", "--url", node.url).stdout)["backup"]
+    node.kill()
+    shutil.rmtree(node.data)
+    assert only.endswith(node.init())
+    node.start()
+    eventually(lambda: node.value("SELECT trefoil_snapshot()"))
+    trefoil("backup", place, "--keep", 1, "--url", node.url)
+    trefoil("restore", place, "--backup", only, "--url", node.url)
+    assert readings.read(node) == sorted(rows)
+
+
 def user(node):
     return User(node, "ada", "secret")
 

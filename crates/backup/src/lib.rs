@@ -36,6 +36,7 @@ mod take;
 pub use activity::{Activity, MARKER_RENEWAL};
 pub use index::{Backup, Part, PartFile, TableBackup, WindowBackup};
 pub use location::Location;
+pub use names::Owner;
 pub use prune::Pruned;
 pub use repository::Repository;
 pub use request::{Action, JobProgress, Report, Request};

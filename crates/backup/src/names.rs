@@ -7,6 +7,27 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const DRAFT: &str = ".draft-";
 
+/// The cluster that a backup was taken of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Owner {
+    /// Tells it from a new, empty cluster that has been founded with the same config, and so the same id.
+    founding: u32,
+    id: u128,
+}
+
+impl Owner {
+    /// `drawn` is anything random that the cluster has had since it was founded.
+    pub fn new(id: u128, drawn: &[u8]) -> Self {
+        Self { founding: xxh3_64(drawn) as u32, id }
+    }
+
+    fn parse(digits: &str) -> Option<Self> {
+        let (founding, id) = digits.split_at_checked(8)?;
+        let founding = u32::from_str_radix(founding, 16).ok()?;
+        Some(Self { founding, id: u128::from_str_radix(id, 16).ok()? })
+    }
+}
+
 /// A backup's name: `NUMBER-TIME-ID-CLUSTER`. Names are in the order of their snapshots.
 ///
 /// The number is one more than that of the latest backup at the moment of the snapshot, so it holds across
@@ -17,12 +38,12 @@ pub(crate) struct BackupName {
     pub number: u64,
     id: u128,
     time: String,
-    /// The id of the cluster that it was taken of. Those of format 12 have none.
-    pub cluster: Option<u128>,
+    /// Those of format 12 have none.
+    pub cluster: Option<Owner>,
 }
 
 impl BackupName {
-    pub fn new(number: u64, snapshot: SnapshotId, time: &str, cluster: u128) -> Self {
+    pub fn new(number: u64, snapshot: SnapshotId, time: &str, cluster: Owner) -> Self {
         let id = u128::from(snapshot.0.unsigned_abs()) << 16 | u128::from(rand::random::<u16>());
         Self { number, id, time: time.into(), cluster: Some(cluster) }
     }
@@ -31,7 +52,7 @@ impl BackupName {
         let hexadecimal = |digits| u128::from_str_radix(digits, 16).ok();
         let (number, rest) = text.split_once('-')?;
         let (rest, cluster) = match rest.rsplit_once('-')? {
-            (rest, cluster) if cluster.len() == 32 => (rest, hexadecimal(cluster)),
+            (rest, cluster) if cluster.len() == 40 => (rest, Owner::parse(cluster)),
             _ => (rest, None),
         };
         let (time, id) = rest.rsplit_once('-')?;
@@ -46,7 +67,7 @@ impl BackupName {
 impl fmt::Display for BackupName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:04}-{}-{:018x}", self.number, self.time, self.id)?;
-        self.cluster.map_or(Ok(()), |cluster| write!(f, "-{cluster:032x}"))
+        self.cluster.map_or(Ok(()), |Owner { founding, id }| write!(f, "-{founding:08x}{id:032x}"))
     }
 }
 
@@ -102,15 +123,16 @@ mod tests {
     #[test]
     fn backups_are_ordered_by_number_and_then_by_stamp_whatever_their_times() {
         let names = [(9, 500, "2030Z"), (10, 7, "2029Z"), (10, 16, "2028Z"), (10_000, 1, "2027Z")];
-        let names =
-            names.map(|(number, stamp, time)| BackupName::new(number, SnapshotId(stamp), time, 7));
+        let names = names.map(|(number, stamp, time)| {
+            BackupName::new(number, SnapshotId(stamp), time, Owner::new(7, &[]))
+        });
         assert!(names.is_sorted());
         assert!(names.iter().all(|it| BackupName::parse(&it.to_string()).as_ref() == Some(it)));
     }
 
     #[test]
     fn no_copy_and_no_strangers_file_passes_for_our_own() {
-        let backup = BackupName::new(1, SnapshotId(5), "2027Z", 7).to_string();
+        let backup = BackupName::new(1, SnapshotId(5), "2027Z", Owner::new(7, &[])).to_string();
         for name in
             ["0001-postgres.dump", "1-2027Z-5", &format!("{backup}.bak"), &draft_of(&backup)]
         {

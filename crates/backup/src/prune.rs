@@ -23,7 +23,7 @@ use trefoil_model::{ErrorKind, Result};
 use crate::index::{BACKUPS, DATA};
 use crate::names::{BackupName, FileName, leaf, without_draft};
 use crate::take::{FINISHING, LATER_FORMAT};
-use crate::{Backup, Part, Repository};
+use crate::{Backup, Owner, Part, Repository};
 
 const PRUNED: &str = "pruned";
 /// In place of a backup's name, while none has been retired.
@@ -35,7 +35,7 @@ const FOLDERS_AT_ONCE: usize = 16;
 pub(crate) struct Prunes {
     pub generation: u64,
     /// For each cluster, the last of its backups that has been retired.
-    pub retired: BTreeMap<Option<u128>, BackupName>,
+    pub retired: BTreeMap<Option<Owner>, BackupName>,
     /// The records, each with the backup that it retires.
     records: Vec<(String, Option<BackupName>)>,
 }
@@ -99,7 +99,7 @@ impl Repository {
 
     /// Retires all but the latest `keep` backups of a cluster, and deletes every file that no other backup needs.
     /// Nothing is retired if one that is to stay cannot be read.
-    pub async fn prune(&self, cluster: u128, keep: usize) -> Result<Pruned> {
+    pub async fn prune(&self, cluster: Owner, keep: usize) -> Result<Pruned> {
         let is_own = |name: &BackupName| name.cluster == Some(cluster);
         let names = self.names_after(BACKUPS, &self.prunes().await?).await?;
         let (mut old, mut kept): (Vec<_>, Vec<_>) = names.into_iter().partition(is_own);

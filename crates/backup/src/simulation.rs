@@ -20,11 +20,9 @@ use trefoil_model::{
 use crate::names::BackupName;
 use crate::store::Store;
 use crate::take::FINISHING;
-use crate::{Backup, Location, Part, PartFile, Repository, TableBackup, WindowBackup};
+use crate::{Backup, Location, Owner, Part, PartFile, Repository, TableBackup, WindowBackup};
 
 const FILES: u128 = 5;
-/// The first cluster's id.
-const OWN: u128 = 0;
 
 tokio::task_local! {
     static REQUESTS: mpsc::UnboundedSender<oneshot::Sender<()>>;
@@ -103,7 +101,7 @@ impl World {
         Arc::new(Self { repository, sources, clock: clock.into(), confirmed: Mutex::default() })
     }
 
-    async fn take(&self, full: bool, cluster: u128) -> Result<()> {
+    async fn take(&self, full: bool, cluster: Owner) -> Result<()> {
         let (repository, at_once) = (&self.repository, |_| std::future::ready(()));
         let (start, earlier, stamp) = loop {
             let start = repository.start().await?;
@@ -200,7 +198,7 @@ async fn simulate(seed: u64, repository: Repository, clusters: u128) -> usize {
         let awake = Vec::from_iter((0..actors.len()).filter(|&at| actors[at].paused_until <= step));
         if awake.is_empty() || (awake.len() < 3 && rng.random_ratio(1, 30)) {
             let (world, prunes, full) = (world.clone(), rng.random_bool(0.4), rng.random_bool(0.2));
-            let cluster = step as u128 % clusters;
+            let cluster = Owner::new(step as u128 % clusters, &[]);
             actors.push(Actor::spawn(async move {
                 if prunes {
                     world.repository.prune(cluster, keep).await.map(drop)
@@ -227,7 +225,7 @@ async fn simulate(seed: u64, repository: Repository, clusters: u128) -> usize {
 
     // In peace, a prune leaves nothing but the latest backups' files, and the strangers'. It takes two backups
     // to retire the name of one that was killed as it finished.
-    for cluster in 0..clusters {
+    for cluster in (0..clusters).map(|id| Owner::new(id, &[])) {
         world.take(false, cluster).await.unwrap();
         world.take(false, cluster).await.unwrap();
         world.repository.prune(cluster, 1).await.unwrap();
@@ -292,6 +290,7 @@ async fn every_listed_backup_in_a_folder_stays_whole() {
 /// Chance hardly ever finds this order. The second of four backups has a file that only the third shares.
 #[tokio::test]
 async fn a_prune_that_another_overtakes_spares_what_a_paused_backup_shares() {
+    let own = Owner::new(0, &[]);
     let is_in = |first: i64| [0, 1, 2].map(|it| keys_at(SnapshotId(first + it)).contains(&0));
     let first = (1..).find(|&first| is_in(first) == [true, true, false]).unwrap();
     for (before, after) in (0..10).flat_map(|before| (0..10).map(move |after| (before, after))) {
@@ -299,21 +298,21 @@ async fn a_prune_that_another_overtakes_spares_what_a_paused_backup_shares() {
         let (repository, pruner, taker) = (&world.repository, world.clone(), world.clone());
         // The first has no such partition, so the first prune misses none of the files that it keeps.
         let start = repository.start().await.unwrap();
-        repository.commit(&start, &record(SnapshotId(0), Vec::new()), "0Z", OWN).await.unwrap();
+        repository.commit(&start, &record(SnapshotId(0), Vec::new()), "0Z", own).await.unwrap();
         let mut prune =
-            Actor::spawn(async move { pruner.repository.prune(OWN, 1).await.map(drop) });
+            Actor::spawn(async move { pruner.repository.prune(own, 1).await.map(drop) });
         prune.steps(before).await;
-        world.take(false, OWN).await.unwrap();
+        world.take(false, own).await.unwrap();
         prune.steps(after).await;
 
         // This one is paused when it has looked at the generation for the last time.
-        let mut take = Actor::spawn(async move { taker.take(false, OWN).await });
+        let mut take = Actor::spawn(async move { taker.take(false, own).await });
         while repository.list(FINISHING).await.unwrap().objects.is_empty() {
             assert!(take.step().await);
         }
         take.step().await;
-        world.take(false, OWN).await.unwrap();
-        repository.prune(OWN, 1).await.unwrap();
+        world.take(false, own).await.unwrap();
+        repository.prune(own, 1).await.unwrap();
 
         prune.finish().await;
         take.finish().await;

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::index::BACKUPS;
 use crate::names::{BackupName, FileName, is_id, leaf};
-use crate::{Backup, Part, PartFile, Repository};
+use crate::{Backup, Owner, Part, PartFile, Repository};
 
 pub(crate) const FINISHING: &str = "finishing";
 /// A release of format 12 does not see backups that bear a cluster's id, and would prune their files. It stops at
@@ -150,7 +150,7 @@ impl Repository {
         start: &Start,
         backup: &Backup,
         time: &str,
-        cluster: u128,
+        cluster: Owner,
     ) -> Result<String> {
         let mended = self.check_new_damage(start, backup).await?;
         let name = BackupName::new(start.number, backup.snapshot, time, cluster);

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trefoil_backup::{
-    Activity, Backup, Destination, MARKER_RENEWAL, Part, Pruned, Report, Repository, Start,
+    Activity, Backup, Destination, MARKER_RENEWAL, Owner, Part, Pruned, Report, Repository, Start,
     TableBackup, WindowBackup,
 };
 use trefoil_catalog::{Partition, TableEntry};
@@ -93,7 +93,7 @@ impl Job<'_> {
     /// Returns notes for whoever has just taken the backup `own`.
     async fn prune(&self, keep: usize, own: &str) -> Result<Vec<String>> {
         let mut retries = 0..PRUNE_RETRIES;
-        let cluster = self.cluster_id();
+        let cluster = self.owner();
         let Pruned { gone, foreign } = loop {
             let prune = self.repository.prune(cluster, keep);
             match self.during(Activity::Pruning(self.id), prune).await {
@@ -122,8 +122,9 @@ impl Job<'_> {
         Ok(notes)
     }
 
-    fn cluster_id(&self) -> u128 {
-        self.cluster.leaders.peers.cluster_id().0
+    fn owner(&self) -> Owner {
+        let drawn = self.cluster.catalog().secrets.map(|secrets| secrets.tokens.0);
+        Owner::new(self.cluster.id().0, &drawn.unwrap_or_default())
     }
 
     /// Does `work` under the marker of an activity.
@@ -195,7 +196,7 @@ impl Job<'_> {
         self.repository.check_not_pruned(&start).await.and(presence)?;
         let time = chrono::DateTime::from_timestamp_micros(backup.time).unwrap_or_default();
         let label = time.format("%Y%m%dT%H%M%S%.3fZ").to_string();
-        let name = self.repository.commit(&start, &backup, &label, self.cluster_id()).await?;
+        let name = self.repository.commit(&start, &backup, &label, self.owner()).await?;
         Ok(Report {
             moved_bytes: taking.sent_bytes.into_inner(),
             ..report(name, backup.snapshot.0, &backup.tables)
