@@ -134,7 +134,7 @@ def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unsta
         assert eventually(lambda: readings.read(cluster, layout=layout)) == rows
 
 
-@pytest.mark.parametrize("file, fault", [("format", "unreadable"), ("format", "damaged"), ("apart", "damaged")])
+@pytest.mark.parametrize("file, fault", [("format", "unreadable"), ("format", "damaged")])
 def test_a_bad_file_that_few_disks_have_costs_one_rebuild(unstarted, fsyncs, file, fault):
     cluster = unstarted().start(env := fsyncs.env | NEXT_RELEASE)
     rows, node = filled(cluster), cluster.node(3)

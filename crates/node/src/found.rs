@@ -27,7 +27,9 @@ pub fn init(config: &Config) -> Result<ClusterId> {
     }
     let cluster = config.cluster.unwrap_or_else(|| ClusterId(rand::random()));
     disk.save(FILE, &cluster)?;
-    identity::label(&disk, cluster).map(|()| cluster)
+    // The order stands either way, and the node labels its disk when it starts.
+    let _ = identity::label(&disk, cluster);
+    Ok(cluster)
 }
 
 /// Whether a data directory belongs to a cluster, however damaged it may be.

@@ -1,13 +1,18 @@
 //! `trefoil init`: the only way in which a new cluster begins.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use trefoil_catalog::ClusterId;
+use trefoil_model::ErrorKind;
 use trefoil_node::Config;
 
 use crate::claim;
 use crate::settings::Settings;
+
+/// A disk may be full only for a moment.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -35,5 +40,13 @@ pub async fn found(config: &Config) -> Result<ClusterId> {
     if claim::keep_private(&config.data_dir).is_err() {
         claim::keep_new_files_private();
     }
-    Ok(trefoil_node::init(config)?)
+    let began = Instant::now();
+    loop {
+        match trefoil_node::init(config) {
+            Err(error) if error.kind == ErrorKind::DiskFull && began.elapsed() < ROOM_TIMEOUT => {
+                tokio::time::sleep(ROOM_TIMEOUT / 10).await;
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
 }
