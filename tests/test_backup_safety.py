@@ -142,7 +142,7 @@ def test_a_place_inside_the_data_directory_of_a_clusters_node_is_refused_untouch
 def test_a_lone_node_takes_a_place_in_its_data_directory_only_where_neither_can_harm_the_other(up, tmp_path):
     cluster = with_table(up(nodes=1))
     node = cluster.node(1)
-    for name in ["recovery", "retired", "suspended/x", "apart", "catalog.new"]:
+    for name in ["recovery", "retired", "suspended/x", "founding", "catalog.new"]:
         assert "overlaps" in refusal(cluster, "backup", node.data / name)
     assert "would be lost with it" in backup(cluster, node.data / "place")["notes"]
 
