@@ -44,6 +44,8 @@ pub struct Status {
     pub is_unproven: bool,
     /// What the member waits for, while it cannot be sure that its disk has forgotten nothing.
     pub doubt: Option<String>,
+    /// Whether it has its mark, and waits only because its group lacks a majority.
+    pub lacks_only_a_majority: bool,
     /// Set while it is its group's only voter, and waits for [`Group::hold`](crate::Group::hold) to let it go.
     pub hold: Option<Hold>,
     /// An emptied voter without which this member's doubt was settled. Had another voter's disk gone back in time too,

@@ -82,6 +82,7 @@ fn member_report(group: &Group, is_store_out_of_service: bool, log: &Log) -> Opt
         has_leader: status.leader.is_some(),
         lagging: status.lagging,
         doubt: status.doubt,
+        lacks_only_a_majority: status.lacks_only_a_majority,
         is_full: status.is_full || log.awaits_room(),
         lacks_copy: is_store_out_of_service || status.needs_checkpoint.is_some(),
     })

@@ -48,6 +48,8 @@ pub struct MemberReport {
     pub lagging: Vec<MemberId>,
     /// What it waits for before it may vote.
     pub doubt: Option<String>,
+    /// Whether that is only because most of its group is away, which is no fault of its node's.
+    pub lacks_only_a_majority: bool,
     /// Whether it has no room for more entries.
     pub is_full: bool,
     /// Whether its state machine is damaged, or is being copied from a peer.
@@ -141,7 +143,8 @@ pub fn own_shortcoming(catalog: &Catalog, node: NodeId, own: &Memberships) -> Op
         let is_awaited = |report: &MemberReport| {
             let is_needed = report.voters.len() < REPLICAS
                 || report.voters.iter().any(|&voter| !catalog.is_current(voter));
-            if report.voters.contains(&me) { report.doubt.is_some() } else { is_needed }
+            let is_doubted = report.doubt.is_some() && !report.lacks_only_a_majority;
+            if report.voters.contains(&me) { is_doubted } else { is_needed }
         };
         let mut here = group.wanted.iter().filter(|member| member.node == node);
         here.any(|&member| member != me || group.report(me).is_some_and(is_awaited))

@@ -168,11 +168,15 @@ fn one_node_alone_is_told_so_once() {
 
 #[test]
 fn a_node_falls_short_only_for_what_it_has_lost_itself() {
-    let cases: [(u32, bool, Arrange); 6] = [
+    let cases: [(u32, bool, Arrange); 7] = [
         (3, false, |it| it.stop("12")),
         (3, true, |it| it.empty_disk(3)),
         (2, false, |it| it.empty_disk(3)),
         (3, true, |it| it.member(3).doubt = Some("why".into())),
+        (3, false, |it| {
+            it.member(3).doubt = Some("why".into());
+            it.member(3).lacks_only_a_majority = true;
+        }),
         (4, false, |it| it.move_replica("123")),
         (4, true, |it| it.move_replica("12")),
     ];

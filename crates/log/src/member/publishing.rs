@@ -22,6 +22,10 @@ impl Member {
         let doubt = context.receipts.describe().or_else(|| self.hold.clone()).or(doubt);
         let doubt = self.fork().map(|fork| fork.describe()).or(doubt);
         let hold = if self.is_marked(context) { Hold::Restarted } else { Hold::InDoubt };
+        let lacks_only_a_majority = self.doubt.as_ref().is_some_and(|it| it.has_waited_enough())
+            && self.fork().is_none()
+            && self.hold.is_none()
+            && !context.receipts.is_mute();
         let wants_release = self.unreleased_bytes() > context.options.unreleased_bytes / 2;
         self.status.send_if_modified(|status| {
             (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());
@@ -39,6 +43,7 @@ impl Member {
             let leading = self.lead.as_ref().is_some_and(|lead| lead.is_established(raft));
             members_changed
                 | set(&mut status.doubt, doubt)
+                | set(&mut status.lacks_only_a_majority, lacks_only_a_majority)
                 | set(&mut status.passed_over, self.passed_over)
                 | set(&mut status.hold, self.hold.is_some().then_some(hold))
                 | set(&mut status.is_forked, self.fork().is_some())
