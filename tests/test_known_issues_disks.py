@@ -1,4 +1,4 @@
-"""What old and lost disks can still do. Each test fails until its bug is mended."""
+"""What old and lost disks can still do. Each test fails, and docs/guarantees.md states its limit."""
 
 import shutil
 import signal

@@ -71,8 +71,8 @@ pub struct Settings {
     #[arg(long, env = "TREFOIL_ZONE", value_name = "PATH")]
     pub zone: Option<String>,
 
-    /// A folder that a reboot empties, for the mark by which a node knows that its disk is as it
-    /// left it. It must not be on the data disk [default: /dev/shm]
+    /// A folder on tmpfs, for the mark by which a node knows that its disk is as it left it.
+    /// Anywhere else, every start counts as a reboot [default: /dev/shm]
     #[arg(long, env = "TREFOIL_MARK_DIR", value_name = "DIR")]
     pub mark_dir: Option<PathBuf>,
 

@@ -119,7 +119,7 @@ impl Member {
         }
     }
 
-    fn report(&self, context: &Context) -> Report {
+    pub(super) fn report(&self, context: &Context) -> Report {
         let (store, record) = (self.raft.store(), self.raft.store().record());
         Report {
             term: self.raft.term,

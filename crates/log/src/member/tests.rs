@@ -71,6 +71,43 @@ fn a_member_in_doubt_commits_nothing_on_the_strength_of_what_it_once_acknowledge
     assert_eq!((member.0.raft.leader_id, member.0.raft.raft_log.committed), (2, 0));
 }
 
+/// Member 2's second entry is of term 2, and its log ends at this index of this term.
+fn fetched(term: u64, index: u64) -> Message {
+    let last = LogPosition { index: LogIndex(index), term: Term(term) };
+    let mut append =
+        RaftMessage { from: 2, to: 1, term: 5, index: 1, log_term: 1, ..Default::default() };
+    append.msg_type = MessageType::MsgAppend;
+    append.entries.push(Entry { index: 2, term: 2, ..Entry::default() });
+    append.context = postcard::to_stdvec(&last).unwrap().into();
+    Message::Raft(Box::new(append))
+}
+
+#[test]
+fn only_a_more_advanced_log_overwrites_entries_and_no_leader_that_was_told_of_them_is_heard_again()
+{
+    let mut member = start(1);
+    member.0.raise_term(5);
+    for (message, last_term, term) in [(fetched(1, 2), 1, 5), (fetched(2, 2), 2, 6)] {
+        tell(&mut member, message);
+        assert_eq!((member.0.raft.raft_log.last_term(), member.0.raft.term), (last_term, term));
+    }
+}
+
+#[test]
+fn a_member_that_has_its_mark_casts_no_second_vote_in_a_term_that_it_has_forgotten() {
+    let mut member = start(0);
+    member.0.doubt = Some(Doubt::new(7));
+    let report = crate::doubt::Report { term: 4, ..member.0.report(&member.1) };
+    for peer in [2, 3] {
+        member.0.reported(peer, 7, report.clone(), &mut member.1);
+    }
+    member.0.finish_round(&mut member.1).unwrap();
+    for (term, vote) in [(4, 1), (5, 2)] {
+        tell(&mut member, raft(MessageType::MsgRequestVote, term, 0));
+        assert_eq!(member.0.ballot(), Ballot { term, vote });
+    }
+}
+
 #[test]
 fn a_pre_vote_is_granted_only_from_the_term_before_it() {
     let mut member = start(0);
