@@ -1,5 +1,7 @@
 # A disk that went back with its mark, and two bad disks, lost saved rows in silence
 
+The roll call has since given way to [one survey at every start](surveys.md).
+
 **How it showed.** Node 1 was put back to a copy of its disk and its mark, as a resumed machine is. With node 3, which had missed the last
 writes, it elected leaders without them, even while node 2 was up and held every row. Two old disks in one power cut, or an old and an emptied one,
 did the same. A pinned snapshot changed its answer, and `status` said healthy. A disk from before its node had its replicas stopped the cluster after a power cut.

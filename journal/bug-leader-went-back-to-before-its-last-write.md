@@ -1,5 +1,7 @@
 # A leader that went back to just before its last write lost it, although all three nodes were up
 
+Both fixes have since given way to [one survey at every start](surveys.md).
+
 **How it showed.** An independent review looked for [an acknowledgement that counts without its mark](bug-late-acknowledgement-of-an-old-disk.md) on other paths, and found the leader's own. In the log's simulation,
 one follower missed an entry, and the leader's packets were lost from the moment that it had sent the entry to the other. It saved the entry, confirmed it, and was resumed from a copy of its disk and mark from just before.
 It was then elected by the follower that had missed the entry, and overwrote the only copy.

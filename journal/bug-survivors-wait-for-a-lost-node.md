@@ -1,5 +1,7 @@
 # Rebooted survivors waited for a lost node, even after its replacement had come
 
+The wait long after a loss has since been ended by [demoting the voter](overdue-voters.md).
+
 **How it showed.** One of three nodes was lost, and the others were rebooted. An empty node with the lost one's id ended their wait at the old address, and not at a new one.
 
 **The cause.** The voters were told that a disk is gone only if the applicant had its address. Changing the address needs the catalog, which was waiting.

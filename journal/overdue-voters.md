@@ -1,0 +1,33 @@
+# A voter that stays silent loses its vote
+
+## The problem
+
+One of three nodes was lost. Days later the other two lost power, and waited for it. [No protocol](bug-survivors-wait-for-a-lost-node.md) lets any two sound nodes serve,
+survives one old disk, and also brings two survivors back. One of the three must give way.
+
+| option | what waits |
+| --- | --- |
+| Keep three voters. | Every power cut, and every reboot of both survivors, until the node is replaced. |
+| **Demote it after `grace`.** | A survivor's failure, even if the lost node then returns. |
+| A fourth voter with only the log. | Nothing, but it takes four machines, and among three zones one would hold half of the votes. |
+
+A node that has been gone for five minutes seldom returns just as another fails, and a power cut needs no coincidence. Nothing is lost in the wait that is left,
+since either survivor has every write.
+
+## How
+
+The catalog does not change. Each node tells its log who has been silent for `grace`, and steers the groups concerned to the roster that the catalog already has. The leader demotes such a voter
+if it finds it silent too, and never goes below two. It is then a learner that the roster wants as a voter, so the usual step promotes it. Nothing new is saved.
+
+The steward could have decided instead. But its successor would not know which groups have a vote to give back, without asking them all. Sleeping groups are woken for both steps. Each node looks at
+its replicas once a second for this, and watches the nodes that share them, if those are at most 32.
+
+## What the simulation found
+
+Seed 23 of the storms with wrong clocks did not recover. A node was deaf for longer than the grace of 1.5 s, and was demoted. 40 ms later one of the two voters had its disk emptied. That is the wait that was
+chosen, so these storms have an operator for just that case, and the checker still allows no lost write.
+
+Could the survivor go on by itself, once it hears that the other's disk is gone? It has every committed entry. But an empty disk may be a volume that was not mounted. If that happens to each of the two in turn, both go on
+alone, and the histories part. The demoted member could break the tie, but only by voting while it is no voter, which Raft's proof does not cover. It was not built.
+
+In the log's simulation, `the_promises_hold_when_silent_voters_are_demoted` has a grace of zero.
