@@ -13,6 +13,6 @@ a leader whose disk has stalled hands over at once, and a new leader takes its f
 **Fix.** The room was never needed. A new leader's clock has moved on since the last ceiling was logged, and each millisecond of that is a thousand stamps. So no ceiling is more than a lease, 1.5 s, ahead of the running clock,
 and a leader that has used up its stamps waits for the clock. That also replaces the separate brake on too many queries.
 
-The circle is broken too: a follower counts as slow until it has told its new leader otherwise.
+The circle is broken too: a follower counts as slow until it has told its new leader otherwise. In the simulation, 35 to 68 elections in 2 s became at most four.
 
 **Tests.** `an_election_while_all_nodes_are_slow_does_not_send_the_lead_round_in_a_circle`, `stamps_stay_within_a_lease_of_the_clock_however_often_the_leader_changes`, and `stamps_do_not_outrun_time_however_many_queries_or_leaders_there_are` with a real log.

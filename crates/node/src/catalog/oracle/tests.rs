@@ -187,14 +187,15 @@ async fn a_leader_whose_catalog_or_disk_is_older_than_its_asker_remembers_gives_
 #[tokio::test]
 async fn stamps_do_not_outrun_time_however_many_queries_or_leaders_there_are() {
     for (leaders, batches, reads) in [(1, 10, 300_000), (60, 1, 1)] {
-        let node = Elected::new().await;
+        // The running clock would not do, since each new leader moves it up to the last ceiling.
+        let (began, node) = (std::time::Instant::now(), Elected::new().await);
         let issuing = async {
             for _ in 0..leaders {
                 let mut reign = Reign::begin(&node.voter, &node.group, node.term).await.unwrap();
                 for _ in 0..batches {
                     let wish = Wish::Stamps(StampsWanted { reads, ..StampsWanted::default() });
                     let grant = reign.grant(wish, reign.timekeeper.running()).await.unwrap();
-                    let limit = reign.timekeeper.running().plus(Duration::from_secs(2));
+                    let limit = Stamp(0).plus(began.elapsed() + Duration::from_secs(2));
                     assert!(grant.first_write < limit);
                 }
             }
