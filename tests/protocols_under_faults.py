@@ -123,10 +123,16 @@ class Client:
         acceptable = len(rows)
         if is_bad := self.rng.random() < 0.1:
             place = self.rng.randrange(len(rows))
-            rows[place] = (rows[place][0], None, *rows[place][2:])
-            acceptable = 0 if is_one_statement else place
+            spoiled = (rows[place][0], None, *rows[place][2:])
+            if way == "lines":
+                # All the good lines must be saved. The client fails unless just this one is named.
+                rows.insert(place, spoiled)
+                is_bad = False
+            else:
+                rows[place] = spoiled
+                acceptable = 0 if is_one_statement else place
 
-        began, outcome, done, message = now(), "saved", len(rows), None
+        began, outcome, done, message = now(), "saved", len(SEQUENCE), None
         try:
             if is_bad or not self.lies("unsent-write"):
                 self.call(protocol, node, way, TABLE, rows, self.rng)

@@ -194,9 +194,9 @@ class Http:
         except (OSError, http.client.HTTPException) as error:
             raise Failure(BROKEN, repr(error)) from error
 
-    def _post(self, path, body, headers=None):
+    def _post(self, path, body, headers=None, accepted=()):
         status, answer = self._request("POST", path, body, headers)
-        if status >= 300:
+        if status >= 300 and status not in accepted:
             code = json.loads(answer)["sqlstate"]
             is_fitting = (status in self.AGAIN) == (code in self.PASSING)
             raise Failure(code if is_fitting else f"{code} with the status {status}", answer)
@@ -209,7 +209,11 @@ class Http:
 
         text = "".join(line(*row) for row in rows).encode()
         body, headers = rng.choice([(text, {}), (gzip.compress(text), {"Content-Encoding": "gzip"})])
-        self._post("/api/v2/write?precision=s", body, headers)
+        bad = [(number, "23502") for number, row in enumerate(rows, 1) if row[1] is None]
+        answer = self._post("/api/v2/write?precision=s", body, headers, accepted=[422] if bad else [])
+        said = json.loads(answer) if answer else {"saved": len(rows), "lines": []}
+        if (said["saved"], [(it["line"], it["sqlstate"]) for it in said["lines"]]) != (len(rows) - len(bad), bad):
+            raise Failure("the wrong lines refused", answer)
 
     def insert(self, table, rows, _):
         self._post("/sql", f"INSERT INTO {table} VALUES " + ", ".join(f"({_literals(row)})" for row in rows))
