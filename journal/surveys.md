@@ -41,9 +41,14 @@ The other ways were dropped by argument, and not built.
 
 ## What each rule is worth
 
-Each was taken out alone.
-
-MUTATIONS
+| taken out | a test that then fails |
+| --- | --- |
+| the survey of a marked member | `a_follower_that_goes_back_with_its_mark_loses_nothing_if_the_holder_is_up` |
+| the fetch | `a_resumed_leader_fetches_its_lost_entry_from_a_holder_that_cannot_lead` |
+| the wait for a node that is starting | `a_holder_whose_node_is_still_starting_its_groups_is_waited_for` |
+| the wait for the catalog's voters | `no_survey_of_a_partition_ends_before_most_of_the_catalogs_voters_have_checked_the_disk` |
+| the leader's confirmation | `a_follower_that_restarts_with_its_mark_needs_no_other_followers_disk` |
+| the clocks | `a_resumed_leader_whose_clock_has_lost_time_waits_for_a_holder_that_is_down` |
 
 On real processes, the follower's story kept its row in 40 rounds of 40.
 
@@ -51,6 +56,8 @@ On real processes, the follower's story kept its row in 40 rounds of 40.
 
 A restart beside a leader takes two round trips and writes no entry. With a voter down it takes 1.8 s, as the roll call did. A node that is stopped within those
 round trips of another's start stalls their groups for as long. A packet is about 30 bytes longer, and a call for a stamp about 70, with two reads under a shared lock.
+
+In one run of each version side by side, on a crowded machine, nine rolling restarts stalled writes for 0.37 s in the median before and 0.31 s after, and for 0.90 s and 1.04 s at most.
 
 The survey and the fetch have 12 fewer lines than the rules that they replace. The clocks add about 200, without their tests.
 

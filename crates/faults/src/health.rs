@@ -107,9 +107,10 @@ async fn look(workload: &Workload) -> Result<(), Flaw> {
     let voters = ask(workload, 1, sql).await?.len();
     require(voters >= if count < 5 { 3 } else { 5 }, format!("{voters} catalog voters are up"))?;
 
-    let sql = "SELECT \"partition\", node, layout, state FROM system.replicas";
+    let sql = "SELECT \"partition\", node, layout, state, voter FROM system.replicas";
     for row in ask(workload, 1, sql).await? {
         require(row.get(3) == Some("ready"), format!("replica {} is not ready", show(&row)))?;
+        require(row.get(4) == Some("t"), format!("replica {} has no vote", show(&row)))?;
     }
 
     let sql = "SELECT \"partition\", node, layout, outcome, log_index, digest, detail \
