@@ -37,7 +37,7 @@ An independent review of the earlier fixes made this one, and held 40 expression
 It gets `0A000` if a column is compared with a constant of over 63 bytes that is no name but whose cut is one, or if a constant that is such a long name is cast to `name`. The check does not know which column it is, and takes `'...'::text` for a literal, so it refuses a little more than it must.
 The test is `test_the_planner_refuses_a_long_text_only_where_it_would_miss_a_name`.
 
-**Still open.** That check sees only constants in plain comparisons and casts, and not a text in `coalesce` or the like (`test_the_planner_cuts_a_literal_that_shares_a_type_with_a_name_of_the_catalog`), nor one that is computed.
+**Left open, until [names were cut](long-names.md).** That check sees only constants in plain comparisons and casts, and not a text in `coalesce` or the like (`test_the_planner_cuts_a_literal_that_shares_a_type_with_a_name_of_the_catalog`), nor one that is computed.
 A parameter that is declared as `name` is cut by its decoder, which has no catalog, and a worker cannot tell it from a name of 63 bytes. No fix was built for it (`test_a_table_with_a_long_name_is_found_by_a_parameter_of_type_name`), nor for the next.
 A parameter that is declared as `varchar` reaches the evaluator as a `text` does, so it is not cut before a name in `coalesce` or the like (`test_a_varchar_parameter_before_a_name_is_cut`).
 

@@ -6,5 +6,7 @@
 - `to_char('-0'::float4, '99.9EEEE')` is ` 0.0e+00`, where PostgreSQL keeps the sign.
 - The third multiplied a `bigint` beyond 2^53 by `2.0`, which is [held as a double](../docs/sql.md), as documented.
 
-**Still open.** The first two were found last of all, with no time left to try a fix and check it. Their causes were not traced.
-`test_a_rare_number_is_spelled_as_in_postgresql` is expected to fail for each.
+**Cause.** The logarithm's scale goes by an estimate of its size. PostgreSQL makes that from the first two groups of four digits, and we made it from 17 digits, so just above e^10 the two differed.
+`to_char` went through a `numeric`, which has no negative zero.
+
+**Fix.** The estimate uses the same digits, and the sign is put in afterwards. The third went when [literals became numerics](decimal-literals.md). `tests/test_syntax.py` has both cases.

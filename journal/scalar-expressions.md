@@ -38,7 +38,7 @@ row. So a numeric is a `LargeBinary` whose bytes sort as the numbers do, which m
 **Decimal literals stay doubles,** with a type of their own, `Decimal`, that chooses functions and rounds as `numeric`
 does. Making them real numerics would have removed an exception. But `avg(CASE WHEN ... THEN 1.0 ELSE 0 END)` would
 then run on big integers for every row, and the panels' `floor(extract(epoch from time) / 60) * 60` would change type.
-That cost was reasoned, not measured.
+That cost was reasoned, not measured. It was [measured later](decimal-literals.md), and literals became numerics.
 
 **Equal values with several forms.** `'1 day'` equals `'24 hours'`, and `1.0` equals `1.00`. Floats already had this
 problem with -0, so the same canonical key is put around comparisons, sort keys and group keys. A group cannot show its
