@@ -47,7 +47,7 @@ Each setting, option and clause was read through.
 | `search_path`, both idle time-outs, `default_transaction_isolation`, Flight's headers for other settings than three | obeyed |
 | `pg_cursors`, `pg_prepared_statements` | filled in. psycopg asks the first before it closes a cursor, so it could not be refused |
 | `local` as a value, which was taken for `DEFAULT` | a value, but for `TIME ZONE` |
-| a late `READ WRITE`, `lc_monetary`, `EXPLAIN (FORMAT JSON)`, `FORCE_NULL` in `COPY TO`, `ESCAPE` after `ANY`, `FOR UPDATE` of the catalog | refused |
+| a late `READ WRITE`, `lc_monetary`, `EXPLAIN (FORMAT JSON)`, `FORCE_NULL` in `COPY TO`, `ESCAPE` after `ANY`, `FOR UPDATE` of the catalog, a schema before a column that is not its table's | refused |
 | Flight's transaction ids and ingest options; the name of another database | refused |
 
 A cast of a text to a date may run on any replica, which knows only the plan. The zone gets there in Arrow's type, and the order of `DateStyle` has no such place.

@@ -114,6 +114,9 @@ def test_search_path_chooses_between_tables_of_one_name(node):
         for sql in ["DROP TABLE nodes", "TRUNCATE nodes", f"CREATE TABLE another {COLUMNS}"]:
             with pytest.raises(errors.InsufficientPrivilege):
                 connection.execute(sql)
+        assert connection.execute("SELECT public.nodes.k FROM public.nodes").fetchall() == []
+        with pytest.raises(errors.FeatureNotSupported):
+            connection.execute("SELECT (SELECT count(system.nodes.k) FROM public.nodes) FROM nodes")
         connection.execute("DROP TABLE public.nodes, pg_am")
 
 

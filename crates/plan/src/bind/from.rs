@@ -174,9 +174,9 @@ impl Binder<'_> {
         };
         let name = reference.table().to_owned();
         let cte = if reference.schema().is_none() { self.cte(&name)? } else { None };
-        let (mut relation, mut key) = (cte, Vec::new());
+        let (mut relation, mut key, mut schema) = (cte, Vec::new(), None);
         if relation.is_none() {
-            let schema = self.planner.schema_of(&reference).map(Namespace::name);
+            schema = self.planner.schema_of(&reference).map(Namespace::name);
             let is_of_catalog =
                 schema.is_some() && trefoil_pgcatalog::is_catalog_relation(schema, &name);
             let table = self.planner.get_table_source(reference)?;
@@ -209,6 +209,7 @@ impl Binder<'_> {
             source.plan = project(source.plan.clone(), columns_of(&source.plan))?;
         }
         source.scope.tables[0].presence = key.first().cloned();
+        source.scope.tables[0].schema = schema.filter(|_| alias.is_none());
         source.scope.tables[0].key = key;
         Ok(source)
     }

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_model::{ErrorKind, find_named};
 
 use super::subquery::Subquery;
-use super::{Binder, error, folded, foreign, replace};
+use super::{Binder, error, folded, foreign, refusal, replace};
 
 /// A column as a query knows it.
 #[derive(Clone)]
@@ -19,6 +19,8 @@ pub(super) struct Named {
 #[derive(Clone)]
 pub(super) struct Table {
     pub name: String,
+    /// The schema that it is in, if it is a stored table under its own name.
+    pub schema: Option<&'static str>,
     pub columns: Vec<Named>,
     /// A column that is null only where an outer join has found no row of this table.
     pub presence: Option<Column>,
@@ -42,6 +44,7 @@ impl Scope {
         let table = |name| Table {
             name,
             columns: columns.clone(),
+            schema: None,
             presence: None,
             key: Vec::new(),
             synonyms: Vec::new(),
@@ -244,6 +247,13 @@ impl Binder<'_> {
 
     /// The columns of the table that the last part of a name gives. A schema may come before it.
     pub(super) fn columns_of_table(&self, name: &[String]) -> Result<Vec<Named>> {
+        if let [.., schema, name] = name
+            && let Some(table) = self.levels.iter().rev().find_map(|it| it.scope.table(name))
+            && table.schema != Some(schema)
+        {
+            let what = format!("{schema}.{name}, where the nearest \"{name}\" is another table,");
+            return Err(refusal(&what, "Give each table an alias."));
+        }
         let name = name.last().map_or("", String::as_str);
         let missing = || {
             error(
