@@ -23,7 +23,10 @@ impl World {
             let catalog = node.cluster.reporter.voter.group().map(|it| (PartitionId::CATALOG, it));
             for (id, group) in node.cluster.host.groups().into_iter().chain(catalog) {
                 let status = group.status().borrow().clone();
-                groups.entry(id).or_default().push((status, group));
+                // A recovery never carries on from a replica that is being built, whose move could then not end.
+                if status.voters.contains(&node.me) {
+                    groups.entry(id).or_default().push((status, group));
+                }
             }
         }
         let is_stuck = |it: &Status| it.voters.len() == 2 && it.voters.contains(&emptied);
