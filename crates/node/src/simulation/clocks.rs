@@ -176,6 +176,8 @@ impl ClockStorm {
 
     /// A fresh snapshot, held against the bounds.
     async fn snapshot(&self, node: &RunningNode) -> Option<Snapshot> {
+        // The node may be paused between the stamp and its use.
+        let asked = ambient::true_time();
         let snapshot = self.clients.snapshot(node, None).await?;
         let Snapshot { stamp, catalog } = &snapshot;
         let (seen, checker) = (seen_at(catalog, *stamp), &self.world.checker);
@@ -188,7 +190,7 @@ impl ClockStorm {
         let bound = SLACK + if record.had_small_error { slewed } else { Duration::ZERO };
         let now = ambient::true_time();
         assert!(*stamp < now.plus(bound), "stamps outran elapsed time: {stamp} at {now}");
-        let is_timely = (now.minus(bound).0..now.plus(bound).0).contains(&seen.0);
+        let is_timely = (asked.minus(bound).0..now.plus(bound).0).contains(&seen.0);
         assert!(is_timely || record.had_operator || record.crashes > 0, "the time followed a jump");
 
         let has_all = seen.1.len() == self.windows.len();
