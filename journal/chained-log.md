@@ -38,7 +38,7 @@ A window has 4,096 hashes, and a follower that catches up gets at most 32 append
 Every other storm requires that no uncommitted entry is voided without a tail, and that no member is left unproven while all disks are sound.
 
 - **A commit by position destroyed entries after their log had been judged.** A follower takes a leader's word that an index and term have committed. With two histories in one term, it committed its own lost entries just after it had been told that
-  the group had all that it had committed, and the checkpoint replaced them. About one seed in 300 showed it, and none while terms were still skipped at random. A member that waits for a checkpoint commits nothing by position.
+  the group had all that it had committed, and the checkpoint replaced them. At least 10 of 4,000 seeds showed it, and none while terms were still skipped at random. A member that waits for a checkpoint commits nothing by position.
 - **"Unproven" was first computed as `proven < committed`.** In 9 of 2,000 honest storms a member was then unproven. A new leader's appends can move the commit on after the verdict, and a member that skips twice got hashes only up to its first checkpoint. Both were mended at once.
 - **A newcomer dropped the window that it had just been sent**, since it had yet to hear where the members were. A test on real files found that. The positions come with the hashes.
 - **A slow leader took over 1.2 s to replace in 18 of 4,000 seeds**, with fingerprints or without. The test's hundred seeds had missed those until the packets changed. Each late answer to a heartbeat draws an empty append, which took the followers back just after they had given up.
@@ -46,11 +46,25 @@ Every other storm requires that no uncommitted entry is voided without a tail, a
 
 ## The cost
 
-COST
+Hashing and linking an entry, as the best of 30 runs on one core of a Xeon:
+
+| entry | 100 B | 10 kB | 1 MiB | 64 MiB |
+| --- | --- | --- | --- | --- |
+| its hash, once, on the leader | 45 ns | 0.66 µs | 69 µs | 13 ms |
+| one CRC-32, of which it gets seven on three nodes | 16 ns | 0.16 µs | 19 µs | 6.3 ms |
+
+The example `latency`, with 8 groups and 1,000 writes of 10 kB a second on tmpfs, ran alternately before and after. The host had a load of over 100, so only a large change would show.
+
+| | median commit | CPU for 10,000 writes |
+| --- | --- | --- |
+| before | 351, 310, 325 µs | 3.1, 3.7, 3.2 s |
+| after | 324, 325, 300 µs | 3.4, 3.3, 3.5 s |
+
+So the hash is about 0.2% of the log's CPU for such a write. An entry is 12 bytes longer.
 
 ## What is left
 
 - A fork within one term shows at the first heartbeat. Until then the holder's position passes for the leader's.
 - A checkpoint does not carry its hash. A member that copies from the holder in that moment has the holder's rows, and the group stops all the same.
-- A replica that is damaged is replaced by a peer's without waiting for a verdict.
-- A warning `set_aside` can follow an honest cut, if a write that failed is never sent again.
+- A replica that is damaged is replaced by a peer's without waiting for a verdict, and is kept only if its group is known to have forked by then. A disk that is retired has only its catalog compared.
+- A warning `set_aside` can follow an honest cut, if a write that failed is never sent again. A run of the fault test with 22 faults overwrote 12 tails, of which 7 stayed.

@@ -51,6 +51,9 @@ impl Origin {
         if self.catalog.as_ref().is_some_and(is_ahead) {
             return Some("it is ahead of the cluster");
         }
+        if self.catalog.as_ref().is_some_and(|then| then.has_forked_from(now)) {
+            return Some("its catalog has changes that the cluster has lost");
+        }
         // A copy from before the others joined may have run, and saved writes that no peer has seen.
         let was_alone = |then: &Catalog| {
             let is_own = |member: MemberId| self.identity.is_some_and(|it| it.member == member);
@@ -240,6 +243,7 @@ mod tests {
         first.voters.push(MemberId { node: trefoil_model::NodeId(2), incarnation: 0 });
         let (later, recovered) = (after(&first, Change::Expire), after(&first, Change::Recover));
         let written_off = after(&recovered, Change::Repair(vec![Step::WriteOff(identity.member)]));
+        let forked = Catalog { changed: Stamp(later.changed.0 + 1), ..later.clone() };
 
         for (case, then, now, is_kept) in [
             ("the cluster went on", Some(&first), &later, false),
@@ -249,6 +253,7 @@ mod tests {
             ("it heard that it was written off", Some(&written_off), &written_off, true),
             ("its catalog is damaged, after a recovery", None, &recovered, true),
             ("it is from before the others joined", Some(&alone), &later, true),
+            ("it is from the other side of a fork", Some(&forked), &later, true),
             ("the cluster went back", Some(&later), &first, true),
         ] {
             let origin = Origin { identity: Some(identity), catalog: then.cloned() };

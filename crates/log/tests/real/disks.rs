@@ -304,3 +304,15 @@ async fn a_group_that_has_forked_keeps_both_logs_and_stops_until_it_is_forced() 
     until(&holder, |status| status.leading && !status.is_forked).await;
     assert_eq!(read(&holder, common.index.0 + 1, saved.index).await, Vec::from_iter(0..30));
 }
+
+#[tokio::test]
+async fn a_group_whose_entries_hold_on_to_old_files_is_asked_to_release_them_and_drops_them() {
+    let (_cluster, group, term) = alone(Options { wal_bytes: 1 << 16, ..Options::default() }).await;
+    let mut last = LogPosition::default();
+    for _ in 0..50 {
+        last = write(&group, term, 10, 200).await;
+    }
+    until(&group, |status| status.is_overdue).await;
+    group.release(last.index);
+    until(&group, |status| status.first_index > last.index && !status.is_overdue).await;
+}

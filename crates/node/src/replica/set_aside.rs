@@ -68,9 +68,12 @@ pub fn read_tail(path: &Path) -> Result<Option<Vec<(LogIndex, GivenUp)>>> {
     Ok(Some(all))
 }
 
-/// Keeps a running replica as it is now.
-pub(super) fn keep_store(disk: &Disk, replica: &Replica) -> Result<()> {
-    let store = &replica.store;
+/// Keeps a replica that a checkpoint is about to replace, unless its group has all of it.
+pub(super) fn keep_unless_proven(disk: &Disk, replica: &Replica) -> Result<()> {
+    let (store, status) = (&replica.store, replica.group.status().borrow().clone());
+    if !status.is_unproven && !status.is_forked {
+        return Ok(());
+    }
     let pinned = if replica.is_condemned() { store.pin_files() } else { store.checkpoint() }?;
     keep_files(disk, replica.id, pinned.position(), pinned.files())
 }

@@ -81,10 +81,6 @@ impl Replica {
         at_least: LogIndex,
         workshop: &Workshop,
     ) -> Result<()> {
-        if self.group.status().borrow().is_unproven {
-            let (replica, disk) = (self.clone(), workshop.disk.clone());
-            workshop.flushes.run(move || super::set_aside::keep_store(&disk, &replica)).await?;
-        }
         self.progress.send_modify(|now| _ = now.setback.get_or_insert(ReplicaState::Copying));
         let incoming = self.partition.lock().incoming;
         let incoming = incoming.filter(|it| it.placement.member == workshop.peers.me);
@@ -259,7 +255,12 @@ impl<'a> Transfer<'a> {
             }
         }
         let (replica, staging) = (self.replica.clone(), self.staging.clone());
-        self.workshop.installs.run(move || replica.store.install(&staging)).await
+        let disk = self.workshop.disk.clone();
+        let install = move || {
+            super::set_aside::keep_unless_proven(&disk, &replica)?;
+            replica.store.install(&staging)
+        };
+        self.workshop.installs.run(install).await
     }
 
     /// Fetches the manifest of a new checkpoint into the folder, and then the files that `needed` names
