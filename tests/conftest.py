@@ -80,8 +80,8 @@ def postgres():
 
 
 def pytest_xdist_auto_num_workers():
-    """Each test runs a cluster of its own, which keeps about three cores busy."""
-    return max(2, len(os.sched_getaffinity(0)) // 3) if hasattr(os, "sched_getaffinity") else 2
+    """Each test runs a cluster of its own, which mostly waits."""
+    return max(2, len(os.sched_getaffinity(0)) * 3 // 4) if hasattr(os, "sched_getaffinity") else 2
 
 
 def pytest_configure():

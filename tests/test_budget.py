@@ -9,6 +9,7 @@ import adbc_driver_manager
 import numpy as np
 import psycopg
 import pyarrow as pa
+import pytest
 
 from harness import eventually, flight, trefoil, wait_until
 from harness.container import MEMORY, MIB, check_peaks, status_bytes
@@ -36,6 +37,7 @@ def test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log(up)
     wait_until(lambda: status_bytes(node, "RssAnon") < 120 * MIB, "the node holds less than the entry")
 
 
+@pytest.mark.peak_memory
 def test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes(up):
     cluster = up(memory=MEMORY)
     cluster.sql(f"{NOTES} WITH (shards = 16)")
@@ -46,6 +48,7 @@ def test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes(up):
     check_peaks(cluster)
 
 
+@pytest.mark.peak_memory
 def test_a_small_node_stays_within_its_memory_while_history_is_loaded_and_a_node_is_lost(up):
     """With memory to spare, the same load takes about 600 MiB of the fullest node."""
     cluster = up(4, memory="512MiB", threads=2, grace="1s")

@@ -53,6 +53,7 @@ def idle_cursor(cluster, day, stack, column="k"):
     return connection, row
 
 
+@pytest.mark.peak_memory
 def test_late_rows_for_many_partitions_with_many_series_stay_within_the_budget(up):
     cluster = with_many_series(up)
     restart(cluster.node(1))
@@ -63,6 +64,7 @@ def test_late_rows_for_many_partitions_with_many_series_stay_within_the_budget(u
     assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == DAYS * (SERIES + 1)
 
 
+@pytest.mark.peak_memory
 def test_late_rows_and_deletions_for_all_of_them_at_once_are_replayed_a_few_at_a_time(up):
     days, series = 30, 10_000
     cluster = with_many_series(up, days, series)
@@ -94,6 +96,7 @@ def test_a_replica_that_is_evicted_in_the_middle_of_a_large_write_lets_another_a
     assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 2 * (series + rows)
 
 
+@pytest.mark.peak_memory
 def test_a_scan_of_many_partitions_with_many_series_stays_within_the_budget(up):
     cluster = with_many_series(up)
     restart(cluster.node(1))
@@ -146,6 +149,7 @@ def test_a_partition_cannot_outgrow_the_room_for_series_by_resting_in_between(up
             restart(cluster.node(1))
 
 
+@pytest.mark.peak_memory
 def test_overwriting_a_wide_table_stays_within_the_budget(up):
     cluster = up(1, memory=MEMORY)
     cluster.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(254))})")
@@ -157,6 +161,7 @@ def test_overwriting_a_wide_table_stays_within_the_budget(up):
         check_peak(cluster)
 
 
+@pytest.mark.peak_memory
 @pytest.mark.parametrize("filled, rows, versions, days", [(1, 160_000, 3, 1), (254, 4000, 2, 40)], ids=["one column", "all columns on many days"])
 def test_small_overwrites_of_a_wide_table_are_all_saved_within_the_budget(up, filled, rows, versions, days):
     cluster = up(1, memory=MEMORY)

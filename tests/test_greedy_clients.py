@@ -309,6 +309,7 @@ class Http2:
         self.peer.sendall(b"".join([flight._frame(HEADERS, 4, stream, headers), *pieces, flight._frame(DATA, 1, stream) * ends]))
 
 
+@pytest.mark.peak_memory
 def test_calls_that_wait_with_full_windows_fit_the_smallest_node(small):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with contextlib.ExitStack() as stack:
@@ -348,6 +349,7 @@ def test_idle_updates_with_long_statements_have_one_limit_for_the_node(small):
         check_that_one_is_refused(calls, pool)
 
 
+@pytest.mark.peak_memory
 def test_answers_that_nobody_reads_do_not_add_up(small):
     small.sql(TABLE)
     small.sql("INSERT INTO t SELECT '2026-06-01', g, 0, repeat('x', 4000) || g FROM generate_series(1, 200) g")

@@ -74,6 +74,7 @@ def test_one_statement_that_is_killed_for_its_memory_takes_no_other_with_it(up):
             other.close()
 
 
+@pytest.mark.peak_memory
 def test_a_worker_counts_as_its_nodes_and_dies_with_it(up):
     node = up(nodes=1, **OPTIONS).node(1)
     reported = lambda column: node.value(f"SELECT {column} FROM system.nodes")

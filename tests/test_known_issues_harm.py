@@ -15,6 +15,7 @@ class OverBudget(Exception):
     pass
 
 
+@pytest.mark.peak_memory
 @pytest.mark.xfail(strict=True, raises=OverBudget, reason="a log entry is copied several times, whatever the budget")
 def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
     """A leader that also received the write holds its parts, its entry, the log's batch and two packets: 625 MiB."""

@@ -231,6 +231,7 @@ def test_a_copy_of_nothing_but_digits_fits_a_log_entry(up):
     assert tuple(eventually(lambda: node.sql("SELECT count(*), sum(v253) FROM t"))[0]) == (rows, (cells[:, -1] - ord("0")).sum())
 
 
+@pytest.mark.peak_memory
 def test_the_longest_rows_fit_the_smallest_node(small):
     small.sql(NOTES)
     insert = lambda k, text: eventually(lambda: small.sql(f"INSERT INTO t VALUES ('2026-06-01', {k}, %s)", [text]))
@@ -439,7 +440,7 @@ def test_an_import_waits_for_room_for_its_series(small, tmp_path):
         for day in range(1, 29):
             node.sql(f"INSERT INTO t SELECT '2026-05-{day:02}', lpad(g::text, 4000) FROM generate_series(1, 1000) g")
     node.sql("CHECKPOINT")
-    (file := tmp_path / "rows.csv").write_text("time,k\n" + "".join(f"2026-06-01,{k:4000}\n" for k in range(2000)))
+    (file := tmp_path / "rows.csv").write_text("time,k\n" + "".join(f"2026-06-01,{k:04000}\n" for k in range(2000)))
 
     def refusals():
         with urllib.request.urlopen(f"http://127.0.0.1:{node.http_port}/metrics") as metrics:

@@ -68,6 +68,7 @@ def outcome(node, query, distribute):
             return error
 
 
+@pytest.mark.peak_memory
 @pytest.mark.parametrize("distribute", ["off", "on"])
 def test_a_query_too_large_for_memory_spills_or_is_refused_and_takes_no_node_down(tight, distribute):
     before, surprises = peak_memory(tight), {}

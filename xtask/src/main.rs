@@ -90,8 +90,8 @@ fn main() -> ExitCode {
         .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
-/// The parts take turns, since each has time limits that another's load could break. One that fails
-/// does not hide the rest.
+/// The parts that have limits on memory or time, which another's load could break, run by themselves.
+/// One that fails does not hide the rest.
 fn test_everything() -> Result<()> {
     // First, so that a missing Python is found before a long build and not after it.
     install()?;
@@ -99,14 +99,24 @@ fn test_everything() -> Result<()> {
     built?;
 
     let (outcomes, lines): (Vec<_>, Vec<_>) = [
-        timed("the Rust tests", || run(cargo("test").args(["--workspace", "--no-fail-fast"]))),
-        timed("the tests of real processes", || pytest(&[])),
+        timed("the Rust tests, and those of real processes", most_tests),
+        timed("the tests of peak memory", || {
+            pytest(&["-m", "peak_memory", "--maxprocesses=8"].map(String::from))
+        }),
         timed("the fault runs", short_fault_runs),
     ]
     .into_iter()
     .unzip();
     eprintln!("\n{line}\n{}", lines.join("\n"));
     outcomes.into_iter().collect()
+}
+
+fn most_tests() -> Result<()> {
+    let (mut rust, mut processes) = (cargo("test"), python_in_tests("pytest")?);
+    rust.args(["--workspace", "--no-fail-fast"]);
+    processes.args(["-m", "not peak_memory"]);
+    eprintln!("The tests take some minutes. Their output follows when they have ended.");
+    run_side_by_side(vec![rust, processes])
 }
 
 /// Installs all that the tests need, and returns their Python.
