@@ -29,8 +29,11 @@ def warnings(cluster):
 def log_on_the_leader_alone(cluster, fsyncs, key):
     """Returns the leader, with all nodes killed, unless the write got no stamp before the disks had stalled."""
     leader = cluster.node(wait_until(lambda: [it.node for it in cluster.replicas("t") if it.leader], "one leads")[0])
+
     # Its own write ends before it syncs, and a kill leaves that in place.
-    is_logged = lambda: any(key.encode() in it.read_bytes() for it in leader.data.glob("log/*.raftlog"))
+    def is_logged():
+        return any(key.encode() in it.read_bytes() for it in leader.data.glob("log/*.raftlog"))
+
     with ThreadPoolExecutor(1) as thread, contextlib.ExitStack() as stack:
         for follower in set(cluster.nodes) - {leader}:
             stack.enter_context(fsyncs.hanging(follower.data / "log/*.raftlog", calls="write"))
@@ -71,7 +74,10 @@ def test_a_write_that_is_overwritten_is_kept_unless_the_new_log_has_it(unstarted
 
 def write_until_the_logs_have_dropped_it(cluster, second):
     eventually(lambda: readings.copy(cluster, grid(range(second, second + 20))))
-    running = lambda: [it for it in cluster.replicas() if cluster.node(it.node).is_running()]
+
+    def running():
+        return [it for it in cluster.replicas() if cluster.node(it.node).is_running()]
+
     written = max(it.applied_index for it in running())
 
     def is_dropped():
