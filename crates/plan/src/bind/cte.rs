@@ -1,7 +1,6 @@
 //! `WITH`. A CTE is bound anew wherever it is named, so that each use has columns of its own.
 
 use std::cell::{Cell, RefCell};
-use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -16,6 +15,7 @@ use trefoil_scalar::Type;
 
 use super::query::{has_no_tail, is_one_row, keeps_copies, values_of};
 use super::scope::{Named, Scope};
+use super::search::any_relation;
 use super::{Binder, Label, Relation, error, folded, foreign, is_volatile, refusal};
 
 pub(super) struct Cte {
@@ -225,11 +225,8 @@ fn never_ends(plan: &LogicalPlan) -> bool {
 }
 
 fn mentions(query: &ast::Query, name: &str) -> bool {
-    let found = ast::visit_relations(query, |table| match &table.0[..] {
-        [part] if part.as_ident().is_some_and(|part| folded(part) == name) => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    });
-    found.is_break()
+    any_relation(query, |table| match &table.0[..] {
+        [part] => part.as_ident().is_some_and(|part| folded(part) == name),
+        _ => false,
+    })
 }

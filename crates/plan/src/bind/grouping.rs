@@ -4,7 +4,6 @@
 //! set, but each is then an ordinary aggregate, which the store can answer from its summaries.
 
 use std::collections::HashSet;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -17,6 +16,7 @@ use trefoil_model::ErrorKind;
 use super::expression::{Call, positional, without_brackets};
 use super::query::union;
 use super::scope::{Named, as_written, find};
+use super::search::any_expression;
 use super::select::Clauses;
 use super::{
     Binder, aggregate, contains, error, extend, folded, foreign, named, project, refusal, replace,
@@ -38,14 +38,11 @@ fn check_count(sets: usize) -> Result<()> {
 
 /// Whether a `GROUP BY` has the name or the position of an output.
 fn names_output(items: &Vec<ast::Expr>, at: usize, output: &Named) -> bool {
-    let found = ast::visit_expressions(items, |expr| match expr {
-        ast::Expr::Identifier(name) if folded(name) == output.name => ControlFlow::Break(()),
-        ast::Expr::Value(number) if number.to_string() == (at + 1).to_string() => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    });
-    found.is_break()
+    any_expression(items, |expr| match expr {
+        ast::Expr::Identifier(name) => folded(name) == output.name,
+        ast::Expr::Value(number) => number.to_string() == (at + 1).to_string(),
+        _ => false,
+    })
 }
 
 impl Binder<'_> {

@@ -23,6 +23,7 @@ pub mod names;
 mod query;
 mod scalar;
 mod scope;
+mod search;
 mod select;
 mod set_function;
 mod subquery;

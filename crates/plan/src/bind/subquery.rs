@@ -5,7 +5,6 @@
 //! when an expression first needs it. But a value that depends on no row is left as a subquery, which is
 //! [run beforehand](crate::subqueries).
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -22,6 +21,7 @@ use super::decorrelate::{correlation, note_outer_columns, or_else, outer_columns
 use super::expression::{binary, function_name, without_brackets};
 use super::guard::weakened;
 use super::scope::Level;
+use super::search::any_expression;
 use super::{
     Binder, Relation, columns_of, contains, error, filter, foreign, has_column, is_volatile, named,
     project, refusal, replace,
@@ -84,13 +84,10 @@ impl Subquery {
 /// Whether a function such as `random()` is written in an expression, or in its subqueries.
 fn draws(syntax: &ast::Expr) -> bool {
     let is_volatile = |name: String| trefoil_scalar::named(&name).iter().any(|it| it.is_volatile());
-    let found = ast::visit_expressions(syntax, |expr| match expr {
-        ast::Expr::Function(call) if function_name(&call.name).is_ok_and(is_volatile) => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    });
-    found.is_break()
+    any_expression(syntax, |expr| match expr {
+        ast::Expr::Function(call) => function_name(&call.name).is_ok_and(is_volatile),
+        _ => false,
+    })
 }
 
 impl Binder<'_> {
