@@ -1,7 +1,7 @@
 //! The functions that stand in for a join to a small table, whose columns they are given as arrays.
 //!
 //! With them the join is an expression of the large side's own columns. So it can be evaluated on
-//! the replicas, and on their dictionaries if its keys are tags. See [`trefoil_plan::joins`].
+//! the replicas, and on their dictionaries if its keys are tags. See `trefoil_plan::joins`.
 
 use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
