@@ -37,6 +37,15 @@ A cell of 1,000 is no bound at all, and a cluster too small for two cells is one
 | 200 | 64 | 18 | 1,371 | 2,221 | 13 | 44 | 0.8 | 1,490 | 2,264 |
 | 200 | 64 | 1,000 | 9,461 | 5,599 | 78 | 65 | 0.3 | 9,410 | 5,598 |
 | 200 | 640 | 3 | 758 | 377 | 2 | 34 | 4.2 | 824 | 410 |
+| 200 | 640 | 6 | 915 | 686 | 4 | 35 | 2.1 | 1,037 | 800 |
+| 200 | 640 | **9** | 1,135 | 1,125 | 6 | 33 | 1.4 | 1,299 | 1,337 |
+| 200 | 640 | 18 | 1,678 | 3,003 | 12 | 35 | 0.8 | 1,970 | 3,460 |
+| 200 | 640 | 1,000 | 13,333 | 51,574 | 133 | 66 | 0.1 | 13,200 | 51,512 |
+| 1,000 | 1,024 | 3 | 1,111 | 389 | 2 | 12 | 4.2 | 1,133 | 400 |
+| 1,000 | 1,024 | 6 | 2,097 | 1,417 | 4 | 13 | 2.2 | 2,136 | 1,451 |
+| 1,000 | 1,024 | **9** | 3,084 | 3,096 | 6 | 14 | 1.5 | 3,150 | 3,182 |
+| 1,000 | 1,024 | 18 | 6,027 | 11,906 | 12 | 29 | 0.8 | 6,238 | 12,044 |
+| 1,000 | 1,024 | 1,000 | 180,954 | 90,128 | 256 | 248 | 0.1 | 180,846 | 90,131 |
 
 **Nine.** For independent failures the size hardly matters: fewer partners are exposed for longer. It matters when nodes fail together, where smaller is better, and for queries, where larger is, since a lost node's
 queries fall on its partners. Nine gives each node six partners, who rebuild it in under two hours, which is less than checking and sorting take. Up to 17 nodes stay one cell. At 16, cells of six would have

@@ -55,8 +55,24 @@ brought back, with four shards and twenty windows, nodes had 8 to 14 replicas of
 
 Each zone was killed, frozen or cut off, twice, on a host with a load average above 200. Every promise was kept. The longest stall on the other nodes was 0.91 s for writes and 0.88 s for fresh reads.
 
+## What is still open
+
+The simulation of zones found, in one of its first 60 seeds, a partition that had lost its majority with one zone. A move within that zone had promoted the new replica, 0.2 s after the zone
+had died, and could then not demote the old one.
+
+| option | |
+| --- | --- |
+| demote first | Two voters remain, and either of the *other* zones is then fatal. |
+| commit the demotion with the two that are left | Safe for Raft, since half of four meets every majority. But a member that surveys its peers after a reboot relies on three of four holding the entry. |
+| joint consensus | The real cure. Memberships, surveys and receipts all assume one set of voters. Not done. |
+| have the steward ping the new replica first | Tried. It did nothing, since a leader also steers by its own copy of the catalog. |
+| **promote a member only in the tick in which it answers** | Done. The leader's view of it could be 0.6 s old. The gap that is left is that tick, the round trips of the two changes, and a hand-over if the old replica led. |
+
+Two more seeds had a move that never ended. Another replica of the partition was lost and had been made a learner, so the group kept the old replica for its vote. With a zone held back, no disk could
+have been emptied. The steward lets such a move end with two voters.
+
 ## The process that ended while its disk filled
 
 It happened once, in the trial at 72%, and its log was lost. **The cause was not found.** The old program was run through 64 rounds of disks that shrank
-to between 0 and 8 MiB of room under writes and repairs, with a `wal_size` of 1 and of 16 MiB. Logs found their disks full 260 times, and no process ended, panicked or started over.
+to between 0 and 8 MiB of room under writes and repairs, with a `wal_size` of 1 and of 16 MiB. Logs found their disks full 260 times, and no process ended, panicked or started over. Nor did one end in two more runs of that trial.
 By reading, a full disk makes a node wait or start over in the same process. Those disks were in memory, so the kernel may have killed it for want of that.

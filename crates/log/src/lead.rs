@@ -230,7 +230,13 @@ impl Lead {
     }
 
     fn change_membership(&mut self, raft: &mut Raft<Storage>) {
-        if let Some(step) = self.next_step(raft).filter(|step| *step != Step::HandOver)
+        // A successor is promoted only just as it answers. If its zone had been lost a moment before, that
+        // zone would hold two votes of four.
+        let is_due = |step: &Step| match *step {
+            Step::Promote(member) => self.followers.silence(raft_id(member)) == 0,
+            step => step != Step::HandOver,
+        };
+        if let Some(step) = self.next_step(raft).filter(is_due)
             && let Some(roster) = self.roster.as_ref().filter(|_| !self.handover.holds_proposals())
         {
             let index = raft.raft_log.last_index() + 1;

@@ -173,6 +173,22 @@ mod tests {
         assert_eq!(step(&two, &[third], Presence::CaughtUp), Some(Step::Promote(third)));
     }
 
+    /// Members 3 and 4 share a zone. Only a change of both at once would avoid this.
+    #[test]
+    #[should_panic(expected = "one zone holds half of the votes")]
+    fn a_group_can_lose_any_zone_at_every_step_of_a_move() {
+        let [a, b, old, new] = [1, 2, 3, 4].map(member_id);
+        let roster = Roster { revision: 0, voters: vec![a, b, new], learners: Vec::new() };
+        let mut now = Membership::founded_by(&[a, b, old]);
+        while let Some(step) = roster.next_step(&now, a, |_| Presence::CaughtUp) {
+            now = roster.take(step, &now);
+            for zone in [&[a][..], &[b], &[old, new]] {
+                let votes = now.voters.iter().filter(|voter| zone.contains(voter)).count();
+                assert!(2 * votes < now.voters.len(), "one zone holds half of the votes");
+            }
+        }
+    }
+
     #[test]
     fn a_group_moves_in_the_order_that_risks_least() {
         let cases = [

@@ -74,6 +74,8 @@ pub(crate) fn serve(
         loop {
             let (host, options) = (host.clone(), options.clone());
             let report = blocking(move || measure(&host, &options)).await;
+            #[cfg(all(test, target_os = "linux"))]
+            let report = crate::simulation::pretend_sizes(report);
             let pause = ROUND + ROUND_PER_REPLICA * report.replicas.len() as u32;
             measured.send_replace(Some(report.into()));
             tokio::time::sleep(pause).await;
@@ -115,8 +117,9 @@ fn measure(host: &Host, log: &trefoil_log::Options) -> DiskReport {
 /// The bytes of the file system that `path` is on, and how many of them are free.
 pub(crate) fn size_and_available(path: &Path) -> Option<(u64, u64)> {
     #[cfg(all(test, target_os = "linux"))]
-    if let Some(machine) = crate::simulation::here() {
-        return Some(machine.disk_space());
+    if crate::simulation::here().is_some() {
+        // The room on the real disk is no part of a seed.
+        return Some((1 << 40, 1 << 40));
     }
     let disk = rustix::fs::statvfs(path).ok()?;
     Some((disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use trefoil_catalog::{
-    Action, Catalog, Change, Health, LossCosts, Partition, Plan, Step, plan_repairs,
+    Action, Catalog, Change, Health, LossCosts, Partition, Plan, REPLICAS, Step, plan_repairs,
 };
 use trefoil_log::Roster;
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, ReplicaState, Result};
@@ -263,9 +263,20 @@ async fn settle(
     partition: &Partition,
     lost: &[MemberId],
 ) -> Result<Option<Action>> {
-    let (voters, learners) = steer(leaders, partition, Vec::new()).await?;
+    let (mut voters, mut learners) = steer(leaders, partition, Vec::new()).await?;
     if let Some(action) = partition.take_back(&voters, |member| lost.contains(&member)) {
         return Ok(Some(action));
+    }
+    // A lost replica has no vote until it returns, which is for long if its repair is held back. The move of
+    // another replica must end all the same.
+    let members = partition.replicas.iter().map(|replica| replica.member);
+    if let [absent] = Vec::from_iter(members.filter(|it| !voters.contains(it)))[..]
+        && partition.replicas.len() == REPLICAS
+        && lost.contains(&absent)
+        && learners.contains(&absent)
+    {
+        (voters, learners) = steer(leaders, partition, vec![absent]).await?;
+        voters.push(absent);
     }
     let is_in = |member| voters.contains(member) || learners.contains(member);
     let one_has_left = partition.leaving.iter().any(|old| !is_in(&old.member));
@@ -279,7 +290,8 @@ async fn steer(
     partition: &Partition,
     learners: Vec<MemberId>,
 ) -> Result<(Vec<MemberId>, Vec<MemberId>)> {
-    let voters = partition.replicas.iter().map(|replica| replica.member).collect();
+    let members = partition.replicas.iter().map(|replica| replica.member);
+    let voters = members.filter(|member| !learners.contains(member)).collect();
     let roster = Roster { revision: partition.revision, voters, learners };
     let call = Steer { partition: partition.id, roster };
     leaders.ask(&Electorate::from(partition), &call).await.map_err(|unconfirmed| unconfirmed.error)

@@ -236,8 +236,6 @@ impl Machine {
             buffer_bytes: Some(setup.buffer_bytes),
             seal_after: Some(setup.seal_after),
             grace: Some(setup.grace),
-            // A disk that is nearly full must not cost a story its trash.
-            keep_free: Some(0),
             zone: super::zones::zone_of(self.id).map(Into::into),
             stamp_group: super::proxies::group(),
             ..Config::default()

@@ -60,6 +60,7 @@ use self::checker::Tally;
 pub(crate) use self::machine::here;
 pub(crate) use self::poison::panic_if_poisoned;
 pub(crate) use self::recoveries::note_removal;
+pub(crate) use self::zones::pretend_sizes;
 
 /// What the storms must have brought about, and how often in ten of them at the least.
 const COVERAGE: [(&str, u64); 16] = [
