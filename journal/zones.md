@@ -9,7 +9,7 @@ Placement counted replicas, and knew one level of failure, and that only while t
 | nine nodes started a zone at a time, and the first zone lost | voters 3, 2 and 0; every query and write got `57P03` | 2, 2 and 1; both go on |
 | a zone away beyond `grace` and back, then another lost | the same; 1 of 64 new partitions wholly in one zone | both go on; none |
 | a zone lost with replicas at 72% of their room | repair filled the others; 0 of 16 sites could write, even after it was back | 16 of 16; the disks grew by two points |
-| four disks of 600 MB and two of 200, filled to half | the small ones filled up | 54 to 72% full, of which some is the log |
+| four disks of 600 MB and two of 200, filled to half | the small ones filled up | 51 to 72% full in three runs, of which some is the log |
 | six nodes grow to twelve | 46 of 112 copies from their own layout and zone | 97 of 97 |
 
 ## One rule
@@ -53,7 +53,7 @@ brought back, with four shards and twenty windows, nodes had 8 to 14 replicas of
 
     cargo xtask faults --nodes 6 --faults lose-zone,lose-zone-nearly-full
 
-Each zone was killed, frozen or cut off, twice, on a host with a load average above 200. Every promise was kept. The longest stall on the other nodes was 0.91 s for writes and 0.88 s for fresh reads.
+In each of two runs, each zone was killed, frozen or cut off twice, on a host of 32 cores with a load average near 200. Every promise was kept. The longest stall on the other nodes was 1.01 s for writes and 0.88 s for fresh reads.
 
 ## What is still open
 

@@ -4,18 +4,18 @@
 //! zones' disks are nearly full. Nobody ever helps.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_catalog::{Catalog, DiskReport, Partition};
 use trefoil_cluster::Cluster;
-use trefoil_model::{NodeId, PartitionId, Severity};
+use trefoil_model::{MemberId, NodeId, PartitionId, Severity};
 use trefoil_resources::metrics;
 
-use super::clients::Clients;
-use super::machine::Machine;
+use super::clients::{Clients, rows, table};
+use super::machine::{Machine, RunningNode};
 use super::network::Traffic;
 use super::weather::{Setup, any, ms, up_to};
 use super::world::{World, world};
@@ -72,12 +72,6 @@ fn nearly_fill_disks(catalog: &Catalog) {
     }
 }
 
-/// Whether a partition is changing its voters, from one in this zone to another.
-fn is_moving_within(zone: &str, partition: &Partition) -> bool {
-    let voters = partition.replicas.iter().chain(&partition.leaving);
-    voters.filter(|it| zone_of(it.member.node) == Some(zone)).count() > 1
-}
-
 /// The partitions that have two replicas in one zone, or are about to.
 fn crowded(catalog: &Catalog) -> BTreeSet<PartitionId> {
     let is_crowded = |partition: &Partition| {
@@ -94,12 +88,27 @@ impl World {
         let mut zones = ZONES;
         zones.shuffle(&mut rand::rng());
         self.until("the first writes", || clients.write_everywhere()).await;
+        self.until("a table of the past", || self.write_quiet_table(clients)).await;
         for zone in zones {
             self.until("any zone to be dispensable", || self.can_lose_a_zone()).await;
             self.lose_zone(zone, clients).await;
         }
         self.until("the last zone to be back", || self.can_lose_a_zone()).await;
         self.checker.count("replicas kept", metrics::REPLICAS_KEPT.get());
+    }
+
+    /// The clients write to all their partitions in every outage. These stay as they are, so a zone can keep them.
+    async fn write_quiet_table(&self, clients: Clients) -> Option<()> {
+        let write = |node: Arc<RunningNode>| async move {
+            // An earlier attempt may have made it.
+            let _ = node.cluster.create_table(table("past")).await;
+            let snapshot = node.cluster.snapshot(None).await.ok()?;
+            let entry = snapshot.catalog.table_at("past", snapshot.stamp)?;
+            let rows = rows(&entry.table, &[(0, 0), (0, 1)], 0).expect("they fit the table");
+            let rows = super::parts::gather(&entry.table, rows);
+            node.cluster.write(&snapshot, entry.id, rows).await.ok().map(drop)
+        };
+        clients.on(NodeId(1), write).await
     }
 
     /// An attempt may pick a node that is paused, and would then never end.
@@ -135,12 +144,22 @@ impl World {
 
         let catalog = || others[0].node().expect("it runs").cluster.catalog();
         // A known issue: for a moment, the zone held two of that partition's four votes.
-        let is_caught_moving = async || {
-            catalog().partitions().find(|it| it.unsettled && is_moving_within(zone, it))?;
-            self.problems().await?.iter().any(|it| it.kind == "no_majority").then_some(())
+        let is_caught_moving = || {
+            let is_caught = |it: &&Arc<Partition>| {
+                let groups =
+                    others.iter().filter_map(|machine| machine.node()?.cluster.host.group(it.id));
+                let statuses = groups.map(|group| group.status().borrow().clone());
+                let is_there = |voter: &&MemberId| zone_of(voter.node) == Some(zone);
+                let latest = statuses.max_by_key(|status| status.committed).map(|it| it.voters);
+                it.unsettled
+                    && latest.is_some_and(|voters| {
+                        (voters.iter().filter(is_there).count(), voters.len()) == (2, 4)
+                    })
+            };
+            catalog().partitions().find(is_caught).map(drop)
         };
         let has_written = OnceLock::new();
-        let goes_on = async || match is_caught_moving().await {
+        let goes_on = async || match is_caught_moving() {
             Some(()) => Some(()),
             None => has_written.set(clients.write_everywhere().await?).ok(),
         };
