@@ -20,7 +20,7 @@ use crate::series::Selection;
 use crate::version::Version;
 
 /// An estimate looks into about so many blocks' bounds, and judges any others by them.
-const BLOCKS: usize = 4096;
+pub(crate) const BLOCKS: usize = 4096;
 /// The same for the segments that lie wholly in its time.
 const SEGMENTS: usize = 12;
 /// A list of up to this many blocks is always worth reading.
@@ -33,9 +33,14 @@ const BUFFERED_VALUES: u64 = 4;
 impl View {
     /// What a scan with this filter would read, from the indexes alone.
     pub fn estimate(&self, filter: &Filter) -> Result<Estimate> {
+        self.estimate_by_sample(filter, BLOCKS)
+    }
+
+    /// The same, judged by about `sample` blocks.
+    pub fn estimate_by_sample(&self, filter: &Filter, sample: usize) -> Result<Estimate> {
         let version = &self.0.awake()?;
         let mut estimate =
-            Survey::of(version, &Sieve::new(version, Life::NEVER, filter), &[0]).estimate();
+            Survey::of(version, &Sieve::new(version, Life::NEVER, filter), &[0], sample).estimate();
         for cost in [&mut estimate.in_files, &mut estimate.in_buffer] {
             cost.rows = cost.rows.saturating_mul(SCAN_OPERATIONS);
         }
@@ -55,12 +60,13 @@ pub(crate) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// For a scan of the values at these positions among the table's.
-    pub fn of(version: &'a Version, sieve: &'a Sieve, values: &[usize]) -> Self {
+    /// For a scan of the values at these positions among the table's, judged by about `sample` blocks.
+    pub fn of(version: &'a Version, sieve: &'a Sieve, values: &[usize], sample: usize) -> Self {
         let (time, mut pruner) = (sieve.time, sieve.pruner(version));
         let all = || version.segments.iter().map(|segment| &*segment.data);
         let segments = all().filter(|segment| segment.index.time.overlaps(time)).collect();
-        let (found, witness) = matching(segments, |it| is_foreign(it, version), time, &mut pruner);
+        let (found, witness) =
+            matching(segments, |it| is_foreign(it, version), time, &mut pruner, sample);
         let found: HashMap<u64, u64> =
             found.iter().map(|(it, blocks)| (it.file.number, *blocks)).collect();
         let reads = witness.and_then(|segment| {
@@ -142,6 +148,7 @@ fn matching<'a>(
     is_foreign: impl Fn(&Segment) -> bool,
     time: TimeRange,
     pruner: &mut Pruner,
+    sample: usize,
 ) -> (Vec<(&'a Segment, u64)>, Option<&'a Segment>) {
     let size = |segment: &Segment| segment.index.blocks.len();
     let is_inner =
@@ -152,7 +159,7 @@ fn matching<'a>(
     // The largest of each few that are alike speaks for the others.
     let mut spoken_for = Vec::new();
     for mut alike in [own, foreign] {
-        let is_large = alike.iter().map(|it| size(it)).sum::<usize>() > BLOCKS;
+        let is_large = alike.iter().map(|it| size(it)).sum::<usize>() > sample;
         let few = if is_large { (alike.len() / SEGMENTS).max(1) } else { 1 };
         alike.sort_by_key(|it| Reverse(size(it)));
         for some in alike.chunks(few) {
@@ -160,7 +167,7 @@ fn matching<'a>(
             looked_at.push(some[0]);
         }
     }
-    let (counts, witness) = count(&looked_at, time, pruner);
+    let (counts, witness) = count(&looked_at, time, pruner, sample);
     let mut found: Vec<_> = looked_at.iter().copied().zip(counts).collect();
     for (segment, by) in spoken_for {
         let (speaker, blocks) = found[by];
@@ -171,11 +178,16 @@ fn matching<'a>(
 
 /// The same, looking at each. Of the long lists that are not in memory, it reads only the one with
 /// the most to say, and takes the others' stripes to be as full as that one's.
-fn count(segments: &[&Segment], time: TimeRange, pruner: &mut Pruner) -> (Vec<u64>, Option<usize>) {
+fn count(
+    segments: &[&Segment],
+    time: TimeRange,
+    pruner: &mut Pruner,
+    sample: usize,
+) -> (Vec<u64>, Option<usize>) {
     let stripes = |segment: &&Segment| segment.stripes(time, pruner.ranks_in(segment));
     let stripes: Vec<_> = segments.iter().map(stripes).collect();
     let within: Vec<usize> = stripes.iter().map(|all| all.iter().map(Range::len).sum()).collect();
-    let stride = within.iter().sum::<usize>().div_ceil(BLOCKS).max(1);
+    let stride = within.iter().sum::<usize>().div_ceil(sample).max(1);
     let is_short = |at: usize| segments[at].index.blocks.len() <= SHORT_LIST;
     let mut judge = |at: usize, may_read: bool| {
         let (segment, sample) = (segments[at], (&stripes[at][..], stride));

@@ -12,7 +12,7 @@ use super::summaries::divide;
 use super::{Aggregate, Cache, MAX_CELLS, count_intervals, intervals, times_held};
 use crate::View;
 use crate::cells::Cells;
-use crate::estimate::{Survey, share_of_series};
+use crate::estimate::{BLOCKS, Survey, share_of_series};
 use crate::rowset::Life;
 use crate::scan::Sieve;
 
@@ -32,7 +32,7 @@ impl View {
     ) -> Result<Estimate> {
         let question = Question::new(self.0.awake()?, Life::NEVER, (filter, aggregate), cache)?;
         let sieve = Sieve::new(&question.version, Life::NEVER, filter);
-        let survey = Survey::of(&question.version, &sieve, &question.values);
+        let survey = Survey::of(&question.version, &sieve, &question.values, BLOCKS);
         let mut estimate = survey.estimate();
         if estimate.blocks > 0 && cache.is_some() && question.needs_only_latest() {
             estimate.in_files = estimate.in_files.scaled(SEARCHED);

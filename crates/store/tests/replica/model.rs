@@ -222,6 +222,7 @@ impl Model {
         let morsels = view.scan(stamp, filter, columns).unwrap();
         let estimate = view.estimate(filter).unwrap();
         let blocks: u64 = morsels.iter().map(|morsel| morsel.blocks()).sum();
+        assert_eq!(view.estimate_by_sample(filter, usize::MAX).unwrap().blocks, blocks);
         // Beyond so many blocks it takes samples.
         let error = if estimate.total_blocks > 4096 { blocks / 10 } else { 0 };
         assert!(estimate.blocks.abs_diff(blocks) <= error, "{estimate:?} for {blocks} blocks");
