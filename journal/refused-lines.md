@@ -40,6 +40,9 @@ A bad line must be skipped without being understood. Skipping to the next line b
 Within a request that is exact. Across requests the stored row cannot tell a collision from a correction. But a source sends in order, so each node remembers the last point of each series, in a fixed
 table of 2 MiB. That misses a collision whose points go through two nodes, span a restart, come out of order, or lose their place in the table.
 
+`INSERT`, `COPY` and Flight round times too, and at first still merged such rows. They share the check. Their rows come in parts, which are encoded before the last arrives, so each row leaves
+24 bytes, with a 64-bit hash for its series. That begins only once a time has been rounded: pandas sends whole seconds as nanoseconds, and should not pay for it. The cost was not measured.
+
 ## Not done
 
 InfluxDB makes tables and columns as they appear. Here such a line is refused and named.

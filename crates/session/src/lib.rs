@@ -41,7 +41,9 @@ use trefoil_sql::statement::{
     Command, CopyFormat, Declaration, Named, Statement, Target, Values, long_names,
 };
 use trefoil_sql::variables::{self, Variables};
-pub use write::{BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Reservation, convert};
+pub use write::{
+    BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Reservation, convert, nanoseconds_in,
+};
 use write::{Batch, Load, Progress, insert};
 
 /// One client's connection.

@@ -104,7 +104,13 @@ impl Prepared {
         let decoded = parameter::decode(&self.parameters[at], bytes, binary, style);
         // Text that does not fit its column is left for the INSERT, which knows its row and column.
         let may_be_long = || self.signature.parameters.get(at).is_some_and(parameter::may_be_long);
-        if decoded.is_err() && !binary && self.is_for_a_column(at) && !may_be_long() {
+        // So is a time that must be rounded, which could merge its row with another.
+        let is_left = || {
+            decoded.is_err()
+                || self.parameters[at] == Type::TIMESTAMPTZ
+                    && bytes.and_then(trefoil_session::nanoseconds_in).is_some()
+        };
+        if !binary && self.is_for_a_column(at) && is_left() && !may_be_long() {
             return parameter::decode(&Type::TEXT, bytes, binary, style);
         }
         decoded

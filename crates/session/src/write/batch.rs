@@ -87,7 +87,7 @@ impl Batch {
 
     /// Saves the rows of the statements that were accepted, and returns their number.
     pub async fn save(mut self: Box<Self>) -> Result<usize> {
-        let rows = self.builder.take();
+        let rows = self.load.take_from(&mut self.builder);
         let rows = if self.is_whole { rows } else { rows.slice(0..self.rows) };
         self.load.record(0);
         let statements = self.statements;

@@ -18,6 +18,8 @@ use trefoil_model::{
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
 
+use super::rounding::RoundedOff;
+
 /// One value on its way into a column.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Field<'a> {
@@ -256,6 +258,7 @@ pub(super) struct RowsBuilder {
     targets: Vec<(usize, ColumnRole)>,
     row_bytes: usize,
     times: Vec<i64>,
+    pub rounded_off: RoundedOff,
     /// The text of the last of `times`.
     time_above: Vec<u8>,
     tags: Vec<TagBuilder>,
@@ -280,6 +283,7 @@ impl RowsBuilder {
             targets: columns.iter().map(|&column| (column, table.role(column))).collect(),
             row_bytes: table.row_bytes(),
             times: Vec::new(),
+            rounded_off: RoundedOff::default(),
             time_above: Vec::new(),
             tags: table.tags.iter().map(tag).collect(),
             values: table.values.iter().map(value).collect(),
@@ -350,13 +354,26 @@ impl RowsBuilder {
         pushed.map_err(|error| in_column(error, self.name(position)))
     }
 
+    /// Says that the field which was just added came from this array of one value.
+    pub fn note_source(&mut self, position: usize, sent: &ArrayRef) {
+        if matches!(self.targets[position].1, ColumnRole::Time) {
+            let row = self.times.len() - 1;
+            self.rounded_off.note_array(row, sent, &self.times[row..]);
+        }
+    }
+
     fn push_time(&mut self, field: Field) -> Result<()> {
         let text = if let Field::Text(text) = field { text } else { &[] };
         let time = match self.times.last() {
-            Some(&above) if !text.is_empty() && text == self.time_above => above,
+            Some(&above) if !text.is_empty() && text == self.time_above => {
+                self.rounded_off.repeat(self.times.len());
+                above
+            }
             _ => {
                 text.clone_into(&mut self.time_above);
-                field.time(self.style)?
+                let time = field.time(self.style)?;
+                self.rounded_off.note_text(self.times.len(), text, time);
+                time
             }
         };
         self.times.push(time);

@@ -157,7 +157,8 @@ impl CopyIn {
                 self.read(false).await?;
             }
             if full {
-                self.load.save(self.decoder.builder.take()).await?;
+                let rows = self.load.take_from(&mut self.decoder.builder);
+                self.load.save(rows).await?;
                 self.batch_bytes = self.decoder.pending.len();
                 self.part_bytes = self.batch_bytes;
             } else if self.part_bytes > PART_BYTES {
@@ -170,7 +171,8 @@ impl CopyIn {
     /// Saves what is left, and returns the number of rows in the whole `COPY`.
     pub async fn finish(mut self) -> Result<usize> {
         self.read(true).await?;
-        self.load.finish(self.decoder.builder.take()).await
+        let rows = self.load.take_from(&mut self.decoder.builder);
+        self.load.finish(rows).await
     }
 
     /// Reads the rows that have come, and leaves the last of them in the builder.
@@ -185,7 +187,8 @@ impl CopyIn {
 
     async fn hand_on(&mut self) -> Result<()> {
         self.part_bytes = 0;
-        self.load.hold(self.decoder.builder.take()).await
+        let rows = self.load.take_from(&mut self.decoder.builder);
+        self.load.hold(rows).await
     }
 }
 

@@ -86,10 +86,20 @@ impl Ingest {
             }
             self.batch_bytes += will_take;
             self.make_room(0).await?;
-            self.batches.push(self.conform(&slice, self.rows, will_take)?);
+            let conformed = self.conform(&slice, self.rows, will_take)?;
+            self.note_rounding(&slice, &conformed);
+            self.batches.push(conformed);
             self.rows += slice.num_rows();
         }
         Ok(())
+    }
+
+    /// For the slice that is about to join `batches`.
+    fn note_rounding(&mut self, sent: &RecordBatch, conformed: &RecordBatch) {
+        let (time, first) = (self.load.table.time, self.rows - self.load.next_row());
+        let position = self.columns.iter().position(|&it| it == time).expect("the key is named");
+        let times = conformed.column(time).as_primitive::<TimestampMicrosecondType>();
+        self.load.rounded_off.note_array(first, sent.column(position), times.values());
     }
 
     /// Saves what is left, and returns the number of rows in all the batches.
@@ -124,6 +134,7 @@ impl Ingest {
             self.check(&slice)?;
         }
         (self.load.held, self.load.oldest) = (Gathered::default(), None);
+        (self.load.rounded_off, self.load.traces) = Default::default();
         (self.batch_bytes, self.sent_bytes) = (0, 0);
         self.load.memory.release();
         Ok(())

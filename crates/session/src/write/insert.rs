@@ -206,11 +206,13 @@ pub(super) async fn build(
                 (None, _) => unreachable!("every literal is a field"),
             },
         };
-        let fields = array
+        let (fields, array) = array
             .map_err(|error| ErrorKind::BadData.error(error.to_string()))
-            .and_then(|array| Fields::new(&array, style))
+            .and_then(|array| Ok((Fields::new(&array, style)?, array)))
             .map_err(|error| in_column(error, &column.name))?;
-        builder.push(cell.position, fields.get(0))
+        builder.push(cell.position, fields.get(0))?;
+        builder.note_source(cell.position, &array);
+        Ok(())
     };
     off_the_reactor(values.bytes() + copied, || {
         values.for_each(|cell| push(&cell).map_err(|error| load.numbering.locate(error, cell.row)))

@@ -23,6 +23,7 @@ mod line_protocol;
 mod memory;
 mod points;
 mod refusals;
+mod rounding;
 mod slices;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 use parking_lot::Mutex;
 pub use refusals::Refusals;
+pub use rounding::nanoseconds_in;
 use trefoil_catalog::Uncommitted;
 use trefoil_cluster::{Cluster, Recency, Snapshot, find_table, require};
 use trefoil_model::{
@@ -47,6 +49,9 @@ use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::Target;
 
+use self::builder::RowsBuilder;
+use self::collisions::Trace;
+use self::rounding::RoundedOff;
 use super::Session;
 
 /// Input beyond this many bytes is saved in batches of this size.
@@ -113,12 +118,17 @@ enum Numbering {
 }
 
 impl Numbering {
-    /// Says that `error`, which may already name a column, is in this row, counted from 0.
-    fn locate(self, error: Error, row: usize) -> Error {
-        let place = match self {
+    /// What a row is called, counted from 0.
+    fn place(self, row: usize) -> String {
+        match self {
             Self::Rows => format!("row {}", row + 1),
             Self::Lines(header) => format!("line {}", header + row + 1),
-        };
+        }
+    }
+
+    /// Says that `error`, which may already name a column, is in this row.
+    fn locate(self, error: Error, row: usize) -> Error {
+        let place = self.place(row);
         let separator = if error.message.starts_with("column \"") { ',' } else { ':' };
         Error { message: format!("{place}{separator} {error}"), ..error }
     }
@@ -143,6 +153,10 @@ pub(super) struct Load {
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
     oldest: Option<(i64, usize)>,
+    /// Of the rows that it is given next.
+    rounded_off: RoundedOff,
+    /// Of the rows that are held, from the first part on in which a time was rounded.
+    traces: Vec<Trace>,
     saved: usize,
     /// How many of those `DO NOTHING` has passed over.
     skipped: usize,
@@ -172,6 +186,8 @@ impl Load {
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
+            rounded_off: RoundedOff::default(),
+            traces: Vec::new(),
             saved,
             skipped: 0,
             progress,
@@ -229,7 +245,7 @@ impl Load {
     async fn reserve(&mut self, bytes: usize) -> Result<()> {
         let own =
             if self.held.earlier.is_empty() { 0 } else { self.held.earlier.size() + PART_BYTES };
-        self.memory.grow_to(own + bytes).await
+        self.memory.grow_to(own + size_of_val(&self.traces[..]) + bytes).await
     }
 
     /// The number in the statement of the next row that it is given.
@@ -247,9 +263,43 @@ impl Load {
         {
             return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
         }
-        self.memory.grow_to(self.held.earlier.size() + bytes.min(MAX_PART_BYTES)).await?;
+        self.trace(rows);
+        let own = self.held.earlier.size() + size_of_val(&self.traces[..]);
+        self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
         self.check_times(&rows.times, self.next_row())
+    }
+
+    /// Takes the rows that it is to be given next.
+    fn take_from(&mut self, builder: &mut RowsBuilder) -> Rows {
+        self.rounded_off = std::mem::take(&mut builder.rounded_off);
+        builder.take()
+    }
+
+    /// Keeps the traces of the next rows, unless all times so far were whole microseconds.
+    fn trace(&mut self, rows: &Rows) {
+        let (rounded_off, first) = (std::mem::take(&mut self.rounded_off), self.held.rows());
+        if rounded_off.is_nothing() && self.traces.is_empty() {
+            return;
+        }
+        off_the_reactor(rows.len(), || {
+            let trace = collisions::tracer(self.id, rows);
+            self.traces
+                .extend((0..rows.len()).map(|row| trace(row, first + row, rounded_off.of(row))));
+        });
+    }
+
+    /// Refuses the batch if rounding would merge one of its rows with another. Otherwise returns its traces.
+    fn check_collisions(&mut self) -> Result<Vec<Trace>> {
+        let (mut traces, mut first) = (std::mem::take(&mut self.traces), None);
+        off_the_reactor(traces.len(), || {
+            collisions::sift(&mut traces, |row, other| {
+                first = first.into_iter().chain([(row, other)]).min()
+            });
+        });
+        let Some((row, other)) = first else { return Ok(traces) };
+        let other = other.map(|it| self.numbering.place(self.saved + it));
+        Err(self.numbering.locate(collisions::collision_with(other), self.saved + row))
     }
 
     /// Keeps rows until the last of their batch have come.
@@ -285,9 +335,14 @@ impl Load {
             self.keep_fresh().await?;
             self.check_times(&[time], row)?;
         }
+        let traces = self.check_collisions()?;
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
         let rows = std::mem::take(&mut self.held);
-        if rows.rows() == 0 { Ok(()) } else { self.write(rows).await }
+        if rows.rows() > 0 {
+            self.write(rows).await?;
+        }
+        off_the_reactor(traces.len(), || traces.into_iter().for_each(Trace::remember));
+        Ok(())
     }
 
     /// Takes a new snapshot, if the last is too old to judge times by.

@@ -15,7 +15,7 @@ use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 
 use super::builder::{Field, RowsBuilder, in_column, null_key};
-use super::collisions::{self, Origin, Trace, collision_with, good_rows};
+use super::collisions::{self, Trace, collision_with};
 use super::line_protocol::{Parser, Point, Precision, Value};
 use super::{BATCH_BYTES, Load, Numbering, Refusals, most_text_in_a_row, too_much_text};
 use crate::Session;
@@ -27,6 +27,18 @@ const LINES_AT_ONCE: usize = 2048;
 /// are all held at once, and copied on their way, whatever the share of loads has left.
 fn max_row_bytes() -> usize {
     (Budget::current().total() as usize / 8).clamp(MAX_PART_BYTES, 4 * BATCH_BYTES)
+}
+
+/// Where a row came from.
+struct Origin {
+    line: u32,
+    /// What was rounded off its time.
+    nanoseconds: i16,
+    is_refused: bool,
+}
+
+fn good_rows(origins: &[Origin]) -> impl Iterator<Item = usize> {
+    (0..origins.len()).filter(|&row| !origins[row].is_refused)
 }
 
 /// The rows of one table.
@@ -175,17 +187,19 @@ impl Target {
     /// Takes the rows of the good lines.
     fn take(&mut self, precision: Precision, refusals: &mut Refusals) -> (Rows, Vec<Trace>) {
         let (rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
-        let report = |line, other| {
-            refusals.add(line as usize, || at_line(collision_with(other), line as usize));
-        };
-        let traces = match precision {
-            Precision::Nanoseconds => {
-                collisions::refuse((self.load.id, &rows), &mut origins, report)
-            }
-            _ => Vec::new(),
-        };
+        let mut traces = Vec::new();
+        if precision == Precision::Nanoseconds {
+            let trace = collisions::tracer(self.load.id, &rows);
+            traces.extend(good_rows(&origins).map(|row| trace(row, row, origins[row].nanoseconds)));
+        }
+        collisions::sift(&mut traces, |row, other| {
+            origins[row].is_refused = true;
+            let other = || other.map(|it| format!("line {}", origins[it].line));
+            let line = origins[row].line as usize;
+            refusals.add(line, || at_line(collision_with(other()), line));
+        });
         match origins.iter().any(|origin| origin.is_refused) {
-            true => (rows.select(good_rows(&origins)), traces),
+            true => (rows.select(good_rows(&origins).map(|row| row as u32).collect()), traces),
             false => (rows, traces),
         }
     }
