@@ -21,7 +21,8 @@ A node does not parse queries, so "names a table" means that some token is that 
 Views would change this.
 
 A first design had `DELETE` and `INSERT ... SELECT` take the snapshot too. Then `DELETE; INSERT ... SELECT` would have failed with the deletion already saved.
-So only a query whose rows go to the client takes it.
+Then only a query whose rows go to the client took it, which went too far. Copying old rows to an archive and then deleting them lost a row that another client wrote in between, where PostgreSQL keeps it.
+So an `INSERT` that names a table takes the snapshot too, and that `DELETE` is refused.
 
 Nothing detects that another client has written a row since the snapshot, where PostgreSQL gives `40001`. `SERIALIZABLE` promises that, so it refuses every write after a read.
 `REPEATABLE READ` allows it, since copying from one table to another needs it, and the manual says that the last write wins.
@@ -37,6 +38,9 @@ Nothing detects that another client has written a row since the snapshot, where 
 A new table of the same name has to take rows before the commit. It is created under another name, which the same list maps. The commit is one change of the catalog:
 drop the old, and drop and restore the new under its name. No format changed for that. If the node dies first, the new table stays under its odd name. Hiding it from
 listings would have left it taking room unseen, and expiring it would need a lease in the catalog.
+
+The statements of one message were left out at first, so `psql -c "DROP ...; CREATE ...; INSERT ..."` with a bad row left an empty table. Their drops wait for the message's end.
+A statement about the trash commits them early instead of failing, since `DROP TABLE t; PURGE TRASH` has always worked.
 
 ## Everything else that is parsed
 

@@ -108,6 +108,21 @@ def test_a_query_sees_its_transactions_writes_or_is_refused(connection, other, t
     assert (keys(connection, table), keys(connection, copy)) == ([1, 2, 3], [1, 11, 12, 22])
 
 
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+@pytest.mark.parametrize("rows", ["SELECT time, 5 FROM {}", "VALUES (now(), (SELECT 5 FROM {}))"])
+def test_an_insert_that_reads_takes_the_snapshot(connection, other, table, level, rows):
+    archive = new_table(other)
+    connection.execute(f"BEGIN ISOLATION LEVEL {level}")
+    connection.execute(f"INSERT INTO {table} SELECT '2026-03-04', k FROM generate_series(1, 1) k")
+    connection.execute(f"INSERT INTO {archive} {rows.format(table)}")
+    other.sql(insert(table, 2))
+    assert keys(connection, table) == [1]
+    with pytest.raises(errors.FeatureNotSupported):
+        connection.execute(f"DELETE FROM {table}")
+    connection.execute("COMMIT")
+    assert (keys(connection, table), keys(connection, archive)) == ([1, 2], [1, 5])
+
+
 def test_serializable_refuses_a_write_after_a_read(connection, table):
     connection.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE {table}")
     with pytest.raises(errors.FeatureNotSupported):
@@ -121,6 +136,7 @@ LOOK = """SAVEPOINT look | TABLE t | ROLLBACK TO look
     | SELECT column_name FROM information_schema.columns WHERE table_name = 't' ORDER BY 1"""
 CREATE = f"CREATE TABLE t {COLUMNS} | {insert('t', 1)} | TABLE t | TABLE t | BEGIN"
 REPLACE = f"DROP TABLE t | {LOOK} | CREATE TABLE t {OTHER_COLUMNS} | {insert('t', 2)} | {LOOK}"
+IN_ONE = f"DROP TABLE t; CREATE TABLE t {OTHER_COLUMNS}; {insert('t', 2)}"
 END = f"BEGIN | {LOOK} | COMMIT | DROP TABLE IF EXISTS t"
 CONVERSATIONS = {
     "modes": f"""{MODES} | BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY | {MODES} | COMMIT | {MODES}
@@ -129,6 +145,9 @@ CONVERSATIONS = {
     "too late": """BEGIN | SELECT 1 | SET TRANSACTION ISOLATION LEVEL READ COMMITTED
         | SET TRANSACTION ISOLATION LEVEL SERIALIZABLE | ROLLBACK | BEGIN | DISCARD ALL | ROLLBACK
         | BEGIN READ ONLY | SELECT 1 | SET TRANSACTION READ WRITE | ROLLBACK""",
+    "one message": f"""{CREATE} | COMMIT | DROP TABLE t; SELECT 1 / 0 | DROP TABLE t; ROLLBACK
+        | DROP TABLE t; BEGIN | ROLLBACK | {IN_ONE}; SELECT 1 / 0 | TABLE t | {IN_ONE} | TABLE t
+        | DROP TABLE t; COMMIT; SELECT 1 / 0 | {END}""",
     "drop undone": f"{CREATE} | DROP TABLE t | {LOOK} | {insert('t', 2)} | ROLLBACK | {END}",
     "drop committed": f"{CREATE} | DROP TABLE t | DROP TABLE IF EXISTS t | COMMIT | {END}",
     "drop fails": f"{CREATE} | DROP TABLE t | DROP TABLE t | COMMIT | {END}",
@@ -144,7 +163,7 @@ CONVERSATIONS = {
 @pytest.mark.parametrize("name", CONVERSATIONS)
 def test_a_transaction_goes_as_with_postgres(node, postgres, name, binary):
     assert_goes_as_with(postgres, node, CONVERSATIONS[name], binary=binary)
-    assert tables_like(node, "t_") == []
+    wait_until(lambda: tables_like(node, "t_") == [], "the new tables are dropped")
 
 
 def test_pandas_failure_to_replace_a_table_leaves_it(node, connection, table):

@@ -1,4 +1,4 @@
-//! `DROP TABLE` inside a transaction, which waits for its `COMMIT`.
+//! `DROP TABLE` inside a transaction, which waits for its `COMMIT`, or for the end of a message of several statements.
 //!
 //! Until then the table is only hidden from that connection, so no rollback, hang-up or crash can cost
 //! it. If the transaction makes a new table of the same name, that gets another name for the time being:
@@ -81,6 +81,27 @@ impl Drop for Drops {
 }
 
 impl Session {
+    /// Begins a message of several statements. Its drops wait for [`Self::end_message`], and a failure gives them up.
+    pub fn begin_message(&mut self) {
+        self.is_in_message = true;
+    }
+
+    /// Ends a message whose statements have all succeeded.
+    pub async fn end_message(&mut self) -> Result<()> {
+        self.is_in_message = false;
+        self.commit_implicit_drops().await
+    }
+
+    /// Makes the changes that wait for the end of their message.
+    pub(super) async fn commit_implicit_drops(&mut self) -> Result<()> {
+        let Some(open) = self.implicit.as_mut().filter(|it| !it.drops.changes.is_empty()) else {
+            return Ok(());
+        };
+        let drops = std::mem::replace(&mut open.drops, Drops::new(self.engine.cluster().clone()));
+        self.settle();
+        Box::pin(self.commit_drops(drops)).await
+    }
+
     pub(super) async fn drop_tables(&mut self, names: &[TableName], if_exists: bool) -> Result<()> {
         self.check_writable()?;
         let (snapshot, mut drops) = (self.fresh_snapshot().await?, Vec::new());
@@ -91,8 +112,8 @@ impl Session {
                 Err(error) => return Err(error),
             }
         }
-        if let Some(transaction) = &mut self.transaction {
-            transaction.drops.changes.append(&mut drops);
+        if self.transaction.is_some() || self.is_in_message {
+            self.current().drops.changes.append(&mut drops);
         }
         if drops.is_empty() {
             return Ok(());
@@ -109,7 +130,8 @@ impl Session {
             return Err(ErrorKind::DuplicateTable.error(format!("table \"{name}\" already exists")));
         }
         let cluster = self.engine.cluster();
-        let Some(open) = self.transaction.as_mut().filter(|it| it.drops.has_dropped(name)) else {
+        let open = self.transaction.as_mut().or(self.implicit.as_deref_mut());
+        let Some(open) = open.filter(|it| it.drops.has_dropped(name)) else {
             return self.define(cluster.create_table(table)).await;
         };
         let suffix = format!("_uncommitted_{:016x}", rand::random::<u64>());

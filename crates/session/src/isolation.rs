@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use trefoil_cluster::{Settings, recency};
+use trefoil_cluster::{Settings, Snapshot, recency};
 use trefoil_model::{ErrorKind, Result, SnapshotId, cut_name};
 use trefoil_sql::modes::Isolation;
 use trefoil_sql::statement::{Command, Statement};
@@ -29,8 +29,8 @@ pub(super) struct HeldSnapshot {
 }
 
 impl HeldSnapshot {
-    /// Takes note of a statement that is about to run, or refuses it.
-    fn admit(&mut self, statement: &Statement, level: Isolation) -> Result<()> {
+    /// Takes note of a statement that is about to run, or refuses it. It `copies` if it is an `INSERT` that reads a table.
+    fn admit(&mut self, statement: &Statement, level: Isolation, copies: bool) -> Result<()> {
         use Command::*;
         let refuse = |what| {
             let message = format!("{what} is not supported in {}", level.name().to_uppercase());
@@ -38,16 +38,15 @@ impl HeldSnapshot {
                 "Writes are saved at once, outside the snapshot. COMMIT first, or use READ COMMITTED.",
             ))
         };
-        let reads = || statement.has_name(|word| matches!(word, "from" | "table"));
         let is_written = |name: &str| self.written.contains(name);
         if (self.lacks_more || !self.written.is_empty() && statement.has_name(is_written))
-            && reads()
+            && may_read(statement)
         {
             return refuse("reading what was changed after the transaction's first read");
         }
         let written = match &*statement.0 {
             Query(_) | CopyOut(..) | Declare(..) => {
-                self.has_read = self.has_read || reads();
+                self.has_read = self.has_read || may_read(statement);
                 return Ok(());
             }
             Delete(_) if self.has_read => return refuse("a deletion after a read"),
@@ -59,16 +58,23 @@ impl HeldSnapshot {
             _ => return Ok(()),
         };
         match written {
-            _ if !self.has_read => self.id = None,
+            _ if !self.has_read && !copies => self.id = None,
             // Nothing could tell whether the rows that were read have changed since.
-            Some(_) if level == Isolation::Serializable => return refuse("a write after a read"),
+            Some(_) if self.has_read && level == Isolation::Serializable => {
+                return refuse("a write after a read");
+            }
             Some(table) if self.written.len() < MAX_WRITTEN => {
                 self.written.insert(cut_name(table).into());
             }
             _ => self.lacks_more = true,
         }
+        self.has_read |= copies;
         Ok(())
     }
+}
+
+fn may_read(statement: &Statement) -> bool {
+    statement.has_name(|word| matches!(word, "from" | "table"))
 }
 
 impl Session {
@@ -80,14 +86,28 @@ impl Session {
 
     /// Lets a statement into such a transaction. Its first query takes the snapshot.
     pub(super) async fn isolate(&mut self, statement: &Statement) -> Result<()> {
+        let copies = !self.current().held.has_read && self.inserts_from_table(statement).await?;
         let transaction = self.current();
-        transaction.held.admit(statement, transaction.modes.isolation)?;
-        if transaction.held.id.is_none() && statement.is_query() && statement.query().is_some() {
+        transaction.held.admit(statement, transaction.modes.isolation, copies)?;
+        let is_query = copies || statement.is_query() && statement.query().is_some();
+        if transaction.held.id.is_none() && is_query {
             let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);
             let id = snapshot.await?.id();
             self.current().held.id = Some(id);
         }
         Ok(())
+    }
+
+    /// Whether it is an `INSERT` whose rows may come from a table.
+    async fn inserts_from_table(&self, statement: &Statement) -> Result<bool> {
+        let inserts = matches!(*statement.0, Command::InsertValues(..) | Command::InsertQuery(..));
+        if !inserts || !may_read(statement) {
+            return Ok(false);
+        }
+        let Snapshot { stamp, catalog } = self.fresh_snapshot().await?;
+        let tables = Vec::from_iter(catalog.tables_at(stamp).map(|it| it.table_as_of(stamp)));
+        let names = BTreeSet::from_iter(tables.iter().map(|it| cut_name(&it.name)));
+        Ok(statement.has_name(|name| names.contains(name)))
     }
 
     /// The settings, with the transaction's snapshot unless the client has pinned one itself.

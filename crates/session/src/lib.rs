@@ -59,6 +59,8 @@ pub struct Session {
     implicit: Option<Box<Transaction>>,
     /// Whether the transaction, or else the message, has run a statement that PostgreSQL takes a snapshot for.
     has_queried: bool,
+    /// See [`Session::begin_message`].
+    is_in_message: bool,
     /// See [`Session::cursors_declared`] and [`Session::take_last_cursor_kept`].
     cursors: u64,
     last_cursor_kept: Option<u64>,
@@ -120,6 +122,7 @@ impl Session {
             transaction,
             implicit: None,
             has_queried: false,
+            is_in_message: false,
             cursors: 0,
             last_cursor_kept: None,
             progress,
@@ -257,6 +260,7 @@ impl Session {
         if let Some(transaction) = &mut self.transaction {
             transaction.failed = true;
         }
+        self.is_in_message = false;
         self.end_implicit(false);
         self.batch.take_if(|batch| !self.batches_inserts || batch.is_empty());
         self.progress.lock().account_for(error)
@@ -482,6 +486,10 @@ impl Session {
         parameters: &[ScalarValue],
         types: &[DataType],
     ) -> Result<Outcome> {
+        if matches!(command, Command::Trash(_) | Command::Backup(_)) {
+            // These work on the catalog itself, where a drop that waits has not happened.
+            self.commit_implicit_drops().await?;
+        }
         let engine = &self.engine;
         let outcome = match command {
             Command::Query(_) | Command::InsertValues(..) => unreachable!("`execute` runs these"),

@@ -177,6 +177,7 @@ impl Session {
 
     /// PostgreSQL answers `ROLLBACK` if the transaction had failed. We do only if that is true.
     pub(super) async fn commit(&mut self) -> Result<&'static str> {
+        self.commit_implicit_drops().await?;
         self.end_implicit(true);
         let Some((transaction, has_written)) = self.end() else { return Ok("COMMIT") };
         let has_dropped = !transaction.drops.changes.is_empty();

@@ -196,12 +196,15 @@ impl<'a> Connection<'a> {
         if statements.len() > 1 {
             let check = supervise(self.session.check_syntax(&statements), self.inbox.hung_up());
             supervise(check, self.session.time_out()).await?;
+            self.session.begin_message();
         }
         for statement in statements {
             let time_out = self.session.time_out();
             supervise(self.run_simply(&statement), time_out).await?;
         }
-        self.save_batch().await
+        self.save_batch().await?;
+        let time_out = self.session.time_out();
+        supervise(self.session.end_message(), time_out).await
     }
 
     async fn run_simply(&mut self, statement: &Statement) -> Result<()> {
