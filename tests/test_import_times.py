@@ -155,3 +155,40 @@ def test_padding_is_dropped_and_a_texts_own_spaces_are_kept(table, text, flags, 
 def test_spaces_that_may_be_part_of_a_tag_are_refused(table):
     said = table.load("time,turbine\n2026-03-01, T1\n")
     assert 'line 2, column "turbine"' in said and "--spaces" in said and table.rows() == []
+
+
+@pytest.mark.parametrize("zone", ["UTC+1", "GMT+0100", "utc-05:00", "IST", "CST"])
+def test_a_zone_that_could_mean_two_offsets_is_refused(table, zone):
+    said = table.load(csv(f"2026-03-01 12:00 {zone}"), *PARIS)
+    assert "ambiguous" in said and table.rows() == []
+
+
+@pytest.mark.parametrize(
+    ("own", "given", "clock"),
+    [
+        ("", "+0100", "11:00"),
+        ("", "-0530", "17:30"),
+        ("IST", "Asia/Kolkata", "06:30"),
+        ("CST", "Asia/Shanghai", "04:00"),
+        ("CST", "America/Chicago", "18:00"),
+        ("UTC+00:00", "Europe/Paris", "12:00"),
+        ("PM +01", "UTC", "11:00"),
+    ],
+)
+def test_a_zone_with_one_meaning_is_obeyed(table, own, given, clock):
+    table.load(csv(f"2026-07-01 12:00 {own}"), "--time-zone", given)
+    assert table.rows() == [(f"2026-07-01 {clock}", 0)]
+
+
+@pytest.mark.parametrize("time", ["040326 10:00", "040326T1000"])
+def test_a_date_of_six_digits_needs_its_order_too(table, time):
+    assert "--date-order" in table.load(csv(time))
+    table.load(csv(time), "--date-order", "dmy")
+    assert table.rows() == [("2026-03-04 10:00", 0)]
+
+
+@pytest.mark.parametrize("notes", [['5" pipe', "ok", '6" pipe'], ['said "stop"'], ['"a" or "b"']])
+def test_a_stray_quote_is_not_dropped_and_swallows_no_rows(table, notes):
+    rows = "".join(f"2026-03-01,T{at},{note}\n" for at, note in enumerate(notes))
+    said = table.load("time,turbine,note\n" + rows)
+    assert 'line 2, column "note"' in said and "quote" in said and table.rows() == []

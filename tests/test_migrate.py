@@ -138,3 +138,15 @@ def test_every_option_is_carried_and_users_and_the_trash_are_named(up):
     assert users.endswith(": anna (writer)") and trash.endswith(": gone")
     [table] = definitions(target)
     assert [table] == definitions(source) and None not in [table["grains"], table["trash_retention_seconds"]]
+
+
+def test_a_cluster_does_not_pass_for_its_own_copy(source):
+    failed = migrate(fill(source), source, check=False)
+    assert failed.returncode != 0 and "--url" in failed.stderr
+
+
+def test_a_name_that_begins_like_the_schema_is_another_table(source, up):
+    for name in ['"public.t"', "t"]:
+        source.sql(f"CREATE TABLE {name} (time timestamptz PRIMARY KEY)")
+    migrate(source, target := up(1))
+    assert [it["table_name"] for it in definitions(target)] == ["public.t", "t"]

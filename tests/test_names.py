@@ -56,7 +56,7 @@ def test_the_catalog_finds_a_table_by_its_long_name_when_postgres_does(shared_cl
         assert set(counts(ours)) == set(counts(theirs))
 
 
-def test_a_definition_says_what_it_cuts_and_every_way_in_finds_that(shared_cluster):
+def test_a_definition_says_what_it_cuts_and_every_way_in_finds_that(shared_cluster, tmp_path):
     node, notices = shared_cluster.node(1), []
     with node.connect() as connection:
         connection.add_notice_handler(lambda notice: notices.append(notice.sqlstate))
@@ -70,16 +70,31 @@ def test_a_definition_says_what_it_cuts_and_every_way_in_finds_that(shared_clust
     flight.ingest(node, TABLE, pa.table(rows))
     line = f"{TABLE},{TAG}=c {VALUE}=4i".encode()
     urllib.request.urlopen(f"http://127.0.0.1:{node.http_port}/api/v2/write", line).close()
+    (tmp_path / "rows.csv").write_text(f"time,{TAG},{VALUE}\n2026-03-04,d,8\n")
+    trefoil("import", TABLE, tmp_path / "rows.csv", "--url", node.url)
     node.sql(f"DROP TABLE {TABLE}; RESTORE TABLE {TABLE} AS u{TABLE}")
-    assert node.value(f"SELECT sum({VALUE}) FROM u{TABLE[:62]}", layout=VALUE) == 7
+    assert node.value(f"SELECT sum({VALUE}) FROM u{TABLE[:62]}", layout=VALUE) == 15
 
 
-def test_longer_names_that_are_stored_are_found_whole_and_cut(up, tmp_path):
+@pytest.fixture
+def restored(up, tmp_path):
     with tarfile.open(Path(__file__).parent / "old_data" / "long_names.tar.gz") as tar:
         tar.extractall(tmp_path, filter="tar")
     cluster = up(1)
     trefoil("restore", tmp_path / "backup", "--url", cluster.url)
-    with cluster.connect() as connection:
+    return cluster
+
+
+def test_migrate_merges_no_tables_whose_names_are_cut_to_one(restored, up):
+    restored.sql(f"DROP TABLE {STEM}")
+    target = up(1)
+    done = trefoil("migrate", "--from", restored.url, "--url", target.url, check=False)
+    assert done.returncode != 0 and done.stderr.count("it shares those with") == 2
+    assert target.sql("SELECT table_name FROM system.tables") == [(ALONE[:63],)]
+
+
+def test_longer_names_that_are_stored_are_found_whole_and_cut(restored):
+    with restored.connect() as connection:
 
         def rows(sql):
             """The last runs have a cached plan."""

@@ -16,6 +16,7 @@ mod unsent;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use postgres::numeric::read as text_of_numeric;
 use supervised::supervise;
 use tokio::runtime::Handle;
 use tokio::task::JoinError;

@@ -75,6 +75,17 @@ pub fn is_padded(field: &[u8]) -> bool {
     field.trim_ascii().len() != field.len()
 }
 
+/// Whether a field has a quote that neither encloses it nor is doubled. `COPY` would drop that, and take all up to the
+/// next one for a part of the field, even other rows.
+pub fn has_stray_quote(field: &[u8]) -> bool {
+    match field.trim_ascii() {
+        [b'"', inner @ .., b'"'] => {
+            inner.split(|&byte| byte == b'"').skip(1).step_by(2).any(|it| !it.is_empty())
+        }
+        bare => bare.contains(&b'"'),
+    }
+}
+
 /// The text that a field stands for.
 pub fn unquoted(field: &[u8]) -> Cow<'_, [u8]> {
     if !field.contains(&b'"') {

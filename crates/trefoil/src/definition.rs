@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use tokio_postgres::types::Type;
-use trefoil_model::ColumnType;
+use trefoil_model::{ColumnType, cut_name};
 
 use crate::client::{Client, explain, quoted_list, quoted_name, quoted_text, typed};
 
@@ -40,7 +40,7 @@ impl Definition {
         let query = format!(
             "SELECT * FROM system.tables WHERE table_name IN ({}, {}) ORDER BY table_name",
             quoted_text(name),
-            quoted_text(as_stored(name))
+            quoted_text(cut_name(name))
         );
         let options: Listed =
             typed(&client.records(&query).await?)?.pop().context("the table has been dropped")?;
@@ -104,11 +104,6 @@ impl Definition {
             })
         })
     }
-}
-
-/// What is left of a name when a table or a column is made.
-pub fn as_stored(name: &str) -> &str {
-    &name[..name.floor_char_boundary(63)]
 }
 
 /// Splits a list of `system.tables`. Its names are not quoted, and may have commas in them.

@@ -20,11 +20,15 @@ use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
+use tokio_postgres::Column;
+use tokio_postgres::types::Type;
 
 use crate::client::{self, Client, explain, quoted_name, without_schema};
 use crate::csv::with_spaces_quoted;
 use crate::display::{self, count};
-use crate::file_format::{COPY_HEADER, Format, array_of, arrow_type, is_gzip, is_standard_stream};
+use crate::file_format::{
+    COPY_HEADER, Format, array_of, arrow_type, doubles_of, is_gzip, is_standard_stream,
+};
 
 /// Rows are turned into columns when there are this many bytes of them.
 const BATCH_BYTES: usize = 1 << 20;
@@ -123,11 +127,11 @@ async fn write(
         Format::Csv => write_csv(copy("FORMAT csv, HEADER").await?, out, report).await,
         Format::Parquet => {
             let described = client.driver().prepare(query).await.map_err(explain)?;
-            let field =
-                |it: &tokio_postgres::Column| Ok(Field::new(it.name(), arrow_type(it)?, true));
+            let field = |it: &Column| Ok(Field::new(it.name(), arrow_type(it)?, true));
             let fields = described.columns().iter().map(field).collect::<Result<Vec<_>>>()?;
             let schema = Arc::new(Schema::new(fields));
-            write_parquet(copy("FORMAT binary").await?, schema, out, report).await
+            write_parquet(copy("FORMAT binary").await?, (schema, described.columns()), out, report)
+                .await
         }
     };
     progress.finish_and_clear();
@@ -154,7 +158,7 @@ async fn write_csv(
 
 async fn write_parquet(
     messages: impl Stream<Item = Result<Bytes>>,
-    schema: SchemaRef,
+    (schema, described): (SchemaRef, &[Column]),
     out: impl Write + Send,
     report: impl Fn(u64),
 ) -> Result<u64> {
@@ -174,8 +178,11 @@ async fn write_parquet(
             None => has_ended = true,
         }
         if has_ended || pending.len() >= BATCH_BYTES {
-            let batch =
-                decode(pending.get(std::mem::take(&mut header)..).unwrap_or_default(), &schema)?;
+            let batch = decode(
+                pending.get(std::mem::take(&mut header)..).unwrap_or_default(),
+                &schema,
+                described,
+            )?;
             writer.write(&batch)?;
             if writer.memory_size() > ROW_GROUP_BYTES {
                 writer.flush()?;
@@ -190,7 +197,7 @@ async fn write_parquet(
 }
 
 /// Reads whole rows of binary `COPY`, and perhaps its trailer.
-fn decode(mut data: &[u8], schema: &SchemaRef) -> Result<RecordBatch> {
+fn decode(mut data: &[u8], schema: &SchemaRef, described: &[Column]) -> Result<RecordBatch> {
     let mut columns = vec![Vec::new(); schema.fields().len()];
     while !data.is_empty()
         && let Ok(width) = usize::try_from(data.try_get_i16()?)
@@ -202,7 +209,12 @@ fn decode(mut data: &[u8], schema: &SchemaRef) -> Result<RecordBatch> {
             fields.push(field.transpose()?);
         }
     }
-    let arrays = schema.fields().iter().zip(columns);
-    let arrays = arrays.map(|(field, fields)| array_of(field.data_type(), fields.into_iter()));
+    let arrays = schema.fields().iter().zip(described).zip(columns);
+    let arrays = arrays.map(|((field, column), fields)| match *column.type_() {
+        Type::NUMERIC => {
+            doubles_of(fields.into_iter()).with_context(|| format!("column \"{}\"", column.name()))
+        }
+        _ => array_of(field.data_type(), fields.into_iter()),
+    });
     Ok(RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?)?)
 }

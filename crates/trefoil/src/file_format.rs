@@ -3,9 +3,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, StringViewArray, make_array,
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, PrimitiveArray, StringViewArray,
+    make_array,
 };
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type,
@@ -61,7 +62,7 @@ pub fn arrow_type(column: &tokio_postgres::Column) -> Result<DataType> {
         Type::INT4 => DataType::Int32,
         Type::INT8 => DataType::Int64,
         Type::FLOAT4 => DataType::Float32,
-        Type::FLOAT8 => DataType::Float64,
+        Type::FLOAT8 | Type::NUMERIC => DataType::Float64,
         Type::BOOL => DataType::Boolean,
         ref other => bail!(
             "column \"{}\" is of type {other}, which is not written to Parquet: cast it to \
@@ -127,6 +128,26 @@ pub fn array_of<'a>(
             Ok(Arc::new(texts.collect::<Result<StringViewArray, _>>()?))
         }
     }
+}
+
+/// Makes doubles of fields of the type `numeric`, as Flight SQL does. But no digit of an integer may be lost.
+pub fn doubles_of<'a>(fields: impl Iterator<Item = Option<&'a [u8]>>) -> Result<ArrayRef> {
+    let double = |bytes| {
+        let text = trefoil_gateway::text_of_numeric(bytes)?;
+        let (double, digits) = (text.parse::<f64>()?, text.trim_start_matches('-'));
+        let fits = match digits.bytes().position(|it| !it.is_ascii_digit()) {
+            None => format!("{double:.0}") == text,
+            Some(at) => at == 0 || double.is_finite(),
+        };
+        ensure!(
+            fits,
+            "no double holds {}: cast it to bigint, double precision or text",
+            trefoil_scalar::text::excerpt(&text)
+        );
+        Ok(double)
+    };
+    let doubles = fields.map(|field| field.map(double).transpose());
+    Ok(Arc::new(doubles.collect::<Result<Float64Array>>()?))
 }
 
 fn numbers<'a, T: ArrowPrimitiveType, const N: usize>(

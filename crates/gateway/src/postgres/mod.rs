@@ -15,7 +15,7 @@ mod inbox;
 mod inventory;
 mod login;
 mod named;
-mod numeric;
+pub(crate) mod numeric;
 mod outbox;
 pub(crate) mod parameter;
 mod portal;

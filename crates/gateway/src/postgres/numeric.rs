@@ -35,7 +35,8 @@ pub(super) fn write(text: &str, out: &mut BytesMut) {
     digits[zeros..].iter().for_each(|&digit| out.put_u16(digit));
 }
 
-pub(super) fn read(bytes: &[u8]) -> Result<String> {
+/// The text of a `numeric` in PostgreSQL's binary format.
+pub fn read(bytes: &[u8]) -> Result<String> {
     /// Beyond what a double can hold, in either direction.
     const MAX_WEIGHT: u16 = 100;
 

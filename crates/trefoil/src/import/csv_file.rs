@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use trefoil_model::ColumnType;
 
 use super::encoder::{Column, Encoder};
-use crate::csv::{Rows, fields, is_padded, unquoted};
+use crate::csv::{Rows, fields, has_stray_quote, is_padded, unquoted};
 use crate::file_format::{is_gzip, is_standard_stream};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -127,6 +127,10 @@ fn add_row(
             texts.append_null();
             continue;
         }
+        ensure!(
+            !has_stray_quote(field),
+            ", column \"{name}\": it has a stray quote; put the whole field in quotes, and double those within it"
+        );
         let text = unquoted(field);
         let Ok(text) = str::from_utf8(&text) else { bail!(", column \"{name}\": it is not UTF-8") };
         ensure!(

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use trefoil_model::{ColumnType, Error};
+use trefoil_model::{ColumnType, Error, find_named};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::repeats::Repeats;
@@ -67,15 +67,13 @@ impl Encoder {
     pub fn begin(&mut self, names: Vec<String>, unit: &'static str) -> Result<Vec<Column>> {
         let table = &self.table;
         let column = |name: &String| {
-            let at = table.columns.iter().position(|own| own == name);
+            let at = find_named(table.columns.iter().map(String::as_str).zip(0_usize..), name);
             let at = at.with_context(|| format!("column \"{name}\" is not in the table"))?;
-            Ok(Column {
-                name: name.clone(),
-                ty: table.types[at],
-                is_tag: table.tags.contains(name),
-            })
+            let name = table.columns[at].clone();
+            Ok(Column { ty: table.types[at], is_tag: table.tags.contains(&name), name })
         };
         let columns = names.iter().map(column).collect::<Result<Vec<_>>>()?;
+        let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
         let tags = table.tags.iter().filter_map(|tag| names.iter().position(|it| it == tag));
         self.file = OpenFile { columns, tags: tags.collect(), unit, ..OpenFile::default() };
         self.repeats.begin(names.into_iter().filter(|it| !table.is_key(it)).collect());

@@ -14,12 +14,15 @@ use crate::client::Client;
 const ORDERS: [(&str, DateOrder); 3] =
     [("dmy", DateOrder::Dmy), ("mdy", DateOrder::Mdy), ("ymd", DateOrder::Ymd)];
 
+/// The abbreviations that the IANA database uses for more than one offset today.
+const SHARED_ABBREVIATIONS: [&str; 4] = ["cdt", "cst", "ist", "pst"];
+
 #[derive(clap::Args)]
 pub struct TimeOptions {
     /// The zone of times that name none: a place such as Europe/Paris, or an offset such as +01:00 for an
     /// hour east of Greenwich [default: the connection's, as PGTZ or PGOPTIONS sets it, or else UTC]
     #[arg(long, alias = "timezone", value_name = "ZONE", allow_hyphen_values = true)]
-    #[arg(value_parser = Zone::of_connection)]
+    #[arg(value_parser = zone_named)]
     time_zone: Option<Zone>,
 
     /// The order of day, month and year in dates such as 04.03.2026: dmy, mdy or ymd
@@ -44,6 +47,20 @@ enum RepeatedHour {
 fn order_named(name: &str) -> anyhow::Result<DateOrder> {
     let found = ORDERS.iter().find(|(own, _)| own.eq_ignore_ascii_case(name));
     found.map(|it| it.1).context("it must be dmy, mdy or ymd")
+}
+
+/// Reads `+0100` as ISO 8601 does, and not as a hundred hours.
+fn zone_named(name: &str) -> anyhow::Result<Zone> {
+    let zone = match name.as_bytes() {
+        [b'+' | b'-', digits @ ..]
+            if digits.len() == 4 && digits.iter().all(u8::is_ascii_digit) =>
+        {
+            Zone::of_connection(&format!("{}:{}", &name[..3], &name[3..]))?
+        }
+        _ => Zone::of_connection(name)?,
+    };
+    anyhow::ensure!(zone.offset_at(0).abs() < DAY, "an offset is written like +01:00");
+    Ok(zone)
 }
 
 /// What a time means where a file first has it for a series, and what it means after that.
@@ -84,19 +101,51 @@ impl Times {
 
     fn of_text(&self, text: &str) -> Result<Instants> {
         match self.moment(text)? {
-            moment @ Moment::At(_, _, own) => self.of_clock(
-                moment.value(Type::Timestamp, self.zone)?,
-                own.map_or(self.zone, |own| own.for_connection(self.zone)),
-            ),
+            moment @ Moment::At(_, _, own) => {
+                let local = moment.value(Type::Timestamp, self.zone)?;
+                self.of_clock(local, own.map_or(Ok(self.zone), |own| self.meant(own, text))?)
+            }
             _ => {
                 Err(ErrorKind::InvalidText.error(format!("\"{}\" is no fixed time", excerpt(text))))
             }
         }
     }
 
+    /// What a `text` means by the zone that it names.
+    fn meant(&self, named: Zone, text: &str) -> Result<Zone> {
+        let zone = named.for_connection(self.zone);
+        // A place that has never used an abbreviation leaves it the offset that it is given.
+        let is_used_here =
+            |name| Zone::Abbreviation(name, 0).for_connection(self.zone) != Zone::UTC;
+        let why = match named {
+            Zone::Fixed(offset) if offset != 0 && has_offset_after_name(text) => {
+                "SQL counts such an offset westwards, and most programs eastwards; write it \
+                 without the letters, as in 12:00+01:00"
+            }
+            Zone::Abbreviation(name, _)
+                if SHARED_ABBREVIATIONS.contains(&name)
+                    && zone != self.zone
+                    && !is_used_here(name) =>
+            {
+                "several zones have that abbreviation; give the place with --time-zone"
+            }
+            _ => return Ok(zone),
+        };
+        let message = format!("the zone in \"{}\" is ambiguous: {why}", excerpt(text));
+        Err(ErrorKind::InvalidText.error(message))
+    }
+
     fn moment(&self, text: &str) -> Result<Moment> {
-        let read = |order| Moment::parse_in(text, Type::Timestamptz, order);
-        let begins_with_year = text.bytes().take_while(u8::is_ascii_digit).count() == 4;
+        let text = text.trim_ascii();
+        let digits = text.bytes().take_while(u8::is_ascii_digit).count();
+        // SQL reads 040326 as year, month and day, whatever the order.
+        let parted = (digits == 6).then(|| {
+            let rest = text[6..].trim_start_matches('T');
+            format!("{}-{}-{} {rest}", &text[..2], &text[2..4], &text[4..6])
+        });
+        let read =
+            |order| Moment::parse_in(parted.as_deref().unwrap_or(text), Type::Timestamptz, order);
+        let begins_with_year = digits == 4;
         let moment = match self.order.or(begins_with_year.then_some(DateOrder::Ymd)) {
             Some(order) => read(order),
             None => {
@@ -149,6 +198,12 @@ impl Times {
             ),
         }
     }
+}
+
+/// Whether its clock is followed by something like `UTC+1`.
+fn has_offset_after_name(text: &str) -> bool {
+    let rest = text.split_once(':').map_or(text, |it| it.1).as_bytes();
+    rest.windows(2).any(|pair| pair[0].is_ascii_alphabetic() && b"+-".contains(&pair[1]))
 }
 
 /// Neighbouring rows mostly share their time, which is then read once.

@@ -14,12 +14,12 @@ use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use trefoil_auth::Login;
-use trefoil_model::FIRST_USER;
+use trefoil_model::{FIRST_USER, cut_name};
 
 use self::copier::{Copier, Outcome};
 use self::slices::Slice;
 use crate::client::{self, Client};
-use crate::definition::{Definition, as_stored};
+use crate::definition::Definition;
 use crate::display::{self, count, counted, harmless};
 
 /// Long enough for an election, or a node's restart.
@@ -51,24 +51,26 @@ struct Migration {
     jobs: u8,
 }
 
-pub async fn run(Options { mut tables, from, jobs, client }: Options) -> Result<()> {
+pub async fn run(Options { tables, from, jobs, client }: Options) -> Result<()> {
     let source = Login::from_url(&from).context("--from takes a URL as --url does")?;
     let migration = Migration { source, target: Login::from_url(&client.url)?, jobs };
     let source = Client::log_in(&migration.source).await.context("the source")?;
-    Client::log_in(&migration.target).await.context("the target")?;
+    let target = Client::log_in(&migration.target).await.context("the target")?;
+    check_is_another(&source, &target).await?;
     let listed = source.records("SELECT * FROM system.tables ORDER BY table_name").await;
     let listed = listed.context("cannot list the source's tables; is it a cluster of Trefoil?")?;
-    if tables.is_empty() {
-        tables.extend(listed.iter().filter_map(|it| Some(it["table_name"].as_str()?.into())));
-    }
+    let all = Vec::from_iter(listed.iter().filter_map(|it| it["table_name"].as_str()));
+    let named = Vec::from_iter(tables.iter().map(|it| client::without_schema(it)));
+    let tables = if named.is_empty() { &all } else { &named };
     let mut left_behind = never_carried(&source, &listed).await;
 
     let (started, mut reports, mut rows, mut failures) =
         (Instant::now(), Vec::new(), 0, Vec::new());
-    for name in tables.iter().map(|it| client::without_schema(it)) {
-        let outcome = migration.copy_table(name, &mut left_behind).await.unwrap_or_else(|error| {
-            Outcome { failures: vec![format!("{error:#}")], ..Outcome::default() }
-        });
+    for &name in tables {
+        let outcome =
+            migration.copy_table(name, &all, &mut left_behind).await.unwrap_or_else(|error| {
+                Outcome { failures: vec![format!("{error:#}")], ..Outcome::default() }
+            });
         let Outcome { copied, already_there, past_retention, .. } = outcome;
         if past_retention > 0 {
             left_behind.push(format!(
@@ -100,6 +102,29 @@ pub async fn run(Options { mut tables, from, jobs, client }: Options) -> Result<
         let (tables, took) = (counted(tables.len(), "table"), display::duration(started.elapsed()));
         say!("{} verified {} rows of {tables} in {took}", style("ok:").green().bold(), count(rows));
     }
+    Ok(())
+}
+
+/// A cluster would pass for its own copy, and `--url` has a default.
+async fn check_is_another(source: &Client, target: &Client) -> Result<()> {
+    let id = target.show("trefoil.cluster").await;
+    let id =
+        id.context("the target has no id; --url must name the new cluster, of this release")?;
+    let is_same = source.show("trefoil.cluster").await.is_ok_and(|it| it == id);
+    ensure!(!is_same, "--from and --url name the same cluster");
+    Ok(())
+}
+
+/// Refuses a long name by which the target would find the same table as by another of `all` the source's.
+async fn check_stays_apart(name: &str, all: &[&str], target: &Client) -> Result<()> {
+    let twin = all.iter().find(|&&it| it != name && cut_name(it) == cut_name(name));
+    let Some(twin) = twin.filter(|_| cut_name(name) != name) else { return Ok(()) };
+    let query =
+        format!("SELECT 1 FROM system.tables WHERE table_name = {}", client::quoted_text(name));
+    ensure!(
+        !target.run(&query).await?.rows.is_empty(),
+        "a name keeps only 63 bytes, and it shares those with {twin}; export it, and import it under another name"
+    );
     Ok(())
 }
 
@@ -136,10 +161,16 @@ async fn never_carried(source: &Client, tables: &[Value]) -> Vec<String> {
 }
 
 impl Migration {
-    async fn copy_table(&self, name: &str, left_behind: &mut Vec<String>) -> Result<Outcome> {
+    async fn copy_table(
+        &self,
+        name: &str,
+        all: &[&str],
+        left_behind: &mut Vec<String>,
+    ) -> Result<Outcome> {
         let (source, target) =
             (Client::log_in(&self.source).await?, Client::log_in(&self.target).await?);
         let table = Definition::read(&source, name).await?;
+        check_stays_apart(name, all, &target).await?;
         // A writer may fill a table that an admin has made.
         let made = match Definition::read(&target, name).await {
             Ok(made) => made,
@@ -149,7 +180,7 @@ impl Migration {
             }
         };
         check_same_shape(&table, &made)?;
-        let long = table.columns.iter().chain([&table.name]).filter(|it| as_stored(it) != *it);
+        let long = table.columns.iter().chain([&table.name]).filter(|it| cut_name(it) != *it);
         left_behind.extend(long.map(|it| format!("more than 63 bytes of the name {it}")));
 
         let slices = slices::of_table(&source, &table).await?;
@@ -217,7 +248,7 @@ fn check_same_shape(source: &Definition, target: &Definition) -> Result<()> {
     let shape = |table: &Definition| {
         let columns = table.columns.iter().zip(&table.types);
         Vec::from_iter(
-            columns.map(|(name, &ty)| (as_stored(name).to_owned(), ty, table.is_key(name))),
+            columns.map(|(name, &ty)| (cut_name(name).to_owned(), ty, table.is_key(name))),
         )
     };
     let there = shape(target);
