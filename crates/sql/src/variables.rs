@@ -181,6 +181,12 @@ impl Variables {
     }
 
     fn set_custom(&mut self, name: String, value: &str) -> Result<()> {
+        // A URL whose space was encoded as a plus gives `+trefoil.cluster`, which must not pass for such a name.
+        if !name.starts_with(|first: char| first.is_alphabetic() || first == '_') {
+            return Err(
+                ErrorKind::InvalidParameter.error("a setting's name must begin with a letter")
+            );
+        }
         let is_one_more = self.custom.len() == MAX_CUSTOM && !self.custom.contains_key(&name);
         if is_one_more || name.len().max(value.len()) > MAX_VALUE_BYTES {
             return Err(ErrorKind::TooLarge.error(format!(

@@ -8,7 +8,7 @@ mod results;
 mod sql;
 mod write;
 
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
 use futures::StreamExt;
@@ -18,6 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use tower::Layer;
 use trefoil_auth::Listener;
 use trefoil_model::{Protocol, Result};
+use trefoil_session::Session;
 
 use crate::{MAX_SILENCE, Shared, accept, probes};
 use failure::Failure;
@@ -44,6 +45,15 @@ pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
         let service = Extension(connection.descriptor()).layer(service);
         let service = TowerToHyperService::new(service);
         tokio::spawn(server.serve_connection(TokioIo::new(connection), service));
+    }
+    Ok(())
+}
+
+/// Fails if a header names another cluster. Collectors can often add a header, but no parameter.
+async fn check_cluster(session: &mut Session, headers: &HeaderMap) -> Result<()> {
+    const NAME: &str = "trefoil.cluster";
+    for value in headers.get_all(NAME) {
+        session.configure(NAME, &String::from_utf8_lossy(value.as_bytes())).await?;
     }
     Ok(())
 }

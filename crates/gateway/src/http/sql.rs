@@ -21,7 +21,7 @@ use trefoil_session::Session;
 use trefoil_sql::literal;
 
 use super::results::{self, Format};
-use super::{Failure, body};
+use super::{Failure, body, check_cluster};
 use crate::accept::Unframed;
 use crate::standalone::{self, Effect};
 use crate::{Shared, supervise, unsent};
@@ -50,6 +50,7 @@ pub(super) async fn run(
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
     let body = body::read(&head, body, &mut memory).await?;
     let mut session = shared.session(client);
+    check_cluster(&mut session, &head.headers).await?;
     let mut format =
         if names(&head.headers, ACCEPT, "text/csv") { Format::Csv } else { Format::Json };
     for (name, value) in &options {

@@ -14,7 +14,7 @@ use serde_json::json;
 use trefoil_model::{Client, Error, ErrorKind};
 use trefoil_session::{Precision, Refusals};
 
-use super::{Failure, body};
+use super::{Failure, body, check_cluster};
 use crate::{Shared, supervise};
 
 #[derive(Deserialize)]
@@ -37,6 +37,7 @@ pub(super) async fn write(
     let text = body::read(&head, body, &mut memory).await?;
 
     let mut session = shared.session(client);
+    check_cluster(&mut session, &head.headers).await?;
     if let Some(cluster) = cluster {
         session.configure("trefoil.cluster", &cluster).await?;
     }
