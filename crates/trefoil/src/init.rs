@@ -27,7 +27,9 @@ pub struct Options {
 /// Prints only the id, so that a script can pass it on.
 pub async fn run(options: Options) -> Result<()> {
     let from_file = options.config.as_deref().map(Settings::read).transpose()?;
-    let config = options.settings.or(from_file.unwrap_or_default()).config()?;
+    // The other settings may be incomplete without the flags that the node is started with.
+    let Settings { data_dir, cluster, .. } = options.settings.or(from_file.unwrap_or_default());
+    let config = Settings { data_dir, cluster, ..Settings::default() }.config()?;
     say!("{}", found(&config).await?);
     Ok(())
 }
@@ -35,7 +37,10 @@ pub async fn run(options: Options) -> Result<()> {
 /// Founds a cluster on a stopped node's empty disk.
 pub async fn found(config: &Config) -> Result<ClusterId> {
     let Some(_claimed) = claim::directory(&config.data_dir).await? else {
-        bail!("{} is in use by a node that is still running", config.data_dir.display());
+        bail!(
+            "{} is in use by a node that is still running; stop it first",
+            config.data_dir.display()
+        );
     };
     if claim::keep_private(&config.data_dir).is_err() {
         claim::keep_new_files_private();
