@@ -247,6 +247,8 @@ def test_a_replaced_password_recovers_no_node_that_has_missed_the_change(up):
 
     away.start()
     eventually(lambda: away.sql("SELECT 1"))
+    # An operator's command that is killed leaves this behind.
+    (away.data / "allow-recovery").touch()
     refusal = trefoil("recover", "--lost", "1,2", "--url", stolen, check=False)
     assert refusal.returncode == 1 and "a password alone recovers nothing" in refusal.stderr
 

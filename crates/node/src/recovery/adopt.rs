@@ -19,7 +19,6 @@ use crate::{Footing, former};
 /// one, and says so. Must come before any group is started.
 pub(crate) async fn prepare(footing: &Footing) -> Result<Option<Suspension>> {
     let Footing { disk, log, .. } = footing;
-    super::permit::revoke(disk);
     let Some(suspension) = disk.load::<Suspension>(SUSPENSION)? else { return Ok(None) };
     match disk.load::<Plan>(PLAN)?.filter(|plan| plan.tickets.contains(&suspension.ticket)) {
         Some(plan) => adopt(&plan, footing).await.map(|()| None),
