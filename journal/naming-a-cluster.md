@@ -59,6 +59,28 @@ except in containers, which lose it. The `join` list is in the config, so a lone
   the only backup. A backup's name also has a hash of something that is drawn at each founding.
 - *The 2 s for which a lone node listens after a reboot can go.* It is the only guard when a machine's config goes back with its disk.
 
+## What a review found
+
+Following the documents with the usual mistakes, on real processes, showed these.
+
+- **One id is not one history.** A node on an unmounted volume suggests `init`, and the config supplies the real id. When the volumes came back one at a time, the
+  two clusters took each other's nodes for their own. In two runs a sound disk was retired and deleted, and in a third the real catalog forked and stayed down with
+  all its disks back. Two forgotten nodes of an earlier cluster also retired all three of a new one. Refusing an id that has been used needs a memory that an
+  empty disk lacks. So each founding draws a second id, which only nodes and backups see.
+- **An order is no config.** `init` on all three nodes, with no `cluster` set, gave three ids, and two nodes waited for ever for theirs.
+- **A copy that waited to be a clone had its original's name and epoch**, and so its lanes. `status` on it showed the original's nodes and exited with 0, and
+  `system.queries` was asked of them. It greets with another epoch until it has its own.
+- **A founder of format 12 may have peers and no `join` list.** On a disk from before they joined, it answered with one of two rows. Asking operators for a list
+  left the default unsafe, so it uses the survivor's file.
+- `init` checked the whole config, so the command in `compose.yaml` failed for want of `--advertise`.
+- In a shared place, `--verify` vouched for another cluster's backup, and a restore brought that one's table.
+- A killed `recover` left its permit in force until the next start. The permit is a lock.
+
+Two conveniences were turned down. `--trust-disk` could default to `--replace` for a copy at its own address, but a rehearsal on a member's machine looks the same.
+`recover` could find the data directory from the node's refusal, but then a server would choose where the command writes.
+
 ## What is left
+
+A client that names an id cannot tell two clusters apart that were both founded with it.
 
 Old machines that no message reaches serve clients that name no cluster, or the old one. Nothing on the servers can change that.

@@ -166,3 +166,9 @@ def test_keep_counts_and_deletes_only_the_backups_of_its_own_cluster(rig, shared
     assert [it["backup"] for it in take(cluster, "--list")] == [only, last["backup"]]
     trefoil("restore", place, "--backup", only, "--table", "t", "--as", "u", "--url", cluster.url)
     assert cluster.value("SELECT v FROM u") == "a"
+
+    verified = take(cluster, "--verify")
+    assert verified["backup"] == only and "other clusters" in verified["notes"]
+    assert not take(shared_cluster, "--verify")["notes"]
+    trefoil("restore", place, "--table", "t", "--as", "w", "--url", cluster.url)
+    assert cluster.value("SELECT v FROM w") == "a"

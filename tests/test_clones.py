@@ -65,7 +65,15 @@ def test_a_clone_in_a_members_place_does_not_join_the_running_cluster(up, unstar
     stop_and_copy(original, [away])
     later = write(live[0], day(1))
 
-    copy = restore_alone(unstarted, original, away, "--clone", away, original.nodes)
+    [copy] = unstarted(1).nodes
+    copy.port, copy.peer_port = away.port, away.peer_port
+    start_copy(copy, away.dir / "copy", [node.peer_port for node in original.nodes], "--clone")
+    assert_refused(copy, "node 1 does not answer")
+    answering = "SELECT node FROM system.nodes WHERE state = 'up'"
+    assert copy.sql(answering) == [(away.number,)]
+    assert (away.number,) not in live[0].sql(answering)
+
+    recover(copy, *live)
     assert eventually(lambda: readings.read(copy)) == sorted(rows)
     assert eventually(lambda: readings.read(live[0])) == sorted(rows + later)
 

@@ -15,6 +15,7 @@ from harness.fsync import Power
 from harness.readings import LAYOUTS, grid
 from harness.waiting import PATIENCE
 from test_failing_calls import CHURNING, filled, forget_panics, fsyncs, pytestmark, revive, rows_served
+from test_old_disks import restart_without_a_join_list
 from test_recovery import recover
 from test_upgrades import NEXT_RELEASE
 
@@ -170,6 +171,8 @@ def test_a_node_that_can_read_none_of_its_files_is_rebuilt_without_an_operator(u
 
 def test_a_founder_that_can_read_none_of_its_old_files_finds_its_peers_and_keeps_the_files(unstarted, fsyncs):
     cluster = unstarted().start(fsyncs.env)
+    restart_without_a_join_list(cluster.node(1), fsyncs.env)
+    trefoil("status", "--wait", "--url", cluster.url)
     rows, node = filled(cluster), cluster.node(1)
     node.kill()
     node.forget_mark()

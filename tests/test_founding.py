@@ -1,5 +1,6 @@
 """Only `trefoil init` founds a cluster, and whoever names one is served by no other."""
 
+import base64
 import json
 import re
 import shutil
@@ -13,6 +14,7 @@ from harness import eventually, readings, trefoil, wait_until
 from harness.clients import User
 from harness.cluster import Node
 from harness.readings import grid
+from test_old_disks import restart_without_a_join_list
 from test_recovery import assert_everywhere, recover, start_with_rows, until_whole
 
 ONE, OTHER = "0123456789abcdef" * 2, "f" * 32
@@ -48,6 +50,14 @@ def test_init_prints_the_id_of_the_cluster_that_it_founds(unstarted, named):
     assert id_of(node) == printed
     assert json.loads(trefoil("status", "--json", "--url", node.url).stdout)["cluster"] == printed
     assert node.data.stat().st_mode & 0o077 == 0
+
+
+def test_init_needs_none_of_the_flags_that_a_containers_command_adds_to_its_environment(unstarted):
+    [node] = unstarted(1).nodes
+    configure(node, [])
+    printed = trefoil("init", env={"TREFOIL_LISTEN": "0.0.0.0", "TREFOIL_DATA_DIR": str(node.data)}).stdout
+    node.start()
+    assert id_of(node) == printed.strip()
 
 
 def test_init_refuses_a_bad_id_and_a_disk_that_has_a_cluster(unstarted):
@@ -100,10 +110,11 @@ def test_nodes_that_all_start_without_their_volumes_found_no_rival(up, configs):
     assert_everywhere(cluster, rows)
 
 
-def test_init_on_every_node_founds_one_cluster(unstarted):
+@pytest.mark.parametrize("named", [ONE, None])
+def test_init_on_every_node_founds_one_cluster(unstarted, named):
     cluster = unstarted(3)
     for node in cluster.nodes:
-        configure(node, cluster.nodes, ONE)
+        configure(node, cluster.nodes, named)
         node.init()
     for node in cluster.nodes:
         node.start()
@@ -111,16 +122,47 @@ def test_init_on_every_node_founds_one_cluster(unstarted):
     assert sum("founding a new" in node.log() for node in cluster.nodes) == 1
 
 
-def test_init_on_a_founder_that_has_lost_its_disk_founds_no_rival(up):
+@pytest.mark.parametrize("config", ["names the cluster", "names none", "has no join list"])
+def test_init_on_a_founder_that_has_lost_its_disk_founds_no_rival(up, config):
     cluster, rows = start_with_rows(up, 3)
-    until_whole(cluster)
     founder, second, third = cluster.nodes
+    if config == "names none":
+        founder.configure(cluster=None)
+    elif config == "has no join list":
+        restart_without_a_join_list(founder)
+    until_whole(cluster)
     founder.kill()
     shutil.rmtree(founder.data)
     founder.init()
     with second.paused(), third.paused():
         start_until_it_waits(founder, "has said that it is in none")
     assert_everywhere(cluster, rows)
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_a_cluster_that_is_founded_on_unmounted_volumes_does_no_harm_to_the_real_ones(up, how):
+    cluster, rows = start_with_rows(up, 3)
+    until_whole(cluster)
+    real = id_of(cluster)
+    cluster.kill(cluster.nodes, how)
+    for node in cluster.nodes:
+        node.data.rename(node.dir / "volume")
+        node.forget_mark()
+    assert cluster.node(1).init() == real
+    for node in cluster.nodes:
+        node.start()
+    until_whole(cluster)
+
+    for node in reversed(cluster.nodes):
+        node.kill(signal.SIGTERM)
+        shutil.rmtree(node.data)
+        (node.dir / "volume").rename(node.data)
+        node.start()
+        if node.number == 3:
+            called = "SELECT 1 FROM system.audit WHERE outcome LIKE '%another cluster%'"
+            wait_until(lambda: eventually(lambda: cluster.node(1).sql(called)), "the two have met")
+    assert_everywhere(cluster, rows)
+    assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
 
 
 def test_an_empty_node_joins_only_the_cluster_that_it_names(up, unstarted):
@@ -206,6 +248,18 @@ def by_line_protocol(node, named):
     user(node).http(f"/api/v2/write?trefoil.cluster={named}", "t v=1")
 
 
+def headers_naming(cluster):
+    return {"Authorization": f"Basic {base64.b64encode(b'ada:secret').decode()}", "trefoil.cluster": cluster}
+
+
+def by_http_header(node, named):
+    user(node).http("/sql", INSERT, headers_naming(named))
+
+
+def by_line_protocols_header(node, named):
+    user(node).http("/api/v2/write", "t v=1", headers_naming(named))
+
+
 def by_flight(node, named):
     header = {"adbc.flight.sql.rpc.call_header.trefoil.cluster": named}
     login = {"username": "ada", "password": "secret"}
@@ -213,7 +267,9 @@ def by_flight(node, named):
         cursor.adbc_ingest("t", pa.table({"time": [readings.at(0)], "v": [1.0]}), mode="append")
 
 
-@pytest.mark.parametrize("write", [by_connecting, by_set, by_http, by_line_protocol, by_flight])
+@pytest.mark.parametrize(
+    "write", [by_connecting, by_set, by_http, by_http_header, by_line_protocol, by_line_protocols_header, by_flight]
+)
 def test_a_client_that_names_a_cluster_is_refused_by_any_other(up, write):
     [node] = up(1, secure=True).nodes
     node.sql("CREATE USER ada PASSWORD 'secret' IN ROLE writer")
@@ -225,6 +281,11 @@ def test_a_client_that_names_a_cluster_is_refused_by_any_other(up, write):
     assert node.value("SELECT count(*) FROM t") == 0
     write(node, id_of(node).upper())
     assert node.value("SELECT count(*) FROM t") == 1
+
+
+def test_a_url_whose_space_has_become_a_plus_is_refused_and_not_served_by_any_cluster(up):
+    with pytest.raises(psycopg.OperationalError, match="must begin with a letter"):
+        psycopg.connect(f"{up(1).url}?options=-c+trefoil.cluster%3D{OTHER}")
 
 
 def test_no_user_can_be_tied_to_a_cluster(up):

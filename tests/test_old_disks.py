@@ -3,6 +3,7 @@
 import itertools
 import re
 import shutil
+import signal
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,7 +12,7 @@ import psycopg
 import pytest
 
 from harness import eventually, faketime, listing, readings, trefoil, wait_until
-from harness.cluster import Node
+from harness.cluster import Node, text_of
 from harness.readings import LAYOUTS, grid
 
 
@@ -172,7 +173,17 @@ def test_an_emptied_founder_waits_for_its_peers_even_if_none_of_them_calls(up, a
     assert_all_there(cluster, grid(10))
 
 
-@pytest.mark.parametrize("knows_of_others_by", ["their calls", "its join list"])
+def restart_without_a_join_list(founder, env=None):
+    """Makes it like one that has grown in format 12, which needed no list."""
+    peers = [f":{node.peer_port}".encode() for node in founder._cluster.nodes]
+    wait_until(lambda: all(it in (founder.data / "catalog").read_bytes() for it in peers), "it has saved its peers")
+    founder.kill(signal.SIGTERM)
+    founder.configure(join=None)
+    founder.start(env=env)
+    wait_until(lambda: text_of(founder.dir / "data.admitted").count("\n") == 2, "it has noted both peers")
+
+
+@pytest.mark.parametrize("knows_of_others_by", ["their calls", "its note", "its join list"])
 def test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone(up, knows_of_others_by):
     cluster = up(nodes=1)
     founder = cluster.node(1)
@@ -184,6 +195,8 @@ def test_a_founder_on_a_disk_from_when_it_was_alone_does_not_carry_on_alone(up, 
     wait_until(lambda: len(cluster.replicas()) == 3 * len({r.partition for r in cluster.replicas()}), "all have grown")
     write_in_turn(cluster, range(5, 10))
 
+    if knows_of_others_by == "its note":
+        restart_without_a_join_list(founder)
     founder.kill()
     restore()
     founder.forget_mark()

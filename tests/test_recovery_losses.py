@@ -149,6 +149,7 @@ def test_a_rehearsal_on_a_removed_machine_that_join_lists_still_name_does_not_en
         node.start()
     for node in live:
         assert eventually(lambda: readings.read(node)) == sorted(rows + later)
+        assert "without this disk" not in node.log()
 
 
 def test_a_damaged_copy_in_a_rehearsal_does_not_join_the_running_cluster(cluster, unstarted):

@@ -7,9 +7,9 @@ use trefoil_catalog::User;
 use trefoil_model::{Content, ErrorKind, NodeId, Result, ShardMap, SnapshotId, Table, format};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Repository;
 use crate::names::{BackupName, leaf};
 use crate::prune::Prunes;
+use crate::{Owner, Repository};
 
 pub(crate) const BACKUPS: &str = "backups";
 pub(crate) const DATA: &str = "data";
@@ -139,17 +139,27 @@ impl Repository {
         Ok(names)
     }
 
-    /// Reads the backup of this name, or else the latest, and returns it with its name.
-    pub async fn find(&self, name: Option<&str>) -> Result<(String, Backup)> {
-        let mut names = self.names().await?;
-        names.retain(|other| name.is_none_or(|name| name == other));
-        let Some(name) = names.pop() else {
+    /// Reads the backup of this name, or else the latest of `cluster`, or else the latest. Returns it with its
+    /// name, and with a note for the user if another cluster's may have been meant.
+    pub async fn find(
+        &self,
+        name: Option<&str>,
+        cluster: Owner,
+    ) -> Result<(String, Backup, Option<String>)> {
+        let mut names = self.names_after(BACKUPS, &self.prunes().await?).await?;
+        names.retain(|other| name.is_none_or(|name| name == other.to_string()));
+        let own = names.iter().rfind(|name| name.cluster == Some(cluster));
+        let Some(found) = own.or(names.last()) else {
             let wanted = name.map_or("that was finished".into(), |name| format!("\"{name}\""));
             return Err(ErrorKind::UndefinedObject
                 .error(format!("{} has no backup {wanted}", self.location.place))
                 .with_hint("`trefoil backup --list` shows what it has."));
         };
-        self.read(&name).await.map(|backup| (name, backup))
+        let is_plain = own == names.last() || names.iter().all(|it| it.cluster == found.cluster);
+        let note =
+            "the place also has backups of other clusters; `trefoil backup --list` shows them";
+        let name = found.to_string();
+        self.read(&name).await.map(|backup| (name, backup, (!is_plain).then(|| note.into())))
     }
 
     /// Reads the backup of this name.

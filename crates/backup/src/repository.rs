@@ -76,7 +76,8 @@ impl Repository {
     }
 
     async fn holds_a_backup(&self) -> bool {
-        self.find(None).await.is_ok()
+        let Ok(Some(latest)) = self.names().await.map(|mut it| it.pop()) else { return false };
+        self.read(&latest).await.is_ok()
     }
 
     async fn claim(&self) -> Result<()> {

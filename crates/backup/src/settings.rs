@@ -3,6 +3,7 @@
 //! An endpoint, a set of keys and a region each come whole from one of the two. A process's own keys, and its
 //! other settings for its own store, go to no other store.
 
+use object_store::ClientConfigKey;
 use object_store::aws::AmazonS3ConfigKey as Key;
 
 pub(crate) type Settings = Vec<(Key, String)>;
@@ -52,6 +53,7 @@ pub(crate) fn combine(given: Settings, mut own: Settings) -> Result<Settings, &'
         }
         // A proxy and the like belong to the machine, and not to the store.
         own.retain(|(key, _)| is_region(key) || matches!(key, Key::Client(_)));
+        own.retain(|(key, _)| *key != Key::Client(ClientConfigKey::AllowInvalidCertificates));
     }
     let kinds: [fn(&Key) -> bool; 3] = [is_credential, is_endpoint, is_region];
     own.retain(|(key, _)| !kinds.iter().any(|&kind| kind(key) && gives(kind)));
@@ -71,7 +73,8 @@ mod tests {
     fn a_process_adds_only_what_the_user_left_open() {
         const KEYS: &str = "access_key_id=k secret_access_key=s";
         const OWN_KEYS: &str = "access_key_id=nk secret_access_key=ns session_token=nt";
-        const OWN_REST: &str = "region=r virtual_hosted_style_request=true";
+        const OWN_REST: &str =
+            "region=r virtual_hosted_style_request=true allow_invalid_certificates=true";
         let own = format!("endpoint_url_s3=own {OWN_KEYS} {OWN_REST}");
         for (given, added) in [
             (String::new(), Some(own.clone())),

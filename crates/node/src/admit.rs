@@ -19,7 +19,8 @@ pub(crate) struct Join {
 }
 
 impl Call for Join {
-    type Reply = Result<Catalog>;
+    /// With the cluster's id in its first epoch.
+    type Reply = Result<(ClusterId, Catalog)>;
     const NAME: &'static str = "join";
 }
 
@@ -30,21 +31,22 @@ pub(crate) enum Wanted {
     Any,
     /// The one with this id, or one that has replaced it.
     Named(ClusterId),
-    /// The one that was founded with this id, in an epoch that it has given way to or a later one.
+    /// The one that drew this at its founding, in an epoch that it has given way to or a later one.
     Successor(ClusterId, Epoch),
     /// The clone for which an operator has trusted its disk.
     Clone,
 }
 
 impl Wanted {
-    /// Whether that is the cluster which was `founded` with one id, is in `epoch`, and may be about to become a clone.
-    fn is(&self, founded: ClusterId, epoch: &Epoch, is_cloning: bool) -> bool {
+    /// Whether that is the cluster which has `drawn` one id and was `founded` with another, is in `epoch`, and may
+    /// be about to become a clone.
+    fn is(&self, [drawn, founded]: [ClusterId; 2], epoch: &Epoch, is_cloning: bool) -> bool {
         match self {
             Self::Clone => is_cloning || epoch.is_clone(),
             _ if is_cloning => false,
             Self::Any => !epoch.is_clone(),
             Self::Named(id) => epoch.succeeds(founded, *id),
-            Self::Successor(id, met) => *id == founded && (epoch == met || epoch.replaces(met)),
+            Self::Successor(id, met) => *id == drawn && (epoch == met || epoch.replaces(met)),
         }
     }
 }
@@ -58,14 +60,14 @@ pub(crate) fn serve(
     handlers.serve(&Arc::new((client, inquiry, is_cloning)), |parts, join: Join| async move {
         let (ref client, ref inquiry, is_cloning) = *parts;
         let (catalog, peers) = (client.copy.get(), client.peers());
-        if !join.wanted.is(peers.cluster, &catalog.epoch, is_cloning) {
+        if !join.wanted.is([peers.cluster, peers.first_id], &catalog.epoch, is_cloning) {
             let is_clone = is_cloning || catalog.epoch.is_clone();
             let kind = if is_clone { "a clone" } else { "another cluster" };
             let other = format!("it is in {kind}, {}", peers.cluster_id());
             return Err(ErrorKind::Unavailable.error(other));
         }
         inquiry.prepare_for(&join.applicant.addresses.peer).await?;
-        client.admit(join.applicant, join.past).await
+        Ok((peers.first_id, client.admit(join.applicant, join.past).await?))
     });
 }
 
@@ -77,7 +79,7 @@ mod tests {
 
     #[test]
     fn an_applicant_gets_into_the_cluster_that_it_names_or_a_replacement_and_never_into_a_clone() {
-        let (founded, first) = (ClusterId(1), Epoch::default());
+        let (drawn, founded, first) = (ClusterId(9), ClusterId(1), Epoch::default());
         let (replacement, mut clone) = (first.next(7), first.next(8));
         clone.note_recovery(Basis::Clone, 0);
         let clusters = [(&first, false), (&replacement, false), (&first, true), (&clone, false)];
@@ -87,11 +89,12 @@ mod tests {
             (Wanted::Named(ClusterId(2)), [false; 4]),
             (Wanted::Named(replacement.cluster_id(founded)), [false, true, false, false]),
             (Wanted::Named(clone.cluster_id(founded)), [false, false, false, true]),
-            (Wanted::Successor(founded, replacement.clone()), [false, true, false, false]),
-            (Wanted::Successor(ClusterId(2), first.clone()), [false; 4]),
+            (Wanted::Successor(drawn, replacement.clone()), [false, true, false, false]),
+            (Wanted::Successor(founded, first.clone()), [false; 4]),
             (Wanted::Clone, [false, false, true, true]),
         ] {
-            let found = clusters.map(|(epoch, is_cloning)| wanted.is(founded, epoch, is_cloning));
+            let found =
+                clusters.map(|(epoch, is_cloning)| wanted.is([drawn, founded], epoch, is_cloning));
             assert_eq!(found, expected, "{wanted:?}");
         }
     }

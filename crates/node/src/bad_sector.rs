@@ -29,7 +29,7 @@ use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::report::{Notices, Report};
 use crate::threads::blocking;
-use crate::{Config, recovery, renew};
+use crate::{Config, admitted, recovery, renew};
 
 const PROBLEM: &str = "unreadable_log";
 /// How long an error must last to be worth a rebuild. A purge of the log waits for longer than this.
@@ -114,7 +114,7 @@ pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Erro
         let file = files.into_iter().find(|file| read_error(file).is_some())?;
         // A disk of format 12 has no label.
         let unlabelled = || {
-            let founded = Identity::load(disk).ok()??.cluster;
+            let founded = Identity::load(disk).ok()??.first_id();
             Some(CatalogCopy::load(disk).ok()?.get().epoch.cluster_id(founded))
         };
         let question = MayGo(name, identity::cluster_of(disk.root()).or_else(unlabelled)?);
@@ -201,7 +201,7 @@ async fn ask(config: &Config, seed: &str, question: &MayGo) -> Result<()> {
 }
 
 fn seeds(config: &Config, disk: &Disk) -> Vec<String> {
-    let mut seeds = [renew::saved_peers(disk), config.join.clone()].concat();
+    let mut seeds = [renew::saved_peers(disk), admitted::with_join_list(config)].concat();
     seeds.retain(|seed| *seed != config.advertise.peer && !seed.is_empty());
     seeds
 }

@@ -238,7 +238,7 @@ mod tests {
         let addresses = Addresses::default();
         let node = Applicant { node: None, disk: 7, addresses, zone: None, expected_nodes: 1 };
         let alone = after(&Catalog::default(), Change::Join(node));
-        let identity = Identity { cluster: ClusterId(1), member: alone.voters[0], named: None };
+        let identity = Identity::of(alone.voters[0]);
         let mut first = alone.clone();
         first.voters.push(MemberId { node: trefoil_model::NodeId(2), incarnation: 0 });
         let (later, recovered) = (after(&first, Change::Expire), after(&first, Change::Recover));

@@ -2,7 +2,7 @@
 //!
 //! The command only leaves an order on the disk. The node carries it out when it starts, once every other node
 //! on its join list has said that it is in no cluster. So running the command on several nodes, or again on a
-//! founder that has lost its disk, gives no second cluster with the same id.
+//! founder that has lost its disk, gives no second cluster: such a node joins like any other.
 
 use std::path::Path;
 

@@ -19,15 +19,29 @@ const LABEL: &str = "cluster-";
 /// Who a node is. Its cluster and member never change while it keeps its disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
-    /// The id that the cluster was founded with.
+    /// Drawn when the cluster was founded. Nodes know one another by this, and not by the id in their
+    /// configs, with which an operator may found a second cluster.
     pub cluster: ClusterId,
     pub member: MemberId,
     /// What its config named when it joined, or when an operator last trusted the disk.
     #[serde(deserialize_with = "since_15")]
     pub named: Option<ClusterId>,
+    /// The id that `trefoil init` gave the cluster.
+    #[serde(deserialize_with = "since_15")]
+    pub founded_as: Option<ClusterId>,
 }
 
 impl Identity {
+    #[cfg(test)]
+    pub fn of(member: MemberId) -> Self {
+        Self { cluster: ClusterId(0), member, named: None, founded_as: None }
+    }
+
+    /// The cluster's id in its first epoch.
+    pub fn first_id(&self) -> ClusterId {
+        self.founded_as.unwrap_or(self.cluster)
+    }
+
     pub fn load(disk: &Disk) -> Result<Option<Self>> {
         let identity = disk.load("identity")?;
         if identity.is_some() && !disk.has_log()? {
@@ -91,10 +105,10 @@ pub(crate) fn check_is_named(config: &Config, disk: &Disk) -> Result<()> {
         return Ok(());
     }
     let Ok(catalog) = CatalogCopy::load(disk).map(|copy| copy.get()) else { return Ok(()) };
-    if catalog.epoch.succeeds(own.cluster, named) {
+    if catalog.epoch.succeeds(own.first_id(), named) {
         return Ok(());
     }
-    let (dir, own) = (disk.root().display(), catalog.epoch.cluster_id(own.cluster));
+    let (dir, own) = (disk.root().display(), catalog.epoch.cluster_id(own.first_id()));
     Err(ErrorKind::InvalidParameter.error(format!(
         "{dir} belongs to cluster {own}, and the config names cluster {named}; \
          mount the right volume, correct `cluster`, or move the folder away"

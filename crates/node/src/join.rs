@@ -20,7 +20,7 @@ use crate::identity::Identity;
 use crate::net::call::{self, Call};
 use crate::net::door::Door;
 use crate::net::lane::{self, Affiliation, Greeting};
-use crate::{Config, found};
+use crate::{Config, admitted, found};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,13 +48,15 @@ pub(crate) async fn enter(
 ) -> Result<Identity> {
     if let Some((order, named)) = order.zip(config.cluster).filter(|(one, other)| one != other) {
         return Err(ErrorKind::InvalidParameter.error(format!(
-            "`trefoil init` has made {} for cluster {order}, and the config names cluster {named}",
+            "`trefoil init` has made {} for cluster {order}, and the config names cluster {named}; \
+             correct `cluster`, or delete the file `founding` there to have the node join that one",
             disk.root().display()
         )));
     }
-    let wanted = order.or(config.cluster).map_or(Wanted::Any, Wanted::Named);
+    let wanted = config.cluster.map_or(Wanted::Any, Wanted::Named);
     let join = Join { applicant: applicant.clone(), past: Past::Nothing, wanted };
-    let seeds = || [config.join.clone(), door.callers()].concat();
+    let listed = admitted::with_join_list(config);
+    let seeds = || [listed.clone(), door.callers()].concat();
     let (identity, catalog) = find_cluster(config, seeds, &join, order).await?;
     identity.save(disk, &catalog)
 }
@@ -79,10 +81,14 @@ pub(crate) async fn find_cluster(
         others.retain(|(_, answer)| !answer.as_ref().is_ok_and(|it| it.disk == me.disk));
 
         let mut obstacles = Vec::from_iter(order.and_then(|_| found::obstacle(me.disk, &others)));
-        if let Some(cluster) = order.filter(|_| obstacles.is_empty()) {
-            tracing::info!("founding a new cluster, {cluster}");
+        if let Some(id) = order.filter(|_| obstacles.is_empty()) {
+            tracing::info!("founding a new cluster, {id}");
             let member = MemberId { node: me.node.unwrap_or(NodeId(1)), incarnation: 0 };
-            return Ok((Identity { cluster, member, named }, Catalog::default()));
+            let cluster = ClusterId(rand::random());
+            return Ok((
+                Identity { cluster, member, named, founded_as: order },
+                Catalog::default(),
+            ));
         }
         let clusters =
             Vec::from_iter(others.iter().filter_map(|(_, it)| it.as_ref().ok()?.cluster));
@@ -105,9 +111,9 @@ pub(crate) async fn find_cluster(
         }
         if quiet_since.elapsed() > COMPLAIN_EVERY {
             quiet_since = Instant::now();
-            if clusters.is_empty() && order.is_none() {
+            if clusters.is_empty() && found::has_cluster(&config.data_dir) == Ok(false) {
                 obstacles.push(
-                    "check that the volume is mounted, or begin a new cluster with `trefoil init`"
+                    "check that the volume is mounted, or, for a new cluster, stop one node and run `trefoil init` for it"
                         .into(),
                 );
             }
@@ -135,11 +141,11 @@ async fn apply(
     cluster: ClusterId,
     join: &Join,
 ) -> Result<(Identity, Catalog)> {
-    let catalog = call_seed(seed, cluster, config.tls.as_ref(), join).await??;
+    let (first_id, catalog) = call_seed(seed, cluster, config.tls.as_ref(), join).await??;
     let entry = catalog.node_with_disk(join.applicant.disk);
     let member = entry.ok_or_else(|| ErrorKind::Unavailable.error("it did not list us"))?.member;
     tracing::info!("joined as node {} through {seed}", member.node);
-    Ok((Identity { cluster, member, named: config.cluster }, catalog))
+    Ok((Identity { cluster, member, named: config.cluster, founded_as: Some(first_id) }, catalog))
 }
 
 /// Calls whichever node of `cluster` is at an address, as one can that is not running in it.

@@ -8,6 +8,7 @@
 //! partition's threshold, and its rows from `replica`.
 
 mod admit;
+mod admitted;
 mod backup;
 mod bad_sector;
 mod catalog;
@@ -213,8 +214,10 @@ async fn assemble(
     let copy = CatalogCopy::load(&disk)?;
     let is_founding = copy.get().founder.is_none();
     let applicant = join::as_founder_if_first(applicant, &config, &copy.get());
-    let peers =
-        Peers::new(me, identity.cluster, config.tls.clone(), copy.watch(), threads.queries.clone());
+    let peers = Peers::new(identity, config.tls.clone(), copy.watch(), threads.queries.clone());
+    if recovery::is_cloning(&disk) {
+        peers.part_from_original();
+    }
     let mark = renew::mark(&config, &disk, applicant.disk)?;
     let mut log_options = trefoil_log::Options {
         mark,
@@ -326,6 +329,7 @@ async fn take_part(
     );
     let inquiry =
         Inquiry::serve(config, discovery.clone(), (log.clone(), catalog.clone()), &mut handlers);
+    tokio::spawn(inquiry.clone().note_unlisted_peers());
     admit::serve(catalog.clone(), inquiry.clone(), is_cloning, &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let workshop =

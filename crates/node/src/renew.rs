@@ -33,7 +33,7 @@ use crate::disk::{Disk, exists};
 use crate::identity::{self, Identity};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
-use crate::{Config, former, join, public_folder, recovery};
+use crate::{Config, admitted, former, join, public_folder, recovery};
 
 const FILE: &str = "retired";
 const TELL_EVERY: Duration = Duration::from_millis(500);
@@ -50,7 +50,7 @@ struct Retirement {
     /// The nodes that the old catalog knew of.
     peers: Vec<String>,
     called_as: Until15<Option<NodeId>>,
-    /// The node that it has given way to, with the id that their cluster was founded with.
+    /// The node that it has given way to, with what their cluster [drew](Identity::cluster).
     #[serde(deserialize_with = "since_15")]
     successor: Option<(ClusterId, Introduce)>,
 }
@@ -146,7 +146,7 @@ pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<boo
             identity::cluster_of(disk.root()).or(config.cluster).map_or(Wanted::Any, Wanted::Named)
         }
     };
-    peers.splice(..0, config.join.iter().cloned());
+    peers.splice(..0, admitted::with_join_list(config));
     peers.extend(successor.iter().map(|(_, it)| it.address.clone()));
     let past = if recovery::is_suspended(disk)? { Past::DamagedCopy } else { Past::Nothing };
     let join = Join { applicant: join::applicant(config, next_disk_id), past, wanted };

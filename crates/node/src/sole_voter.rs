@@ -6,12 +6,9 @@
 //! other members, if it has any, may call and give the disk away themselves.
 //!
 //! The sole survivor of a recovery cannot wait for its join list, which names the lost nodes. So it notes whom it
-//! admits in a file beside its data directory, and waits for those.
+//! [admits](crate::admitted), and waits for those.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,11 +19,10 @@ use trefoil_catalog::{Catalog, Epoch, PartitionKey};
 use trefoil_log::{Group, Hold, Log, RunMark};
 use trefoil_model::{ErrorKind, MemberId, Result};
 
+use crate::admitted::Admitted;
 use crate::catalog::client::CatalogClient;
 use crate::discovery::{Discovery, Introduce};
 use crate::net::call::{Call, Handlers};
-use crate::public_folder::{check_is_own, claim};
-use crate::threads::blocking;
 use crate::{Config, join};
 
 /// After a reboot, a cluster that has gone on without this disk is given this long to call, if nobody is waited for.
@@ -49,8 +45,7 @@ pub(crate) struct Inquiry {
     client: Arc<CatalogClient>,
     address: String,
     seeds: Vec<String>,
-    /// Each line has a cluster's id, and the address of a node that was admitted to it.
-    admitted: Option<PathBuf>,
+    admitted: Admitted,
     discovery: Arc<Discovery>,
 }
 
@@ -62,8 +57,7 @@ impl Inquiry {
         handlers: &mut Handlers,
     ) -> Arc<Self> {
         let (address, seeds) = (config.advertise.peer.clone(), config.join.clone());
-        let data: PathBuf = config.data_dir.components().collect();
-        let admitted = data.file_name().map(|_| data.with_added_extension("admitted"));
+        let admitted = Admitted::beside(&config.data_dir);
         let inquiry = Arc::new(Self { log, client, address, seeds, admitted, discovery });
         handlers.serve(&inquiry, |it, Recall(member)| async move {
             let (me, epoch) = (it.client.peers().me, it.client.copy.get().epoch.clone());
@@ -81,30 +75,29 @@ impl Inquiry {
             )));
         }
         let is_survivor = catalog.nodes.len() > 1 && self.others_in(&catalog).is_empty();
-        if let Some(file) = self.admitted.clone().filter(|_| is_survivor)
-            && !self.admitted().contains(address)
-        {
-            let line = format!("{} {address}\n", self.client.peers().cluster_id());
-            if let Err(error) = blocking(move || append(&file, &line)).await {
-                tracing::warn!("cannot note beside the data directory who joins: {error}");
-            }
+        if is_survivor {
+            self.admitted.note(self.client.peers().cluster_id(), [address.into()].into()).await;
         }
         Ok(())
     }
 
-    fn admitted(&self) -> BTreeSet<String> {
-        let read = |file| check_is_own(file).and_then(|()| fs::read_to_string(file)).ok();
-        let text = self.admitted.as_deref().and_then(read).unwrap_or_default();
-        let own = format!("{} ", self.client.peers().cluster_id());
-        text.lines().filter_map(|line| line.strip_prefix(&own)).map(String::from).collect()
+    /// Does the same for the peers of a node that has no join list.
+    pub async fn note_unlisted_peers(self: Arc<Self>) {
+        let others = self.others_in(&self.client.copy.get());
+        // The catalog of a restored copy may have its original's addresses.
+        if !others.is_empty()
+            && !self.client.is_suspended()
+            && !self.discovery.has_other_seeds().await
+        {
+            self.admitted.note(self.client.peers().cluster_id(), others).await;
+        }
     }
 
     /// Lets the catalog's member go, if it is held. Fails if the disk turns out to be old.
     pub async fn release_catalog(&self, group: &Group) -> Result<()> {
         let Some(hold) = group.status().borrow().hold else { return Ok(()) };
         let needed = |catalog: &Catalog| self.witnesses_of(catalog, hold);
-        let remedy =
-            "stop this node, take them off its join list, and run `trefoil recover --trust-disk`";
+        let remedy = "stop this node, take them off its join list, and run `trefoil recover --trust-disk` with `--replace`";
         let mut all = needed(&self.client.copy.get());
         let listens = hold == Hold::InDoubt && all.is_empty();
         let not_before = Instant::now() + LISTEN_FOR * u32::from(listens);
@@ -138,10 +131,11 @@ impl Inquiry {
             return BTreeSet::new();
         }
         // Once the disk knows of others, a seed that is silent may be a node that has left.
-        match catalog.nodes.len() {
+        let known = match catalog.nodes.len() {
             ..=1 => self.seeds.iter().filter(|seed| **seed != self.address).cloned().collect(),
-            _ => &self.others_in(catalog) | &self.admitted(),
-        }
+            _ => self.others_in(catalog),
+        };
+        &known | &self.admitted.addresses(self.client.peers().cluster_id())
     }
 
     fn others_in(&self, catalog: &Catalog) -> BTreeSet<String> {
@@ -227,12 +221,4 @@ impl Inquiry {
         let answer = join::which_cluster(address, peers.tls.as_ref()).await;
         answer.is_ok_and(|answer| answer.cluster != Some(peers.cluster))
     }
-}
-
-fn append(file: &Path, line: &str) -> io::Result<()> {
-    claim(file)?;
-    let mut out = File::options().append(true).open(file)?;
-    out.write_all(line.as_bytes())?;
-    out.sync_all()?;
-    File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()
 }

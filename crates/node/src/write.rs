@@ -417,7 +417,6 @@ mod tests {
     use crate::net::leaders::Rebuff;
     use crate::net::peers::Peers;
     use crate::vital::Vitals;
-    use trefoil_catalog::ClusterId;
 
     const ME: MemberId = MemberId { node: NodeId(1), incarnation: 0 };
 
@@ -437,7 +436,7 @@ mod tests {
             });
             handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
             let copy = CatalogCopy::new(Catalog::default());
-            let peers = Peers::new(ME, ClusterId(0), None, copy.watch(), Handle::current());
+            let peers = Peers::new(crate::Identity::of(ME), None, copy.watch(), Handle::current());
             let (leaders, vitals) = (Leaders::new(peers.clone()), Vitals::default());
             let catalog = CatalogClient::start(
                 (copy, Arc::default()),

@@ -29,13 +29,13 @@ use crate::replica::backup::{Download, Install, Installed};
 
 impl Job<'_> {
     pub(super) async fn verify(&self, name: Option<&str>) -> Result<Report> {
-        let (name, backup) = self.repository.find(name).await?;
+        let (name, backup, note) = self.repository.find(name, self.owner()).await?;
         self.check_present(&backup.tables).await?;
         let report = report(name, backup.snapshot.0, &backup.tables);
         self.note(0, report.bytes);
         let checks = Vec::from_iter(backup.parts().enumerate().map(|(at, it)| self.check(at, it)));
         stream::iter(checks).buffer_unordered(self.parts_at_once()).try_collect::<()>().await?;
-        Ok(Report { moved_bytes: report.bytes, ..report })
+        Ok(Report { moved_bytes: report.bytes, notes: Vec::from_iter(note), ..report })
     }
 
     /// Has some node read a part, beginning with the one whose `turn` it is.
@@ -60,7 +60,7 @@ impl Job<'_> {
         only: Option<(String, String)>,
         by: Arc<Client>,
     ) -> Result<Report> {
-        let (name, mut backup) = self.repository.find(name).await?;
+        let (name, mut backup, note) = self.repository.find(name, self.owner()).await?;
         // A node that may still be put back on the old release must get no file that it could not read.
         if backup.format > format::active() {
             let message = format!(
@@ -76,6 +76,7 @@ impl Job<'_> {
         }
         self.check_present(&backup.tables).await?;
         let mut report = report(name, backup.snapshot.0, &backup.tables);
+        report.notes.extend(note);
         self.note(0, report.bytes);
 
         let (catalog, id) = (self.cluster.catalog.clone(), self.id);

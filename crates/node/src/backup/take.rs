@@ -122,9 +122,8 @@ impl Job<'_> {
         Ok(notes)
     }
 
-    fn owner(&self) -> Owner {
-        let drawn = self.cluster.catalog().secrets.map(|secrets| secrets.tokens.0);
-        Owner::new(self.cluster.id().0, &drawn.unwrap_or_default())
+    pub(super) fn owner(&self) -> Owner {
+        Owner::new(self.cluster.id().0, &self.cluster.leaders.peers.cluster.0.to_le_bytes())
     }
 
     /// Does `work` under the marker of an activity.

@@ -27,6 +27,7 @@ use super::lane::{self, Ends, Greeting, Lane};
 use super::peer::{PING_TIMEOUT, Peer};
 use super::vigil::{SMALL_CLUSTER, Signs, Vigil};
 use crate::clock::{Reading, RunningClock};
+use crate::identity::Identity;
 
 /// All peers are looked at on the same beat, which then wakes a thread only once.
 const BEAT: Duration = Duration::from_millis(200);
@@ -67,8 +68,11 @@ impl Call for Relay {
 pub(crate) struct Peers {
     pub me: MemberId,
     pub running_clock: RunningClock,
-    /// The id that the cluster was founded with.
+    /// As in its [`Identity`].
     pub cluster: ClusterId,
+    pub first_id: ClusterId,
+    /// The epoch that this disk is to be a clone of.
+    cloned_epoch: OnceLock<u64>,
     pub tls: Option<Arc<Tls>>,
     catalog: watch::Receiver<Arc<Catalog>>,
     in_use: Mutex<HashMap<NodeId, Arc<Peer>>>,
@@ -84,10 +88,15 @@ pub(crate) struct Peers {
     inflows: [Inflow; Lane::COUNT],
 }
 
+/// What both ends of a lane must have in common.
+fn greeted_epoch(catalog: &Catalog, cloned: &OnceLock<u64>) -> u64 {
+    let epoch = catalog.epoch.id();
+    if cloned.get() == Some(&epoch) { !epoch } else { epoch }
+}
+
 impl Peers {
     pub fn new(
-        me: MemberId,
-        cluster: ClusterId,
+        identity: Identity,
         tls: Option<Arc<Tls>>,
         catalog: watch::Receiver<Arc<Catalog>>,
         queries: Handle,
@@ -97,9 +106,11 @@ impl Peers {
         let inflow = INFLOW_PER_THREAD * queries.metrics().num_workers().min(64) as u32;
         Arc::new(Self {
             inflows: std::array::from_fn(|_| Inflow::new(inflow, GRANT_LAPSE)),
-            me,
+            me: identity.member,
             running_clock: RunningClock::default(),
-            cluster,
+            cluster: identity.cluster,
+            first_id: identity.first_id(),
+            cloned_epoch: OnceLock::new(),
             tls,
             catalog,
             in_use,
@@ -123,7 +134,7 @@ impl Peers {
 
     /// The id by which configs, backups and clients name this cluster.
     pub fn cluster_id(&self) -> ClusterId {
-        self.catalog.borrow().epoch.cluster_id(self.cluster)
+        self.catalog.borrow().epoch.cluster_id(self.first_id)
     }
 
     /// Makes a call, once.
@@ -301,7 +312,13 @@ impl Peers {
 
     /// The id of this node's epoch, which never changes while it takes part in the cluster.
     pub fn epoch(&self) -> u64 {
-        self.catalog.borrow().epoch.id()
+        greeted_epoch(&self.catalog.borrow(), &self.cloned_epoch)
+    }
+
+    /// Closes all lanes between a copy that is to be a clone and its original, which would take it for the member
+    /// that it was copied from. Must come before the first call.
+    pub fn part_from_original(&self) {
+        self.cloned_epoch.get_or_init(|| self.catalog.borrow().epoch.id());
     }
 
     /// Has a member reached at an address where it has been [found](crate::discovery).
@@ -396,10 +413,11 @@ impl Peers {
     /// Makes the greeting anew for each connection, since this node's address may change.
     fn greeter(&self, peer: &Peer, lane: Lane) -> impl Fn() -> Greeting + Send + Sync + use<> {
         let (me, cluster, catalog, to) = (self.me, self.cluster, self.catalog.clone(), peer.member);
+        let cloned = self.cloned_epoch.clone();
         move || {
             let catalog = catalog.borrow();
             let own = catalog.nodes.get(&me.node).map(|me| me.addresses.peer.clone());
-            let (address, epoch) = (own.unwrap_or_default(), catalog.epoch.id());
+            let (address, epoch) = (own.unwrap_or_default(), greeted_epoch(&catalog, &cloned));
             Greeting::Open { cluster, lane, ends: Some(Ends { from: me, address, to, epoch }) }
         }
     }

@@ -316,7 +316,7 @@ impl Recovery {
         let id = rand::random();
         let losses = party.losses.clone();
         let mut plan = blocking(move || Plan::make(&holdings, &losses, id)).await?;
-        let cluster = plan.catalog.epoch.cluster_id(self.parts.discovery.peers.cluster);
+        let cluster = plan.catalog.epoch.cluster_id(self.parts.discovery.peers.first_id);
         plan.summary.push(format!("{NEW_ID}{cluster}"));
         let plan = Arc::new(plan);
         self.clone().accept(plan.clone()).await?;

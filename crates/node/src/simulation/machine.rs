@@ -253,7 +253,7 @@ impl Machine {
                         .await
                         .map_err(|it| crate::renew::retire_if_at_fault(&disk, it))?
                 };
-                Identity { cluster: CLUSTER, member, named: None }.save(&disk, &catalog)?.member
+                Identity::of(member).save(&disk, &catalog)?.member
             }
         };
 
@@ -268,7 +268,7 @@ impl Machine {
         vitals.spawn("the log", self.drive(driver));
 
         let (log, copy, runtime) = (Arc::new(log), CatalogCopy::load(&disk)?, Handle::current());
-        let peers = Peers::new(me, CLUSTER, None, copy.watch(), runtime.clone());
+        let peers = Peers::new(Identity::of(me), None, copy.watch(), runtime.clone());
         let footing = Footing { disk, copy, peers, log: log.clone() };
         let applicant = join::as_founder_if_first(applicant, &config, &footing.copy.get());
         let threads = Threads::only(&runtime);
@@ -288,7 +288,7 @@ impl Machine {
             let reply = world().call((self.id, any(&seeds)), None, Join::NAME, join);
             let reply = timeout(Join::TIMEOUT, reply).await.ok().and_then(Result::ok);
             match reply.and_then(|reply| call::decode::<Join>(&reply).ok()) {
-                Some(Ok(catalog)) => {
+                Some(Ok((_, catalog))) => {
                     let member = catalog.node_with_disk(applicant.disk).expect("it joined").member;
                     return Ok((member, catalog));
                 }

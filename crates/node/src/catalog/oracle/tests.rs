@@ -16,7 +16,6 @@ use crate::clock::Running;
 use crate::disk::Disk;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
-use trefoil_catalog::ClusterId;
 
 /// Far behind the wall clock, which the leader therefore leaves alone.
 const CEILING: Stamp = Stamp(1_000_000_000);
@@ -38,7 +37,7 @@ impl Elected {
         let me = MemberId { node: NodeId(1), incarnation: 0 };
         let disk = Arc::new(Disk::open(dir.path()).unwrap());
         let copy = CatalogCopy::new(Catalog::default());
-        let peers = Peers::new(me, ClusterId(0), None, copy.watch(), Handle::current());
+        let peers = Peers::new(crate::Identity::of(me), None, copy.watch(), Handle::current());
         peers.running_clock.set(Running { stamp: Stamp(0), has_gap: false });
         let options = trefoil_log::Options { new_disk: true, ..Default::default() };
         let log = Log::open(&disk.log(), me, options, Outbox::new(peers.clone())).unwrap();
