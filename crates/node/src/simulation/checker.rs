@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
+use trefoil_catalog::Epoch;
 use trefoil_model::{ErrorKind, NodeId, Result, SnapshotId, Stamp};
 
 use super::ambient;
@@ -67,7 +68,7 @@ struct History {
     writes: Vec<Write>,
     answers: Vec<Answer>,
     /// Each fresh stamp, its snapshot's id, and when it was given.
-    stamps: Vec<(Stamp, SnapshotId, Instant)>,
+    stamps: Vec<(Stamp, SnapshotId, Epoch, Instant)>,
     /// The writes before this one may have been saved before a disaster, if they end by this time.
     disaster: (i64, Duration),
     /// When those were acknowledged. They are set aside like the ones before them.
@@ -115,21 +116,27 @@ impl Checker {
         outcome.ok()
     }
 
-    pub fn stamped(&self, asked: Instant, stamp: Stamp, id: SnapshotId) {
+    pub fn stamped(&self, asked: Instant, stamp: Stamp, id: SnapshotId, epoch: &Epoch) {
         let stamps = &mut self.0.lock().stamps;
-        for &(other, other_id, given) in &*stamps {
+        for &(other, other_id, ref other_epoch, given) in &*stamps {
             assert!(other != stamp, "a stamp was issued twice: {stamp}");
             assert!(other < stamp || asked < given, "stamps went back: {stamp} after {other}");
-            assert!(other_id < id || asked < given, "ids went back: {id} after {other_id}");
+            assert!(other_id != id, "an id was issued twice: {id}");
+            // Copies from before a recovery cannot know how far its ids leapt.
+            let is_forgotten = epoch != other_epoch && !epoch.follows(other_epoch);
+            assert!(
+                other_id < id || asked < given || is_forgotten,
+                "ids went back: {id} after {other_id}"
+            );
         }
-        stamps.push((stamp, id, Instant::now()));
+        stamps.push((stamp, id, epoch.clone(), Instant::now()));
     }
 
     /// A snapshot that has been given out, and often the last.
     pub fn any_snapshot(&self) -> Option<(Stamp, SnapshotId)> {
         let stamps = &self.0.lock().stamps;
         let chosen = if rand::random() { stamps.last() } else { stamps.choose(&mut rand::rng()) };
-        chosen.map(|&(stamp, id, _)| (stamp, id))
+        chosen.map(|&(stamp, id, ..)| (stamp, id))
     }
 
     pub fn stamps_read(&self, cell: Cell) -> BTreeSet<Stamp> {

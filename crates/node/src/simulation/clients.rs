@@ -169,7 +169,7 @@ impl Clients {
         let asked = Instant::now();
         let snapshot = node.cluster.snapshot(pinned).await.ok()?;
         if pinned.is_none() {
-            self.0.checker.stamped(asked, snapshot.stamp, snapshot.id());
+            self.0.checker.stamped(asked, snapshot.stamp, snapshot.id(), &snapshot.catalog.epoch);
             let is_timely = snapshot.stamp < ambient::true_time().plus(STAMPS_AHEAD);
             assert!(is_timely || self.0.setup.all_clocks_are_wild, "one wild clock moved the time");
         }

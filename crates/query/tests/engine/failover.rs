@@ -47,14 +47,19 @@ async fn one_sound_replica_of_each_partition_is_enough() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_reply_that_breaks_off_is_not_counted() {
     let sql = "SELECT time, turbine, sensor, value FROM readings";
-    let cluster = TestCluster::with_readings(300).await;
-    let mut expected = cluster.rows(sql).await;
-    cluster.link(3).cut_after(400_000);
-    let mut found = cluster.rows(sql).await;
-    assert!(cluster.link(3).is_cut());
-    expected.sort();
-    found.sort();
-    assert!(found == expected, "{} rows instead of {}", found.len(), expected.len());
+    // Which of the other nodes are asked for that many rows depends on the placement.
+    let mut cuts = 0;
+    for node in [2, 3] {
+        let cluster = TestCluster::with_readings(300).await;
+        let mut expected = cluster.rows(sql).await;
+        cluster.link(node).cut_after(400_000);
+        let mut found = cluster.rows(sql).await;
+        cuts += usize::from(cluster.link(node).is_cut());
+        expected.sort();
+        found.sort();
+        assert!(found == expected, "{} rows instead of {}", found.len(), expected.len());
+    }
+    assert!(cuts > 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
