@@ -8,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import summary
+from . import summary, tuned
 from .comparison import measure
 
 
@@ -16,6 +16,10 @@ def main():
     parser = argparse.ArgumentParser("cargo xtask peers", description=__doc__)
     add = parser.add_argument
     add("--seed", type=int, default=secrets.randbelow(2**32), help="[a new one]")
+    add("--panels", choices=["fixed", "varied", "mixed"], default="fixed", help="what dashboards ask [fixed]")
+    add("--turbines", type=int, default=1000, help="turbines in the fleet [1000]")
+    add("--sites", type=int, help="sites that they stand on [72]")
+    add("--shards", type=int, help="shards of Trefoil's table [12]")
     add("--history", default="1h", help="how much of the past to load [1h]")
     add("--panel-rate", type=float, default=300, help="panels a second, so a tenth of all panels [300]")
     add("--studies", type=int, default=300, help="analysts' queries [300]")
@@ -31,7 +35,7 @@ def main():
         figures = measure(options, Path(dir))
     if options.json:
         options.json.write_text(json.dumps(figures, indent=2) + "\n")
-    print(*figures["wrong"][:5], summary.details(figures), summary.bars(figures), sep="\n\n")
+    print(*figures["wrong"][:5], summary.details(figures), tuned.ratios(figures), summary.bars(figures), sep="\n\n")
     return 1 if figures["wrong"] else 0
 
 

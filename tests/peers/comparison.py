@@ -4,14 +4,15 @@ import collections
 import importlib
 import multiprocessing
 import os
+import statistics
 import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import answers
 from .ours import Trefoil
+from .race import better
 from .tape import Tape
 
 #: Refreshes of every dashboard that Trefoil answers at rest: to warm up, and then for a whole
@@ -24,7 +25,8 @@ WARM_STUDIES = 36
 def measure(options, dir):
     say(f"seed {options.seed}: Trefoil, while the fleet writes")
     with Trefoil.up(dir / "cluster") as ours:
-        size = {name: getattr(options, name) for name in ["seed", "history", "panel_rate"]}
+        flags = ["seed", "panels", "turbines", "sites", "shards", "history", "panel_rate"]
+        size = {name: value for name in flags if (value := getattr(options, name)) is not None}
         report = ours.bench(**size, duration=f"{options.duration}s", scenario="cost")
         tape, sizes = Tape.of(report), ours.bytes()
         say("Trefoil, at rest")
@@ -36,21 +38,26 @@ def measure(options, dir):
     # Each in a process of its own, whose CPU time is then all that peer's.
     spawn = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(1 + options.together, spawn, max_tasks_per_child=1) as processes:
-        house = processes.submit(peer, "clickhouse", dir, tape, panels, options.duration)
-        duck = processes.submit(peer, "duck", dir, tape, panels + studies)
+        house = processes.submit(peer, "clickhouse", dir, tape, panels + studies, expected, options.duration)
+        duck = processes.submit(peer, "duck", dir, tape, panels + studies, expected)
         house, duck = house.result(), duck.result()
 
-    results = {"duckdb": duck["results"], "clickhouse": house["raw"], "rollup": house["rollup"]}
-    wrong = [
-        f"shortcuts {setting} against {name} on {result.setup}, {difference}: {query.sql}"
-        for name, of_peer in results.items()
-        for query, result in of_peer.items()
-        for setting, answer in expected[query].items()
-        if (difference := answers.difference(answer, result.answer))
-    ]
-    results["rounded"] = house["rounded"]
+    results = {
+        "duckdb": duck["raw"],
+        "duckdb_rollup": duck["rollup"],
+        "clickhouse": house["raw"],
+        "rollup": house["rollup"],
+        "rounded": house["rounded"],
+    }
+    best = better(duck["rollup"], house["rollup"])
+    cpu["peer"] = charged(best, panels + studies)
+    cpu["peer_refresh"] = charged(best, [query for query in panels if query.is_refresh])
+    findings = {"DuckDB": duck["findings"], "ClickHouse": house["findings"]}
+    wrong = [f"{name}, {how}" for name, found in findings.items() for how in found.wrong.values()]
+    failed = {"Trefoil": ours.failed} | {name: found.failed for name, found in findings.items()}
     return {
         "seed": options.seed,
+        "mix": options.panels,
         "history": options.history,
         "cores": len(os.sched_getaffinity(0)),
         "rows": report["table_rows"],
@@ -65,6 +72,13 @@ def measure(options, dir):
         },
         "bytes": {"trefoil": sizes, "clickhouse": house["bytes"], "duckdb": duck["bytes"]},
         "wrong": wrong,
+        "inexact": {name: len(found.inexact) for name, found in findings.items()},
+        "failed": [
+            {"by": name, "kind": query.kind, "error": error}
+            for name, errors in failed.items()
+            for query, error in errors.items()
+        ],
+        "empty": collections.Counter(query.kind for query, [answer, *_] in expected.items() if not answer.num_rows),
     }
 
 
@@ -72,35 +86,50 @@ def at_rest(ours, tape, options):
     """The panels and studies for the peers, Trefoil's milliseconds for each kind, and its answers.
 
     With shortcuts it answers every refresh of every panel. The peers keep no results, so they get
-    each panel once, at one of those refreshes, and so does Trefoil without shortcuts.
+    each panel once, at one of those refreshes, and so does Trefoil at first sight and without shortcuts.
     """
     refreshes = tape.queries("panels", options.panel_rate, WARM_ROUNDS + ROUNDS)
     measured = [query for query in refreshes if query.round >= WARM_ROUNDS]
     panels = [query for query in measured if query.round - WARM_ROUNDS == query.client % ROUNDS]
-    studies = tape.queries("studies", tape.first_second, WARM_STUDIES + options.studies)
+    studies = tape.queries("studies", WARM_STUDIES + options.studies)
     ours.ask(studies[:WARM_STUDIES])
     studies = studies[WARM_STUDIES:]
-    cpu, expected = collections.defaultdict(dict), collections.defaultdict(dict)
+    cpu, expected = collections.defaultdict(dict), collections.defaultdict(list)
     wanted = {*panels, *studies}
 
-    def ask(name, queries, shortcuts):
-        used, answered = ours.ask(queries, wanted, shortcuts)
+    def ask(name, queries, **settings):
+        if not queries:
+            return 0
+        used, answered = ours.ask(queries, wanted, **settings)
         cpu[name][queries[0].kind] = used / len(queries) * 1000
         for query, answer in answered.items():
-            expected[query][shortcuts] = answer
+            if answer not in expected[query]:
+                expected[query].append(answer)
+        return used
 
     for kind in sorted({query.kind for query in panels}):
+        every, once = ([query for query in queries if query.kind == kind] for queries in (measured, panels))
         ours.ask([query for query in refreshes if query.round < WARM_ROUNDS and query.kind == kind])
-        ask("trefoil", [query for query in measured if query.kind == kind], "on")
-        ask("scanning", [query for query in panels if query.kind == kind], "off")
+        used = ask("refresh", [query for query in every if query.is_refresh])
+        used += ask("opened", [query for query in every if not query.is_refresh])
+        cpu["trefoil"][kind] = used / len(every) * 1000
+        ask("planned", once, tiles="off")
+        ask("first_sight", once, tiles="off", plan_cache="off")
+        ask("scanning", once, shortcuts="off")
     for kind in sorted({query.kind for query in studies}):
-        ask("trefoil", [query for query in studies if query.kind == kind], "on")
+        ask("trefoil", [query for query in studies if query.kind == kind])
     return panels, studies, cpu, expected
 
 
 def peer(module, dir, *arguments):
     with tempfile.TemporaryDirectory(dir=dir) as own:
         return importlib.import_module(f"peers.{module}").measure(*arguments, Path(own))
+
+
+def charged(results, queries):
+    """The milliseconds of each kind. A query that no peer could run costs them nothing."""
+    costs = {query: results[query].cpu_seconds * 1000 if query in results else 0 for query in queries}
+    return by_kind(costs, statistics.fmean)
 
 
 def by_kind(results, summarise):

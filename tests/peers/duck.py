@@ -1,59 +1,61 @@
-"""DuckDB, with a table in each order. Tags are enums, and a query runs on one thread."""
-
-import functools
-import re
+"""DuckDB: a table in each order, and per-minute rollups. Tags are enums, and a query runs on one thread."""
 
 import duckdb
+import pyarrow as pa
 
-from .race import race
-from .tape import ORDERS, TAGS, respell
+from .dialects import DUCKDB
+from .race import Race
+from .tape import ORDERS, TAGS
+from .writer import ROLLUPS, roll_up, texts
 
 #: DuckDB prunes by whole row groups. This is its default.
 ROW_GROUP = 122880
 
 
-def measure(tape, queries, dir):
-    """Each query's best result, and the bytes of each order."""
-    connection = duckdb.connect(config={"temp_directory": dir / "spill"})
-    connection.execute("SET enable_progress_bar = false")
-    sizes = load(connection, tape, dir)
-    connection.execute("SET threads = 1")
-
-    def run(sql, order):
-        sql = sql.replace("FROM readings", f"FROM {order}.readings")
-        return connection.sql(sql).to_arrow_table()
-
-    def setups(sql):
-        return {order: functools.partial(run, translate(sql), order) for order in ORDERS}
-
-    return {"results": race(queries, setups), "bytes": sizes}
+def measure(tape, queries, expected, dir):
+    """Each query's best results, and the bytes of each table."""
+    duck = Duck(dir)
+    sizes = duck.load(tape)
+    return Race(duck, expected).tuned(queries) | {"bytes": sizes}
 
 
-def load(connection, tape, dir):
-    names, sizes = tape.names(), {}
-    for order, key in ORDERS.items():
-        file = dir / f"{order}.duckdb"
-        options = f"STORAGE_VERSION 'latest', ROW_GROUP_SIZE {ROW_GROUP}"
-        connection.execute(f"ATTACH '{file}' AS {order} ({options})")
-        tags = ", ".join(f"{tag}::ENUM{tuple(names[tag])} AS {tag}" for tag in TAGS)
-        create = f"CREATE TABLE {order}.readings AS"
-        if sizes:
-            connection.execute(f"{create} FROM by_time.readings ORDER BY {key}")
-        else:
-            with tape.rows(tape.seconds) as rows:
-                connection.register("tape", rows)
-                columns = f"time::timestamp AS time, {tags}, value"
-                connection.execute(f"{create} SELECT {columns} FROM tape ORDER BY {key}")
-        connection.execute(f"CHECKPOINT {order}")
+class Duck:
+    dialect, Error = DUCKDB, duckdb.Error
+
+    def __init__(self, dir):
+        self.dir = dir
+        self.connection = duckdb.connect(config={"temp_directory": dir / "spill"})
+        self.connection.execute("SET enable_progress_bar = false")
+
+    def ask(self, sql):
+        return self.connection.sql(sql).to_arrow_table()
+
+    def with_names(self, answer):
+        """Enums come as dictionaries, which have their names."""
+        return answer
+
+    def load(self, tape):
+        run = self.connection.execute
+        enums = {tag: f"{tag}::ENUM({texts(names)}) AS {tag}" for tag, names in tape.names().items()}
+        with tape.rows(tape.seconds) as rows:
+            self.connection.register("tape", rows)
+            columns = ", ".join(["time::timestamp AS time", *(enums[tag] for tag in TAGS), "value"])
+            sizes = {"by_time": self._create("by_time", f"SELECT {columns} FROM tape")}
+        sizes |= {order: self._create(order, "FROM by_time.readings") for order in ORDERS if order not in sizes}
+        source = roll_up("by_series.readings", "date_trunc('minute', time)")
+        for rollup in ROLLUPS:
+            sizes[rollup], source = self._create(rollup, source), f"FROM {rollup}.readings"
+        self.connection.register("assets", pa.Table.from_pylist(tape.assets()))
+        run(f"CREATE TABLE fleet_assets AS SELECT * REPLACE ({enums['turbine']}) FROM assets")
+        run("SET threads = 1")
+        return sizes
+
+    def _create(self, name, source):
+        """Makes a database of one sorted table, and returns its bytes."""
+        run, file = self.connection.execute, self.dir / f"{name}.duckdb"
+        run(f"ATTACH '{file}' AS {name} (STORAGE_VERSION 'latest', ROW_GROUP_SIZE {ROW_GROUP})")
+        run(f"CREATE TABLE {name}.readings AS {source} ORDER BY {(ORDERS | ROLLUPS)[name]}")
+        run(f"CHECKPOINT {name}")
         # Brings every block into its buffer pool.
-        connection.execute(f"SELECT max(hash(COLUMNS(*))) FROM {order}.readings").fetchall()
-        sizes[order] = file.stat().st_size
-    return sizes
-
-
-def translate(sql):
-    """Buckets are worked out in integers, which is the quickest way to write them."""
-    sql = respell(sql, lambda seconds: f"epoch_us(time) // {seconds * 10**6} * {seconds}")
-    # A literal with a point would be a decimal.
-    sql = re.sub(r"value > (-?[\d.]+)", r"value > '\1'::double", sql)
-    return sql.replace("last(value, time)", "arg_max(value, time)")
+        run(f"SELECT max(hash(COLUMNS(*))) FROM {name}.readings").fetchall()
+        return file.stat().st_size

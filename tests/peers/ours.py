@@ -2,14 +2,17 @@
 
 import contextlib
 import json
+import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pyarrow as pa
 
 from harness import Cluster, ports, trefoil
+from harness.cluster import processes
 
 NODES = 6
 #: As many as one dashboard has panels.
@@ -22,8 +25,7 @@ class Trefoil:
 
     def __init__(self, cluster):
         self.cluster = cluster
-        # Linux's clock for the CPU time of another process.
-        self._clocks = [~node.pid << 3 | 2 for node in cluster.nodes]
+        self.failed = {}
 
     @classmethod
     @contextlib.contextmanager
@@ -38,7 +40,17 @@ class Trefoil:
                 shutil.rmtree(dir)
 
     def cpu_seconds(self):
-        return sum(map(time.clock_gettime, self._clocks))
+        """That of the nodes and their workers, living or not."""
+        nodes = {node.pid for node in self.cluster.nodes}
+        while True:
+            ended = sum(map(_seconds_of_ended_children, nodes))
+            workers = [pid for pid, parent in processes() if parent in nodes]
+            # A worker may end meanwhile.
+            with contextlib.suppress(OSError):
+                # Linux's clock for the CPU time of another process.
+                living = sum(time.clock_gettime(~pid << 3 | 2) for pid in [*nodes, *workers])
+                if ended == sum(map(_seconds_of_ended_children, nodes)):
+                    return living + ended
 
     def bench(self, **options):
         """The report of a run. It fails if an answer was wrong."""
@@ -51,23 +63,29 @@ class Trefoil:
         query = "SELECT layout, sum(bytes) FROM system.replicas GROUP BY 1 ORDER BY 1"
         return dict(self.cluster.sql(query))
 
-    def ask(self, queries, wanted=(), shortcuts="on"):
+    def ask(self, queries, wanted=(), **settings):
         """The nodes' CPU time for these queries, and the answers to those that are wanted.
 
-        They are sent as plain text, a few at a time, each to its client's node.
+        They are sent as plain text, a few at a time, each to its client's node. Any errors go to `failed`.
         """
         with contextlib.ExitStack() as stack:
             lanes = [[] for _ in range(AT_ONCE)]
             for connections in lanes:
                 for node in self.cluster.nodes:
                     connections.append(stack.enter_context(node.connect(prepare_threshold=None)))
-                    connections[-1].execute(f"SET trefoil.shortcuts = {shortcuts}")
+                    for name, value in settings.items():
+                        connections[-1].execute(f"SET trefoil.{name} = {value}")
             waiting, answered = iter(queries), {}
 
             def work(connections):
                 for query in waiting:
-                    connection = connections[query.client % NODES]
-                    cursor = connection.cursor(row_factory=psycopg.rows.tuple_row).execute(query.sql)
+                    connection = connections[query.client % len(connections)]
+                    cursor = connection.cursor(row_factory=psycopg.rows.tuple_row)
+                    try:
+                        cursor.execute(query.sql)
+                    except psycopg.Error as error:
+                        self.failed[query] = f"{error}: {query.sql}"
+                        continue
                     if query in wanted:
                         answered[query] = cursor
 
@@ -76,6 +94,11 @@ class Trefoil:
                 list(threads.map(work, lanes))
             used = self.cpu_seconds() - began
             return used, {query: _table(cursor) for query, cursor in answered.items()}
+
+
+def _seconds_of_ended_children(pid):
+    user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[13:15]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
 
 def _table(cursor):

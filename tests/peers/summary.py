@@ -1,11 +1,14 @@
-"""The figures of a run as text: a table by class, and the four bars."""
+"""The figures of a run as text: a table by class, and the bars."""
 
 import statistics
+
+from . import tuned
 
 COLUMNS = {
     "trefoil": "Trefoil",
     "scanning": "no shortcuts",
     "duckdb": "DuckDB",
+    "duckdb_rollup": "+ rollup",
     "clickhouse": "ClickHouse",
     "rollup": "+ rollup",
     "rounded": "rounded",
@@ -21,7 +24,7 @@ def details(figures):
         lines.append(_row(kind, count, [f"{ms:.2f}" if ms else "" for ms in costs]))
 
     for kind, count in figures["panels"].items():
-        add(kind, count, lambda name: cpu[name][kind])
+        add(kind, count, lambda name: cpu[name].get(kind))
     add("the mix", "", lambda name: _mix(figures, cpu[name]))
     for kind, count in figures["studies"].items():
         add(kind, count, lambda name: cpu[name].get(kind))
@@ -29,11 +32,13 @@ def details(figures):
 
 
 def bars(figures):
-    heading = "seed {seed}, {history} of history, {rows:,} rows, {cores} cores".format(**figures)
+    heading = "seed {seed}, {mix} panels, {history} of history, {rows:,} rows, {cores} cores".format(**figures)
     if figures["wrong"]:
         return f"{heading}\nVOID: {len(figures['wrong'])} answers differ"
     checked = "Every answer at rest agrees with the peers'. They ran embedded, without replicas."
-    return "\n".join([heading, checked, *_panels(figures), *_scans(figures), *_rows(figures)])
+    # These two have no way to weigh a query that somebody could not run.
+    queries = [] if figures["failed"] else [*_panels(figures), *_scans(figures)]
+    return "\n".join([heading, checked, *queries, *_rows(figures), *tuned.bars(figures)])
 
 
 def _panels(figures):
@@ -95,7 +100,7 @@ def _rows(figures):
 
 def _mix(figures, costs):
     counts = figures["panels"]
-    return sum(costs[kind] * count for kind, count in counts.items()) / sum(counts.values())
+    return sum(costs.get(kind, 0) * count for kind, count in counts.items()) / sum(counts.values())
 
 
 def _rate(cost):
@@ -107,4 +112,4 @@ def _verdict(holds):
 
 
 def _row(name, count, cells):
-    return f"{name:<14}{count:>6}" + "".join(f"{cell:>14}" for cell in cells)
+    return f"{name:<16}{count:>6}" + "".join(f"{cell:>14}" for cell in cells)

@@ -3,21 +3,36 @@
 import contextlib
 import json
 import os
-import re
 import subprocess
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass, field, replace
+from pathlib import Path
 
-import numpy as np
 import pyarrow as pa
 
+PROGRAM = os.environ.get("TREFOIL_TAPE") or Path(__file__).parents[2] / "target/checked/trefoil-tape"
 TAGS = ["region", "site", "model", "turbine", "sensor"]
 
 #: Each layout's named columns, and then the rest of the key.
-ORDERS = {
+LAYOUTS = {
     "by_time": "time, site, region, model, turbine, sensor",
     "by_region": "region, model, time, site, turbine, sensor",
     "by_sensor": "sensor, model, time, region, site, turbine",
 }
+#: The peers also have the order that their own users would choose.
+ORDERS = LAYOUTS | {"by_series": "sensor, site, turbine, time"}
+
+
+@dataclass(frozen=True)
+class Rows:
+    """Those that a query covers."""
+
+    tags: dict[str, list[str]]
+    #: The first and the last whole millisecond. No row lies between two.
+    window: tuple[int, int] | None
+    condition: list | None
+
+    def of(self, *sensors):
+        return replace(self, tags=self.tags | {"sensor": list(sensors)})
 
 
 @dataclass(frozen=True)
@@ -29,12 +44,20 @@ class Query:
     client: int
     #: Which of the client's refreshes it belongs to.
     round: int
+    #: Whether the client asked it in the round before too.
+    is_refresh: bool
+    #: As Trefoil gets it. The peers' SQL is written from the rest.
     sql: str
+    rows: Rows = field(compare=False)
+    shape: str
+    arguments: list = field(compare=False)
 
-    @property
-    def shape(self):
-        """The text without its constants. Queries of one shape suit the same orders."""
-        return re.sub(r"'[^']*'(, '[^']*')*|\b\d[\d.]*", "?", self.sql)
+    @classmethod
+    def of(cls, number, description, **line):
+        rows = Rows(**description.pop("rows"))
+        if rows.window:
+            rows = replace(rows, window=(-(-rows.window[0] // 1000), rows.window[1] // 1000))
+        return cls(number, rows=rows, **description, **line)
 
 
 @dataclass(frozen=True)
@@ -42,6 +65,7 @@ class Tape:
     seed: int
     turbines: int
     sites: int
+    panels: str
     first_second: int
     #: When the writes stopped, in microseconds.
     until: int
@@ -49,15 +73,17 @@ class Tape:
     @classmethod
     def of(cls, report):
         setup = report["setup"]
-        return cls(setup["seed"], setup["turbines"], setup["sites"], **report["sent"])
+        return cls(setup["seed"], setup["turbines"], setup["sites"], setup["panels"], **report["sent"])
 
     @property
     def seconds(self):
         return range(self.first_second, self.until // 10**6 + 1)
 
     def queries(self, *track):
-        lines = map(json.loads, subprocess.check_output(self._command(*track)).splitlines())
-        return [Query(number, **line) for number, line in enumerate(lines)]
+        return [Query.of(number, **line) for number, line in enumerate(self._lines(*track))]
+
+    def assets(self):
+        return self._lines("assets")
 
     def write(self, seconds, path):
         """Saves the rows of these seconds as an Arrow stream."""
@@ -75,38 +101,11 @@ class Tape:
         """All the values of each tag, in order."""
         with self.rows(self.seconds[:1]) as rows:
             [batch] = rows
-        return {tag: batch[tag].dictionary.to_pylist() for tag in TAGS}
+        return {tag: sorted(batch[tag].dictionary.to_pylist()) for tag in TAGS}
+
+    def _lines(self, *track):
+        return [json.loads(line) for line in subprocess.check_output(self._command(*track)).splitlines()]
 
     def _command(self, *track):
-        fleet = [f"--{name}={getattr(self, name)}" for name in ["seed", "turbines", "sites", "until"]]
-        return [os.environ["TREFOIL_TAPE"], *fleet, *map(str, track)]
-
-
-WINDOW = re.compile(r"time BETWEEN '([^']*Z)' AND '([^']*Z)'")
-BUCKET = re.compile(
-    r"date_bin\(interval '(\d+) (second|minute)s?', time, timestamptz '[^']*'\)"
-    r"|floor\(extract\(epoch from time\)/(\d+)\)\*\d+"
-)
-
-
-def bucket_seconds(match):
-    count, unit, seconds = match.groups()
-    return int(seconds or int(count) * (60 if unit == "minute" else 1))
-
-
-def milliseconds(window):
-    """The first and the last whole millisecond of a window. No row lies between two."""
-    first, last = (np.datetime64(edge.removesuffix("Z"), "us").astype(int) for edge in window.groups())
-    return int(-(-first // 1000)), int(last // 1000)
-
-
-def between(first, last, column="time"):
-    """A window of milliseconds, as both peers read it."""
-    first, last = (str(np.datetime64(edge, "ms")).replace("T", " ") for edge in (first, last))
-    return f"{column} BETWEEN '{first}' AND '{last}'"
-
-
-def respell(sql, bucket):
-    """A query for a peer, which writes the start of a bucket of so many seconds as `bucket` says."""
-    sql = WINDOW.sub(lambda window: between(*milliseconds(window)), sql)
-    return BUCKET.sub(lambda match: bucket(bucket_seconds(match)), sql)
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in asdict(self).items()]
+        return [PROGRAM, *flags, *map(str, track)]

@@ -3,6 +3,9 @@
 //! The rows are those that the table holds once a run's writes have stopped: each key once, with
 //! its correction if that had been sent. So whoever loads them is spared the replacing.
 
+mod describe;
+mod queries;
+
 use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,9 +18,10 @@ use arrow::array::{
 use arrow::ipc::writer::StreamWriter;
 use serde::Serialize;
 
+use self::queries::Queries;
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::data::{Fleet, MODELS, REGIONS, SENSORS, Version};
-use crate::traffic::{Analysts, Edges, REFRESH, Window, dashboards};
+use crate::options::Panels;
 
 /// A batch ends with the first second that takes it past this.
 const ROWS_PER_BATCH: usize = 500_000;
@@ -35,6 +39,12 @@ pub struct TapeOptions {
     /// As for `trefoil bench`
     #[arg(long)]
     sites: usize,
+    /// As for `trefoil bench`, with the clocks that are its default
+    #[arg(long, value_enum, default_value_t = Panels::Fixed)]
+    panels: Panels,
+    /// Where history begins, in seconds since 1970
+    #[arg(long)]
+    first_second: i64,
     /// When the writes stopped, in microseconds since 1970
     #[arg(long)]
     until: Micros,
@@ -45,61 +55,36 @@ pub struct TapeOptions {
 #[derive(clap::Subcommand)]
 enum Track {
     /// The rows of the seconds from FIRST up to END, as an Arrow stream. Every batch's dictionaries
-    /// have all of a tag's names, in order.
+    /// have all of a tag's names.
     Rows { first: i64, end: i64 },
+    /// The rows of `fleet_assets`, as lines of JSON
+    Assets,
     /// The last REFRESHES of every dashboard before the writes stopped, as lines of JSON
     Panels { panel_rate: f64, refreshes: i64 },
-    /// So many of the analysts' queries, of a table that begins at the second FIRST
-    Studies { first: i64, count: usize },
-}
-
-/// One query, as it would be sent.
-#[derive(Serialize)]
-struct Line {
-    kind: &'static str,
-    client: usize,
-    round: i64,
-    sql: String,
+    /// So many of the analysts' queries
+    Studies { count: usize },
 }
 
 /// Writes what the options ask for.
 pub fn tape(options: &TapeOptions, out: impl Write) -> Result<()> {
-    let &TapeOptions { seed, turbines, sites, until, ref track } = options;
+    let &TapeOptions { seed, turbines, sites, panels, first_second, until, ref track } = options;
     let fleet = Fleet::new(seed, turbines, sites)?;
+    let fleet = Arc::new(match panels {
+        Panels::Fixed => fleet,
+        Panels::Varied | Panels::Mixed => fleet.with_uneven_clocks(seed),
+    });
+    let queries = Queries::new(&fleet, seed, panels, first_second * SECOND..until);
     match *track {
         Track::Rows { first, end } => write_rows(&fleet, first..end, until, out),
+        Track::Assets => write_lines(describe::assets(&fleet), out),
         Track::Panels { panel_rate, refreshes } => {
-            write_lines(panels(&fleet, seed, panel_rate, refreshes, until), out)
+            write_lines(queries.panels(panel_rate, refreshes), out)
         }
-        Track::Studies { first, count } => {
-            let analysts = Analysts::new(&fleet, seed);
-            let line = |client| {
-                let study = analysts.study(client, first * SECOND..until);
-                Line { kind: study.kind().name(), client, round: 0, sql: study.sql(&fleet) }
-            };
-            write_lines((0..count).map(line).collect(), out)
-        }
+        Track::Studies { count } => write_lines((0..count).map(|it| queries.study(it)), out),
     }
 }
 
-/// Every window has literal edges: the server's `now()` has moved past the last row.
-fn panels(fleet: &Fleet, seed: u64, panel_rate: f64, refreshes: i64, until: Micros) -> Vec<Line> {
-    let dashboards = dashboards(fleet, seed, panel_rate);
-    let mut lines = vec![];
-    for round in 0..refreshes {
-        for (client, dashboard) in dashboards.iter().enumerate() {
-            let due = until - (refreshes - round) * REFRESH + dashboard.phase;
-            for (class, mut query) in dashboard.panels.iter().cloned() {
-                query.window =
-                    query.window.map(|window| Window { edges: Edges::Literal, ..window });
-                lines.push(Line { kind: class.name(), client, round, sql: query.sql(fleet, due) });
-            }
-        }
-    }
-    lines
-}
-
-fn write_lines(lines: Vec<Line>, mut out: impl Write) -> Result<()> {
+fn write_lines(lines: impl IntoIterator<Item: Serialize>, mut out: impl Write) -> Result<()> {
     for line in lines {
         writeln!(out, "{}", serde_json::to_string(&line)?)?;
     }
@@ -151,8 +136,8 @@ impl Settled {
                 }
             }
             self.turbines.resize(self.values.len(), turbine);
+            self.milliseconds.resize(self.values.len(), fleet.time(turbine, second) / MILLISECOND);
         }
-        self.milliseconds.resize(self.values.len(), site.time(second) / MILLISECOND);
     }
 
     fn batch(self, fleet: &Fleet) -> Result<RecordBatch> {
@@ -187,7 +172,8 @@ mod tests {
 
     #[test]
     fn the_rows_are_those_that_the_writes_leave_in_the_table() {
-        let fleet = Fleet::new(5, 8, 2).unwrap();
+        // One of the two sites keeps even clocks.
+        let fleet = Fleet::new(5, 8, 2).unwrap().with_uneven_clocks(5);
         let (first, end) = (1_000, 1_200);
         let (mut written, mut settled) = (BTreeMap::new(), Settled::default());
         for (index, site) in fleet.sites.iter().enumerate() {
