@@ -30,7 +30,7 @@ def test_every_query_as_written_for_duckdb_gives_trefoils_answer(cluster, tmp_pa
     duck.load(tape)
     assert duck.ask("SELECT count(*) FROM by_series.readings")[0][0].as_py() == report["table_rows"]
     race = Race(duck, {query: [answer] for query, answer in answers.items()})
-    on_rows, on_rollup = (race.best(queries, writers[-1:]) for writers in (race.on_rows, race.on_rollups))
+    on_rows, on_rollup = (race.best(queries, [it[0], it[-1]]) for it in (race.on_rows, race.on_rollups))
     assert list(race.findings.wrong.values()) == list(race.findings.failed.values()) == []
     assert len(on_rows) == len(queries) and len(on_rollup) > len(queries) / 5
     # Most must agree as they are timed, and on more than an empty answer.

@@ -8,8 +8,8 @@ from .race import Race
 from .tape import ORDERS, TAGS
 from .writer import ROLLUPS, roll_up, texts
 
-#: DuckDB prunes by whole row groups. This is its default.
-ROW_GROUP = 122880
+#: DuckDB prunes by whole row groups. A table gets about this many, with at most the default number of rows in each.
+ROW_GROUPS, FEWEST_ROWS, MOST_ROWS = 1000, 16384, 122880
 
 
 def measure(tape, queries, expected, dir):
@@ -35,25 +35,27 @@ class Duck:
         return answer
 
     def load(self, tape):
-        run = self.connection.execute
-        enums = {tag: f"{tag}::ENUM({texts(names)}) AS {tag}" for tag, names in tape.names().items()}
+        run, names = self.connection.execute, tape.names()
+        enums = {tag: f"{tag}::ENUM({texts(names[tag])}) AS {tag}" for tag in TAGS}
+        count = len(tape.seconds) * tape.turbines * len(names["sensor"])
         with tape.rows(tape.seconds) as rows:
             self.connection.register("tape", rows)
-            columns = ", ".join(["time::timestamp AS time", *(enums[tag] for tag in TAGS), "value"])
-            sizes = {"by_time": self._create("by_time", f"SELECT {columns} FROM tape")}
-        sizes |= {order: self._create(order, "FROM by_time.readings") for order in ORDERS if order not in sizes}
+            columns = ", ".join(["time::timestamp AS time", *enums.values(), "value"])
+            sizes = {"by_time": self._create("by_time", f"SELECT {columns} FROM tape", count)}
+        sizes |= {order: self._create(order, "FROM by_time.readings", count) for order in ORDERS if order not in sizes}
         source = roll_up("by_series.readings", "date_trunc('minute', time)")
         for rollup in ROLLUPS:
-            sizes[rollup], source = self._create(rollup, source), f"FROM {rollup}.readings"
+            sizes[rollup], source = self._create(rollup, source, count // 60), f"FROM {rollup}.readings"
         self.connection.register("assets", pa.Table.from_pylist(tape.assets()))
         run(f"CREATE TABLE fleet_assets AS SELECT * REPLACE ({enums['turbine']}) FROM assets")
         run("SET threads = 1")
         return sizes
 
-    def _create(self, name, source):
-        """Makes a database of one sorted table, and returns its bytes."""
+    def _create(self, name, source, rows):
+        """Makes a database of one sorted table of about so many rows, and returns its bytes."""
         run, file = self.connection.execute, self.dir / f"{name}.duckdb"
-        run(f"ATTACH '{file}' AS {name} (STORAGE_VERSION 'latest', ROW_GROUP_SIZE {ROW_GROUP})")
+        group = min(max(rows // ROW_GROUPS // 2048 * 2048, FEWEST_ROWS), MOST_ROWS)
+        run(f"ATTACH '{file}' AS {name} (STORAGE_VERSION 'latest', ROW_GROUP_SIZE {group})")
         run(f"CREATE TABLE {name}.readings AS {source} ORDER BY {(ORDERS | ROLLUPS)[name]}")
         run(f"CHECKPOINT {name}")
         # Brings every block into its buffer pool.

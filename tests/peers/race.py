@@ -51,6 +51,9 @@ class Race:
         self.peer, self.expected, self.findings = peer, expected, Findings()
         self.on_rows = [Writer(peer.dialect, order) for order in ORDERS]
         self.on_rollups = [replace(writer, rollup=rollup) for writer in self.on_rows for rollup in ROLLUPS]
+        # ClickHouse's index understands an `OR` of two ranges.
+        if not peer.dialect.is_clickhouse:
+            self.on_rollups += [replace(writer, splits_ends=True) for writer in self.on_rollups]
 
     def tuned(self, queries):
         """Each query's best result on the rows, and its best of all."""
@@ -80,18 +83,18 @@ class Race:
     def setups(self, query, writers):
         """The ways to run a query, by name: each a writer, which of its spellings it is, and that."""
         return {
-            " and ".join(filter(None, [writer.rollup, writer.order])) + f", spelling {at + 1}": (writer, at, sql)
+            f"{writer.name}, spelling {at + 1}": (writer, at, sql)
             for writer in writers
             for at, sql in enumerate(spellings(writer, query))
         }
 
-    def run(self, query, setups, tries=TRIES):
+    def run(self, query, setups):
         """The results of these set-ups, the cheapest first."""
         results = []
         for name, (writer, at, sql) in sorted(setups.items()):
             try:
                 costs = []
-                for _ in range(tries):
+                for _ in range(TRIES):
                     began = time.process_time()
                     answer = self.peer.ask(sql)
                     costs.append(time.process_time() - began)

@@ -63,8 +63,14 @@ class Writer:
     dialect: Dialect
     order: str
     rollup: str | None = None
+    #: Whether each end of a window has a scan of its own beside the rollup's, in place of one with an `OR`.
+    splits_ends: bool = False
     #: Whether to break ties as Trefoil does and take no numerical short cut, whatever that costs.
     is_strict: bool = False
+
+    @property
+    def name(self) -> str:
+        return " and ".join(filter(None, [self.rollup, self.order])) + " twice" * self.splits_ends
 
     def word(self, name: str, *arguments: object) -> str:
         words = self.dialect.words
@@ -99,8 +105,7 @@ class Writer:
         ends = [between(*span) for span in [(first, start - 1), (end, last)] if span[0] <= span[1]]
         if not ends:
             return minutes
-        # ClickHouse pays more for another scan, and DuckDB for an `OR`.
-        ends = [f"({' OR '.join(ends)})"] if self.dialect.is_clickhouse else ends
+        ends = ends if self.splits_ends else [f"({' OR '.join(ends)})"]
         scans = [f"SELECT {of_row} FROM {self._from(self.order, rows, times)}" for times in ends]
         return f"(SELECT {', '.join(kept)} FROM {minutes} UNION ALL {' UNION ALL '.join(scans)})"
 
