@@ -12,7 +12,7 @@ within three minutes, so **only figures that were taken side by side can be comp
 six at a time, a class at a time, one round to warm up and six measured.
 
 ```sh
-target/release/trefoil-tape --seed=7 --turbines=1000 --sites=72 --until=MICROS panels 100 7
+target/release/trefoil-tape --seed=7 --turbines=1000 --sites=72 --first-second=SECOND --until=MICROS panels 100 7
 perf record -F 1499 --call-graph dwarf,20000 -t QUERY_AND_BULK_THREADS
 ```
 

@@ -60,7 +60,7 @@ class Trefoil:
 
     def bytes(self):
         """The files of each layout's replicas."""
-        query = "SELECT layout, sum(bytes) FROM system.replicas GROUP BY 1 ORDER BY 1"
+        query = "SELECT layout, sum(bytes)::bigint FROM system.replicas GROUP BY 1 ORDER BY 1"
         return dict(self.cluster.sql(query))
 
     def ask(self, queries, wanted=(), **settings):

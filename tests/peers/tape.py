@@ -5,11 +5,12 @@ import json
 import os
 import subprocess
 from dataclasses import asdict, dataclass, field, replace
-from pathlib import Path
 
 import pyarrow as pa
 
-PROGRAM = os.environ.get("TREFOIL_TAPE") or Path(__file__).parents[2] / "target/checked/trefoil-tape"
+from harness.command import BINARY
+
+PROGRAM = os.environ.get("TREFOIL_TAPE") or BINARY.with_name("trefoil-tape")
 TAGS = ["region", "site", "model", "turbine", "sensor"]
 
 #: Each layout's named columns, and then the rest of the key.
