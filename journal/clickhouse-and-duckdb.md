@@ -85,6 +85,7 @@ DuckDB's CPU-milliseconds on `(sensor, site, turbine, time)`, for mixed panels o
 | a window's two ends beside the rollup (167) | a scan for each, 17.1 | one with `OR`, 12.6 | We had guessed the opposite. Both race, since an order by time may prune two scans better. |
 | rows in a row group (610) | 122,880, the default: 8.7 | **16,384: 7.7** | A table gets about 1,000 groups, within those two sizes. Not tried on a larger table. |
 | the same with the rollup (206) | 12.9 | **10.1** | |
+| the call from Python (303, on 1.4M rows, mean of three) | `sql`, 4.4 | `execute`, 3.6 | `execute` ran second, and copies the answer once more. A query has one try with each. |
 
 ## What the mixed panels leave out
 

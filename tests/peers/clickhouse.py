@@ -56,6 +56,10 @@ class ClickHouse:
 
     ask = run
 
+    def tries(self):
+        """The first fills the cache, as a dashboard's previous refresh would have."""
+        return [self.ask, self.ask]
+
     def value(self, sql):
         return self.run(sql)[0][0].as_py()
 

@@ -1,5 +1,7 @@
 """DuckDB: a table in each order, and per-minute rollups. Tags are enums, and a query runs on one thread."""
 
+import warnings
+
 import duckdb
 import pyarrow as pa
 
@@ -29,6 +31,11 @@ class Duck:
 
     def ask(self, sql):
         return self.connection.sql(sql).to_arrow_table()
+
+    def tries(self):
+        """The second way costs less for each query, and more for each row."""
+        warnings.filterwarnings("ignore", "Arrow output on a DB-API result")
+        return [self.ask, lambda sql: self.connection.execute(sql).to_arrow_table()]
 
     def with_names(self, answer):
         """Enums come as dictionaries, which have their names."""

@@ -19,8 +19,6 @@ HEATS = 4
 HOPELESS = 6
 #: One that comes this close to the best in any heat stays in.
 CONTENDER = 1.5
-#: The first try fills the peer's cache of blocks, as a dashboard's previous refresh would have.
-TRIES = 2
 
 
 @dataclass(order=True)
@@ -42,7 +40,7 @@ class Findings:
 
 
 class Race:
-    """A peer has a `dialect`, ways to `ask` and to give an answer `with_names`, and a type of `Error`.
+    """A peer has a `dialect`, a type of `Error`, and the methods `ask`, `tries` and `with_names`.
 
     `expected` has Trefoil's answers to each query. Every set-up that runs is held against them.
     """
@@ -94,9 +92,9 @@ class Race:
         for name, (writer, at, sql) in sorted(setups.items()):
             try:
                 costs = []
-                for _ in range(TRIES):
+                for ask in self.peer.tries():
                     began = time.process_time()
-                    answer = self.peer.ask(sql)
+                    answer = ask(sql)
                     costs.append(time.process_time() - began)
                 results.append(Result(min(costs), name))
                 self._check(query, writer, at, sql, answer)
