@@ -32,7 +32,7 @@ pub(crate) fn boot_for(file: &File) -> Option<u32> {
 pub(crate) struct Mark {
     pub member: MemberId,
     pub batch: u64,
-    /// Without one, a mark can only speak against a log.
+    /// None on a disk, where a mark can only speak against a log.
     pub boot: Option<u32>,
 }
 
@@ -80,7 +80,8 @@ impl Mark {
                 self.batch, self.member, found.batch, found.member
             )));
         }
-        let is_of_this_boot = self.boot.is_some() && found.boot == self.boot;
+        // One of format 12 names no boot, but it was found on the tmpfs that this boot made.
+        let is_of_this_boot = self.boot.is_some() && found.boot.or(self.boot) == self.boot;
         // The process may have died between an fsync and raising the mark.
         Ok(is_of_this_boot && found.member == self.member && found.batch + 1 >= self.batch)
     }
@@ -111,6 +112,7 @@ mod tests {
                 false,
                 Ok(false),
             ),
+            ("a mark of format 12", 7, Some(Mark { boot: None, ..mark(1, 7) }), false, Ok(true)),
             ("a mark that was not kept up", 7, Some(mark(1, 2)), false, Ok(false)),
             ("an old copy", 7, Some(mark(1, 8)), false, stale),
             ("an emptied log", 0, Some(mark(1, 8)), false, stale),
