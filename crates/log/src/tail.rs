@@ -49,7 +49,9 @@ impl Tail {
     ) -> Result<Option<Self>> {
         let mut entries = entries.filter(|it| !it.as_ref().is_ok_and(|it| it.data.is_empty()));
         let Some(head) = entries.next().transpose()? else { return Ok(None) };
-        let (first, draft) = (head.position.index, dir.join(format!("{}.new", group.0)));
+        let LogPosition { index: first, term } = head.position;
+        // The log may write one tail of a group while its owner shortens another.
+        let draft = dir.join(format!("{}-{}-{}.tail.new", group.0, first.0, term.0));
         fs::create_dir_all(dir)?;
         let (mut file, mut all) = (BufWriter::new(File::create(&draft)?), Xxh3::new());
         file.write_all(&header())?;
@@ -104,5 +106,28 @@ impl Tail {
             Ok(Some(Entry { position, data: data.into() }))
         };
         Ok(std::iter::from_fn(move || next().transpose()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_tails_of_one_group_can_be_written_at_once() {
+        let (dir, group) = (tempfile::tempdir().unwrap(), PartitionId(7));
+        let entry = |index, term| {
+            let position = LogPosition { index: LogIndex(index), term: Term(term) };
+            Ok(Entry { position, data: format!("{index} of {term}").into() })
+        };
+        let mut inner = None;
+        let meanwhile = std::iter::once_with(|| {
+            inner = Tail::write(dir.path(), group, [entry(3, 2)].into_iter()).unwrap();
+            entry(4, 1)
+        });
+        let outer = Tail::write(dir.path(), group, [entry(3, 1)].into_iter().chain(meanwhile));
+        let data = |tail: Tail| Vec::from_iter(tail.entries().unwrap().map(|it| it.unwrap().data));
+        assert_eq!(data(inner.unwrap()), ["3 of 2"]);
+        assert_eq!(data(outer.unwrap().unwrap()), ["3 of 1", "4 of 1"]);
     }
 }
