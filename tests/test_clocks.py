@@ -53,6 +53,19 @@ def wait_until_healthy(cluster):
     wait_until(lambda: status(cluster) == (True, ""), "status has nothing to say")
 
 
+EITHER_START = pytest.mark.parametrize("rebooted", [False, True], ids=["restarted", "rebooted"])
+
+
+def start_all_again(clocks, error, rebooted, pin):
+    """Returns `pin`, or a new snapshot if a reboot has ended that one."""
+    (clocks.reboot_all if rebooted else clocks.restart_all)(*[error] * 3)
+    if not rebooted:
+        return pin
+    with pytest.raises(psycopg.errors.SnapshotTooOld):
+        count(clocks.cluster, snapshot=pin)
+    return eventually(lambda: clocks.cluster.value("SELECT trefoil_snapshot()"))
+
+
 @pytest.mark.parametrize(
     "errors, words",
     [
@@ -62,7 +75,8 @@ def wait_until_healthy(cluster):
     ],
     ids=["months", "hours", "backwards"],
 )
-def test_clocks_that_jump_together_move_nothing_even_across_elections(cluster, errors, words):
+@EITHER_START
+def test_clocks_that_jump_together_move_nothing_even_across_elections(cluster, errors, words, rebooted):
     clocks = Clocks(cluster)
     pin = fill(cluster)
     clocks.set(*errors)
@@ -78,7 +92,7 @@ def test_clocks_that_jump_together_move_nothing_even_across_elections(cluster, e
         clocks.start([node])
     assert_time_is(cluster, RIGHT)
 
-    clocks.restart_all(RIGHT, RIGHT, RIGHT)
+    pin = start_all_again(clocks, RIGHT, rebooted, pin)
     assert count(cluster) == count(cluster, snapshot=pin) == DAYS
     assert_time_is(cluster, RIGHT)
     wait_until_healthy(cluster)
@@ -120,15 +134,11 @@ def test_panels_are_cached_after_a_long_outage(cluster):
 
 
 @pytest.mark.parametrize("error", [100 * DAY, -100 * DAY], ids=["ahead", "behind"])
-@pytest.mark.parametrize("rebooted", [False, True], ids=["restarted", "rebooted"])
+@EITHER_START
 def test_a_restart_with_wrong_clocks_loses_nothing_and_needs_no_operator(cluster, error, rebooted):
     clocks = Clocks(cluster)
     pin = fill(cluster)
-    (clocks.reboot_all if rebooted else clocks.restart_all)(*[error] * 3)
-    if rebooted:
-        with pytest.raises(psycopg.errors.SnapshotTooOld):
-            count(cluster, snapshot=pin)
-        pin = eventually(lambda: cluster.value("SELECT trefoil_snapshot()"))
+    pin = start_all_again(clocks, error, rebooted, pin)
     assert count(cluster) == count(cluster, snapshot=pin) == DAYS
     eventually(lambda: cluster.sql("INSERT INTO r VALUES (%s, 2)", [datetime.now(UTC)]))
 
@@ -138,7 +148,8 @@ def test_a_restart_with_wrong_clocks_loses_nothing_and_needs_no_operator(cluster
     wait_until_healthy(cluster)
 
 
-def test_a_wrong_time_that_an_operator_accepted_is_undone_and_its_snapshots_stand(cluster):
+@EITHER_START
+def test_a_wrong_time_that_an_operator_accepted_is_undone_and_its_snapshots_stand(cluster, rebooted):
     clocks = Clocks(cluster)
     before = fill(cluster)
     clocks.set(*[100 * DAY] * 3)
@@ -147,13 +158,17 @@ def test_a_wrong_time_that_an_operator_accepted_is_undone_and_its_snapshots_stan
     [(during, wrong_now)] = cluster.sql("SELECT trefoil_snapshot(), now()")
     assert cluster.value("SELECT sum(rows) FROM system.trash") == DAYS
 
-    clocks.restart_all(RIGHT, RIGHT, RIGHT)
+    during = start_all_again(clocks, RIGHT, rebooted, during)
+    if rebooted:
+        wrong_now = cluster.value("SELECT now()", snapshot=during)
+        assert wrong_now > datetime.now(UTC) + 99 * DAY
     assert "100 days behind" in status(cluster)[1]
     eventually(lambda: cluster.sql("ACCEPT CLOCKS"))
     assert_time_is(cluster, RIGHT)
     assert before < during < cluster.value("SELECT trefoil_snapshot()")
     for node in cluster.nodes:
-        assert [count(node, snapshot=before), count(node, snapshot=during), count(node)] == [DAYS, 0, DAYS]
+        assert rebooted or count(node, snapshot=before) == DAYS
+        assert [count(node, snapshot=during), count(node)] == [0, DAYS]
         assert node.value("SELECT now()", snapshot=during) == wrong_now
     wait_until_healthy(cluster)
     cluster.verify()

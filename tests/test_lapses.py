@@ -55,6 +55,10 @@ def test_no_snapshot_from_a_forgotten_time_is_answered_whatever_the_clocks_say(c
     cluster.settle()
     assert (later := snapshot(cluster)) > pins[-1]
     assert eventually(lambda: readings.read(survivor, snapshot=later)) == sorted(grid(5))
+    passed = later + pins[-1] - pins[0]
+    wait_until(lambda: snapshot(cluster) > passed, "stamps have gone over the forgotten time")
+    for pin in pins:
+        assert_refused(survivor, pin)
 
 
 @contextmanager

@@ -6,7 +6,7 @@ use std::path::Path;
 use futures::FutureExt;
 use futures::future::select_all;
 use tokio::task::unconstrained;
-use trefoil_log::{Failure, Group, GroupSpec, Options, Roster, Verdict};
+use trefoil_log::{Failure, Fingerprint, Group, GroupSpec, Options, Roster, Verdict};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId};
 
 use crate::cluster::{Cluster, GROUP, member, poll, read, soon, until, write};
@@ -204,14 +204,19 @@ async fn a_flipped_bit_in_a_files_unchecked_header_is_damage_and_no_call_for_a_t
     assert_eq!(cluster.open(member(1)).unwrap_err().kind, ErrorKind::Corrupt);
 }
 
+fn fingerprint(cluster: &Cluster, node: u32) -> Fingerprint {
+    cluster.logs[&node].fingerprint_as_voter(GROUP, member(node)).unwrap().unwrap()
+}
+
 /// Node 1 is copied while node 3 is away, so node 3 cannot know better while node 2 is away in turn.
 ///
-/// Returns node 3's member, which has committed `rivals` entries since, the last entry that all have, and the
-/// last that only node 2 has.
-async fn fork(options: Options, rivals: usize) -> (Cluster, Group, LogPosition, LogPosition) {
+/// Returns node 3's member, which has committed `rivals` entries since, the log that all have, and the
+/// last entry that only node 2 has.
+async fn fork(options: Options, rivals: usize) -> (Cluster, Group, Fingerprint, LogPosition) {
     let (mut cluster, groups, term) = Cluster::of_three(options).await;
     let common = write(&groups[0], term, 1, 10).await;
     until(&groups[2], |status| status.committed >= common.index).await;
+    let common = fingerprint(&cluster, 3);
     [3, 1].into_iter().for_each(|node| cluster.stop(node));
     let (mark, old_mark) = (cluster.mark(1), fs::read(cluster.mark(1)).unwrap());
     copy(&cluster.dir(1), &cluster.dir(100));
@@ -245,10 +250,7 @@ async fn a_fork_is_noticed_even_if_the_leaders_log_no_longer_reaches_back_to_it(
 #[tokio::test]
 async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted_since() {
     let options = Options { tail_entries: 4, ..Options::default() };
-    let (mut cluster, ignorant, _, saved) = fork(options, 100).await;
-    let fingerprint = |cluster: &Cluster, node| {
-        cluster.logs[&node].fingerprint_as_voter(GROUP, member(node)).unwrap().unwrap()
-    };
+    let (mut cluster, ignorant, common, saved) = fork(options, 100).await;
     cluster.open(member(2)).unwrap();
     let mut lost = fingerprint(&cluster, 2);
     // It was stopped before it had saved that.
@@ -274,8 +276,8 @@ async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted
 
     cluster.stop(4);
     cluster.start_at(4, checkpoint).await;
-    let verdict = cluster.logs[&4].judge(GROUP, fingerprint(&cluster, 3)).await;
-    assert!(matches!(verdict, Ok(Verdict::Has(_) | Verdict::Behind)), "{verdict:?}");
+    let shared = Verdict::Has(common.last.index);
+    assert_eq!(cluster.logs[&4].judge(GROUP, common).await, Ok(shared));
     assert_eq!(cluster.logs[&4].judge(GROUP, lost).await, Ok(Verdict::Forked));
 }
 
@@ -302,7 +304,7 @@ async fn a_group_that_has_forked_keeps_both_logs_and_stops_until_it_is_forced() 
     assert!(holder.status().borrow().is_forked);
     soon(holder.force_alone(1)).await.unwrap();
     until(&holder, |status| status.leading && !status.is_forked).await;
-    assert_eq!(read(&holder, common.index.0 + 1, saved.index).await, Vec::from_iter(0..30));
+    assert_eq!(read(&holder, common.last.index.0 + 1, saved.index).await, Vec::from_iter(0..30));
 }
 
 #[tokio::test]

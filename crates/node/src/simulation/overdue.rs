@@ -29,6 +29,7 @@ impl World {
                 }
             }
         }
+        groups.retain(|_, members| !members.iter().any(|(status, _)| status.leading));
         let is_stuck = |it: &Status| it.voters.len() == 2 && it.voters.contains(&emptied);
         for members in groups.values().filter(|all| all.iter().any(|(it, _)| is_stuck(it))) {
             let (_, foremost) =

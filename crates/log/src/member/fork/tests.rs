@@ -181,6 +181,21 @@ fn nothing_is_appended_or_acknowledged_across_a_fork_even_if_every_fingerprint_i
 }
 
 #[test]
+fn an_append_of_another_history_stops_the_group_only_once_that_has_committed() {
+    for (data, commit, last, is_fork) in
+        [("rival", 20, 10, true), ("rival", 2, 10, false), ("saved", 20, 20, false)]
+    {
+        let (mut holder, mut context) = holder(10, history("saved", 2));
+        let mut append = RaftMessage { from: 2, to: 1, term: 1, commit, ..Default::default() };
+        (append.msg_type, append.index, append.log_term) = (MessageType::MsgAppend, 10, 1);
+        append.entries = entries(20, history(data, 2)).split_off(10).into();
+        chain::add_hash(&leader(20, history(data, 2)).0.raft.raft_log, &mut append);
+        holder.receive(2, Message::Raft(append.into()), &mut context).unwrap();
+        assert_eq!((holder.raft.raft_log.last_index(), holder.fork().is_some()), (last, is_fork));
+    }
+}
+
+#[test]
 fn an_acknowledgement_of_another_entry_at_the_same_position_does_not_count() {
     for data in ["saved", "rival"] {
         let (mut leader, mut context) = leader(20, history("rival", 2));
