@@ -71,7 +71,10 @@ def test_if_a_survivor_fails_before_the_third_votes_again_the_cluster_waits_for_
     failed.kill()
     overdue.start()
     assert_refuses(overdue)
-    assert any("node 2" in problem.message for problem in problems(survivor))
+    wait_until(
+        lambda: any("recover --lost 2" in problem.message for problem in problems(survivor)),
+        "it says what to do",
+    )
     if remedy == "it returns":
         failed.start()
     else:

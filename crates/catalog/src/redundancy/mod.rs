@@ -83,7 +83,8 @@ pub fn risks(catalog: &Catalog, answers: &Answers) -> Vec<Problem> {
             reasons.entry((Severity::AtRisk, reason)).or_default().push(group.id);
         }
         if !group.has_majority() {
-            reasons.entry((Severity::Unavailable, String::new())).or_default().push(group.id);
+            let why = group.why_no_stand_in().unwrap_or_default();
+            reasons.entry((Severity::Unavailable, why)).or_default().push(group.id);
         }
     }
 
@@ -112,8 +113,10 @@ pub fn risks(catalog: &Catalog, answers: &Answers) -> Vec<Problem> {
     for ((severity, reason), groups) in reasons.into_iter().skip(unlisted) {
         let groups = name_groups(&groups, total);
         problems.push(match severity {
-            Severity::Unavailable => severity
-                .problem("no_majority", format!("no majority, so writes are refused: {groups}")),
+            Severity::Unavailable => severity.problem(
+                "no_majority",
+                format!("no majority, so writes are refused: {groups}{reason}"),
+            ),
             _ => {
                 severity.problem("redundancy", format!("cannot lose a node: in {groups}, {reason}"))
             }
@@ -295,6 +298,18 @@ impl Group<'_> {
         let mut rolls = reports.flat_map(|it| [&it.voters].into_iter().chain(&it.next_voters));
         (self.members().any(|it| it == member) && sound(&self.wanted) < REPLICAS - 1)
             || rolls.any(|voters| voters.contains(&member) && sound(voters) <= voters.len() / 2)
+    }
+
+    /// Why a member that answers cannot stand in for a missing one, if the group has only two voters.
+    fn why_no_stand_in(&self) -> Option<String> {
+        let mut rolls = self.members().filter_map(|it| self.report(it)).map(|it| &it.voters);
+        let voters = rolls.find(|voters| voters.len() == 2)?;
+        let missing = voters.iter().find(|it| self.node(**it).is_none())?.node;
+        let back = self.members().find(|it| !voters.contains(it) && self.node(*it).is_some())?.node;
+        Some(format!(
+            "; node {back} can get its vote back only with node {missing}, so start that on its disk, \
+             or give it up with `trefoil recover --lost {missing}`"
+        ))
     }
 
     /// Whether any member knows of voters of which a majority can vote.
