@@ -64,6 +64,10 @@ impl Fences {
         *answered = round.max(*answered);
     }
 
+    pub fn has_answered(&self, peer: u64, round: u64) -> bool {
+        self.answered.get(&peer) >= Some(&round)
+    }
+
     /// Resolves the fences that a majority of `voters` has confirmed, and returns the last such round.
     pub fn resolve(&mut self, me: u64, voters: impl Iterator<Item = u64> + Clone) -> u64 {
         let answered =

@@ -57,6 +57,8 @@ pub(crate) struct Lead {
     pub followers: Followers,
     /// The marked members that wait to be vouched for.
     surveyors: BTreeSet<u64>,
+    /// The round of fences that the other voter must answer before the group falls to two.
+    shrink_round: Option<u64>,
     handover: Handover,
     /// Proposals that wait for a handover or a change of voters, and the fences that came after them.
     held: Vec<Request>,
@@ -113,6 +115,7 @@ impl Lead {
             fences: Fences::default(),
             followers: Followers::new(raft),
             surveyors: BTreeSet::new(),
+            shrink_round: None,
             handover: Handover::default(),
             held: Vec::new(),
             roster: None,
@@ -230,6 +233,7 @@ impl Lead {
     }
 
     fn change_membership(&mut self, raft: &mut Raft<Storage>) {
+        let asked = self.shrink_round.take();
         // A successor is promoted only just as it answers. If its zone had been lost a moment before, that
         // zone would hold two votes of four.
         let is_due = |step: &Step| match *step {
@@ -242,6 +246,15 @@ impl Lead {
             let index = raft.raft_log.last_index() + 1;
             let next = roster.take(step, &raft.store().record().membership);
             let next = Membership { since: index, term: self.term, ..next };
+            // If that one has just died, the demoted voter could return, commit this, and leave no majority.
+            if matches!(step, Step::Demote(_)) && next.voters.len() == 2 {
+                let round = asked.unwrap_or_else(|| self.fences.ask());
+                let mut staying = next.voters.iter().copied().map(raft_id);
+                if !staying.all(|it| it == raft.id || self.fences.has_answered(it, round)) {
+                    self.shrink_round = Some(round);
+                    return;
+                }
+            }
             tracing::info!(group = %self.group, ?step, "changing the membership");
             self.followers.prune(raft);
             raft.pending_conf_index = self.append(raft, next.to_entry(), Payload::default());
@@ -293,6 +306,9 @@ impl Lead {
         let (committed, last) = (raft.raft_log.committed, raft.raft_log.last_index());
         self.stall.tick(Progress { committed, last, bytes_ahead, silence, round_trip });
         self.fences.repeat();
+        if self.shrink_round.is_some() {
+            self.fences.ask();
+        }
         self.handover.tick(self.heir(raft).map(|(_, urge)| urge));
     }
 

@@ -114,6 +114,20 @@ fn two_survivors_come_back_from_a_power_cut_once_the_third_is_overdue_and_give_i
     });
 }
 
+#[test]
+fn an_overdue_voter_keeps_its_vote_if_another_has_only_just_died() {
+    on_all_cores(0..50, |seed| {
+        let mut world = World::new(seed, Weather { has_steward: true, ..Weather::fair() });
+        world.run_for(2 * SECOND).unwrap();
+        world.crash(2, 3 * SECOND);
+        world.run_for(2 * SECOND).unwrap();
+        world.crash(1, FOR_EVER);
+        world.input(0, Input::Overdue(vec![member(2).node]));
+        world.run_for(5 * SECOND).unwrap();
+        assert!(world.goes_on_within(10), "seed {seed}: {}", world.statuses());
+    });
+}
+
 /// Every node counts as overdue, so any voter that is silent for a moment is demoted.
 #[test]
 fn the_promises_hold_when_silent_voters_are_demoted() {
