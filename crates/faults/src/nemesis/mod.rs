@@ -437,9 +437,7 @@ impl<'a> Nemesis<'a> {
         let trap = self.rng.random_ratio(2, 3) || !self.traps.contains(&kind);
         self.traps.extend(trap.then_some(kind));
         let cut = if trap { both_ways(&[behind], nodes) } else { Vec::new() };
-        self.cluster.network.set(&cut, Condition::Cut);
-        self.wait(3_000..5_000).await;
-        self.cluster.end(&nodes[..if trap { 2 } else { 1 }], Signal::KILL).await?;
+        self.kill_during_a_cut(&nodes[..if trap { 2 } else { 1 }], &cut).await?;
 
         match kind {
             Kind::Wipe => remove(&data)?,
@@ -459,6 +457,30 @@ impl<'a> Nemesis<'a> {
         }
         self.wait(4_000..6_000).await;
         Ok(format!("with {witness} down and {behind} behind"))
+    }
+
+    /// The cut is shorter than `grace`. If a busy host has drawn it out until a voter was demoted, a bad disk
+    /// would rightly need an operator. The cluster must then become whole, and the cut is made again.
+    async fn kill_during_a_cut(&mut self, nodes: &[usize], cut: &[Link]) -> Result<()> {
+        const CUT: Range<u64> = 3_000..5_000;
+        let demotions = |cluster: &Cluster| -> Result<usize> {
+            let logs = nodes.iter().map(|&node| std::fs::read(cluster.path(node, "log")));
+            logs.map(|log| Ok(String::from_utf8_lossy(&log?).matches("step=Demote").count())).sum()
+        };
+        loop {
+            let (before, began) = (demotions(self.cluster)?, Instant::now());
+            self.cluster.network.set(cut, Condition::Cut);
+            self.wait(CUT).await;
+            self.cluster.end(nodes, Signal::KILL).await?;
+            let was_in_time = cut.is_empty() || began.elapsed() < Duration::from_millis(CUT.end);
+            if was_in_time || demotions(self.cluster)? == before {
+                return Ok(());
+            }
+            self.break_connections(cut).await;
+            self.cluster.network.heal();
+            nodes.iter().try_for_each(|&node| self.cluster.start(node))?;
+            anyhow::ensure!(self.until_whole(false).await?, "the cluster is not whole after a cut");
+        }
     }
 
     async fn corrupt(&mut self, node: usize, kind: FileKind, running: bool) -> Result<String> {
