@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -67,6 +68,11 @@ def test_a_write_that_is_overwritten_is_kept_unless_the_new_log_has_it(unstarted
         [(message,)] = wait_until(lambda: warnings(cluster), "status names the file")
         [file] = [it for it in kept(holder) if str(it) in message]
         assert json.loads(trefoil("inspect", file, "--json").stdout)["row"] == ["2020-01-01T00:00:00.000000Z", key, "7"]
+        os.utime(file, (0, 0))
+        wait_until(lambda: not warnings(cluster), "an old tail is not named")
+        os.truncate(file, 1 << 30)
+        os.utime(file, (0, 0))
+        wait_until(lambda: warnings(cluster), "a large one is")
         file.unlink()
     wait_until(lambda: not kept(holder) and not warnings(cluster), "nothing is kept")
     assert sorted(eventually(lambda: holder.sql("SELECT k FROM t"))) == sorted([("before",), (later,)])

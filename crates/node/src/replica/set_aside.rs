@@ -2,7 +2,7 @@
 //!
 //! The log puts the entries that it overwrites there, as [`Tail`]s. Most are writes that a deposed leader failed to
 //! commit, and that were then sent again. Those are deleted here. A replica puts links to its files there, if its group
-//! has forgotten too much to vouch for them. `status` names what stays, until an operator takes it away.
+//! has forgotten too much to vouch for them. Only an operator deletes what stays, and `status` names it.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
@@ -27,6 +27,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOKS_FOR_A_TAIL: usize = 180;
 const READ_BYTES: usize = 4 << 20;
 const KIND: &str = "set_aside";
+/// Any cut can leave a tail, and must need no operator. So tails are named for only this long, unless they add up.
+const NAME_TAILS_FOR: Duration = Duration::from_secs(24 * 3600);
+const UNNAMED_BYTES: u64 = 256 << 20;
 
 /// What an entry that was given up would have done. That is the same if it is sent again.
 #[derive(Serialize)]
@@ -192,6 +195,17 @@ impl Searches {
     }
 }
 
+fn worth_naming(mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
+    let size_if_old_tail = |path: &PathBuf| {
+        let file = Tail::at(path)?.path.metadata().ok()?;
+        (file.modified().ok()?.elapsed().ok()? > NAME_TAILS_FOR).then_some(file.len())
+    };
+    if paths.iter().filter_map(size_if_old_tail).sum::<u64>() <= UNNAMED_BYTES {
+        paths.retain(|path| size_if_old_tail(path).is_none());
+    }
+    paths
+}
+
 /// Deletes what the groups turn out to have, and reports the rest.
 pub(crate) async fn look_after(
     host: Arc<Host>,
@@ -206,7 +220,7 @@ pub(crate) async fn look_after(
                 PartitionId::CATALOG => voter.group(),
                 _ => host.groups().into_iter().find(|it| it.0 == id).map(|it| it.1),
             };
-            (searches.sift(&host.workshop.disk.set_aside(), group), searches)
+            (searches.sift(&host.workshop.disk.set_aside(), group).map(worth_naming), searches)
         };
         let left;
         (left, searches) = blocking(sift).await;
