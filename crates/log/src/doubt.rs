@@ -128,6 +128,8 @@ pub(crate) struct Doubt {
     pub callers: BTreeSet<MemberId>,
     /// Members whose disks are known to be gone. Such a one is the bad disk that a survey allows for.
     pub emptied: BTreeSet<MemberId>,
+    /// Those who have committed its floor, if that is [stranded](Finding::Stranded).
+    pub keepers: Vec<MemberId>,
     reports: BTreeMap<MemberId, Report>,
     ticks: usize,
     /// For how many more ticks it waits, if it is marked.
@@ -145,6 +147,7 @@ impl Doubt {
             term: 0,
             callers: BTreeSet::new(),
             emptied: BTreeSet::new(),
+            keepers: Vec::new(),
             reports: BTreeMap::new(),
             ticks: 0,
             wait: SILENCE_TICKS,
@@ -178,7 +181,13 @@ impl Doubt {
 
     pub fn set_floor(&mut self, floor: LogPosition) {
         (self.floor, self.is_surveying, self.ticks) = (Some(floor), false, 0);
+        self.keepers.clear();
         self.wait_anew();
+    }
+
+    pub fn find_keepers(&mut self, floor: LogPosition) {
+        let keepers = self.reports.iter().filter(|(_, it)| reaches(it.committed, floor));
+        self.keepers = keepers.map(|(member, _)| *member).collect();
     }
 
     /// Says whether it is that member's first report.

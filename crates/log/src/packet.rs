@@ -82,6 +82,8 @@ pub(crate) enum Note {
     Forked(Fork),
     /// What the sender's log holds.
     Holds(Fingerprint),
+    /// A former voter's verdict on a log with these ends, which lacks entries that it has committed.
+    Compared { of: [LogPosition; 2], verdict: Verdict },
     /// What a leader whose log begins after `base` makes of one with this last committed entry and this end.
     Judged { of: [LogPosition; 2], verdict: Verdict, base: LogPosition },
 }

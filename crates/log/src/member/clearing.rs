@@ -73,6 +73,7 @@ impl Member {
         }
         if context.ticks.is_multiple_of(ELECTION_TICKS) {
             self.fetch(context);
+            self.show_log_to_keepers(context);
         }
     }
 
@@ -204,11 +205,28 @@ impl Member {
                         self.spend_vote(term);
                     }
                     match finding {
-                        Finding::Stranded(_) => self.ask_for_checkpoint(floor.index),
+                        Finding::Stranded(_) => self.go_after_stranded(floor, context),
                         _ => self.enter(context),
                     }
                 }
             }
+        }
+    }
+
+    /// A checkpoint that came before a keeper's verdict would have this member's replica set aside.
+    fn go_after_stranded(&mut self, floor: LogPosition, context: &mut Context) {
+        let doubt = self.doubt.as_mut().expect("it has surveyed");
+        doubt.find_keepers(floor);
+        if doubt.keepers.is_empty() {
+            self.ask_for_checkpoint(floor.index);
+        }
+        self.show_log_to_keepers(context);
+    }
+
+    fn show_log_to_keepers(&self, context: &mut Context) {
+        let me = context.me;
+        for keeper in self.doubt.iter().flat_map(|it| &it.keepers).filter(|it| **it != me) {
+            self.show_log(raft_id(*keeper), context);
         }
     }
 

@@ -20,6 +20,7 @@ use trefoil_model::{ErrorKind, LogIndex, LogPosition, NodeId, Result};
 
 use super::{Context, Member};
 use crate::chain;
+use crate::doubt::reaches;
 use crate::election::HEARTBEAT_TICKS;
 use crate::history::{Fingerprint, Verdict};
 use crate::membership::{member_id, raft_id};
@@ -135,6 +136,9 @@ impl Member {
                 from,
                 Note::Judged { of: [committed, last], verdict, base },
             );
+        } else if !self.raft.promotable() && !reaches(last, self.ends()[0]) {
+            let note = Note::Compared { of: [committed, last], verdict };
+            context.outbox.note(self.group, from, note);
         }
     }
 

@@ -167,6 +167,12 @@ impl Member {
             {
                 self.judged(of, verdict, base)?;
             }
+            Note::Compared { of, verdict } => {
+                let doubt = self.doubt.as_ref().filter(|it| it.keepers.contains(&member_id(from)));
+                if let Some(floor) = doubt.and_then(|it| it.floor) {
+                    self.judged(of, verdict, floor)?;
+                }
+            }
             Note::Forked(fork) => self.told_of_fork(from, fork, context),
             Note::Doubting { nonce, mark } => {
                 context.receipts.note_start(member_id(from), mark.run);

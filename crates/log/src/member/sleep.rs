@@ -82,7 +82,7 @@ impl Member {
             || self.raft.store().record().membership.members().any(|it| *it == member_id(from));
         match message {
             Message::Note(Note::Sleep(_) | Note::Committed(_) | Note::Confirmed { .. }) => false,
-            Message::Note(Note::Holds(_) | Note::Judged { .. }) => false,
+            Message::Note(Note::Holds(_) | Note::Compared { .. } | Note::Judged { .. }) => false,
             Message::Note(Note::Wake | Note::Survey { .. }) => is_member(),
             Message::Note(_) => true,
             Message::Raft(message) => match (message.msg_type, &self.lead) {

@@ -231,3 +231,19 @@ fn a_holder_that_is_killed_as_soon_as_a_write_is_saved_keeps_it_when_it_is_overw
         assert_eq!(kept, [11, 12]);
     }
 }
+
+#[test]
+fn a_former_voter_that_alone_has_the_floor_shows_that_it_has_the_rest_too() {
+    let mut behind = holder(10, history("row", 0));
+    let mut keeper = member(2, entries(20, history("row", 0)), 20);
+    let rest = Membership { since: 15, term: 1, ..Membership::founded_by(&[1, 3].map(member_id)) };
+    rest.adopt(&mut keeper.0.raft).unwrap();
+    drop_through(&mut keeper, 20, 10);
+    behind.0.doubt = Some(crate::doubt::Doubt::new(7));
+    for (peer, report) in [(2, keeper.0.report(&keeper.1)), (3, behind.0.report(&behind.1))] {
+        behind.0.reported(peer, 7, report, &mut behind.1);
+    }
+    assert!(!meet(&mut behind, &mut keeper));
+    let status = behind.0.status.borrow();
+    assert_eq!((status.needs_checkpoint, status.is_unproven), (Some(LogIndex(20)), false));
+}
