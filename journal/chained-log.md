@@ -41,6 +41,7 @@ Every other storm requires that no uncommitted entry is voided without a tail, a
   the group had all that it had committed, and the checkpoint replaced them. At least 10 of 4,000 seeds showed it, and none while terms were still skipped at random. A member that waits for a checkpoint commits nothing by position.
 - **"Unproven" was first computed as `proven < committed`.** In 9 of 2,000 honest storms a member was then unproven. A new leader's appends can move the commit on after the verdict, and a member that skips twice got hashes only up to its first checkpoint. Both were mended at once.
 - **A newcomer dropped the window that it had just been sent**, since it had yet to hear where the members were. A test on real files found that. The positions come with the hashes.
+- **A member asked for a checkpoint with no verdict**, if only a former voter had its floor, and so set a sound replica aside. About one upheaval in 2,000 showed it. That voter gives the verdict.
 - **A slow leader took over 1.2 s to replace in 18 of 4,000 seeds**, with fingerprints or without. The test's hundred seeds had missed those until the packets changed. Each late answer to a heartbeat draws an empty append, which took the followers back just after they had given up.
   They ignore such an append during their contest, which leaves 1 of 4,000, at 1.4 s.
 
@@ -68,3 +69,4 @@ So the hash is about 0.2% of the log's CPU for such a write. An entry is 12 byte
 - A checkpoint does not carry its hash. A member that copies from the holder in that moment has the holder's rows, and the group stops all the same.
 - A replica that is damaged is replaced by a peer's without waiting for a verdict, and is kept only if its group is known to have forked by then. A disk that is retired has only its catalog compared.
 - A warning `set_aside` can follow an honest cut, if a write that failed is never sent again. A run of the fault test with 22 faults overwrote 12 tails, of which 7 stayed.
+  So the warning for a tail ends after a day. Deleting it then would bound the folder, but it may be the last copy of a saved write. The warning comes back at 256 MiB instead.

@@ -27,6 +27,9 @@ its replicas once a second for this, and watches the nodes that share them, if t
 Seed 23 of the storms with wrong clocks did not recover. A node was deaf for longer than the grace of 1.5 s, and was demoted. 40 ms later one of the two voters had its disk emptied. That is the wait that was
 chosen, so these storms have an operator for just that case, and the checker still allows no lost write.
 
+In another run the demotion came 0.6 s *after* the disk was emptied, since its node still counted as answering. The overdue voter returned, and committed it. So a group falls to two
+voters only once the other one has answered a question that was put for that purpose, which leaves a window of one round trip.
+
 Could the survivor go on by itself, once it hears that the other's disk is gone? It has every committed entry. But an empty disk may be a volume that was not mounted. If that happens to each of the two in turn, both go on
 alone, and the histories part. The demoted member could break the tie, but only by voting while it is no voter, which Raft's proof does not cover. It was not built.
 
