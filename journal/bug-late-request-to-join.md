@@ -7,7 +7,7 @@ its partitions had two copies, and one more fault would have stopped them.
 **The cause.** A request to join is refused while the node answers, but a node may be silent just when a late one arrives. Only a process in its
 first 15 s asked to have its disk taken back, so that two machines with one address would not take turns for ever.
 
-**The fix.** A node [asks](../crates/node/src/reinstate.rs) whenever it finds itself replaced. The limit in time is gone. Instead the catalog's
+**The fix.** A node [asks](../crates/node/src/membership/reinstate.rs) whenever it finds itself replaced. The limit in time is gone. Instead the catalog's
 voters first call its address, and it asks only if they find this very node there. A machine that has lost its address to another gives up its
 disk once no group names it any more.
 

@@ -5,7 +5,7 @@ list, it said "the catalog has no majority" from then on.
 
 **The cause.** A node asked only the voters of its own copy for the catalog.
 
-**The fix.** While none of those answers, [discovery](../crates/node/src/discovery.rs) also asks its seeds, the nodes that it has been
+**The fix.** While none of those answers, [discovery](../crates/node/src/membership/discovery.rs) also asks its seeds, the nodes that it has been
 told of and some others that it knows. It copies the catalog of one that is in the same epoch, has a later version, and names other voters.
 
 **The test.** `test_a_node_that_was_away_while_every_voter_was_replaced_serves_again`.

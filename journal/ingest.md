@@ -150,7 +150,7 @@ change) is flat: the kernel 47%, of which switching is 16 and loopback TCP 9; to
 
 | design | what it spares | |
 | --- | --- | --- |
-| A replica's task runs on a [crew](../crates/node/src/crew.rs), which the log's driver wakes directly. | Two of the three wake-ups of each apply, and applying no longer waits for the control thread. | 9e253d5 |
+| A replica's task runs on a [crew](../crates/node/src/runtime/crew.rs), which the log's driver wakes directly. | Two of the three wake-ups of each apply, and applying no longer waits for the control thread. | 9e253d5 |
 | The driver sends and reads small entries itself. | Three wake-ups a write. | the same |
 | The leader asks [one follower](../crates/node/src/replica/quorum.rs) whether it is there, instead of placing a fence. | Four of six. | the same |
 | One intake thread, and writes of up to 32,768 rows are encoded on it. | A second worker that was woken in vain. | the same |

@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 
 use trefoil_catalog::ClusterId;
 
+use crate::Config;
+use crate::membership::identity;
 use crate::public_folder::{check_is_own, claim};
-use crate::threads::blocking;
-use crate::{Config, identity};
+use crate::runtime::threads::blocking;
 
 pub(crate) struct Admitted(Option<PathBuf>);
 

@@ -1,7 +1,7 @@
 //! A file of the log, or of the catalog, that the disk keeps failing to read.
 //!
 //! No error shows that it will last, and the same one may strike every node at once. So the node goes on
-//! trying, and [retires](crate::renew) the disk only once its peers say that every group does well without it.
+//! trying, and [retires](crate::membership::renew) the disk only once its peers say that every group does well without it.
 //! Even then nothing is deleted before it has been rebuilt.
 //!
 //! Nodes that are in this state must not vouch for one another. Each says that it is, long before it asks.
@@ -22,14 +22,16 @@ use trefoil_model::{Error, ErrorKind, NodeId, Result, Severity};
 
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
-use crate::disk::Disk;
-use crate::identity::{self, Identity};
-use crate::join::{call_seed, which_cluster};
+use crate::disk::{self, Disk};
+use crate::membership::identity::{self, Identity};
+use crate::membership::join::{call_seed, which_cluster};
+use crate::membership::{renew, suspension};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
-use crate::report::{Notices, Report};
-use crate::threads::blocking;
-use crate::{Config, admitted, recovery, renew};
+use crate::notices::Notices;
+use crate::report::Report;
+use crate::runtime::threads::blocking;
+use crate::{Config, admitted};
 
 const PROBLEM: &str = "unreadable_log";
 /// How long an error must last to be worth a rebuild. A purge of the log waits for longer than this.
@@ -50,7 +52,7 @@ enum Name {
     Identity(Identity),
     DiskId(u128),
     /// That of the member which a new disk would replace here. Should this one be another's, it is
-    /// [kept](crate::former).
+    /// [kept](crate::membership::former).
     Place {
         address: String,
         node: Option<NodeId>,
@@ -106,11 +108,11 @@ pub(crate) fn look_into(config: &Config, disk: &Arc<Disk>, error: Error) -> Erro
             (Err(_), _) => Name::Place { address: config.advertise.peer.clone(), node: config.id },
         };
         // A disk that waits for a recovery has no running cluster that could do without it.
-        if recovery::is_suspended(disk) != Ok(false) || seeds(config, disk).is_empty() {
+        if suspension::is_suspended(disk) != Ok(false) || seeds(config, disk).is_empty() {
             return None;
         }
         let mut files = Vec::from(SMALL_FILES.map(|name| disk.root().join(name)));
-        files.extend(renew::entries_named(&disk.log(), "").into_iter().chain([disk.log()]));
+        files.extend(disk::entries_named(&disk.log(), "").into_iter().chain([disk.log()]));
         let file = files.into_iter().find(|file| read_error(file).is_some())?;
         // A disk of format 12 has no label.
         let unlabelled = || {

@@ -23,8 +23,10 @@ use trefoil_router::Class;
 use trefoil_store::View;
 
 use crate::catalog::client::CatalogClient;
-use crate::cuts::Cuts;
-use crate::fence::fence_all;
+use crate::coordinator::cuts::Cuts;
+use crate::coordinator::fence::fence_all;
+use crate::coordinator::verify::verify;
+use crate::coordinator::write::Writer;
 use crate::net::lane::Lane;
 use crate::net::leaders::Leaders;
 use crate::queries::LateEngine;
@@ -33,10 +35,8 @@ use crate::replica::host::Host;
 use crate::replica::lead::Firmness;
 use crate::replica::upkeep::Tidy;
 use crate::report::{Report, Reporter};
-use crate::threads::finish;
+use crate::runtime::threads::finish;
 use crate::upgrade;
-use crate::verify::verify;
-use crate::write::Writer;
 
 /// How long a query waits for one replica to reach its threshold, before it may try another.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
@@ -201,7 +201,7 @@ impl Cluster for ClusterHandle {
     }
 
     fn delete(&self, counted: trefoil_cluster::Counted) -> BoxFuture<'_, Result<()>> {
-        Box::pin(crate::delete::delete_rows(self.writer.clone(), counted))
+        Box::pin(crate::coordinator::delete::delete_rows(self.writer.clone(), counted))
     }
 
     fn checkpoint(&self) -> BoxFuture<'_, Result<()>> {

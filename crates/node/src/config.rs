@@ -8,6 +8,8 @@ use trefoil_auth::Tls;
 use trefoil_catalog::{Addresses, ClusterId};
 use trefoil_model::NodeId;
 
+pub(crate) const DEFAULT_GRACE: Duration = Duration::from_secs(300);
+
 /// A node's configuration.
 #[derive(Clone, Debug, Default)]
 pub struct Config {

@@ -251,6 +251,23 @@ pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
     }
 }
 
+pub(crate) fn entries_named(dir: &Path, prefix: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    let named = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
+    named.map(|entry| entry.path()).collect()
+}
+
+/// The bytes of the file system that `path` is on, and how many of them are free.
+pub(crate) fn size_and_available(path: &Path) -> Option<(u64, u64)> {
+    #[cfg(all(test, target_os = "linux"))]
+    if crate::simulation::here().is_some() {
+        // The room on the real disk is no part of a seed.
+        return Some((1 << 40, 1 << 40));
+    }
+    let disk = rustix::fs::statvfs(path).ok()?;
+    Some((disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

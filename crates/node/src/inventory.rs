@@ -3,21 +3,19 @@
 //! The disk is measured in the background, so that an answer never waits for it.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_catalog::DiskReport;
 use trefoil_model::Result;
 
 use crate::Config;
-use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
-use crate::net::peers::Ping;
+use crate::catalog::inventories::{GetDiskSummary, GetInventory, Inventory};
+use crate::disk::size_and_available;
+use crate::net::call::Handlers;
 use crate::replica::host::Host;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// The pause between measurements, and what each replica adds to it, since each is visited.
 const ROUND: Duration = Duration::from_secs(1);
@@ -25,34 +23,6 @@ const ROUND_PER_REPLICA: Duration = Duration::from_micros(200);
 /// The room that the log may yet grow into is not free. On a disk that is small for its `wal_size`, only one
 /// part in so many is set aside for that, or nothing could ever be rebuilt there.
 const DISK_PER_LOG_GROWTH: u64 = 8;
-
-/// What a node says about its disk.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Inventory {
-    /// Whether its log takes entries now. It does not while the disk is full, or hangs.
-    pub is_writable: bool,
-    pub disk: Arc<DiskReport>,
-}
-
-/// Asks for an inventory without its lists. It stands for a ping too.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetDiskSummary;
-
-impl Call for GetDiskSummary {
-    type Reply = Inventory;
-    const NAME: &'static str = "disk-summary";
-    const TIMEOUT: Duration = Ping::TIMEOUT;
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetInventory;
-
-impl Call for GetInventory {
-    type Reply = Inventory;
-    const NAME: &'static str = "inventory";
-    const LANE: Lane = Lane::Bulk;
-    const TIMEOUT: Duration = Duration::from_secs(3);
-}
 
 /// Serves both calls, and returns the task that keeps their answers fresh.
 pub(crate) fn serve(
@@ -112,15 +82,4 @@ fn measure(host: &Host, log: &trefoil_log::Options) -> DiskReport {
         replicas,
         spares: host.workshop.spares.layouts(),
     }
-}
-
-/// The bytes of the file system that `path` is on, and how many of them are free.
-pub(crate) fn size_and_available(path: &Path) -> Option<(u64, u64)> {
-    #[cfg(all(test, target_os = "linux"))]
-    if crate::simulation::here().is_some() {
-        // The room on the real disk is no part of a seed.
-        return Some((1 << 40, 1 << 40));
-    }
-    let disk = rustix::fs::statvfs(path).ok()?;
-    Some((disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
 }

@@ -7,42 +7,32 @@
 //! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, and with it each
 //! partition's threshold, and its rows from `replica`.
 
-mod admit;
 mod admitted;
 mod backup;
+mod backup_place;
 mod bad_sector;
 mod catalog;
-mod clock;
 mod cluster;
 mod config;
-mod crew;
-mod cuts;
-mod delete;
-mod discovery;
+mod context;
+mod coordinator;
 mod disk;
-mod fence;
-mod former;
-mod found;
-mod identity;
+mod findings;
 mod inventory;
-mod join;
+mod membership;
 mod net;
+mod notices;
 mod public_folder;
 mod queries;
 mod recovery;
-mod reinstate;
-mod renew;
 mod replica;
 mod report;
 mod room;
+mod runtime;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
-mod sole_voter;
-mod threads;
+mod steward;
 mod upgrade;
-mod verify;
-mod vital;
-mod write;
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -58,44 +48,47 @@ pub use trefoil_log::is_panic_foreseen;
 use trefoil_model::{Error, PartitionId, Result};
 use trefoil_resources::Share;
 
-pub use crate::backup::check_place;
+pub use crate::backup_place::check_place;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
 use crate::catalog::oracle::Oracle;
-use crate::catalog::steward::Steward;
 use crate::catalog::voter::Voter;
 use crate::cluster::ClusterHandle;
 pub use crate::config::Config;
-use crate::cuts::Cuts;
-use crate::discovery::Discovery;
+use crate::config::DEFAULT_GRACE;
+use crate::context::Footing;
+use crate::coordinator::cuts::Cuts;
+use crate::coordinator::delete;
+use crate::coordinator::write::Writer;
 use crate::disk::Disk;
-pub use crate::found::{has_cluster, init};
-use crate::identity::Identity;
-pub use crate::identity::cluster_of;
+use crate::membership::discovery::Discovery;
+pub use crate::membership::found::{has_cluster, init};
+pub use crate::membership::identity::cluster_of;
+use crate::membership::identity::{self, Identity};
+pub use crate::membership::renew::{finish_retiring, trust_disk};
+use crate::membership::sole_voter::Inquiry;
+use crate::membership::{admit, former, found, join, reinstate, renew, suspension};
 use crate::net::call::Handlers;
 use crate::net::door::Door;
 use crate::net::leaders::Leaders;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
+use crate::notices::Notices;
 pub use crate::recovery::{NEW_ID, RecoveryPermit};
 use crate::recovery::{Parts, Recovery};
-pub use crate::renew::{finish_retiring, trust_disk};
 use crate::replica::host::{Host, Workshop};
 use crate::replica::overdue::keep_demoting_and_promoting;
 use crate::replica::scrub::keep_scrubbing;
 use crate::replica::seal::{keep_fetching_stragglers, keep_sealing};
 pub use crate::replica::set_aside::{GivenUp, read_tail};
-use crate::report::Notices;
-use crate::sole_voter::Inquiry;
-use crate::threads::Threads;
-use crate::vital::Vitals;
-use crate::write::Writer;
+use crate::runtime::threads::Threads;
+use crate::runtime::vital::Vitals;
+use crate::steward::Steward;
 
 /// Long enough for a healthy peer's answer, and short against a panel's 100 ms.
 const ESTIMATE_GRACE: Duration = Duration::from_millis(30);
 /// A healthy replica often waits for the fsync of a write that the query must see.
 const DEFAULT_TOLERATED_WAIT: Duration = Duration::from_millis(8);
-const DEFAULT_GRACE: Duration = Duration::from_secs(300);
 const DEFAULT_COPY_RATE: u64 = 128 << 20;
 const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 const DEFAULT_SEAL_AFTER: Duration = Duration::from_secs(300);
@@ -215,7 +208,7 @@ async fn assemble(
     let is_founding = copy.get().founder.is_none();
     let applicant = join::as_founder_if_first(applicant, &config, &copy.get());
     let peers = Peers::new(identity, config.tls.clone(), copy.watch(), threads.queries.clone());
-    if recovery::is_cloning(&disk) {
+    if suspension::is_cloning(&disk) {
         peers.part_from_original();
     }
     let mark = renew::mark(&config, &disk, applicant.disk)?;
@@ -279,14 +272,6 @@ async fn assemble(
     Ok((cluster, log, door))
 }
 
-/// What a node stands on, once it has a name. The simulation brings its own.
-struct Footing {
-    disk: Arc<Disk>,
-    copy: Arc<CatalogCopy>,
-    peers: Arc<Peers>,
-    log: Arc<Log>,
-}
-
 /// Starts all that lies below SQL, and returns it with the calls that it serves.
 async fn take_part(
     config: &Config,
@@ -307,7 +292,7 @@ async fn take_part(
     let mut handlers = Handlers::default();
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
-    let refusal = suspension.map(recovery::Suspension::refusal);
+    let refusal = suspension.map(suspension::Suspension::refusal);
     let group = config.stamp_group.unwrap_or(trefoil_catalog::STAMP_GROUP);
     let catalog = CatalogClient::start(
         (copy.clone(), voter.group.clone()),
@@ -318,7 +303,7 @@ async fn take_part(
         vitals,
     );
     let notices = Arc::<Notices>::default();
-    let is_cloning = suspension.is_some_and(recovery::Suspension::is_cloning);
+    let is_cloning = suspension.is_some_and(suspension::Suspension::is_cloning);
     let discovery = Discovery::serve(
         config,
         peers.clone(),
@@ -336,7 +321,7 @@ async fn take_part(
         Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let host =
         Host::start(workshop, log.clone(), catalog.clone(), inquiry.clone(), &mut handlers, vitals);
-    verify::serve(&host, &mut handlers);
+    replica::audit::serve(&host, &mut handlers);
     replica::delete::serve(&host, &leaders, &mut handlers);
     replica::backup::serve((&host, &leaders), &threads.backups, &mut handlers, vitals);
     let (seat, replicas) = (voter.clone(), host.clone());
@@ -412,8 +397,7 @@ async fn take_part(
     vitals.spawn("the disk", former::look_after(disk.clone(), copy, me, reporter.notices.clone()));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
-    let horizons =
-        replica::delete::keep_moving_horizons(host.clone(), catalog.clone(), writer.clone());
+    let horizons = delete::keep_moving_horizons(host.clone(), catalog.clone(), writer.clone());
     vitals.spawn("moving horizons", horizons);
     let cuts = Arc::new(Cuts::default());
     vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));

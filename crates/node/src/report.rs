@@ -1,6 +1,5 @@
 //! What a node says about itself, for the `system` tables.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -13,10 +12,11 @@ use trefoil_log::{Group, Log};
 use trefoil_model::{PartitionId, Problem, Severity};
 use trefoil_resources::Budget;
 
-use crate::catalog::findings::Findings;
 use crate::catalog::voter::Voter;
+use crate::findings::Findings;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
+use crate::notices::Notices;
 use crate::queries::LateEngine;
 use crate::replica::host::Host;
 
@@ -30,21 +30,6 @@ impl Call for Report {
     type Reply = NodeReport;
     const NAME: &'static str = "report";
     const TIMEOUT: Duration = Duration::from_secs(3);
-}
-
-/// The problems that only this node can know of, each under a key that its poster chooses.
-#[derive(Default)]
-pub(crate) struct Notices(Mutex<BTreeMap<String, Problem>>);
-
-impl Notices {
-    /// Returns whether it is the first under its key.
-    pub fn post(&self, key: &str, problem: Problem) -> bool {
-        self.0.lock().insert(key.into(), problem).is_none()
-    }
-
-    pub fn withdraw(&self, key: &str) {
-        self.0.lock().remove(key);
-    }
 }
 
 pub(crate) struct Reporter {
@@ -180,7 +165,7 @@ impl Reporter {
                 .into_iter()
                 .chain(replacements)
                 .chain(self.findings.lock().held_back.problems())
-                .chain(self.notices.0.lock().values().cloned())
+                .chain(self.notices.all())
                 .collect(),
         }
     }

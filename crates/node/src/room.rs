@@ -10,9 +10,8 @@ use trefoil_resources::Share;
 
 use crate::Config;
 use crate::catalog::client::CatalogClient;
-use crate::disk::Disk;
-use crate::inventory::size_and_available;
-use crate::threads::blocking;
+use crate::disk::{Disk, size_and_available};
+use crate::runtime::threads::blocking;
 
 const ROUND: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(600);

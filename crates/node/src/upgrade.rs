@@ -11,9 +11,8 @@
 //! So no node that could be sent something in the new format can be running the old program. If the
 //! second step never comes, nothing new has been written, and the statement can be sent again.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,15 +27,13 @@ use crate::catalog::client::CatalogClient;
 use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::Leaders;
-use crate::threads::blocking;
+use crate::net::versions::{PREPARED, oldest_allowed};
+use crate::runtime::threads::blocking;
 
 const FILE: &str = "format";
 /// A node of the old release may have joined, and will never be ready.
 const FOUNDERS_PATIENCE: Duration = Duration::from_secs(10);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(100);
-
-/// The version that this node has prepared for, or zero.
-static PREPARED: AtomicU8 = AtomicU8::new(0);
 
 /// Asks whether a node knows a version and, if it is `binding`, to prepare for it.
 #[derive(Serialize, Deserialize)]
@@ -48,22 +45,6 @@ struct Prepare {
 impl Call for Prepare {
     type Reply = Result<()>;
     const NAME: &'static str = "prepare_format";
-}
-
-/// The oldest version that this node may still have to do with.
-pub(crate) fn oldest_allowed() -> u8 {
-    format::active().max(PREPARED.load(SeqCst))
-}
-
-/// Fails unless a peer that can speak these versions has one in common with this node.
-pub(crate) fn check_peer(theirs: RangeInclusive<u8>) -> Result<(), String> {
-    let ours = oldest_allowed()..=format::newest();
-    let advice = match () {
-        () if theirs.end() < ours.start() => "it needs a newer release",
-        () if ours.end() < theirs.start() => "this node needs a newer release",
-        () => return Ok(()),
-    };
-    Err(format!("the other node speaks formats {theirs:?}, and this one {ours:?}: {advice}"))
 }
 
 /// Reads what an earlier process has prepared for. It must come before any peer is spoken to.

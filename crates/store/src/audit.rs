@@ -6,12 +6,12 @@ use trefoil_exact::Digest;
 use trefoil_model::{Audit, ErrorKind, Result, Stamp};
 
 use crate::View;
-use crate::directory::{MANIFEST, corrupt};
-use crate::manifest::Manifest;
+use crate::compaction::rollup::Rollup;
+use crate::files::directory::{MANIFEST, corrupt};
+use crate::files::manifest::Manifest;
 use crate::marks::Marked;
-use crate::rollup::Rollup;
+use crate::predicate::Sieve;
 use crate::rowset::{Life, RowSet};
-use crate::scan::Sieve;
 use crate::segment::{Segment, check_bytes};
 use crate::series::Dictionary;
 use crate::version::Version;

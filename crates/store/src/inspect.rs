@@ -7,8 +7,8 @@ use arrow::util::display::array_value_to_string;
 use serde::Serialize;
 use trefoil_model::{ColumnRole, ErrorKind, LogPosition, Result, Stamp, TimeRange};
 
-use crate::directory::{MANIFEST, StoredFile, failed};
-use crate::manifest::Manifest;
+use crate::files::directory::{MANIFEST, StoredFile, failed};
+use crate::files::manifest::Manifest;
 use crate::marks::Marked;
 use crate::rowset::{Life, RowSet};
 use crate::segment::Segment;

@@ -12,8 +12,8 @@ use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use crate::buffer::Chunk;
+use crate::predicate::Sieve;
 use crate::rowset::{Life, RowSet};
-use crate::scan::Sieve;
 use crate::segment::Segment;
 use crate::tombstone::Tombstones;
 

@@ -21,21 +21,22 @@ use trefoil_model::{
     ReplicaStats, Result, Rows, Stamp, Table, WriteId,
 };
 
-use crate::apply::{Applier, Change, check_order};
 use crate::audit::audit;
-use crate::checkpoint::{self, Checkpoint};
-use crate::delete::{Delete, Removal};
-use crate::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
-use crate::export;
-use crate::manifest::Manifest;
+use crate::compaction::policy::{self, Candidate, Situation};
+use crate::compaction::rewrite::Rewriter;
+use crate::compaction::roll::roll_up;
+use crate::compaction::rollup::{self, Plan, Rollup};
+use crate::files::checkpoint::{self, Checkpoint};
+use crate::files::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
+use crate::files::export;
+use crate::files::manifest::Manifest;
+use crate::files::salvage::{Damage, Sources};
 use crate::marks::{Gauge, Mark, Marked};
-use crate::policy::{self, Candidate, Situation};
-use crate::rewrite::Rewriter;
-use crate::rollup::{self, Plan, Rollup};
-use crate::salvage::{Damage, Sources};
-use crate::segment::{Segment, roll_up};
+use crate::segment::Segment;
 use crate::version::{SeriesFile, Version};
-use crate::writers::{Verdict, Writers};
+use crate::write::apply::{Applier, Change, check_order};
+use crate::write::delete::{Delete, Removal};
+use crate::write::writers::{Verdict, Writers};
 use crate::{Options, View, Write};
 
 /// The folder in which a replica is put together without an unfinished write.

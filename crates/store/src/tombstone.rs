@@ -11,8 +11,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Stamp, TimeRange};
 
+use crate::predicate::Sieve;
 use crate::rowset::{Life, RowSet, runs};
-use crate::scan::Sieve;
 use crate::series::Selection;
 
 /// The rows of these series in this time were deleted at this stamp.

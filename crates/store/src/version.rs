@@ -12,9 +12,9 @@ use crate::Owner;
 use crate::alarm::Alarm;
 use crate::buffer::Chunk;
 use crate::changes::Changes;
-use crate::directory::{StoredFile, corrupt};
+use crate::compaction::rollup::Rollup;
+use crate::files::directory::{StoredFile, corrupt};
 use crate::marks::{Mark, Marked, Marks};
-use crate::rollup::Rollup;
 use crate::rowset::Life;
 use crate::segment::Segment;
 use crate::series::{Dictionary, Handle, Reading};
@@ -85,7 +85,7 @@ pub struct Version {
     pub applied: Progress,
     /// What the files cover: every row of `segments`, and the marks up to its stamp.
     pub flushed: Progress,
-    /// The horizon of the peers that it was [salvaged](crate::salvage) from, which may be ahead of
+    /// The horizon of the peers that it was [salvaged](crate::files::salvage) from, which may be ahead of
     /// its own until it has caught up.
     pub donors_horizon: Stamp,
     /// The stamps at which it holds only some parts of a write, for each such write since the horizon.

@@ -7,7 +7,6 @@
 //! - [restore] has every partition of some unseen tables filled, and then makes them visible.
 
 mod downloads;
-mod place;
 mod restore;
 mod take;
 
@@ -23,7 +22,6 @@ use trefoil_backup::{Action, JobProgress, Part, Report, Repository, Request, Tab
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result};
 
 use self::downloads::Downloads;
-pub use self::place::check_place;
 use crate::cluster::ClusterHandle;
 use crate::net::call::Call;
 use crate::net::peers::Peers;

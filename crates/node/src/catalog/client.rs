@@ -14,7 +14,7 @@ use trefoil_catalog::{
     Applicant, Catalog, Change, Fate, Ledger, PROXY_TIERS, Partition, Request, Subjects,
     Transition, request_is_too_old,
 };
-use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result, Stamp, TableId};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, TableId};
 
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
@@ -24,8 +24,7 @@ use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
 use crate::net::peers::{Peers, Ping};
-use crate::renew::Emptied;
-use crate::vital::Vitals;
+use crate::runtime::vital::Vitals;
 
 pub(super) const QUEUE: usize = 1 << 14;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -66,7 +65,7 @@ pub(crate) struct CatalogClient {
     pub ledger: RwLock<Ledger>,
     /// What every request is told, once the node is waiting for a forced recovery.
     refusal: Mutex<Option<Error>>,
-    /// What they are told once the node [has heard](crate::discovery) that its cluster has been replaced.
+    /// What they are told once the node [has heard](crate::membership::discovery) that its cluster has been replaced.
     withheld: Mutex<Option<Error>>,
     /// Who has asked to be admitted, and when.
     applicants: Mutex<VecDeque<(Applicant, Past, Instant)>>,
@@ -160,7 +159,7 @@ impl CatalogClient {
         refusal.or_else(|| self.withheld.lock().clone()).map_or(Ok(()), Err)
     }
 
-    /// Has the catalog take in an applicant that has come to the [right cluster](crate::admit).
+    /// Has the catalog take in an applicant that has come to the [right cluster](crate::membership::admit).
     pub async fn admit(&self, applicant: Applicant, past: Past) -> Result<Catalog> {
         // The catalog takes its first node for the founder of its group. Another node in that
         // place would elect itself, and lead a second catalog.
@@ -400,4 +399,13 @@ pub(super) async fn join_next_batch<R, T>(
         ErrorKind::Overloaded.error("too many requests are waiting for the catalog")
     })?;
     replied.await.map_err(|_| ErrorKind::Unavailable.error("the node is stopping"))?
+}
+
+/// Tells a voter of the catalog that a member's node has come back with another disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Emptied(pub MemberId);
+
+impl Call for Emptied {
+    type Reply = ();
+    const NAME: &'static str = "emptied";
 }

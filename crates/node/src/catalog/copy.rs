@@ -16,7 +16,7 @@ use trefoil_model::{ErrorKind, PartitionId, Result, Stamp};
 use super::successors::Successors;
 use crate::disk::Disk;
 use crate::net::call::encode;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// A node that is further behind than this gets the whole catalog.
 const REMEMBERED_CHANGES: usize = 4096;

@@ -18,7 +18,7 @@ use trefoil_model::Result;
 use super::client::CatalogClient;
 use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 const FILE: &str = "lapses";
 const RETRY_AFTER: Duration = Duration::from_millis(100);

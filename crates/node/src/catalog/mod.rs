@@ -2,17 +2,14 @@
 //!
 //! Every node keeps a [copy], and is a [client] of the catalog's leader. A few nodes are also
 //! [voters](voter), which apply the catalog's log, and the one that leads them is the [oracle]: it
-//! issues the stamps and makes the changes. It is also the [steward], which sees repairs through.
+//! issues the stamps and makes the changes. It is also the [steward](crate::steward), which sees repairs through.
 
 mod batch;
 pub(crate) mod client;
 pub(crate) mod copy;
-mod disks;
-pub(crate) mod findings;
+pub(crate) mod inventories;
 pub(crate) mod lapses;
 pub(crate) mod oracle;
-pub(crate) mod steward;
-mod stuck;
 mod successors;
 mod timekeeper;
 pub(crate) mod voter;

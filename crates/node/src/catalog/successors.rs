@@ -2,7 +2,7 @@
 //!
 //! Such a request is passed on only while the node is silent. But it cannot be called back, and may take effect
 //! after the node has returned on its real disk. The cluster then does without that node until the disk is
-//! [taken back](crate::reinstate), so it must not say meanwhile that it can lose another.
+//! [taken back](crate::membership::reinstate), so it must not say meanwhile that it can lose another.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};

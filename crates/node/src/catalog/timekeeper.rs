@@ -1,4 +1,4 @@
-//! Keeping the cluster's time: followers copy the leader's [running clock](crate::clock), and the leader
+//! Keeping the cluster's time: followers copy the leader's [running clock](crate::runtime::clock), and the leader
 //! compares it with the voters' wall clocks. What to do about a difference is decided by
 //! [`Timekeeping::correction`].
 
@@ -9,9 +9,9 @@ use trefoil_catalog::{Clocks, Correction, StampIssuer, TimeSetting, Timekeeping}
 use trefoil_log::Group;
 use trefoil_model::{ErrorKind, Result, Stamp};
 
-use crate::clock::{Reading, Running};
 use crate::net::leaders::Rebuff;
 use crate::net::peers::Peers;
+use crate::runtime::clock::{Reading, Running};
 
 /// How often the log says again that the clocks are not being followed.
 const WARN_EVERY: Duration = Duration::from_secs(60);

@@ -21,14 +21,14 @@ use trefoil_model::{
 use super::copy::{CatalogCopy, Update};
 use super::lapses::CatalogLapses;
 use super::oracle::OracleTask;
-use crate::clock::Reading;
 use crate::disk::Disk;
+use crate::membership::sole_voter::Inquiry;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::why_stopped;
 use crate::net::peers::Peers;
-use crate::sole_voter::Inquiry;
-use crate::threads::blocking;
+use crate::runtime::clock::Reading;
+use crate::runtime::threads::blocking;
 
 const FILE: &str = "voter";
 const SAVE_EVERY_ENTRIES: u64 = 1000;

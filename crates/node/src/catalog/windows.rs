@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use trefoil_catalog::{
     Catalog, Health, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Weight, assign_keys,
     balance, place,
 };
-use trefoil_model::{ErrorKind, Result, ShardMap};
+use trefoil_model::{ErrorKind, PartitionId, Result, ShardMap};
 
-use crate::inventory::{GetDiskSummary, Inventory};
+use super::inventories::{GetDiskSummary, Inventory};
+use crate::net::call::Call;
 use crate::net::peers::Peers;
 use crate::net::vigil::SMALL_CLUSTER;
-use crate::replica::weigh::Weigh;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// A write may be waiting for the window, and a weight that is missing only makes it less even.
 const WEIGHING_PATIENCE: Duration = Duration::from_millis(200);
@@ -88,4 +89,13 @@ async fn weight_of(peers: &Arc<Peers>, partition: &Partition) -> Option<Weight> 
     let node = partition.nodes().find(|&node| !peers.is_suspect(node))?;
     let call = Weigh(partition.id);
     tokio::time::timeout(WEIGHING_PATIENCE, peers.call(node, &call)).await.ok()?.ok()?.ok()
+}
+
+/// Asks a replica how heavy its partition is.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Weigh(pub PartitionId);
+
+impl Call for Weigh {
+    type Reply = Result<Weight>;
+    const NAME: &'static str = "weigh";
 }

@@ -15,7 +15,7 @@ use trefoil_catalog::ClusterId;
 use trefoil_model::{MemberId, format};
 use trefoil_wire::Caller;
 
-use crate::upgrade;
+use crate::net::versions;
 
 /// The last byte is the version of everything that nodes send each other.
 const MAGIC: [u8; 8] = *b"trefoil\x04";
@@ -171,7 +171,7 @@ pub(crate) fn channel(
 pub(crate) async fn say(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
     let length = u16::try_from(body.len()).map_err(io::Error::other)?;
-    let versions = [upgrade::oldest_allowed(), format::newest()];
+    let versions = [versions::oldest_allowed(), format::newest()];
     stream.write_all(&[&MAGIC[..], &versions, &length.to_be_bytes(), &body].concat()).await?;
     stream.flush().await
 }
@@ -188,7 +188,7 @@ pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut Stream) ->
     let theirs = stream.read_u8().await?..=stream.read_u8().await?;
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
-    upgrade::check_peer(theirs).map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
+    versions::check_peer(theirs).map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
     postcard::from_bytes(&body).map_err(io::Error::other)
 }
 

@@ -14,4 +14,5 @@ pub(crate) mod leaders;
 pub(crate) mod packets;
 mod peer;
 pub(crate) mod peers;
+pub(crate) mod versions;
 pub(crate) mod vigil;

@@ -22,7 +22,7 @@ use trefoil_wire::Caller;
 
 use super::echo::Finding;
 use super::lane::Lane;
-use crate::clock::Reading;
+use crate::runtime::clock::Reading;
 
 /// A ping that has taken this long makes its peer late. With the wait before the ping is sent, that is
 /// a little less than a group takes to replace a silent leader.

@@ -26,8 +26,8 @@ use super::call::{self, Call, Handlers, NoReply};
 use super::lane::{self, Ends, Greeting, Lane};
 use super::peer::{PING_TIMEOUT, Peer};
 use super::vigil::{SMALL_CLUSTER, Signs, Vigil};
-use crate::clock::{Reading, RunningClock};
-use crate::identity::Identity;
+use crate::membership::identity::Identity;
+use crate::runtime::clock::{Reading, RunningClock};
 
 /// All peers are looked at on the same beat, which then wakes a thread only once.
 const BEAT: Duration = Duration::from_millis(200);
@@ -321,7 +321,7 @@ impl Peers {
         self.cloned_epoch.get_or_init(|| self.catalog.borrow().epoch.id());
     }
 
-    /// Has a member reached at an address where it has been [found](crate::discovery).
+    /// Has a member reached at an address where it has been [found](crate::membership::discovery).
     pub fn relocate(&self, member: MemberId, address: &str) {
         let entry = self.catalog.borrow().nodes.get(&member.node).cloned();
         if let Some(entry) = entry.filter(|entry| entry.member == member)

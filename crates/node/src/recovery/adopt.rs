@@ -10,10 +10,11 @@ use trefoil_log::{Origin, Refounding};
 use trefoil_model::{LogPosition, MemberId, PartitionId, Result};
 
 use super::plan::Plan;
-use super::{PLAN, SUSPENSION, Suspension};
 use crate::catalog::voter::State;
+use crate::context::Footing;
 use crate::disk::remove_dir_if_present;
-use crate::{Footing, former};
+use crate::membership::former;
+use crate::membership::suspension::{PLAN, SUSPENSION, Suspension};
 
 /// Adopts a plan if there is one for this disk. Otherwise suspends the log if the disk is to wait for
 /// one, and says so. Must come before any group is started.

@@ -41,65 +41,26 @@ use self::plan::Plan;
 use self::survey::Holdings;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::voter::Voter;
-use crate::discovery::{Discovery, Introduction};
 use crate::disk::Disk;
+use crate::membership::discovery::{Discovery, Introduction};
+use crate::membership::renew;
+use crate::membership::suspension::{PLAN, SUSPENSION, Suspension};
 use crate::net::call::{Call, Handlers};
-use crate::renew;
 use crate::replica::host::Host;
-use crate::threads::{blocking, finish};
+use crate::runtime::threads::{blocking, finish};
 
 /// How the line of a recovery's outcome begins that gives the cluster's new id.
 pub const NEW_ID: &str = "the cluster's new id is ";
-/// The small files of a recovery. The plan stays, for members of the party that have yet to fetch it.
-pub(crate) const FILES: [&str; 2] = [SUSPENSION, PLAN];
-const SUSPENSION: &str = "suspended";
-const PLAN: &str = "recovery";
 /// How long nodes that are not suspended are given to elect leaders, before they are stopped too.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
 /// Lets the plan reach the other nodes, and the answer reach the operator.
 const RESTART_AFTER: Duration = Duration::from_millis(500);
 
-/// Present on a disk that takes part in no group until a recovery has happened.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Suspension {
-    /// Drawn at random, so that a plan applies only to the very disk that was surveyed for it, and
-    /// not to another copy of it.
-    ticket: u64,
-    /// Whether some plan may be counting on this disk.
-    is_surveyed: bool,
-    /// Whether an operator has trusted it, and for what. It may then be a copy of a disk that is still in use.
-    basis: Basis,
-}
-
 impl Suspension {
-    pub fn is_cloning(self) -> bool {
-        self.basis == Basis::Clone
-    }
-
     /// What the node's clients are told until it knows more.
     pub fn refusal(self) -> Error {
         waiting::refusal("it is looking for the other nodes")
     }
-}
-
-/// Has the node wait for a recovery when it next starts.
-pub(crate) fn suspend(disk: &Disk, basis: Basis) -> Result<()> {
-    disk.save(SUSPENSION, &Suspension { ticket: rand::random(), is_surveyed: false, basis })
-}
-
-/// Whether [`suspend`] was the last thing to happen to the disk.
-pub(crate) fn is_restored(disk: &Disk) -> Result<bool> {
-    Ok(disk.load::<Suspension>(SUSPENSION)?.is_some_and(|it| !it.is_surveyed))
-}
-
-/// Whether the disk is waiting for a recovery, however damaged it may be.
-pub(crate) fn is_suspended(disk: &Disk) -> Result<bool> {
-    crate::disk::exists(&disk.root().join(SUSPENSION))
-}
-
-/// Whether an operator has trusted the disk for a clone that it has yet to enter.
-pub(crate) fn is_cloning(disk: &Disk) -> bool {
-    disk.load(SUSPENSION).is_ok_and(|it| it.is_some_and(Suspension::is_cloning))
 }
 
 /// Whom a call by address is meant for. One that arrives late must not begin a second recovery.

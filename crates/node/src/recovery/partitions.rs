@@ -23,7 +23,7 @@ use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::replica::holding::Fitness;
 use crate::replica::host::Host;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// Time for a majority to replace its leader, if the group was asleep or the nodes were only just lost.
 const SETTLING: Duration = Duration::from_secs(3);

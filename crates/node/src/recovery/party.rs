@@ -8,7 +8,7 @@ use trefoil_catalog::{Catalog, MemberReport, Partition};
 use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, Result};
 
 use crate::catalog::client::Past;
-use crate::discovery::Introduction;
+use crate::membership::discovery::Introduction;
 
 /// The nodes that take part in a recovery.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,11 +8,12 @@ use trefoil_catalog::{Applicant, Basis, Catalog};
 use trefoil_log::{Log, Outline};
 use trefoil_model::{Column, LogIndex, MemberId, PartitionId, Result, Stamp, Term};
 
+use super::Parts;
 use super::plan::Plan;
-use super::{PLAN, Parts, Suspension};
 use crate::catalog::voter::State;
+use crate::membership::suspension::{PLAN, Suspension};
 use crate::replica::holding::{Fitness, Stored, needs_files};
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// All that a node could contribute to a recovery.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,8 +14,9 @@ use trefoil_catalog::Catalog;
 use trefoil_model::{Error, ErrorKind, Result};
 
 use super::party::Party;
-use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Recovery, Stage, Suspension};
-use crate::discovery::{Introduce, Introduction, least_pause};
+use super::{ELECTION_PATIENCE, FetchCatalog, FetchPlan, Recovery, Stage};
+use crate::membership::discovery::{Introduce, Introduction, least_pause};
+use crate::membership::suspension::Suspension;
 use crate::report::Report;
 
 /// A survey reads every log, so one that led to no plan is not made again at once.

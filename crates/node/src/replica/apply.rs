@@ -18,9 +18,9 @@ use super::host::Workshop;
 use super::retry::Backoff;
 use super::salvage::Salvager;
 use super::{Command, Replica};
-use crate::crew::in_place;
 use crate::net::leaders::why_stopped;
-use crate::threads::blocking;
+use crate::runtime::crew::in_place;
+use crate::runtime::threads::blocking;
 
 const READ_BYTES: usize = 4 << 20;
 /// So many bytes of rows are applied before the buffer is looked at again. A larger write waits for

@@ -27,12 +27,12 @@ use trefoil_store::{ExportedFile, exported_files};
 use super::Replica;
 use super::host::{Host, Workshop};
 use super::lead::Payload;
-use crate::backup::check_place;
+use crate::backup_place::check_place;
 use crate::disk::remove_dir_if_present;
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Leaders, Rebuff};
-use crate::threads::{Pool, blocking};
-use crate::vital::Vitals;
+use crate::runtime::threads::{Pool, blocking};
+use crate::runtime::vital::Vitals;
 
 pub(crate) const HOLDS: &str = "backups";
 /// In a replica's folder: the files that have been fetched, and those that are being fetched.

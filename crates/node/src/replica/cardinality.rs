@@ -18,7 +18,7 @@ use trefoil_store::written_series_bytes;
 
 use super::Replica;
 use super::host::Workshop;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// Series may take this share of the budget. Flushing and merging them takes about as much again.
 const BUDGET_SHARE: u64 = 3;

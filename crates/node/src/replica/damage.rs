@@ -20,7 +20,7 @@ use super::Replica;
 use super::host::{Host, Workshop};
 use crate::disk::exists;
 use crate::net::call::{Call, Handlers};
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 const FILE: &str = "damage";
 const DRAFT: &str = "damage.next";

@@ -10,7 +10,7 @@ use std::time::Duration;
 use trefoil_model::{LogIndex, Result};
 
 use super::host::{Host, Workshop};
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 const FILE: &str = "apply-delay";
 const LOOK_EVERY: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! A replica's part in a [`DELETE`](crate::delete): counting its rows, logging it, and seeing to it that
+//! A replica's part in a [`DELETE`](crate::coordinator::delete): counting its rows, logging it, and seeing to it that
 //! their space is given back.
 
 use std::sync::Arc;
@@ -11,14 +11,11 @@ use trefoil_store::Delete;
 
 use super::host::Host;
 use super::lead::Payload;
-use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
 use crate::net::leaders::{Leaders, Rebuff, leading_term};
-use crate::write::Writer;
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
-const LOOK_EVERY: Duration = Duration::from_secs(120);
 
 /// Asks a replica for the content of a deletion's rows at a stamp.
 #[derive(Serialize, Deserialize)]
@@ -70,31 +67,4 @@ pub(crate) fn serve(host: &Arc<Host>, leaders: &Arc<Leaders>, handlers: &mut Han
             .map_err(Rebuff::Refused)?;
         replica.append(Payload::Delete(delete)).await.map(drop)
     });
-}
-
-/// Merging drops deleted rows once they are below the horizon, and that moves only with a partition's log.
-/// So when the time has come, a partition that has had no other write is sent one that changes nothing.
-pub(crate) async fn keep_moving_horizons(
-    host: Arc<Host>,
-    client: Arc<CatalogClient>,
-    writer: Arc<Writer>,
-) -> Result<()> {
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let mut waiting = Vec::new();
-        for replica in host.running() {
-            let due = replica.store.view().deletions_expire_at();
-            waiting.extend(due.map(|due| (due, replica.partition.lock().clone())));
-            tokio::task::consume_budget().await;
-        }
-        if waiting.is_empty() {
-            continue;
-        }
-        let Ok(now) = client.stamp().await else { continue };
-        for (_, partition) in waiting.into_iter().filter(|&(due, _)| due < now) {
-            // It is refused if the partition is in the trash, and otherwise tried again in the next round.
-            let nothing = (Deletion::of_nothing(), (now, Content::default()));
-            let _ = writer.log_delete(&partition, nothing.0, nothing.1, None).await;
-        }
-    }
 }

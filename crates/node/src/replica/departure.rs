@@ -14,7 +14,7 @@ use trefoil_model::{ErrorKind, PartitionId, Result, Severity};
 use super::host::Host;
 use super::set_aside;
 use crate::net::call::{Call, Handlers};
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// How often a node looks whether an operator has taken a kept replica away.
 const LOOK_EVERY: Duration = Duration::from_secs(1);

@@ -23,7 +23,7 @@ use trefoil_store::{all_mark_bytes, written_series_bytes};
 
 use super::Replica;
 use super::host::Workshop;
-use crate::threads::{Pool, blocking};
+use crate::runtime::threads::{Pool, blocking};
 
 /// The percentage of the budget for the series of replicas that are awake. It is more than what
 /// [new ones](super::cardinality) are admitted to, so that replicas which are all in use do not take turns.

@@ -13,7 +13,7 @@ use super::backup::STAGED;
 use super::damage::Finding;
 use super::host::Host;
 use super::{Command, Replica};
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// Whether a group could carry on from a replica, from the worst to the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

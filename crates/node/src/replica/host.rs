@@ -28,14 +28,14 @@ use super::spares::Spares;
 use super::{Progress, Replica, delay, lend, quorum, roster, strain, upkeep, weigh};
 use crate::Config;
 use crate::catalog::client::CatalogClient;
-use crate::crew::Crew;
 use crate::disk::{Disk, remove_dir_if_present};
+use crate::membership::sole_voter::Inquiry;
 use crate::net::call::Handlers;
 use crate::net::leaders::Rebuff;
 use crate::net::peers::Peers;
-use crate::sole_voter::Inquiry;
-use crate::threads::{Pool, Threads, blocking};
-use crate::vital::{Vitals, failing_on_panic};
+use crate::runtime::crew::Crew;
+use crate::runtime::threads::{Pool, Threads, blocking};
+use crate::runtime::vital::{Vitals, failing_on_panic};
 
 const STARTING_AT_ONCE: usize = 16;
 /// After starting so many replicas it looks at the catalog again, so that a new window does not wait for
@@ -121,7 +121,7 @@ impl Workshop {
     pub fn sized(mut self, config: &Config) -> Self {
         self.sizes.block_rows = config.block_rows.unwrap_or(self.sizes.block_rows);
         self.sizes.buffer_bytes = config.buffer_bytes.unwrap_or(self.sizes.buffer_bytes);
-        self.spares.grace = config.grace.unwrap_or(crate::DEFAULT_GRACE);
+        self.spares.grace = config.grace.unwrap_or(crate::config::DEFAULT_GRACE);
         self
     }
 }
@@ -319,7 +319,7 @@ impl Host {
         self.wait_for_slot(id, |slot| slot.revision >= revision).await
     }
 
-    pub(super) fn running(&self) -> Vec<Arc<Replica>> {
+    pub(crate) fn running(&self) -> Vec<Arc<Replica>> {
         self.running_where(|_| true)
     }
 

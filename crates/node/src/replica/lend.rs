@@ -16,7 +16,7 @@ use trefoil_store::Checkpoint;
 use super::host::Host;
 use crate::net::call::{Call, Handlers};
 use crate::net::lane::Lane;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// Files stay pinned for this long after the borrower was last heard from.
 pub(super) const LOAN_LAPSES_AFTER: Duration = Duration::from_secs(20);

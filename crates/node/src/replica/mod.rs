@@ -25,6 +25,7 @@
 
 mod apply;
 mod arrears;
+pub(crate) mod audit;
 mod backlog;
 pub(crate) mod backup;
 mod buffers;
@@ -112,8 +113,8 @@ impl Command {
 pub(crate) struct Replica {
     id: PartitionId,
     /// The partition as the catalog last described it.
-    partition: Mutex<Arc<Partition>>,
-    store: trefoil_store::Replica,
+    pub(crate) partition: Mutex<Arc<Partition>>,
+    pub(crate) store: trefoil_store::Replica,
     group: Group,
     progress: watch::Sender<Progress>,
     inbox: lead::Inbox,

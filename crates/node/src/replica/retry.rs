@@ -7,7 +7,7 @@ use trefoil_model::{ErrorKind, Result};
 
 use super::Replica;
 use crate::net::leaders::why_stopped;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);

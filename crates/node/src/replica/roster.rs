@@ -1,4 +1,4 @@
-//! A replica's part in changing who is in its group. The [steward](crate::catalog::steward) and
+//! A replica's part in changing who is in its group. The [steward](crate::steward) and
 //! a [forced recovery](crate::recovery) decide; this only passes their word to the log.
 
 use std::sync::Arc;

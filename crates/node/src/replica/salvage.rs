@@ -16,7 +16,7 @@ use trefoil_model::{LogIndex, Result};
 
 use super::Replica;
 use super::host::Workshop;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// An attempt reads the whole store, so a failed one is followed by a pause this many times as long.
 const PAUSE_FACTOR: u32 = 10;

@@ -21,14 +21,14 @@ use trefoil_catalog::Partition;
 use trefoil_model::{LogIndex, NodeId, PartitionId, ReplicaState, Result};
 use trefoil_store::Scrub;
 
+use super::audit::{DigestAt, outvote};
 use super::host::Host;
 use super::lead::Mark;
 use super::roster::Inspect;
 use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::{Electorate, Leaders};
-use crate::threads::blocking;
-use crate::verify::{DigestAt, outvote};
+use crate::runtime::threads::blocking;
 
 /// It rests for this many times as long as it has worked.
 const REST: u32 = 19;

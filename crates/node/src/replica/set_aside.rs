@@ -19,8 +19,8 @@ use super::host::Host;
 use super::{Command, Replica, apply};
 use crate::catalog::voter::{Voter, requested_change};
 use crate::disk::{Disk, exists, remove_dir_if_present};
-use crate::report::Notices;
-use crate::threads::blocking;
+use crate::notices::Notices;
+use crate::runtime::threads::blocking;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// For so many looks, a group's new entries are searched for a tail's writes. Senders give up sooner.

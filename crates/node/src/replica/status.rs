@@ -7,7 +7,7 @@ use trefoil_cluster::{NodeStatus, ReplicaStatus};
 use trefoil_model::{PartitionId, ReplicaState, Task};
 
 use super::host::Host;
-use crate::inventory::size_and_available;
+use crate::disk::size_and_available;
 use crate::room::REPLICA_BYTES;
 
 /// A replica that is ready is listed all the same if it lags this much.

@@ -27,10 +27,10 @@ use super::damage::Suspect;
 use super::host::Workshop;
 use super::lend::{Borrow, Fetch, LOAN_LAPSES_AFTER, Renew, Wanted};
 use super::pace::Meter;
+use crate::catalog::inventories::GetDiskSummary;
 use crate::disk::remove_dir_if_present;
-use crate::inventory::GetDiskSummary;
 use crate::net::call::NoReply;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 const STAGING: &str = "from-node-";
 /// How long to wait for a silent peer, rather than give up on the files that it has sent.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use trefoil_model::Result;
 
 use super::Replica;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// The node stops at this many failures, unless one came a long time after the last.
 const MOST_FAILURES: u32 = 6;

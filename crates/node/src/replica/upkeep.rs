@@ -15,7 +15,7 @@ use super::host::{Host, Workshop};
 use super::leisure::SortOrder;
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
-use crate::threads::{Pool, blocking};
+use crate::runtime::threads::{Pool, blocking};
 
 /// A buffer that is not full is flushed once writes have paused for this long...
 const FLUSH_WHEN_QUIET_FOR: Duration = Duration::from_secs(3);

@@ -19,7 +19,7 @@ use super::lead::APPLYING_PATIENCE;
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::PATIENCE;
 use crate::net::peers::Peers;
-use crate::threads::blocking;
+use crate::runtime::threads::blocking;
 
 /// A leader applies a small write well within this, and can then give the verdict in its reply.
 const LEADERS_PATIENCE: Duration = Duration::from_millis(20);

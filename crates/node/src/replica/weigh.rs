@@ -3,21 +3,12 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use trefoil_catalog::{WEIGHED_KEYS, Weight};
-use trefoil_model::{PartitionId, Result};
 
 use super::host::Host;
-use crate::net::call::{Call, Handlers};
-use crate::threads::blocking;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Weigh(pub PartitionId);
-
-impl Call for Weigh {
-    type Reply = Result<Weight>;
-    const NAME: &'static str = "weigh";
-}
+use crate::catalog::windows::Weigh;
+use crate::net::call::Handlers;
+use crate::runtime::threads::blocking;
 
 pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
     handlers.serve(host, |host, Weigh(partition)| async move {

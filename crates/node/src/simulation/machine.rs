@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use trefoil_catalog::ClusterId;
 use trefoil_catalog::{Addresses, Applicant, Catalog, disk_id_is_spent};
 use trefoil_log::{Log, SimulatedDisk, SteppedLog};
 use trefoil_model::{MemberId, NodeId, Result};
@@ -23,18 +24,19 @@ use super::network::Socket;
 use super::weather::{any, ms, up_to};
 use super::world::{new_runtime, run_what_is_ready, world};
 use super::{ambient, failing_calls, recoveries};
-use crate::admit::{Join, Wanted};
 use crate::catalog::client::Past;
 use crate::catalog::copy::CatalogCopy;
 use crate::cluster::ClusterHandle;
+use crate::context::Footing;
 use crate::disk::Disk;
-use crate::identity::{self, Identity};
+use crate::membership::admit::{Join, Wanted};
+use crate::membership::identity::{self, Identity};
+use crate::membership::join;
 use crate::net::call::{self, Call, Handlers, NoReply};
 use crate::net::peers::Peers;
-use crate::threads::Threads;
-use crate::vital::Vitals;
-use crate::{Config, Footing, join, take_part};
-use trefoil_catalog::ClusterId;
+use crate::runtime::threads::Threads;
+use crate::runtime::vital::Vitals;
+use crate::{Config, take_part};
 
 const CLUSTER: ClusterId = ClusterId(0);
 
@@ -251,7 +253,7 @@ impl Machine {
                 } else {
                     self.join(&applicant)
                         .await
-                        .map_err(|it| crate::renew::retire_if_at_fault(&disk, it))?
+                        .map_err(|it| crate::membership::renew::retire_if_at_fault(&disk, it))?
                 };
                 Identity::of(member).save(&disk, &catalog)?.member
             }

@@ -411,7 +411,8 @@ impl Story {
             *machine.log_disk.lock() = log.copy().into();
         }
         machine.reboot();
-        crate::recovery::suspend(&Disk::open(&machine.dir).unwrap(), Basis::Copies).unwrap();
+        crate::membership::suspension::suspend(&Disk::open(&machine.dir).unwrap(), Basis::Copies)
+            .unwrap();
         EXPENDABLE.lock().insert(machine.id);
         backup.cloned()
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trefoil_model::Result;
 
 use super::formulas::{Accumulator, Compiled};
-use crate::scan::bug;
+use crate::read::scan::bug;
 
 /// Any number of states, each after its length.
 #[derive(Clone, Debug, Default)]

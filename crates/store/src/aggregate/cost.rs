@@ -2,7 +2,7 @@
 //!
 //! The window is divided between summaries and rows just as the [sweep](super::sweep) would divide it. But
 //! no series is put in its group and no block is looked for, since a query asks this of three replicas
-//! and will read only one. The rows that are left over cost their share of what a [scan](crate::estimate) would.
+//! and will read only one. The rows that are left over cost their share of what a [scan](crate::read::estimate) would.
 
 use trefoil_model::{Cost, Estimate, Filter, Function, Grouping, Result, TimeRange};
 
@@ -12,9 +12,9 @@ use super::summaries::divide;
 use super::{Aggregate, Cache, MAX_CELLS, count_intervals, intervals, times_held};
 use crate::View;
 use crate::cells::Cells;
-use crate::estimate::{BLOCKS, Survey, share_of_series};
+use crate::predicate::Sieve;
+use crate::read::estimate::{BLOCKS, Survey, share_of_series};
 use crate::rowset::Life;
-use crate::scan::Sieve;
 
 /// Summaries settle a condition on the value for about this share of the rows.
 const SETTLED: f64 = 0.5;

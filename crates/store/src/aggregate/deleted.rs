@@ -7,8 +7,8 @@
 use trefoil_kernels::bitset::BitSet;
 use trefoil_model::TimeRange;
 
+use crate::predicate::Sieve;
 use crate::rowset::range_of;
-use crate::scan::Sieve;
 use crate::series::Selection;
 use crate::tombstone::Tombstones;
 use crate::version::Version;

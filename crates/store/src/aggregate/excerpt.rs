@@ -12,8 +12,9 @@ use trefoil_model::{Grid, Result, TimeRange};
 
 use super::tiles::SECOND;
 use crate::cells::Cells;
+use crate::predicate::Sieve;
+use crate::read::scan::Pruner;
 use crate::rowset::RowSet;
-use crate::scan::{Pruner, Sieve};
 use crate::segment::Reader;
 use crate::version::Version;
 

@@ -20,7 +20,7 @@ use super::parts::Part;
 use super::sheet::{Column, Sheet};
 use super::totals::{Cells, Totals};
 use crate::cells::is_float;
-use crate::scan::bug;
+use crate::read::scan::bug;
 
 impl Totals {
     /// The answer: the start of the bucket if there is a grid, the tags, the row keys and the measures.

@@ -12,7 +12,7 @@ use super::formulas::declined;
 use super::names::Names;
 use super::parts::{Kind, Part};
 use super::question::Question;
-use crate::scan::bug;
+use crate::read::scan::bug;
 use crate::series::Selection;
 use crate::version::Version;
 

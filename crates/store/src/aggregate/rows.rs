@@ -22,8 +22,8 @@ use super::question::Question;
 use super::sheet::{Column, Latest};
 use super::stretches::Stretches;
 use crate::cells::{Cells, key};
+use crate::read::scan::bug;
 use crate::rowset::{RowSet, runs};
-use crate::scan::bug;
 
 /// A stretch of at least so many rows is summed with vector instructions.
 const LONG_STRETCH: usize = 48;

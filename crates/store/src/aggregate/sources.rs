@@ -1,4 +1,4 @@
-//! Which summaries to read for a range of time: those of the highest [rollup](crate::rollup) that
+//! Which summaries to read for a range of time: those of the highest [rollup](crate::compaction::rollup) that
 //! will do, and for whatever time is left, those of the next, down to the segments.
 
 use std::sync::Arc;
@@ -6,9 +6,9 @@ use std::sync::Arc;
 use trefoil_model::TimeRange;
 
 use super::tiles::add_gaps;
+use crate::compaction::rollup::Rollup;
 use crate::marks::Marked;
-use crate::rollup::Rollup;
-use crate::scan::Sieve;
+use crate::predicate::Sieve;
 use crate::segment::Segment;
 use crate::version::Version;
 

@@ -27,7 +27,7 @@ use super::sheet::Column;
 use super::sources::Source;
 use crate::cells::{Cells, is_float, key};
 use crate::marks::{Mark, Marked};
-use crate::scan::Sieve;
+use crate::predicate::Sieve;
 use crate::segment::{Segment, Skimmed, Summary, Tier};
 use crate::series::Grain;
 

@@ -19,9 +19,10 @@ use super::summaries::{Doubt, Skim, Summariser, Unsettled, Verdict, divide};
 use super::tiles::add_gaps;
 use crate::buffer::CONDENSATION;
 use crate::cells::Cells;
-use crate::estimate::{cost_of_chunk, share_of_series};
+use crate::predicate::Sieve;
+use crate::read::estimate::{cost_of_chunk, share_of_series};
+use crate::read::scan::Pruner;
 use crate::rowset::RowSet;
-use crate::scan::{Pruner, Sieve};
 use crate::segment::{Reader, Segment, Tier};
 use crate::series::{Grain, Selection};
 

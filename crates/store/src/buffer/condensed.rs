@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use trefoil_model::ColumnType;
 
 use super::{Chunk, Instant, Keys, add_stretches, for_each_member};
-use crate::scan::Sieve;
+use crate::predicate::Sieve;
 use crate::segment::Summary;
 use crate::series::{Dictionary, Grain};
 

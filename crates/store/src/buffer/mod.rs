@@ -9,16 +9,16 @@ mod condensed;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use condensed::Condensed;
+pub use condensed::MIN_ROWS as CONDENSATION;
 use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
 
 use crate::cells::{Cells, find};
 use crate::marks::{Absorber, Marked, series_of};
+use crate::predicate::Sieve;
 use crate::rowset::{Life, RowSet, range_of, runs};
-use crate::scan::Sieve;
 use crate::series::{Dictionary, Grain, Selection};
-use condensed::Condensed;
-pub use condensed::MIN_ROWS as CONDENSATION;
 
 /// The most rows in a stretch: the bits of a mask.
 const MAX_STRETCH: usize = 64;

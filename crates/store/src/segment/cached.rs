@@ -15,7 +15,7 @@ use trefoil_resources::{Cache, Share};
 
 use super::reads::read_each;
 use super::{Extent, malformed};
-use crate::directory::unreadable;
+use crate::files::directory::unreadable;
 
 const USUAL_BYTES: u64 = 8 << 10;
 /// What an entry takes besides its part.

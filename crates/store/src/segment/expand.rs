@@ -16,8 +16,8 @@ use super::keys::{Gap, Keys, Place, Run, VectorRef};
 use super::read::Wanted;
 use super::vectors::{Page, PageRef};
 use super::{Index, malformed};
+use crate::predicate::Sieve;
 use crate::rowset::{Life, RowSet};
-use crate::scan::Sieve;
 
 /// A reader holds on to pages of vectors until they have so many times.
 const MAX_HELD_TIMES: usize = 1 << 20;

@@ -3,8 +3,8 @@
 use trefoil_kernels::bitset::BitSet;
 
 use crate::marks::Marks;
+use crate::predicate::Sieve;
 use crate::rowset::RowSet;
-use crate::scan::Sieve;
 
 /// The marks that matter to one reader of a segment.
 pub struct Hidden {

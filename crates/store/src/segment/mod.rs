@@ -18,7 +18,7 @@
 mod blocks;
 mod bounds;
 mod cached;
-mod census;
+pub(crate) mod census;
 mod column;
 mod cost;
 mod expand;
@@ -26,12 +26,11 @@ pub mod grain;
 mod hidden;
 mod keys;
 mod narrow;
-mod output;
-mod page;
+pub(crate) mod output;
+pub(crate) mod page;
 mod periods;
 mod read;
 mod reads;
-mod roll;
 mod sharing;
 mod skim;
 mod sort;
@@ -39,7 +38,7 @@ mod stored;
 mod summary;
 mod tiers;
 mod vectors;
-mod write;
+pub(crate) mod write;
 
 use std::fs::File;
 use std::ops::Range;
@@ -48,12 +47,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use serde::{Deserialize, Serialize};
-use trefoil_exact::Digest;
-use trefoil_model::format::HEADER_LEN;
-use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
-
-use crate::directory::{StoredFile, check_header, corrupt, unreadable};
 use blocks::{Blocks, List};
 use bounds::Bounds;
 use cached::Cached;
@@ -61,13 +54,18 @@ pub use periods::Periods;
 pub use read::Reader;
 use reads::read_each;
 pub use reads::{Price, Reads};
-pub use roll::roll_up;
+use serde::{Deserialize, Serialize};
 pub use skim::Skimmed;
 pub use sort::Ranks;
 pub use summary::Summary;
-use tiers::Places;
+pub(crate) use tiers::Places;
 pub use tiers::{COHORT_PERIODS, Muster, Tier};
+use trefoil_exact::Digest;
+use trefoil_model::format::HEADER_LEN;
+use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
 pub use write::{Outline, Writer};
+
+use crate::files::directory::{StoredFile, check_header, corrupt, unreadable};
 
 /// A piece of a file, and its checksum.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -141,7 +139,7 @@ pub struct Index {
     pub series: Tier,
     pub cohorts: Vec<Tier>,
     /// Where the places of each tier are, by the tiers' numbers.
-    tiers: Vec<Extent>,
+    pub(crate) tiers: Vec<Extent>,
     #[serde(skip)]
     cached: Cached,
 }

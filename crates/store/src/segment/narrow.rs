@@ -9,8 +9,8 @@ use super::Segment;
 use super::blocks::Block;
 use super::skim::Skimmed;
 use crate::cells::Cells;
+use crate::predicate::Sieve;
 use crate::rowset::range_of;
-use crate::scan::Sieve;
 use crate::series::Selection;
 use crate::version::Version;
 

@@ -12,7 +12,7 @@ use super::census::Census;
 use super::page::{self, PAGE_RANKS};
 use super::tiers::{Muster, Places, Tier};
 use super::{Extent, Index, Ranks, Segment};
-use crate::directory::{Directory, StoredFile, failed};
+use crate::files::directory::{Directory, StoredFile, failed};
 
 pub struct Output {
     path: PathBuf,

@@ -14,10 +14,10 @@ use super::hidden::Hidden;
 use super::keys::Keys;
 use super::reads::try_extend;
 use super::{Index, Segment, malformed, read_into};
-use crate::directory::unreadable;
+use crate::files::directory::unreadable;
 use crate::marks::Marked;
+use crate::predicate::Sieve;
 use crate::rowset::RowSet;
-use crate::scan::Sieve;
 
 /// Reads some blocks of one segment in turn. Every call must be to the same method, and pass the same
 /// segment, sieve and columns, since what it has learnt of marks and time vectors is kept.

@@ -10,8 +10,8 @@ use super::reads::read_each;
 use super::summary::Summary;
 use super::{Segment, Tier, malformed};
 use crate::cells::Cells;
-use crate::directory::unreadable;
-use crate::scan::Sieve;
+use crate::files::directory::unreadable;
+use crate::predicate::Sieve;
 use crate::series::SelectedRanks;
 
 /// The rows that one series has in one period, and their summary in each wanted column.

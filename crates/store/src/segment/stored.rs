@@ -5,10 +5,10 @@ use std::fs::File;
 use trefoil_model::Result;
 
 use super::{Reader, Segment, page, read_each};
-use crate::directory::unreadable;
+use crate::files::directory::unreadable;
 use crate::marks::{Absorber, Marked};
+use crate::predicate::Sieve;
 use crate::rowset::RowSet;
-use crate::scan::Sieve;
 
 /// The rows of a segment that have a sieve's times and series, in stored order. Their lives are as
 /// they were known at its stamp.

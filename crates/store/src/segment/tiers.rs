@@ -51,7 +51,7 @@ impl Tier {
 
 /// Where a tier lies in its file.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Places {
+pub(crate) struct Places {
     pub rosters: Vec<Extent>,
     /// The first and last series of each roster.
     pub roster_ends: Vec<[u32; 2]>,
@@ -104,12 +104,12 @@ impl Muster {
     }
 
     /// Those of the finest tier.
-    pub(super) fn periods(&self) -> Periods {
+    pub(crate) fn periods(&self) -> Periods {
         self.censuses[0].periods
     }
 
     /// The census that takes the rows, and the rank there of a series' cohort.
-    pub(super) fn finest(&mut self, series: u32) -> (&mut Census, u32) {
+    pub(crate) fn finest(&mut self, series: u32) -> (&mut Census, u32) {
         (&mut self.censuses[0], self.ranks.of[series as usize])
     }
 

@@ -28,7 +28,7 @@ use super::tiers::{Muster, Places, Tier};
 use super::vectors::{MAX_TIMES, MIN_PAGED, PageWriter};
 use super::{Bounds, Extent, Index, Periods, Reader, Segment};
 use crate::cells::Cells;
-use crate::directory::{Directory, Kind, StoredFile};
+use crate::files::directory::{Directory, Kind, StoredFile};
 use crate::rowset::{Life, RowSet, range_of};
 use crate::series::Dictionary;
 
@@ -371,7 +371,7 @@ impl<'a> Writer<'a> {
     }
 }
 
-pub(super) fn empty_index(outline: &Outline, values: usize) -> Index {
+pub(crate) fn empty_index(outline: &Outline, values: usize) -> Index {
     let series = &outline.ranks.series;
     Index {
         layout: outline.layout.clone(),

@@ -21,20 +21,20 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, DictionaryArray, Int64Array, StringViewArray, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::error::ArrowError;
-use foldhash::{HashMap, HashSet};
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use serde::{Deserialize, Serialize};
-use trefoil_exact::Digest;
-use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
-
-use crate::directory::{corrupt, seal, unseal};
 use cohorts::Cohorts;
 pub use cohorts::Grain;
+use foldhash::{HashMap, HashSet};
 pub use handle::{Handle, Reading};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use posting::Posting;
 pub use ranking::Ranking;
 pub use selection::{SelectedRanks, Selection};
+use serde::{Deserialize, Serialize};
 use stems::{Stems, UNKNOWN};
+use trefoil_exact::Digest;
+use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
+
+use crate::files::directory::{corrupt, seal, unseal};
 
 /// The rows whose new series are added at a time. Readers wait for that long.
 const TILE: usize = 1024;

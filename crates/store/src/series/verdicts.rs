@@ -18,7 +18,8 @@ use trefoil_resources::{Cache, Share};
 
 use super::{Dictionary, Selection, Series};
 use crate::View;
-use crate::scan::{Sieve, bug};
+use crate::predicate::Sieve;
+use crate::read::scan::bug;
 use crate::version::Version;
 
 /// So many values or series are evaluated at a time.

@@ -12,10 +12,10 @@ use trefoil_model::{LogIndex, LogPosition, MemberId, NodeId, Threshold};
 use super::*;
 use crate::catalog::copy::CatalogCopy;
 use crate::catalog::lapses::CatalogLapses;
-use crate::clock::Running;
 use crate::disk::Disk;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
+use crate::runtime::clock::Running;
 
 /// Far behind the wall clock, which the leader therefore leaves alone.
 const CEILING: Stamp = Stamp(1_000_000_000);

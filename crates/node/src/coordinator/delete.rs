@@ -1,0 +1,135 @@
+//! A `DELETE`, from the node that took it to its partitions.
+//!
+//! First each partition's rows are counted and digested at the statement's snapshot, which changes nothing
+//! and holds up no write. Then each partition that has any is sent an entry with the count, which is stamped,
+//! logged and retried like a write. Replicas take the count off their digests without reading the rows again.
+//! A wrong one would spoil all three, so a majority must have arrived at the same.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use trefoil_catalog::{Partition, table_was_dropped};
+use trefoil_cluster::{Cluster, Counted, Snapshot};
+use trefoil_model::{Content, Deletion, Error, ErrorKind, Result, Stamp, TableId, Threshold};
+
+use super::write::{Writer, outcome_of_statement};
+use crate::catalog::client::CatalogClient;
+use crate::cluster::ClusterHandle;
+use crate::net::leaders::PATIENCE;
+use crate::replica::delete::Count;
+use crate::replica::host::Host;
+use crate::runtime::threads::finish;
+
+const LOOK_EVERY: Duration = Duration::from_secs(120);
+const COUNTS_PER_NODE: usize = 2;
+pub(crate) const LOGGED_AT_ONCE: usize = 64;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+impl ClusterHandle {
+    pub(crate) async fn count_rows(
+        &self,
+        Snapshot { stamp, catalog }: &Snapshot,
+        table: TableId,
+        rows: Deletion,
+    ) -> Result<Counted> {
+        let entry = catalog.tables.get(&table).ok_or_else(table_was_dropped)?.as_of(*stamp);
+        let (partitions, rows) = (entry.partitions_matching(&rows.filter()), Arc::new(rows));
+        let thresholds = self.thresholds(&partitions, *stamp);
+        let count =
+            |(partition, threshold)| self.count_in(partition, rows.clone(), (*stamp, threshold));
+        let counts = Vec::from_iter(partitions.into_iter().zip(thresholds).map(count));
+        let counts = stream::iter(counts).buffer_unordered(COUNTS_PER_NODE * catalog.nodes.len());
+        let mut partitions: Vec<_> = counts.try_collect().await?;
+        partitions.retain(|(_, content)| content.rows > 0);
+        Ok(Counted { rows, stamp: *stamp, partitions })
+    }
+
+    /// Asks all the replicas, since that of the best layout may be twenty times as quick as another.
+    async fn count_in(
+        &self,
+        partition: Arc<Partition>,
+        rows: Arc<Deletion>,
+        (stamp, threshold): (Stamp, Threshold),
+    ) -> Result<(Arc<Partition>, Content)> {
+        let call = Count { partition: partition.id, rows, stamp, threshold };
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let now = self.catalog().partition(partition.key()).unwrap_or(&partition).clone();
+            let mut replies: FuturesUnordered<_> =
+                now.nodes().map(|node| self.leaders.peers.call(node, &call)).collect();
+            let (mut found, mut why) = (Vec::new(), None::<Error>);
+            while let Some(reply) = replies.next().await {
+                match reply.unwrap_or_else(|failure| Err(failure.into())) {
+                    Ok(content) => {
+                        found.push(content);
+                        if 2 * found.iter().filter(|it| **it == content).count()
+                            > now.replicas.len()
+                        {
+                            return Ok((partition, content));
+                        }
+                    }
+                    Err(error) if error.kind == ErrorKind::SnapshotTooOld => {
+                        return Err(error.with_hint("It took too long. Delete less time at once."));
+                    }
+                    Err(error) => why = Some(error),
+                }
+            }
+            if Instant::now() >= deadline {
+                let why = why.map_or("they differ".into(), |error| error.message);
+                let message =
+                    format!("no majority of partition {} counted its rows: {why}", now.id);
+                return Err(ErrorKind::Unavailable.error(message));
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// Dropping the future stops only what has yet to be sent.
+pub(crate) async fn delete_rows(writer: Arc<Writer>, counted: Counted) -> Result<()> {
+    let (total, abandoned) = (counted.total() as usize, CancellationToken::new());
+    let _waiting = abandoned.clone().drop_guard();
+    let Counted { rows, stamp, partitions } = counted;
+    // No leader logs it after a later one, since its rows were counted before.
+    let (recovered, sender) = (writer.last_recovery(), writer.clone());
+    let log = move |(partition, content): (Arc<Partition>, Content)| {
+        let (writer, rows, abandoned) = (sender.clone(), Deletion::clone(&rows), abandoned.clone());
+        async move {
+            let logged = writer.log_delete(&partition, rows, (stamp, content), Some(&abandoned));
+            logged.await.map(|()| (content.rows as usize, recovered))
+        }
+    };
+    let outcomes = stream::iter(partitions).map(log).buffer_unordered(LOGGED_AT_ONCE).collect();
+    outcome_of_statement(writer.still_done(finish(tokio::spawn(outcomes)).await), total, "deleted")
+}
+
+/// Merging drops deleted rows once they are below the horizon, and that moves only with a partition's log.
+/// So when the time has come, a partition that has had no other write is sent one that changes nothing.
+pub(crate) async fn keep_moving_horizons(
+    host: Arc<Host>,
+    client: Arc<CatalogClient>,
+    writer: Arc<Writer>,
+) -> Result<()> {
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let mut waiting = Vec::new();
+        for replica in host.running() {
+            let due = replica.store.view().deletions_expire_at();
+            waiting.extend(due.map(|due| (due, replica.partition.lock().clone())));
+            tokio::task::consume_budget().await;
+        }
+        if waiting.is_empty() {
+            continue;
+        }
+        let Ok(now) = client.stamp().await else { continue };
+        for (_, partition) in waiting.into_iter().filter(|&(due, _)| due < now) {
+            // It is refused if the partition is in the trash, and otherwise tried again in the next round.
+            let nothing = (Deletion::of_nothing(), (now, Content::default()));
+            let _ = writer.log_delete(&partition, nothing.0, nothing.1, None).await;
+        }
+    }
+}

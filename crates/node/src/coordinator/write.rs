@@ -1,0 +1,637 @@
+//! A statement's rows, from the node that took them to their partitions' leaders.
+//!
+//! The rows are split into one write for each partition, and all are sent at once, as far as the memory allows. A write is sent
+//! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
+//! undo a correction that came after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
+use trefoil_model::{
+    Attempt, EncodedRows, Error, ErrorKind, Gathered, MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES,
+    OnConflict, PART_BYTES, Parts, Result, Rows, Stamp, TableId, TimeRange, WriteId,
+    too_large_for_the_log,
+};
+use trefoil_resources::Share;
+use trefoil_store::Verdict;
+
+use crate::catalog::client::CatalogClient;
+use crate::net::leaders::{Electorate, Leaders, Unconfirmed, log_is_overloaded};
+use crate::replica::delete::LogDelete;
+use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save};
+use crate::replica::repeats::may_be_repeats;
+use crate::replica::strain::stores_are_catching_up;
+use crate::replica::verdict::{GetVerdict, attempt_is_stale};
+use crate::runtime::threads::blocking;
+
+const WRITES_AT_ONCE: usize = 256;
+/// Fewer rows than this are encoded in about the time that it takes to find a thread for it, and back.
+const ENCODE_IN_PLACE_BELOW: usize = 32 << 10;
+/// How long before a window ends, at most, the next one is opened.
+const OPEN_AHEAD: Duration = Duration::from_secs(600);
+/// For how long a large write is sent again to a leader whose log is overloaded, and after what pauses.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(20);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// The parts of a write that keeps too much text are cut into so many each, until there are too many.
+const CUT_INTO: usize = 8;
+const MOST_CUT_PARTS: usize = 4096;
+
+pub(crate) struct Writer {
+    catalog: Arc<CatalogClient>,
+    leaders: Arc<Leaders>,
+    ledger: Mutex<Ledger>,
+    /// One window is opened at a time, so that a crowd of writers asks for it once.
+    opening: tokio::sync::Mutex<()>,
+}
+
+impl Writer {
+    pub fn new(catalog: Arc<CatalogClient>, leaders: Arc<Leaders>) -> Arc<Self> {
+        let ledger = Mutex::new(Ledger { writer: rand::random(), ..Ledger::default() });
+        Arc::new(Self { catalog, leaders, ledger, opening: Default::default() })
+    }
+
+    /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, no write is sent,
+    /// be it again or for the first time. Returns their number, less those that [`OnConflict::Nothing`] passed over.
+    pub async fn write(
+        self: Arc<Self>,
+        stamp: Stamp,
+        table: TableId,
+        mut rows: Gathered,
+        abandoned: CancellationToken,
+    ) -> Result<usize> {
+        let _room = rows.room.take();
+        let entry = self.table(table)?;
+        let windows = rows.windows(&entry.table);
+        let entry = self.open_windows(entry, &windows, stamp).await?;
+        let now = self.catalog.copy.get().time.at(stamp);
+        self.open_ahead(&entry, &windows, stamp, now);
+
+        let (total, attempt) = (rows.rows(), rows.attempt);
+        let writes = if total < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
+            encode(&entry, rows, now)?
+        } else {
+            blocking(move || encode(&entry, rows, now)).await?
+        };
+        // Each is copied several times on its way, also by this node if it has a replica.
+        let most = (Share::Log.bytes() / 2) as usize;
+        let outcomes = self.save_all(writes, most, attempt, &abandoned).await;
+        let count = outcomes.iter().flatten().sum();
+        outcome_of_statement(outcomes, total, "saved").map(|()| count)
+    }
+
+    /// Has `most` bytes on their way at a time, or one write.
+    async fn save_all(
+        self: &Arc<Self>,
+        writes: Vec<Write>,
+        most: usize,
+        attempt: Option<Attempt>,
+        abandoned: &CancellationToken,
+    ) -> Vec<Result<usize, Unconfirmed>> {
+        let in_flight = &Semaphore::new(most);
+        let save = |write: Write| async move {
+            let _room = in_flight.acquire_many(write.rows.size().min(most) as u32).await;
+            self.clone().save(write, attempt, abandoned).await
+        };
+        let saving = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
+        self.still_done(saving.collect().await)
+    }
+
+    /// The stamp of the last forced recovery that this node knows of.
+    pub fn last_recovery(&self) -> Stamp {
+        self.catalog.copy.get().recovered
+    }
+
+    /// The last step of a statement, given each partition's rows and the last recovery before it confirmed them.
+    /// While one partition kept the statement waiting, a recovery may have given up what another had done.
+    pub fn still_done(
+        &self,
+        outcomes: Vec<Result<(usize, Stamp), Unconfirmed>>,
+    ) -> Vec<Result<usize, Unconfirmed>> {
+        let recovered = self.last_recovery();
+        let still_saved = |(count, recovered_then)| match recovered_then == recovered {
+            true => Ok(count),
+            false => Err(Unconfirmed { maybe_done: true, error: saved_before_a_recovery() }),
+        };
+        outcomes.into_iter().map(|outcome| outcome.and_then(still_saved)).collect()
+    }
+
+    fn table(&self, table: TableId) -> Result<Arc<TableEntry>> {
+        let entry = self.catalog.copy.get().tables.get(&table).cloned();
+        entry.ok_or_else(table_was_dropped)
+    }
+
+    /// The table once it has all these windows.
+    async fn open_windows(
+        &self,
+        mut entry: Arc<TableEntry>,
+        windows: &[TimeRange],
+        stamp: Stamp,
+    ) -> Result<Arc<TableEntry>> {
+        let mut missing = windows.to_vec();
+        missing.retain(|window| !entry.windows.contains_key(&window.first));
+        if missing.is_empty() {
+            return Ok(entry);
+        }
+        // Checked as a whole, so that a statement which cannot fit does not use up the room.
+        self.catalog.copy.get().check_room(entry.id, &missing, stamp)?;
+        for window in missing {
+            let _turn = self.opening.lock().await;
+            if !self.table(entry.id)?.windows.contains_key(&window.first) {
+                self.catalog.open_window(entry.id, window.first).await?;
+            }
+            entry = self.table(entry.id)?;
+        }
+        // One that was there at first, or was only just opened, may have expired meanwhile.
+        if !windows.iter().all(|window| entry.windows.contains_key(&window.first)) {
+            return Err(window_has_expired());
+        }
+        Ok(entry)
+    }
+
+    /// Opens the next window while the present one is being written, so that midnight is no event.
+    fn open_ahead(
+        self: &Arc<Self>,
+        entry: &Arc<TableEntry>,
+        written: &[TimeRange],
+        stamp: Stamp,
+        now: i64,
+    ) {
+        let table = &entry.table;
+        let soon = table.window_of(now + OPEN_AHEAD.min(table.time_window / 4).as_micros() as i64);
+        if written.contains(&table.window_of(now))
+            && !entry.windows.contains_key(&soon.first)
+            && self.opening.try_lock().is_ok()
+        {
+            let (writer, entry) = (self.clone(), entry.clone());
+            // If it fails, the first write that needs the window will try again, and hear why.
+            tokio::spawn(async move { writer.open_windows(entry, &[soon], stamp).await });
+        }
+    }
+
+    /// Returns the number of rows saved, and the stamp of the last forced recovery before that.
+    async fn save(
+        self: Arc<Self>,
+        mut write: Write,
+        attempt: Option<Attempt>,
+        abandoned: &CancellationToken,
+    ) -> Result<(usize, Stamp), Unconfirmed> {
+        let (partition, electorate) = (write.partition.id, Electorate::from(&*write.partition));
+        let (added, recovered) = loop {
+            let own = self.ledger.lock().begin();
+            let outcome = self.save_as(own, &write, attempt, &electorate, abandoned).await;
+            self.ledger.lock().settle(own);
+            match outcome? {
+                (Verdict::Applied { added }, recovered) => break (added as usize, recovered),
+                (Verdict::Superseded, _) => {
+                    return Err(Unconfirmed { maybe_done: true, error: attempt_is_stale() });
+                }
+                (Verdict::TooMuchText, _) => {
+                    let smaller = blocking(move || in_smaller_parts(&write.rows)).await;
+                    write.rows =
+                        smaller.map_err(|error| Unconfirmed { maybe_done: false, error })?;
+                }
+            }
+        };
+        if is_long(&std::mem::take(&mut write.rows)) {
+            while let Ok(true) = self.leaders.ask(&electorate, &AwaitApplying(partition)).await {}
+        }
+        Ok((if write.counts_new_rows { added } else { write.count }, recovered))
+    }
+
+    /// Has a write logged under one id, and finds out what came of it, if that can be in doubt.
+    async fn save_as(
+        &self,
+        own: WriteId,
+        write: &Write,
+        attempt: Option<Attempt>,
+        electorate: &Electorate,
+        abandoned: &CancellationToken,
+    ) -> Result<(Verdict, Stamp), Unconfirmed> {
+        let &Write { ref partition, ref rows, may_be_repeats, .. } = write;
+        let id =
+            attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
+        let (is_attempt, rows) = (attempt.is_some(), rows.clone());
+        let wants_verdict = is_attempt || write.counts_new_rows || write.may_keep_text;
+        let save =
+            Save { partition: partition.id, id, rows, may_be_repeats, is_attempt, wants_verdict };
+        let logged = self.send(electorate, &save, abandoned).await?;
+        let recovered = self.last_recovery();
+        if let Some(verdict) = logged.verdict {
+            return Ok((verdict, recovered));
+        }
+        // A column that the statement did not know of may have text too.
+        if !wants_verdict && logged.values <= write.values {
+            return Ok((Verdict::Applied { added: 0 }, recovered));
+        }
+
+        let catalog = self.catalog.copy.get();
+        let nodes = Vec::from_iter(catalog.partition(partition.key()).unwrap_or(partition).nodes());
+        let call = GetVerdict(partition.id, id, logged.index);
+        let asking = Box::pin(call.ask(&self.leaders.peers, &nodes));
+        let verdict = abandoned.run_until_cancelled(asking).await;
+        match verdict.unwrap_or_else(|| Err(ErrorKind::Cancelled.error("the statement has ended")))
+        {
+            Ok(verdict) => Ok((verdict, recovered)),
+            Err(error) => Err(Unconfirmed { maybe_done: true, error }),
+        }
+    }
+
+    /// The writes of one large statement can fill a small node's log for a moment, and must not refuse one another.
+    /// Nor is a write refused for a backlog that is getting shorter.
+    async fn send(
+        &self,
+        electorate: &Electorate,
+        save: &Save,
+        abandoned: &CancellationToken,
+    ) -> Result<Logged, Unconfirmed> {
+        let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
+        loop {
+            let outcome = self.leaders.ask_unless(Some(abandoned), electorate, save).await;
+            let Err(failure) = outcome else { return outcome };
+            maybe_done |= failure.maybe_done;
+            if failure.error == stores_are_catching_up() {
+                continue;
+            }
+            if failure.error != log_is_overloaded()
+                || save.rows.size() < LARGE_WRITE
+                || began.elapsed() > OVERLOAD_PATIENCE
+            {
+                return Err(Unconfirmed { maybe_done, ..failure });
+            }
+            tokio::time::sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
+    /// Has a partition log a deletion, given the content that its rows had at a stamp.
+    pub async fn log_delete(
+        &self,
+        partition: &Partition,
+        rows: trefoil_model::Deletion,
+        counted: (Stamp, trefoil_model::Content),
+        abandoned: Option<&CancellationToken>,
+    ) -> Result<(), Unconfirmed> {
+        let id = self.ledger.lock().begin();
+        let call = LogDelete(partition.id, trefoil_store::Delete { id, rows, counted });
+        let outcome = self.leaders.ask_unless(abandoned, &Electorate::from(partition), &call).await;
+        self.ledger.lock().settle(id);
+        outcome
+    }
+}
+
+/// Fails if they cannot be cut any further.
+fn in_smaller_parts(rows: &Parts) -> Result<Parts> {
+    let smaller = rows.cut((MOST_CUT_PARTS / rows.len()).clamp(1, CUT_INTO))?;
+    if smaller.len() > rows.len() { Ok(smaller) } else { Err(keeps_too_much_text()) }
+}
+
+fn keeps_too_much_text() -> Error {
+    let most = MAX_KEPT_TEXT_BYTES >> 20;
+    ErrorKind::TooLarge
+        .error("the rows that exist have too much text in the columns that the statement leaves as they are")
+        .with_hint(format!("Send fewer rows at a time. Write a row whole if it has over {most} MiB of such text."))
+}
+
+fn saved_before_a_recovery() -> Error {
+    ErrorKind::Unavailable.error("a forced recovery may have undone what was confirmed before it")
+}
+
+/// Whether a write is confirmed only once its leader has applied it. Or else the writer's next query could give up
+/// waiting for that, and a small node would hold the next large write beside this one.
+fn is_long(rows: &Parts) -> bool {
+    rows.decoded_bytes() > 4 * PART_BYTES || rows.size() as u64 > Share::Loads.bytes()
+}
+
+/// The rows of a statement that fall in one partition.
+struct Write {
+    partition: Arc<Partition>,
+    count: usize,
+    rows: Parts,
+    may_be_repeats: bool,
+    /// How many of the table's values the statement knew of.
+    values: usize,
+    /// Whether only the rows that are new count.
+    counts_new_rows: bool,
+    may_keep_text: bool,
+}
+
+impl Write {
+    fn empty(partition: Arc<Partition>) -> Self {
+        let (count, rows, may_be_repeats, values, counts_new_rows, may_keep_text) =
+            Default::default();
+        Self { partition, count, rows, may_be_repeats, values, counts_new_rows, may_keep_text }
+    }
+}
+
+fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
+    let partitions = |window: i64| &entry.windows[&window].partitions;
+    let shards = |window| (partitions(window).len() as u32, &*entry.windows[&window].map);
+    let (mut writes, mut bytes) = (BTreeMap::new(), 0);
+    let mut deal = |rows: Rows, encoded: Option<&EncodedRows>| {
+        let split = rows.split(&entry.table, shards);
+        let whole = encoded.filter(|_| split.len() == 1);
+        for ((window, shard), rows) in split {
+            let write = writes
+                .entry((window, shard))
+                .or_insert_with(|| Write::empty(partitions(window)[shard as usize].clone()));
+            let part = whole.map_or_else(|| rows.encode(), |whole| Ok(whole.clone()))?;
+            // A tag or a text that many rows share is now in each of their partitions.
+            bytes += part.size();
+            if bytes > 2 * MAX_ENCODED_BYTES {
+                return Err(too_large_for_the_log());
+            }
+            write.rows.push(part)?;
+            write.count += rows.len();
+            write.may_be_repeats |= may_be_repeats(&rows, now);
+            write.may_keep_text |= rows.may_keep_text();
+            write.values = rows.values.len();
+            write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
+        }
+        Ok(())
+    };
+    // Each part is let go once it has been dealt.
+    for part in rows.earlier {
+        deal(part.decode()?, Some(&part))?;
+    }
+    rows.last.map_or(Ok(()), |rows| deal(rows, None))?;
+    Ok(writes.into_values().collect())
+}
+
+/// A statement is refused only if none of its writes can have been saved.
+pub fn outcome_of_statement(
+    writes: Vec<Result<usize, Unconfirmed>>,
+    rows: usize,
+    done: &str,
+) -> Result<()> {
+    let saved: usize = writes.iter().flatten().sum();
+    let failures = writes.into_iter().filter_map(Result::err);
+    match failures.max_by_key(|failure| failure.maybe_done) {
+        None => Ok(()),
+        Some(failure) if saved == 0 => Err(failure.into_outcome()),
+        Some(failure) => Err(ErrorKind::OutcomeUnknown
+            .error(format!("at least {saved} of {rows} rows are {done}, but {}", failure.error))),
+    }
+}
+
+/// Numbers this node's writes, and knows which of them it is still waiting for.
+#[derive(Default)]
+struct Ledger {
+    writer: u64,
+    next: u64,
+    waiting: BTreeSet<u64>,
+}
+
+impl Ledger {
+    fn begin(&mut self) -> WriteId {
+        let sequence = self.next;
+        self.next += 1;
+        self.waiting.insert(sequence);
+        let settled_below = *self.waiting.first().expect("one was just added");
+        WriteId { writer: self.writer, sequence, settled_below }
+    }
+
+    fn settle(&mut self, id: WriteId) {
+        self.waiting.remove(&id.sequence);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::runtime::Handle;
+    use trefoil_catalog::{Catalog, Change, Phase};
+    use trefoil_cluster::Counted;
+    use trefoil_model::{Content, Deletion, MemberId, NodeId, PartitionId};
+
+    use super::*;
+    use crate::catalog::copy::{CatalogCopy, Update};
+    use crate::coordinator::delete::LOGGED_AT_ONCE;
+    use crate::net::call::Handlers;
+    use crate::net::leaders::Rebuff;
+    use crate::net::peers::Peers;
+    use crate::runtime::vital::Vitals;
+
+    const ME: MemberId = MemberId { node: NodeId(1), incarnation: 0 };
+
+    /// Leads every partition, and gives each call the same reply once it is let.
+    struct Leader {
+        reply: Result<(), Rebuff>,
+        calls: tokio::sync::watch::Sender<usize>,
+        replies: Semaphore,
+    }
+
+    impl Leader {
+        fn with_writer(reply: Result<(), Rebuff>) -> (Arc<Self>, Arc<Writer>) {
+            let leader = Self { reply, calls: Default::default(), replies: Semaphore::new(0) };
+            let (leader, mut handlers) = (Arc::new(leader), Handlers::default());
+            handlers.serve(&leader, |leader, _: Save| async {
+                leader.answer().await.map(|()| Logged::default())
+            });
+            handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
+            let copy = CatalogCopy::new(Catalog::default());
+            let peers = Peers::new(crate::Identity::of(ME), None, copy.watch(), Handle::current());
+            let (leaders, vitals) = (Leaders::new(peers.clone()), Vitals::default());
+            let catalog = CatalogClient::start(
+                (copy, Arc::default()),
+                leaders.clone(),
+                None,
+                32,
+                &mut handlers,
+                &vitals,
+            );
+            peers.serve(handlers);
+            (leader, Writer::new(catalog, leaders))
+        }
+
+        async fn answer(self: Arc<Self>) -> Result<(), Rebuff> {
+            self.calls.send_modify(|calls| *calls += 1);
+            self.replies.acquire().await.unwrap().forget();
+            self.reply.clone()
+        }
+
+        async fn has_had(&self, calls: usize) {
+            self.calls.subscribe().wait_for(|now| *now >= calls).await.unwrap();
+        }
+
+        /// Abandons a statement while its first calls are unanswered. Returns how many it makes in all.
+        async fn calls_of(
+            &self,
+            writer: &Arc<Writer>,
+            writes: usize,
+            most: usize,
+            first: usize,
+        ) -> usize {
+            let abandoned = CancellationToken::new();
+            let abandon = async {
+                self.has_had(first).await;
+                abandoned.cancel();
+                self.replies.add_permits(first + 1);
+                self.has_had(first + 1).await;
+            };
+            tokio::select! {
+                _ = writer.save_all(some_writes(writes), most, None, &abandoned) => {}
+                () = abandon => {}
+            }
+            *self.calls.borrow()
+        }
+    }
+
+    fn partition(shard: usize) -> Arc<Partition> {
+        Arc::new(Partition {
+            id: PartitionId(1 + shard as u64),
+            table: TableId(1),
+            time: TimeRange { first: 0, last: 0 },
+            shard: shard as u32,
+            replicas: Vec::new(),
+            preferred_leader: ME.node,
+            founders: vec![ME],
+            incoming: None,
+            leaving: Vec::new(),
+            unsettled: false,
+            revision: 0,
+            phase: Phase::Open { since: Stamp(0) },
+            reopenings: 0,
+        })
+    }
+
+    /// Each has one byte.
+    fn some_writes(count: usize) -> Vec<Write> {
+        // A part is its hash, its decoded size and its bytes.
+        let parts = postcard::to_stdvec(&vec![(0_u64, 1_usize, vec![0_u8])]).unwrap();
+        let rows: Parts = postcard::from_bytes(&parts).unwrap();
+        let write =
+            |shard| Write { count: 1, rows: rows.clone(), ..Write::empty(partition(shard)) };
+        (0..count).map(write).collect()
+    }
+
+    #[tokio::test]
+    async fn a_write_that_is_turned_down_is_not_sent_again_once_its_statement_has_ended() {
+        let catching_up = Rebuff::Refused(stores_are_catching_up());
+        for (rebuff, calls) in
+            [(catching_up, 3), (Rebuff::NotLeader(None), 1), (Rebuff::Deposed, 1)]
+        {
+            let (leader, writer) = Leader::with_writer(Err(rebuff.clone()));
+            leader.replies.add_permits(calls - 1);
+            assert_eq!(leader.calls_of(&writer, 1, 1, calls).await, calls, "{rebuff:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn writes_that_wait_for_their_turn_are_not_sent_once_their_statement_has_ended() {
+        for (most, first) in [(2, 2), (1 << 20, WRITES_AT_ONCE)] {
+            let (leader, writer) = Leader::with_writer(Ok(()));
+            assert_eq!(leader.calls_of(&writer, first + 5, most, first).await, first);
+        }
+    }
+
+    #[tokio::test]
+    async fn deletions_that_wait_for_their_turn_are_not_sent_once_their_statement_has_ended() {
+        let (leader, writer) = Leader::with_writer(Ok(()));
+        let partitions = (0..LOGGED_AT_ONCE + 5).map(|it| (partition(it), Content::default()));
+        let rows = Deletion::of_nothing().into();
+        let counted = Counted { rows, stamp: Stamp(0), partitions: partitions.collect() };
+        tokio::select! {
+            _ = crate::coordinator::delete::delete_rows(writer.clone(), counted) => unreachable!("none is answered"),
+            () = leader.has_had(LOGGED_AT_ONCE) => {}
+        }
+        leader.replies.add_permits(2 * LOGGED_AT_ONCE);
+        // Its task has the writer until it ends.
+        while Arc::strong_count(&writer) > 1 {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(*leader.calls.borrow(), LOGGED_AT_ONCE);
+    }
+
+    #[tokio::test]
+    async fn a_write_that_fails_gives_up_its_turn_and_is_settled() {
+        let full = Rebuff::Refused(ErrorKind::DiskFull.error("no room"));
+        let (leader, writer) = Leader::with_writer(Err(full));
+        leader.replies.add_permits(3);
+        let waiting = CancellationToken::new();
+        let saving = writer.save_all(some_writes(3), 1, None, &waiting);
+        let outcomes = tokio::time::timeout(Duration::from_secs(60), saving).await;
+        let outcome = outcome_of_statement(outcomes.expect("a turn was kept"), 3, "saved");
+        assert_eq!((outcome.unwrap_err().kind, *leader.calls.borrow()), (ErrorKind::DiskFull, 3));
+        assert!(writer.ledger.lock().waiting.is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_statement_does_not_succeed_after_a_recovery_that_may_have_given_up_some_of_its_rows()
+    {
+        for (saved_before, expected) in [(0, None), (1, Some(ErrorKind::OutcomeUnknown))] {
+            let (leader, writer) = Leader::with_writer(Ok(()));
+            leader.replies.add_permits(saved_before);
+            let recover = async {
+                // One write is sent at a time, so those before this one are confirmed.
+                leader.has_had(saved_before + 1).await;
+                let changes = vec![(Stamp(1), Change::Recover)];
+                writer.catalog.copy.accept(Update::Changes { after: 0, base: None, changes });
+                leader.replies.add_permits(2);
+            };
+            let waiting = CancellationToken::new();
+            let saving = writer.save_all(some_writes(2), 1, None, &waiting);
+            let (outcomes, ()) = tokio::join!(saving, recover);
+            let outcome = outcome_of_statement(outcomes, 2, "saved");
+            assert_eq!(outcome.err().map(|error| error.kind), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_deletion_does_not_succeed_after_a_recovery_that_may_have_undone_part_of_it() {
+        for (recoveries, expected) in [(0, None), (1, Some(ErrorKind::OutcomeUnknown))] {
+            let (leader, writer) = Leader::with_writer(Ok(()));
+            leader.replies.add_permits(1);
+            let recover = async {
+                leader.has_had(2).await;
+                while writer.ledger.lock().waiting.len() > 1 {
+                    tokio::task::yield_now().await;
+                }
+                let changes = vec![(Stamp(1), Change::Recover); recoveries];
+                writer.catalog.copy.accept(Update::Changes { after: 0, base: None, changes });
+                leader.replies.add_permits(1);
+            };
+            let one_row = |shard| (partition(shard), Content { rows: 1, ..Content::default() });
+            let (rows, partitions) = (Deletion::of_nothing().into(), (0..2).map(one_row).collect());
+            let counted = Counted { rows, stamp: Stamp(0), partitions };
+            let deleting = crate::coordinator::delete::delete_rows(writer.clone(), counted);
+            let (outcome, ()) = tokio::join!(deleting, recover);
+            assert_eq!(outcome.err().map(|error| error.kind), expected);
+        }
+    }
+
+    #[test]
+    fn a_statement_is_refused_only_if_nothing_can_have_been_saved() {
+        use ErrorKind::{OutcomeUnknown, Unavailable};
+        let failed = |maybe_done| Err(Unconfirmed { maybe_done, error: Unavailable.error("gone") });
+        for (writes, expected) in [
+            (vec![], None),
+            (vec![Ok(1), Ok(2)], None),
+            (vec![failed(false), failed(false)], Some(Unavailable)),
+            (vec![failed(true), failed(false)], Some(OutcomeUnknown)),
+            (vec![failed(false), Ok(2)], Some(OutcomeUnknown)),
+        ] {
+            assert_eq!(
+                outcome_of_statement(writes, 3, "saved").err().map(|error| error.kind),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn a_write_that_is_still_waited_for_is_never_declared_settled() {
+        let mut ledger = Ledger::default();
+        let (slow, quick) = (ledger.begin(), ledger.begin());
+        ledger.settle(quick);
+        let next = ledger.begin();
+        assert_eq!(next.settled_below, slow.sequence);
+        ledger.settle(slow);
+        assert_eq!(ledger.begin().settled_below, next.sequence);
+    }
+}

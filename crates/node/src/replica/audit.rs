@@ -1,0 +1,95 @@
+//! A replica's part in being compared with its peers: its content at a mark in the log, and who is outvoted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Audit, LogIndex, NodeId, PartitionId, Result};
+
+use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
+use crate::replica::damage::Outvote;
+use crate::replica::host::Host;
+
+/// How long a replica may take to reach the mark.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Has a replica recompute its content as of the mark at `index`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AuditAt {
+    pub partition: PartitionId,
+    pub index: LogIndex,
+}
+
+/// Asks which digest a replica had kept as of the mark at `index`. It reads no file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DigestAt {
+    pub partition: PartitionId,
+    pub index: LogIndex,
+}
+
+impl Call for DigestAt {
+    type Reply = Result<u128>;
+    const NAME: &'static str = "digest";
+}
+
+impl Call for AuditAt {
+    type Reply = Result<Audit>;
+    const NAME: &'static str = "audit";
+    const TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+}
+
+pub(crate) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+    handlers.serve(host, |host, DigestAt { partition, index }| async move {
+        Ok(host.replica(partition).await?.marked_view(index, PATIENCE).await?.digest())
+    });
+    handlers.serve(host, |host, AuditAt { partition, index }| async move {
+        let replica = host.replica(partition).await?;
+        let outcome = match replica.marked_view(index, PATIENCE).await {
+            Ok(view) => host.workshop.audits.run(move || view.audit()).await,
+            Err(error) => Err(error),
+        };
+        replica.confess().await.map_or(outcome, Err)
+    });
+}
+
+/// Has any replica repaired whose content at `index` differs from that of a majority.
+pub(crate) async fn outvote<T: PartialEq>(
+    peers: &Arc<Peers>,
+    partition: PartitionId,
+    index: LogIndex,
+    contents: &[(NodeId, T)],
+    is_reported: bool,
+) {
+    for node in outvoted(contents) {
+        let why = format!("at entry {index} it differed from the other replicas, which agreed");
+        let _ = peers.call(node, &Outvote { partition, why, is_reported }).await;
+    }
+}
+
+fn outvoted<T: PartialEq>(contents: &[(NodeId, T)]) -> Vec<NodeId> {
+    let is_held_by_most = |content: &T| {
+        contents.iter().filter(|(_, other)| other == content).count() > contents.len() / 2
+    };
+    let (most, rest): (Vec<_>, Vec<_>) = contents.iter().partition(|(_, one)| is_held_by_most(one));
+    if most.is_empty() { Vec::new() } else { rest.iter().map(|(node, _)| *node).collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_can_outvote_a_replica() {
+        for (digests, expected) in [
+            (&[7, 7, 7][..], None),
+            (&[7, 8, 7], Some(NodeId(2))),
+            (&[7, 8, 9], None),
+            (&[7, 8], None),
+            (&[7], None),
+        ] {
+            let contents: Vec<_> = (1..).map(NodeId).zip(digests).collect();
+            assert_eq!(outvoted(&contents), Vec::from_iter(expected), "{digests:?}");
+        }
+    }
+}

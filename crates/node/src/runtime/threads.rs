@@ -1,0 +1,136 @@
+//! A node's sets of threads.
+//!
+//! Heartbeats, stamps and fences must never wait for a scan or a sort, or a heavy query would cause
+//! an election. So each kind of work has a runtime to itself. (The log's driver has its own threads.)
+
+use std::io;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+use trefoil_cluster::STACK_BYTES;
+
+use super::crew::Crew;
+
+/// Bounds the threads that open, save and read for the replicas, of which there may be thousands.
+const JOBS_PER_CORE: usize = 4;
+
+pub(crate) struct Threads {
+    /// Peers, stamps and fences: many small tasks that never compute for long. One thread is
+    /// plenty, and a second would be woken in vain for most of them.
+    pub control: Handle,
+    /// Clients and queries.
+    pub queries: Handle,
+    /// Rows that come by Flight SQL, which must not queue behind panels. One thread here too:
+    /// whatever is large is done beside it.
+    pub intake: Handle,
+    /// Applying the logs.
+    pub applying: Crew,
+    /// Flushes. The allocator keeps memory for each thread, so few should ever need that much.
+    pub flushing: Handle,
+    /// Merges and audits, at a lower priority than everything else.
+    pub background: Handle,
+    /// Sending files to backups and fetching them, at the same priority.
+    pub backups: Handle,
+    runtimes: Vec<Runtime>,
+}
+
+impl Threads {
+    pub fn start(cores: usize) -> io::Result<Self> {
+        let runtime = |name: &str, workers: usize| {
+            let mut builder = Builder::new_multi_thread();
+            builder.enable_all().thread_name(name).worker_threads(workers);
+            builder
+        };
+        let control = runtime("control", 1).max_blocking_threads(JOBS_PER_CORE * cores).build()?;
+        let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
+        let intake = runtime("intake", 1).thread_stack_size(STACK_BYTES).build()?;
+        // These run only blocking jobs, and so have no thread while they have no job.
+        let flushing = Builder::new_current_thread().thread_name("flush").build()?;
+        let background = Builder::new_current_thread()
+            .thread_name("background")
+            .on_thread_start(step_aside)
+            .build()?;
+        let backups = runtime("backup", 1).on_thread_start(step_aside).build()?;
+        Ok(Self {
+            backups: backups.handle().clone(),
+            control: control.handle().clone(),
+            queries: queries.handle().clone(),
+            intake: intake.handle().clone(),
+            // More than a small machine has cores, as some may be waiting for the disk.
+            applying: Crew::start("apply", (2 * cores).min(16), control.handle())?,
+            flushing: flushing.handle().clone(),
+            background: background.handle().clone(),
+            runtimes: vec![control, queries, intake, flushing, background, backups],
+        })
+    }
+
+    /// Has one runtime stand in for them all.
+    #[cfg(all(test, target_os = "linux"))]
+    pub fn only(runtime: &Handle) -> Self {
+        let [control, queries, intake, flushing, background] = [(); 5].map(|()| runtime.clone());
+        let (applying, runtimes) = Default::default();
+        let backups = runtime.clone();
+        Self { control, queries, intake, applying, flushing, background, backups, runtimes }
+    }
+}
+
+impl Drop for Threads {
+    /// Nothing needs to be finished: a node survives being killed at any moment.
+    fn drop(&mut self) {
+        self.applying.dismiss();
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
+    }
+}
+
+/// A rebuild keeps these threads busy just when panels are dearest, so they get a tenth of a core that
+/// a panel wants. Only Linux has a priority for each thread; elsewhere this would lower the whole process.
+fn step_aside() {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(10);
+    }
+}
+
+/// Runs blocking jobs of one kind, a few at a time. That bounds their memory as well.
+#[derive(Clone)]
+pub(crate) struct Pool {
+    runtime: Handle,
+    slots: std::sync::Arc<Semaphore>,
+}
+
+impl Pool {
+    pub fn new(runtime: &Handle, slots: usize) -> Self {
+        Self { runtime: runtime.clone(), slots: Semaphore::new(slots).into() }
+    }
+
+    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
+        finish(set_aside(&self.runtime, move || (job(), slot).0)).await
+    }
+}
+
+/// Runs a job that computes or waits for the disk, off the async threads of the current runtime.
+pub(crate) async fn blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    finish(set_aside(&Handle::current(), job)).await
+}
+
+/// The one way by which work leaves the async threads, so that the simulation can do it instead.
+fn set_aside<T: Send + 'static>(
+    runtime: &Handle,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    #[cfg(all(test, target_os = "linux"))]
+    if let Some(machine) = crate::simulation::here() {
+        return runtime.spawn(machine.work(job));
+    }
+    runtime.spawn_blocking(job)
+}
+
+/// Waits for a task, and shares its fate.
+pub(crate) async fn finish<T>(task: JoinHandle<T>) -> T {
+    match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(outcome) => outcome,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_shutting_down)) => std::future::pending().await,
+    }
+}

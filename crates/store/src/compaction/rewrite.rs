@@ -1,0 +1,349 @@
+//! Turning rows into segments: the work that flushing, merging and re-sorting have in common.
+//!
+//! The output is cut into *plots*, each some ranks over some time, that are small enough to sort in
+//! the processor's cache. Each plot in turn is read from all the inputs, by an ordinary scan, and is
+//! handed to the [writer](crate::segment::Writer). So memory does not depend on the size of a segment.
+//! Nor does the input's order matter, which is why a peer's files need no code of their own.
+//!
+//! Plots are halved until they should fit, supposing rows to be spread evenly, and again if they
+//! turn out not to. They are halved as the rows are sorted: by group, then by period of the grain, then
+//! by rank, and last by time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use trefoil_exact::Digest;
+use trefoil_model::{ErrorKind, Layout, Result, Stamp, TimeRange};
+
+use super::cuts::{Cut, cut};
+use super::policy::{slice_micros, slice_of};
+use crate::Options;
+use crate::buffer::Chunk;
+use crate::files::directory::Directory;
+use crate::files::salvage::Sources;
+use crate::marks::Marked;
+use crate::predicate::Sieve;
+use crate::rowset::{RowSet, range_of};
+use crate::segment::{COHORT_PERIODS, Muster, Outline, Periods, Ranks, Segment, Writer, grain};
+use crate::series::{Ranking, Selection};
+use crate::version::Version;
+
+/// The share of the largest segment that a plot should be, and the blocks that it always may be.
+const PLOT_SHARE: usize = 128;
+const LEAST_PLOT_BLOCKS: usize = 4;
+/// Unless those blocks would take more than this.
+const LEAST_PLOT_BYTES: usize = 8 << 20;
+/// The share of the largest segment that the summaries of its series may take while they are added up.
+const CENSUS_SHARE: usize = 16;
+/// A plot of another order's rows has some in most of their blocks, so there must be fewer plots.
+const FOREIGN_PLOTS: usize = 8;
+
+/// Makes segments for one replica.
+pub struct Rewriter<'a> {
+    pub directory: &'a Directory,
+    pub layout: &'a Layout,
+    pub options: &'a Options,
+    pub version: &'a Version,
+    /// The segments hold the rows as they were known at this stamp. It must be flushed by the time
+    /// they are in the manifest: a crash must not leave a row replaced by one that is lost.
+    pub stamp: Stamp,
+}
+
+/// What one segment is made from.
+#[derive(Default)]
+struct Inputs<'a> {
+    chunks: Vec<&'a Marked<Chunk>>,
+    segments: &'a [&'a Marked<Segment>],
+    /// Where the rows are read instead, if some of `segments` are damaged.
+    salvage: Option<&'a Sources>,
+    /// How many rows lie in each of some ranges of time, which may overlap.
+    spread: Vec<(TimeRange, u64)>,
+    /// What a row takes in memory, on average.
+    row_bytes: usize,
+    stray: bool,
+}
+
+impl Rewriter<'_> {
+    pub fn flush(&self, chunks: &[Marked<Chunk>]) -> Result<Vec<Arc<Segment>>> {
+        let mut instants: Vec<_> = chunks.iter().flat_map(|chunk| chunk.data.counts()).collect();
+        instants.sort_unstable();
+        let sum = |same: &[(i64, usize)]| (same[0].0, same.iter().map(|&(_, rows)| rows).sum());
+        let instants: Vec<_> = instants.chunk_by(|a, b| a.0 == b.0).map(sum).collect();
+        let rows: usize = chunks.iter().map(|chunk| chunk.data.len()).sum();
+        let text: usize = chunks.iter().map(|chunk| chunk.data.text_bytes()).sum();
+        let row_bytes = RowSet::new(&self.version.table).fixed_bytes(1) + text / rows.max(1);
+
+        let slice = slice_micros(&self.version.table);
+        let cuts = cut(&instants, slice, self.options.segment_bytes / row_bytes);
+        let inputs = cuts.into_iter().map(|Cut { time, rows, stray }| {
+            let chunks = chunks.iter().filter(|chunk| chunk.data.time.overlaps(time)).collect();
+            Inputs {
+                chunks,
+                spread: vec![(time, rows as u64)],
+                row_bytes,
+                stray,
+                ..Inputs::default()
+            }
+        });
+        self.write_all(inputs, chunks.iter().map(|chunk| chunk.data.digest).sum())
+    }
+
+    pub fn merge(&self, segments: &[&Marked<Segment>]) -> Result<Vec<Arc<Segment>>> {
+        let digest = segments.iter().map(|input| input.data.index.digest).sum();
+        // A series' rows then come mostly in order of time, and need no sorting.
+        let mut segments = segments.to_vec();
+        segments.sort_by_key(|segment| segment.time.first);
+        self.write_all([Inputs::of(&segments)], digest)
+    }
+
+    /// Writes again all the segments that lie in `time`, from `sources`. Those may have forgotten other
+    /// replaced rows than the segments have, so it is left to the caller to check the result.
+    pub fn salvage(&self, time: TimeRange, sources: &Sources) -> Result<Vec<Arc<Segment>>> {
+        let segments: Vec<_> =
+            self.version.segments.iter().filter(|it| it.time.overlaps(time)).collect();
+        let bytes: u64 = segments.iter().map(|input| input.data.index.row_bytes).sum();
+        let parts = bytes.div_ceil(self.options.segment_bytes as u64);
+        let step = (time.last.abs_diff(time.first) + 1).div_ceil(parts);
+        let mut outputs = Vec::new();
+        for first in (time.first..=time.last).step_by(step as usize) {
+            let part = TimeRange { first, last: time.last.min(first + step as i64 - 1) };
+            let mut inputs = Inputs { salvage: Some(sources), ..Inputs::of(&segments) };
+            inputs.spread.retain(|(time, _)| time.overlaps(part));
+            for (time, rows) in &mut inputs.spread {
+                *rows = (*rows as f64 * share(part, *time)).ceil() as u64;
+                *time = time.intersect(part);
+            }
+            outputs.extend(self.write(&inputs)?.0.map(Arc::new));
+        }
+        Ok(outputs)
+    }
+
+    /// Writes segments, and checks that what was written and left out adds up to `digest`.
+    fn write_all<'a>(
+        &self,
+        all: impl IntoIterator<Item = Inputs<'a>>,
+        digest: Digest,
+    ) -> Result<Vec<Arc<Segment>>> {
+        let (mut segments, mut written) = (Vec::new(), Digest::default());
+        for inputs in all {
+            let (segment, left_out) = self.write(&inputs)?;
+            written += left_out + segment.iter().map(|segment| segment.index.digest).sum();
+            segments.extend(segment.map(Arc::new));
+        }
+        if written != digest {
+            let place = self.directory.path.display();
+            let message = format!("{place}: new segments do not hold the rows that went into them");
+            return Err(ErrorKind::Corrupt.error(message));
+        }
+        Ok(segments)
+    }
+
+    fn write(&self, inputs: &Inputs) -> Result<(Option<Segment>, Digest)> {
+        let (dictionary, layout, block_rows) =
+            (&*self.version.dictionary, self.layout, self.options.block_rows);
+        let time = range_of(inputs.spread.iter().flat_map(|(time, _)| [time.first, time.last]));
+        let ranking = dictionary.ranking(&layout.order, dictionary.len());
+        let ranks = inputs.ranks(&ranking, time)?;
+        let rows = inputs.spread.iter().map(|&(_, rows)| rows).sum();
+        let periods = Periods::choose(time, rows, ranks.series.len(), block_rows);
+        let contents = grain::Contents { time, rows, series: ranks.series.len(), block_rows };
+        let grain = grain::choose(&self.version.table, layout, contents);
+        let (stray, horizon) = (inputs.stray, self.stamp.horizon());
+        let outline = Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon };
+        let blank = RowSet::new(&self.version.table);
+        let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
+        let tiers = (&types[..], &COHORT_PERIODS[..]);
+        let muster = Muster::new((dictionary, &ranking), &ranks.series, (time, rows), tiers);
+        let room = self.options.segment_bytes / CENSUS_SHARE;
+        let mut writer =
+            Writer::create(self.directory, outline, muster, dictionary, blank.clone(), room)?;
+
+        let is_foreign =
+            inputs.segments.iter().any(|it| it.data.index.layout.order != layout.order);
+        let plot_bytes = self.options.segment_bytes / PLOT_SHARE;
+        let plot_bytes = if is_foreign { plot_bytes * FOREIGN_PLOTS } else { plot_bytes };
+        // Columns may have been added since the inputs were written.
+        let row_bytes = inputs.row_bytes.max(blank.fixed_bytes(1));
+        let least_rows = (LEAST_PLOT_BLOCKS * block_rows).min(LEAST_PLOT_BYTES / row_bytes);
+        let mut plots = Plots {
+            rewriter: self,
+            inputs,
+            ranks: &ranks,
+            grain,
+            plot_rows: (plot_bytes / row_bytes).max(least_rows).max(1),
+            plot_bytes: plot_bytes.max(LEAST_PLOT_BYTES),
+            rows: blank,
+        };
+        let all = Plot { ranks: 0..ranks.series.len() as u32, time };
+        plots.visit(all, &mut |rows, ranks| writer.append(rows, ranks))?;
+        plots.rows = plots.rows.emptied();
+        writer.finish(self.directory, |ranks, add| {
+            plots.visit(Plot { ranks, time }, &mut |rows, _| {
+                add(rows);
+                Ok(())
+            })
+        })
+    }
+}
+
+impl<'a> Inputs<'a> {
+    fn of(segments: &'a [&'a Marked<Segment>]) -> Self {
+        let indexes = || segments.iter().map(|input| &input.data.index);
+        let (bytes, rows) = indexes().fold((0, 0), |(a, b), it| (a + it.row_bytes, b + it.rows));
+        Self {
+            segments,
+            spread: indexes().map(|index| (index.time, index.rows)).collect(),
+            row_bytes: (bytes / rows) as usize,
+            stray: indexes().all(|index| index.stray),
+            ..Self::default()
+        }
+    }
+
+    /// The series that they have in `time`.
+    fn ranks(&self, ranking: &Ranking, time: TimeRange) -> Result<Ranks> {
+        let mut present = vec![false; ranking.len()];
+        for stretch in self.chunks.iter().flat_map(|chunk| chunk.data.series_in(time)) {
+            present[stretch].fill(true);
+        }
+        for segment in self.segments {
+            match segment.data.for_each_series(|id| present[id as usize] = true) {
+                Err(_) if self.salvage.is_some() => {
+                    present[..segment.data.index.series_bound as usize].fill(true)
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(Ranks::new(ranking, |id| present[id as usize]))
+    }
+}
+
+/// Some ranks over some time, whose rows are consecutive in the segment.
+#[derive(Clone)]
+struct Plot {
+    ranks: Range<u32>,
+    time: TimeRange,
+}
+
+impl Plot {
+    /// Its two parts before and from `time`, if both have some.
+    fn parted_at(&self, time: i64) -> Option<[Self; 2]> {
+        let part = |first, last| Self { time: TimeRange { first, last }, ..self.clone() };
+        let TimeRange { first, last } = self.time;
+        (first < time && time <= last).then(|| [part(first, time - 1), part(time, last)])
+    }
+}
+
+/// Reads the plots of one segment, one after another into the same memory.
+struct Plots<'a> {
+    rewriter: &'a Rewriter<'a>,
+    inputs: &'a Inputs<'a>,
+    ranks: &'a Ranks,
+    grain: i64,
+    plot_rows: usize,
+    /// Some rows may be far longer than the average.
+    plot_bytes: usize,
+    rows: RowSet,
+}
+
+impl Plots<'_> {
+    /// Gives `take` the rows of a plot and their ranks, in order, and in parts that are small enough.
+    fn visit(
+        &mut self,
+        plot: Plot,
+        take: &mut impl FnMut(&RowSet, Range<u32>) -> Result<()>,
+    ) -> Result<()> {
+        let halves = self.halve(&plot);
+        if self.read(&plot, halves.is_some())? {
+            return take(&self.rows, plot.ranks);
+        }
+        halves.into_iter().flatten().try_for_each(|half| self.visit(half, take))
+    }
+
+    /// Two plots, the rows of the first of which all belong before those of the second.
+    fn halve(&self, plot: &Plot) -> Option<[Plot; 2]> {
+        let (Range { start, end }, TimeRange { first, last }) = (plot.ranks.clone(), plot.time);
+        let by_grain = || {
+            let TimeRange { first, last } = slice_of(first.midpoint(last), self.grain);
+            plot.parted_at(last.saturating_add(1)).or_else(|| plot.parted_at(first))
+        };
+        let by_rank = || {
+            let halves = [start..start.midpoint(end), start.midpoint(end)..end];
+            (end - start > 1).then(|| halves.map(|ranks| Plot { ranks, time: plot.time }))
+        };
+        let by_time = || plot.parted_at(first.midpoint(last).max(first.saturating_add(1)));
+        self.halve_by_group(plot).or_else(by_grain).or_else(by_rank).or_else(by_time)
+    }
+
+    fn halve_by_group(&self, plot: &Plot) -> Option<[Plot; 2]> {
+        let Range { start, end } = plot.ranks;
+        let groups = &self.ranks.groups[start as usize..end as usize];
+        let middle = groups.len() / 2;
+        let central = *groups.get(middle)?;
+        let bounds = [
+            groups.partition_point(|&group| group < central),
+            groups.partition_point(|&group| group <= central),
+        ];
+        let inside = bounds.into_iter().filter(|&at| 0 < at && at < groups.len());
+        let at = start + inside.min_by_key(|at| at.abs_diff(middle))? as u32;
+        Some([start..at, at..end].map(|ranks| Plot { ranks, time: plot.time }))
+    }
+
+    /// Reads a plot and says that it did, unless it `may_refuse` one that is too large.
+    fn read(&mut self, plot: &Plot, may_refuse: bool) -> Result<bool> {
+        let (version, expected) = (self.rewriter.version, self.expected_rows(plot));
+        if may_refuse && expected > self.plot_rows {
+            return Ok(false);
+        }
+        let is_too_large = |rows: &RowSet| {
+            may_refuse && (rows.len() > 2 * self.plot_rows || rows.bytes() > 2 * self.plot_bytes)
+        };
+        let ids = &self.ranks.series[plot.ranks.start as usize..plot.ranks.end as usize];
+        let series = (ids.len() < self.ranks.series.len())
+            .then(|| Selection::of(self.ranks.of.len(), ids.to_vec()));
+        let sieve = Sieve { stamp: self.rewriter.stamp, time: plot.time, series, ..Sieve::ALL };
+
+        self.rows.clear();
+        self.rows.reserve_with_lives(expected + expected / 4);
+        for chunk in self.inputs.chunks.iter().filter(|chunk| chunk.may_match(&sieve)) {
+            chunk.read_stored(&sieve, &mut self.rows)?;
+            if is_too_large(&self.rows) {
+                return Ok(false);
+            }
+        }
+        let mut segments = self.inputs.segments;
+        if let Some(sources) = self.inputs.salvage {
+            sources.read(ids, plot.time, &mut self.rows)?;
+            if is_too_large(&self.rows) {
+                return Ok(false);
+            }
+            segments = &[];
+        }
+        let mut pruner = sieve.pruner(version);
+        for segment in segments {
+            let blocks = pruner.blocks_of(&segment.data);
+            if blocks.is_empty() {
+                continue;
+            }
+            let mut stored = segment.stored(&sieve, blocks, &self.rows)?;
+            while stored.read(&mut self.rows)? {
+                if is_too_large(&self.rows) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn expected_rows(&self, plot: &Plot) -> usize {
+        let overlapping = self.inputs.spread.iter().filter(|(time, _)| time.overlaps(plot.time));
+        let in_time: f64 =
+            overlapping.map(|&(time, rows)| rows as f64 * share(plot.time, time)).sum();
+        (in_time * plot.ranks.len() as f64 / self.ranks.series.len() as f64) as usize
+    }
+}
+
+/// How much of `whole` lies in `part`, which overlaps it.
+fn share(part: TimeRange, whole: TimeRange) -> f64 {
+    let length = |time: TimeRange| time.last.abs_diff(time.first) as f64 + 1.0;
+    length(whole.intersect(part)) / length(whole)
+}

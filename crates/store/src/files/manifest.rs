@@ -1,0 +1,192 @@
+//! The manifest: the one file that says which others make up the replica, and at what position.
+//!
+//! Replacing it is the only step that changes a replica on disk. The position, the memory of
+//! retries and the list of files are all in it, so a crash cannot separate them. It also has all
+//! that a replica keeps in memory of each file, so opening one need read nothing else.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Column, LogPosition, Result, Stamp, Table};
+
+use super::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unseal};
+use crate::Owner;
+use crate::compaction::rollup::Rollup;
+use crate::marks::{Marked, Marks};
+use crate::segment::{Extent, Index, Segment};
+use crate::series::Handle;
+use crate::tombstone::Tombstone;
+use crate::version::{Progress, SeriesFile, Version};
+use crate::write::writers::Writers;
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    /// Lets the files be checked and inspected without the catalog.
+    pub table: Arc<Table>,
+    pub owner: Owner,
+    pub progress: Progress,
+    pub writers: Writers,
+    donors_horizon: Stamp,
+    midway: Vec<Range<Stamp>>,
+    /// Its number, its series, its length, and the memory that they take.
+    series_file: Option<(u64, usize, u64, u64)>,
+    segments: Vec<(Entry, Marks)>,
+    /// Each with the positions of the segments that have it.
+    tombstones: Vec<(Arc<Tombstone>, Vec<usize>)>,
+    /// Each with its level and the numbers of its segments.
+    rollups: Vec<(Entry, usize, Arc<[u64]>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    number: u64,
+    index_extent: Extent,
+    index: Arc<Index>,
+}
+
+impl Entry {
+    fn of(Segment { file, index_extent, index, .. }: &Segment) -> Self {
+        Self { number: file.number, index_extent: *index_extent, index: Arc::clone(index) }
+    }
+}
+
+/// How far a replica has got, and which values its rows can have.
+#[derive(Clone, Debug, Default)]
+pub struct Reach {
+    /// The last entry applied.
+    pub position: LogPosition,
+    /// The stamp of the last write, if there has been one.
+    pub last_write: Option<Stamp>,
+    /// Its value columns. The last of them may have no names yet.
+    pub values: Vec<Column>,
+}
+
+impl Reach {
+    /// That of the replica in `dir` as of its last flush, without opening it.
+    pub fn read(dir: &Path, owner: Owner) -> Result<Self> {
+        let path = dir.join(MANIFEST);
+        if !path.try_exists().map_err(failed(&path))? {
+            return Ok(Self::default());
+        }
+        let manifest = Manifest::read(&path)?;
+        match manifest.owner == owner {
+            true => Ok(Self::of(manifest.progress, &manifest.table)),
+            false => Err(corrupt(&path, "belongs to another partition")),
+        }
+    }
+
+    pub(crate) fn of(Progress { position, stamp, .. }: Progress, table: &Table) -> Self {
+        let last_write = (stamp != Progress::default().stamp).then_some(stamp);
+        Self { position, last_write, values: table.value_columns() }
+    }
+}
+
+impl Manifest {
+    /// Describes the flushed part of `version`, given the writers as they then were.
+    pub fn of(version: &Version, writers: &Writers) -> Self {
+        // After a crash the later marks are made again, by the writes that made them.
+        let segment = |Marked { data, marks, .. }: &Marked<Segment>| {
+            (Entry::of(data), marks.as_of(version.flushed.stamp).cloned().collect())
+        };
+        let rollup = |it: &Rollup| (Entry::of(&it.data), it.level, Arc::clone(&it.segments));
+        let mut tombstones = BTreeMap::new();
+        for (at, segment) in version.segments.iter().enumerate() {
+            for it in segment.marks.tombstones.as_of(version.flushed.stamp) {
+                tombstones.entry(it.until).or_insert((Arc::clone(it), Vec::new())).1.push(at);
+            }
+        }
+        let midway = version.midway.iter().filter(|it| it.start <= version.flushed.stamp);
+        Self {
+            midway: midway.cloned().collect(),
+            tombstones: tombstones.into_values().collect(),
+            table: Arc::clone(&version.table),
+            owner: version.owner,
+            progress: version.flushed,
+            writers: writers.clone(),
+            donors_horizon: version.donors_horizon,
+            series_file: version
+                .series_file
+                .as_ref()
+                .map(|it| (it.file.number, it.series, it.bytes, it.memory)),
+            segments: version.segments.iter().map(segment).collect(),
+            rollups: version.rollups.iter().map(rollup).collect(),
+        }
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        unseal(path)
+    }
+
+    /// Reads a manifest that must be `owner`'s and of `table`, though either table may have more columns
+    /// than the other.
+    pub fn read_of(path: &Path, owner: Owner, table: &Arc<Table>) -> Result<Self> {
+        let manifest = Self::read(path)?;
+        let joined = table.with_columns_of(&manifest.table);
+        let joined = joined.ok_or_else(|| corrupt(path, "belongs to another table"))?;
+        if manifest.owner.cluster != owner.cluster {
+            return Err(corrupt(path, "belongs to another cluster"));
+        } else if manifest.owner.partition != owner.partition {
+            return Err(corrupt(path, "belongs to another partition"));
+        }
+        let table = if joined == **table { Arc::clone(table) } else { Arc::new(joined) };
+        Ok(Self { table, ..manifest })
+    }
+
+    /// The name of each file that it lists, and for a segment or a rollup where its index is.
+    pub fn files(&self) -> impl Iterator<Item = (String, Option<Extent>)> {
+        let series = self.series_file.map(|(number, ..)| (Kind::Series.name(number), None));
+        let segments = self.segments.iter().map(|(entry, _)| (Kind::Segment, entry));
+        let rollups = self.rollups.iter().map(|(entry, ..)| (Kind::Rollup, entry));
+        let named = |(kind, it): (Kind, &Entry)| (kind.name(it.number), Some(it.index_extent));
+        series.into_iter().chain(segments.chain(rollups).map(named))
+    }
+
+    /// The dormant version of its files, which `find` supplies by kind and number. None is read.
+    pub fn load(&self, find: impl Fn(Kind, u64) -> Result<StoredFile>) -> Result<Version> {
+        let mut version = Version::empty(Arc::clone(&self.table));
+        (version.applied, version.flushed) = (self.progress, self.progress);
+        (version.owner, version.donors_horizon) = (self.owner, self.donors_horizon);
+        version.midway = Arc::new(self.midway.clone());
+        if let Some((number, series, bytes, memory)) = self.series_file {
+            let file = find(Kind::Series, number)?;
+            let file = Arc::new(SeriesFile { file, series, bytes, memory });
+            version.dictionary = Handle::to_file(Arc::clone(&file));
+            version.series_file = Some(file);
+        }
+        let series = version.series();
+        let open = |kind, entry: &Entry| {
+            let file = find(kind, entry.number)?;
+            if entry.index.series_bound as usize > series {
+                return Err(corrupt(&file.path, "has series that the series file lacks"));
+            }
+            if !entry.index.is_sound() {
+                return Err(corrupt(&file.path, "has an index that makes no sense"));
+            }
+            Ok(Arc::new(Segment::new(file, entry.index_extent, Arc::clone(&entry.index))))
+        };
+
+        // A copy's files have other numbers than they had.
+        let (mut segments, mut numbers) = (Vec::new(), HashMap::default());
+        for (at, (entry, marks)) in self.segments.iter().enumerate() {
+            let data = open(Kind::Segment, entry)?;
+            numbers.insert(entry.number, data.file.number);
+            let own =
+                self.tombstones.iter().filter(|(_, places)| places.binary_search(&at).is_ok());
+            let marks = marks.clone().with(own.map(|(it, _)| Arc::clone(it)).collect());
+            segments.push(Marked::with(data, marks));
+        }
+        let mut rollups = Vec::new();
+        for (entry, level, own) in &self.rollups {
+            let data = open(Kind::Rollup, entry)?;
+            let own: Option<Vec<u64>> = own.iter().map(|old| numbers.get(old).copied()).collect();
+            let mut own = own.ok_or_else(|| corrupt(&data.file.path, "has lost a segment"))?;
+            own.sort_unstable();
+            rollups.push(Rollup { data, level: *level, segments: own.into() });
+        }
+        Ok(Version { segments: segments.into(), rollups: rollups.into(), ..version })
+    }
+}

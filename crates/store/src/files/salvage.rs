@@ -1,0 +1,195 @@
+//! Repairing damaged segments with rows from peers that are damaged too.
+//!
+//! A damaged replica is normally replaced by a copy of a sound one. When none is sound, all the rows
+//! may still exist, since a bad block in one order holds other rows than a bad block in another. So
+//! the damaged segments are written again, as in a merge, except that a piece which cannot be read
+//! here is read from a peer's files, the *donor*. A piece that nobody can read whole is halved, by
+//! time and by series in turn, until each part has a source or a single row is found to have none.
+//!
+//! All replicas apply the same log, so they give a series the same id. A donor that is further along
+//! the log is read as it was at this replica's stamp. None of that is taken on trust: the result
+//! counts only if the whole replica then adds up to the digest that it kept while applying.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
+
+use super::directory::{MANIFEST, StoredFile};
+use super::manifest::Manifest;
+use crate::audit::{check_rollup, check_segment};
+use crate::marks::Marked;
+use crate::predicate::Sieve;
+use crate::rowset::{Life, RowSet};
+use crate::segment::Segment;
+use crate::series::Selection;
+use crate::version::Version;
+
+/// What is wrong with a replica's segments and rollups.
+#[derive(Debug)]
+pub struct Damage {
+    /// The times whose segments must be written again. No segment lies partly in one.
+    pub(crate) times: Vec<TimeRange>,
+    /// The numbers of the damaged rollups, which are simply made again.
+    pub(crate) rollups: Vec<u64>,
+}
+
+impl Damage {
+    /// Reads every segment and rollup of a version that is awake.
+    pub(crate) fn of(version: &Version) -> Result<Self> {
+        let mut segments = Vec::new();
+        for segment in version.segments.iter() {
+            segments.push((segment.time, is_corrupt(check_segment(version, segment))?));
+        }
+        let mut rollups = Vec::new();
+        for rollup in version.rollups.iter() {
+            rollups.extend(is_corrupt(check_rollup(rollup))?.then_some(rollup.data.file.number));
+        }
+        Ok(Self { times: damaged_times(segments), rollups })
+    }
+
+    /// Whether every segment and rollup is sound.
+    pub fn is_empty(&self) -> bool {
+        self.times.is_empty() && self.rollups.is_empty()
+    }
+
+    /// Given a donor's manifest in `staging`, names the other files of it that are needed.
+    pub fn files_needed(&self, staging: &Path) -> Result<Vec<String>> {
+        let donor = load(staging)?;
+        let segments = donor.segments.iter().filter(|segment| self.touches(segment));
+        let series = donor.series_file.iter().map(|series| &series.file);
+        Ok(series.chain(segments.map(|segment| &segment.data.file)).map(StoredFile::name).collect())
+    }
+
+    pub(crate) fn touches(&self, segment: &Marked<Segment>) -> bool {
+        self.times.iter().any(|time| time.overlaps(segment.time))
+    }
+}
+
+fn is_corrupt(outcome: Result<()>) -> Result<bool> {
+    match outcome {
+        Err(error) if error.kind == ErrorKind::Corrupt => Ok(true),
+        outcome => outcome.map(|()| false),
+    }
+}
+
+/// Joins the ranges that overlap, and keeps those that include a damaged one. A donor cannot tell
+/// which of two overlapping segments a row was in, so they are written again together.
+fn damaged_times(mut segments: Vec<(TimeRange, bool)>) -> Vec<TimeRange> {
+    segments.sort_by_key(|(time, _)| time.first);
+    let mut joined: Vec<(TimeRange, bool)> = Vec::new();
+    for (time, is_damaged) in segments {
+        match joined.last_mut() {
+            Some((last, has_damage)) if last.overlaps(time) => {
+                last.last = last.last.max(time.last);
+                *has_damage |= is_damaged;
+            }
+            _ => joined.push((time, is_damaged)),
+        }
+    }
+    joined.into_iter().filter(|&(_, has_damage)| has_damage).map(|(time, _)| time).collect()
+}
+
+/// The version that a peer's manifest in `staging` describes. Its files are read where they lie.
+fn load(staging: &Path) -> Result<Version> {
+    let manifest = Manifest::read(&staging.join(MANIFEST))?;
+    manifest.load(|kind, number| Ok(StoredFile::listed(staging, kind, number)))
+}
+
+/// A replica's own segments and its donors', in the order in which they are tried.
+pub struct Sources {
+    versions: Vec<Arc<Version>>,
+    /// The replica's own last flushed write. Every source is read as of this.
+    stamp: Stamp,
+}
+
+impl Sources {
+    /// Leaves out the donors that cannot be opened, or are behind `own` and so may lack rows.
+    pub fn new(own: &Arc<Version>, donors: &[impl AsRef<Path>]) -> Self {
+        let stamp = own.flushed.stamp;
+        let open = |staging: &Path| Arc::new(load(staging)?).awake();
+        let donors = donors.iter().filter_map(|staging| open(staging.as_ref()).ok());
+        let donors =
+            donors.filter(|donor| donor.owner == own.owner && donor.flushed.stamp >= stamp);
+        Self { versions: [Arc::clone(own)].into_iter().chain(donors).collect(), stamp }
+    }
+
+    /// The oldest snapshot that every source could still answer.
+    pub fn horizon(&self) -> Stamp {
+        self.versions.iter().map(|version| version.horizon()).max().unwrap_or(Life::ALWAYS)
+    }
+
+    /// Appends the stored rows of some series in some time, with their lives.
+    pub fn read(&self, series: &[u32], time: TimeRange, out: &mut RowSet) -> Result<()> {
+        self.read_halving(series, time, true, out)
+    }
+
+    fn read_halving(
+        &self,
+        series: &[u32],
+        time: TimeRange,
+        by_time: bool,
+        out: &mut RowSet,
+    ) -> Result<()> {
+        let selection = Selection::of(self.versions[0].series(), series.to_vec());
+        let sieve = Sieve { stamp: self.stamp, time, series: Some(selection), ..Sieve::ALL };
+        let mut rows = out.emptied();
+        for version in &self.versions {
+            if !is_corrupt(read_stored(version, &sieve, &mut rows))? {
+                append_as_of(self.stamp, &rows, out);
+                return Ok(());
+            }
+            rows.clear();
+        }
+        drop((sieve, rows));
+
+        if time.first < time.last && (by_time || series.len() == 1) {
+            let middle = time.first + (time.last - time.first) / 2;
+            self.read_halving(series, TimeRange { last: middle, ..time }, false, out)?;
+            self.read_halving(series, TimeRange { first: middle + 1, ..time }, false, out)
+        } else if series.len() > 1 {
+            let (first, second) = series.split_at(series.len() / 2);
+            self.read_halving(first, time, true, out)?;
+            self.read_halving(second, time, true, out)
+        } else {
+            let (sources, at) = (self.versions.len(), Stamp(time.first));
+            let message = format!("the rows at {at} are damaged in all {sources} copies at hand");
+            Err(ErrorKind::Corrupt.error(message))
+        }
+    }
+}
+
+fn read_stored(version: &Version, sieve: &Sieve, out: &mut RowSet) -> Result<()> {
+    let mut pruner = sieve.pruner(version);
+    for segment in version.segments.iter() {
+        let blocks = pruner.blocks_of(&segment.data);
+        if !blocks.is_empty() {
+            let mut stored = segment.stored(sieve, blocks, out)?;
+            while stored.read(out)? {}
+        }
+    }
+    Ok(())
+}
+
+/// Appends `rows` as they were known at `stamp`: without those written later, or later replacements.
+fn append_as_of(stamp: Stamp, rows: &RowSet, out: &mut RowSet) {
+    let known = (0..rows.len()).filter(|&row| rows.life_of(row).from <= stamp);
+    out.extend(rows, known.clone());
+    for life in known.map(|row| rows.life_of(row)) {
+        let life = out.add_life(if life.until > stamp { Life::starting(life.from) } else { life });
+        out.life.push(life);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_segment_takes_with_it_all_that_overlap_it_directly_or_not() {
+        let range = |first, last| TimeRange { first, last };
+        let segments = [(8, 9, false), (0, 3, false), (3, 5, false), (4, 7, true), (10, 12, true)];
+        let segments = segments.map(|(first, last, is_damaged)| (range(first, last), is_damaged));
+        assert_eq!(damaged_times(segments.into()), [range(0, 7), range(10, 12)]);
+    }
+}

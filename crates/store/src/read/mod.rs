@@ -1,0 +1,5 @@
+//! Reading rows at a stamp, and estimating what that would take.
+
+pub(crate) mod content;
+pub(crate) mod estimate;
+pub(crate) mod scan;

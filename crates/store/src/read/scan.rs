@@ -1,0 +1,385 @@
+//! Views, and scans of them.
+//!
+//! A filter is resolved once, to a set of series. The block indexes then say which blocks could
+//! hold one of them in the time range. A scan reads those blocks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use arrow::error::ArrowError;
+use trefoil_model::{
+    Audit, ColumnRole, ColumnType, Cost, Error, ErrorKind, Filter, LogPosition, Result, Stamp,
+    TimeRange,
+};
+
+use super::estimate::{SCAN_OPERATIONS, cost_of_chunk, share_of_series};
+use crate::audit::{audit, check_manifest};
+use crate::cells::Cells;
+use crate::predicate::Sieve;
+use crate::rowset::RowSet;
+use crate::segment::{Reader, Segment};
+use crate::series::SelectedRanks;
+use crate::version::Version;
+
+/// The blocks in a morsel.
+const MORSEL_BLOCKS: usize = 64;
+/// A batch ends with the block that brings it to this many rows or bytes.
+const BATCH_ROWS: usize = 6144;
+const BATCH_BYTES: usize = 4 << 20;
+
+/// Finds the blocks that a sieve may want.
+pub struct Pruner<'a> {
+    sieve: &'a Sieve,
+    version: &'a Version,
+    /// The wanted ranks in each order met so far. There is one, unless some segments are foreign.
+    ranks: Vec<SelectedRanks>,
+}
+
+impl Sieve {
+    pub fn pruner<'a>(&'a self, version: &'a Version) -> Pruner<'a> {
+        Pruner { sieve: self, version, ranks: Vec::new() }
+    }
+}
+
+impl Pruner<'_> {
+    pub fn blocks_of(&mut self, segment: &Segment) -> Vec<u32> {
+        self.blocks_in(segment, self.sieve.time)
+    }
+
+    /// The same for another range of time than the sieve's.
+    pub fn blocks_in(&mut self, segment: &Segment, time: TimeRange) -> Vec<u32> {
+        match segment.index.time.overlaps(time) {
+            true => segment.blocks_matching(time, self.ranks_in(segment)),
+            false => Vec::new(),
+        }
+    }
+
+    /// The wanted series in a segment's order, unless all are wanted.
+    pub fn ranks_in(&mut self, segment: &Segment) -> Option<&SelectedRanks> {
+        let (selection, order) = (self.sieve.series.as_ref()?, &segment.index.layout.order);
+        let at = self.ranks.iter().position(|ranks| ranks.ranking.order == *order);
+        let at = at.unwrap_or_else(|| {
+            let bounds = self.version.segments.iter().map(|other| other.data.index.series_bound);
+            let ranking =
+                self.version.dictionary.ranking(order, bounds.max().unwrap_or(0) as usize);
+            self.ranks.push(selection.ranks(ranking));
+            self.ranks.len() - 1
+        });
+        Some(&self.ranks[at])
+    }
+}
+
+/// Blocks to read.
+enum Piece {
+    /// Some blocks of the segment at this position.
+    Segment(usize, Vec<u32>),
+    /// The chunk at this position of the buffer.
+    Chunk(usize),
+}
+
+/// A replica at one log position.
+#[derive(Clone)]
+pub struct View(pub(crate) Arc<Version>);
+
+impl View {
+    /// The last entry that the view reflects.
+    pub fn position(&self) -> LogPosition {
+        self.0.applied.position
+    }
+
+    /// The stamp of the last write that the view reflects.
+    pub fn last_write(&self) -> Stamp {
+        self.0.applied.stamp
+    }
+
+    /// The digest of the live rows, as it was kept while entries applied.
+    pub fn digest(&self) -> u128 {
+        self.0.applied.digest.0
+    }
+
+    /// Whether the replica has been left alone since it was opened, or for a while.
+    pub fn is_dormant(&self) -> bool {
+        self.0.dictionary.is_empty()
+    }
+
+    /// About the memory that its series take, or would once they were read.
+    pub fn series_bytes(&self) -> u64 {
+        let stored = self.0.series_file.as_ref().filter(|_| self.is_dormant());
+        stored.map_or_else(|| self.0.dictionary.bytes(), |file| file.memory)
+    }
+
+    /// Refuses what [`scan`](Self::scan) would refuse before it read anything.
+    pub fn check_scan(&self, stamp: Stamp, columns: &[usize]) -> Result<()> {
+        self.0.check_readable(stamp)?;
+        self.0.check_columns(columns.iter().copied())
+    }
+
+    /// Whether its dictionary is in memory.
+    pub fn is_at_hand(&self) -> bool {
+        self.0.dictionary.is_at_hand()
+    }
+
+    /// Plans a scan of the rows that were live at `stamp` and pass `filter`: exactly, but
+    /// for its value ranges.
+    ///
+    /// `columns` are positions in the table, in any order, possibly none. Batches have the
+    /// matching projection of [`Table::arrow_schema`](trefoil_model::Table::arrow_schema).
+    /// Refuses a stamp below the horizon.
+    ///
+    /// A scan may last for as long as its client likes. So it keeps the replica's series only if the replica does not:
+    /// from the start if that is dormant, and otherwise [once it has become so](Morsel::series_to_load).
+    pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
+        self.check_scan(stamp, columns)?;
+        let awake = Self(self.0.awake()?);
+        awake.0.check_tests(stamp, filter)?;
+        awake.plan(Sieve::new(&awake.0, stamp, filter), columns, self.is_dormant())
+    }
+
+    /// Plans a scan of a view that is awake.
+    pub(crate) fn morsels(&self, sieve: Sieve, columns: &[usize]) -> Result<Vec<Morsel>> {
+        self.plan(sieve, columns, true)
+    }
+
+    fn plan(&self, sieve: Sieve, columns: &[usize], keeps_series: bool) -> Result<Vec<Morsel>> {
+        let mut scan = Scan::new(&self.0, sieve, columns)?;
+        if !keeps_series {
+            scan.version = self.0.with_dictionary(self.0.dictionary.emptied());
+        }
+        let scan = Arc::new(scan);
+
+        let mut morsels: Vec<Morsel> = Vec::new();
+        let mut add = |piece: Piece, blocks: usize| {
+            if morsels.last().is_none_or(|last| last.blocks + blocks > MORSEL_BLOCKS) {
+                let scan = Arc::clone(&scan);
+                morsels.push(Morsel {
+                    scan,
+                    blocks: 0,
+                    pieces: VecDeque::new(),
+                    reading: None,
+                    woken: None,
+                    last_batch_rows: 0,
+                });
+            }
+            let morsel = morsels.last_mut().expect("one was just added if there was none");
+            morsel.blocks += blocks;
+            morsel.pieces.push_back(piece);
+        };
+        for piece in self.pieces(&scan.sieve) {
+            match piece {
+                Piece::Chunk(_) => add(piece, 1),
+                Piece::Segment(at, blocks) => {
+                    for blocks in blocks.chunks(MORSEL_BLOCKS) {
+                        add(Piece::Segment(at, blocks.to_vec()), blocks.len());
+                    }
+                }
+            }
+        }
+        Ok(morsels)
+    }
+
+    /// Recomputes the content from the files, bypassing every cache, and from the buffer. Fails
+    /// with `Corrupt` if a checksum is wrong or the result is not the digest that was kept.
+    pub fn audit(&self) -> Result<Audit> {
+        let outcome = check_manifest(&self.0).and_then(|()| audit(&self.0));
+        outcome.inspect_err(|error| self.0.alarm.note(error))
+    }
+
+    fn pieces<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Piece> + 'a {
+        let mut pruner = sieve.pruner(&self.0);
+        let segments = self.0.segments.iter().enumerate().filter_map(move |(at, segment)| {
+            let blocks = pruner.blocks_of(&segment.data);
+            (!blocks.is_empty()).then(|| {
+                segment.data.note_demand();
+                Piece::Segment(at, blocks)
+            })
+        });
+        let chunks = self.0.buffer.iter().enumerate().filter(|(_, chunk)| chunk.may_match(sieve));
+        segments.chain(chunks.map(|(at, _)| Piece::Chunk(at)))
+    }
+}
+
+/// What the morsels of one scan share.
+struct Scan {
+    /// It may lack its dictionary.
+    version: Arc<Version>,
+    sieve: Sieve,
+    /// The part of the series that the sieve wants.
+    share: f64,
+    schema: SchemaRef,
+    roles: Vec<ColumnRole>,
+    /// No rows, with the values that are wanted, each once.
+    blank: RowSet,
+}
+
+impl Scan {
+    fn new(version: &Arc<Version>, sieve: Sieve, columns: &[usize]) -> Result<Self> {
+        let table = &version.table;
+        let schema = Arc::new(table.arrow_schema().project(columns).map_err(bug)?);
+        let roles: Vec<ColumnRole> = columns.iter().map(|&column| table.role(column)).collect();
+        let values = (0..table.values.len()).filter(|&at| roles.contains(&ColumnRole::Value(at)));
+        let blank = RowSet::of(values.map(|value| Cells::new(table, value)).collect());
+        let share = share_of_series(version, &sieve);
+        Ok(Self { version: Arc::clone(version), sieve, share, schema, roles, blank })
+    }
+
+    fn batch(&self, version: &Version, rows: RowSet, may_code: bool) -> Result<RecordBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        let times = TimestampMicrosecondArray::from(rows.times);
+        let times: ArrayRef = Arc::new(times.with_data_type(ColumnType::Timestamp.arrow()));
+        let values = rows.values.into_iter().map(|cells| Ok((cells.value, cells.into_arrow()?)));
+        let values = values.collect::<Result<Vec<(usize, ArrayRef)>>>()?;
+        let column = |role: &ColumnRole| match *role {
+            ColumnRole::Time => Ok(Arc::clone(&times)),
+            ColumnRole::Tag(tag) => version.dictionary.gather(tag, &rows.series, may_code),
+            ColumnRole::Value(value) => {
+                Ok(Arc::clone(&values[values.partition_point(|(at, _)| *at < value)].1))
+            }
+        };
+        let columns: Vec<_> =
+            self.roles.iter().map(column).collect::<Result<_, _>>().map_err(bug)?;
+        let mut schema = Arc::clone(&self.schema);
+        if may_code {
+            let field = |(field, column): (&FieldRef, &ArrayRef)| {
+                (**field).clone().with_data_type(column.data_type().clone())
+            };
+            let fields: Vec<_> = schema.fields().iter().zip(&columns).map(field).collect();
+            schema = Arc::new(Schema::new(fields));
+        }
+        RecordBatch::try_new_with_options(schema, columns, &options).map_err(bug)
+    }
+}
+
+pub fn bug(error: ArrowError) -> Error {
+    ErrorKind::Internal.error(error.to_string())
+}
+
+/// A piece of a scan that one thread reads: some hundred thousand rows, in batches of bounded size.
+pub struct Morsel {
+    scan: Arc<Scan>,
+    blocks: usize,
+    pieces: VecDeque<Piece>,
+    /// The position of the segment that is being read, its reader, and any narrower sieve for it.
+    reading: Option<(usize, Reader, Option<Sieve>)>,
+    /// The version with its series, if they had to be loaded again.
+    woken: Option<Arc<Version>>,
+    /// A guess at the size of the next.
+    last_batch_rows: usize,
+}
+
+impl Morsel {
+    /// The blocks that reading it to the end reads.
+    pub fn blocks(&self) -> u64 {
+        self.blocks as u64
+    }
+
+    /// About what reading it to the end costs.
+    pub fn cost(&self) -> Cost {
+        let Scan { version, sieve, share, .. } = &*self.scan;
+        let (share, time) = (*share, sieve.time);
+        let cost = |piece: &Piece| match piece {
+            Piece::Chunk(at) => cost_of_chunk(&version.buffer[*at], share, time),
+            Piece::Segment(at, blocks) => {
+                version.segments[*at].data.cost_of_blocks(blocks.len() as u64, share, time)
+            }
+        };
+        let cost: Cost = self.pieces.iter().map(cost).sum();
+        Cost { rows: cost.rows * SCAN_OPERATIONS, ..cost }
+    }
+
+    /// The memory of the replica's series, if it has let go of them since the scan began. The next batch
+    /// then loads them, and the morsel keeps them.
+    pub fn series_to_load(&self) -> Option<u64> {
+        self.scan.version.dictionary.unkept_bytes()
+    }
+
+    /// The version with its series, for one batch.
+    fn awake(&mut self) -> Result<Arc<Version>> {
+        let version = self.woken.as_ref().unwrap_or(&self.scan.version);
+        if !version.dictionary.is_empty() {
+            return Ok(Arc::clone(version));
+        }
+        match version.dictionary.if_kept() {
+            Some(dictionary) => Ok(version.with_dictionary(dictionary)),
+            None => version.awake().map(|woken| Arc::clone(self.woken.insert(woken))),
+        }
+    }
+
+    /// As [`next`](Self::next), but a tag that is text may come as a dictionary with 32-bit keys.
+    pub fn next_coded(&mut self) -> Option<Result<RecordBatch>> {
+        self.advance(true)
+    }
+
+    fn advance(&mut self, may_code: bool) -> Option<Result<RecordBatch>> {
+        let batch = self.next_batch(may_code);
+        if let Err(error) = &batch {
+            self.scan.version.alarm.note(error);
+            self.pieces.clear();
+            self.reading = None;
+        }
+        batch.transpose()
+    }
+
+    fn next_batch(&mut self, may_code: bool) -> Result<Option<RecordBatch>> {
+        let (version, mut rows) = (self.awake()?, self.scan.blank.emptied());
+        if self.scan.sieve.value_ranges.is_empty() {
+            rows.reserve(self.last_batch_rows);
+            self.fill(&version, &mut rows)?;
+            self.last_batch_rows = rows.len();
+        } else {
+            // Few rows may pass, and only those need their tags.
+            let mut all = rows.emptied();
+            while rows.len() < BATCH_ROWS / 4 && rows.bytes() < BATCH_BYTES {
+                all.clear();
+                self.fill(&version, &mut all)?;
+                if all.len() == 0 {
+                    break;
+                }
+                rows.extend_in_value_ranges(&all, &self.scan.sieve.value_ranges);
+            }
+        }
+        (rows.len() > 0).then(|| self.scan.batch(&version, rows, may_code)).transpose()
+    }
+
+    /// Reads blocks until there are rows for a batch, or no more.
+    fn fill(&mut self, version: &Version, rows: &mut RowSet) -> Result<()> {
+        let Scan { sieve, blank, .. } = &*self.scan;
+        loop {
+            // Rows that were replaced or deleted leave their text behind, and a batch of none would end the scan.
+            if rows.len() == 0 {
+                rows.clear();
+            } else if rows.len() >= BATCH_ROWS || rows.bytes() >= BATCH_BYTES {
+                break;
+            }
+            if let Some((at, reader, narrower)) = &mut self.reading
+                && reader.read(&version.segments[*at], narrower.as_ref().unwrap_or(sieve), rows)?
+            {
+                continue;
+            }
+            self.reading = None;
+            match self.pieces.pop_front() {
+                Some(Piece::Chunk(at)) => version.buffer[at].read(sieve, rows),
+                Some(Piece::Segment(at, mut blocks)) => {
+                    let segment = &*version.segments[at].data;
+                    let narrower = segment.narrow(version, sieve, &mut blocks)?;
+                    if !blocks.is_empty() {
+                        let reader =
+                            Reader::open(&segment.index, &segment.file.path, blocks, blank)?;
+                        self.reading = Some((at, reader, narrower));
+                    }
+                }
+                None => break,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Iterator for Morsel {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.advance(false)
+    }
+}

@@ -1,0 +1,329 @@
+//! Applying a write: finding out which rows are new, which replace others, and which are repeats.
+//!
+//! A row that is later than all others of its series is new, and that settles nearly every row. The
+//! rest are *suspects*, and are [looked up](super::lookup).
+//!
+//! A short row may change one that has any amount of text, all of which is then copied. So a write is refused
+//! if one of its parts would keep over [`MAX_KEPT_TEXT_BYTES`]. That depends on the log alone.
+
+use std::sync::Arc;
+
+use trefoil_exact::Digest;
+use trefoil_model::{
+    ColumnType, EncodedRows, ErrorKind, MAX_KEPT_TEXT_BYTES, OnConflict, Result, Rows, Stamp,
+    Table, WriteId, is_all_null,
+};
+
+use super::lookup::{Findings, look_up};
+use super::writers::{Verdict, Writers};
+use crate::View;
+use crate::buffer::Chunk;
+use crate::cells::Cells;
+use crate::changes::Touches;
+use crate::marks::{Mark, Marked};
+use crate::rowset::{Life, RowSet};
+use crate::version::Version;
+
+/// Joining copies both chunks, so those with more text than this are not small.
+const MAX_JOINED_TEXT: usize = 1 << 20;
+
+/// The rows of one statement that fall in one partition, or a [part](crate::Replica::apply_part) of them.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// The same in every retry, so that only the first copy counts.
+    pub id: WriteId,
+    /// Above the stamp of every earlier write of the log.
+    pub stamp: Stamp,
+    /// The rows.
+    pub rows: Rows,
+}
+
+/// What only applying needs to know.
+pub struct Applier {
+    pub writers: Writers,
+    /// How many chunks at the start of the buffer are being flushed, and must stay as they are.
+    pub frozen: usize,
+    /// No row of each series is later than this.
+    last_times: Vec<i64>,
+}
+
+/// What a write does to a replica.
+#[derive(Default)]
+pub struct Change {
+    found: Findings,
+    chunks: Vec<Chunk>,
+    /// Whether the first of `chunks` takes the place of the buffer's last.
+    joined: bool,
+    added: (u64, Digest),
+    touches: Touches,
+    /// What its gateway may ask about.
+    pub verdict: Option<Verdict>,
+}
+
+impl Applier {
+    /// For a replica that is empty or dormant.
+    pub fn new(writers: Writers) -> Self {
+        Self { writers, frozen: 0, last_times: Vec::new() }
+    }
+
+    /// Lets go of what it knows of each series.
+    pub fn doze(&mut self) {
+        self.last_times = Vec::new();
+    }
+
+    /// Makes ready for a write to a replica that was dormant, and so has nothing in its buffer.
+    pub fn wake(&mut self, version: &Version) {
+        // The last time of each series is not saved. Any later time is as safe, and costs only
+        // some lookups until the series has passed it. But one clock may be an hour ahead, so a
+        // segment that reaches into the future speaks only for its own series, if they can be read.
+        let (mut last_times, mut of_all) = (vec![i64::MIN; version.dictionary.len()], i64::MIN);
+        for segment in version.segments.iter() {
+            let last = segment.data.index.time.last;
+            let raise = |id: u32| last_times[id as usize] = last_times[id as usize].max(last);
+            if last <= version.time_of(version.flushed.stamp)
+                || segment.data.for_each_series(raise).is_err()
+            {
+                of_all = of_all.max(last);
+            }
+        }
+        last_times.iter_mut().for_each(|last| *last = of_all.max(*last));
+        self.last_times = last_times;
+    }
+
+    /// Works out what `write` changes. A failure leaves nothing to undo. Unless it `is_whole`, it is a part,
+    /// and [`Self::keeps_too_much_text`] has passed it.
+    pub fn resolve(
+        &mut self,
+        version: &Version,
+        write: &Write,
+        is_whole: bool,
+        block_rows: usize,
+    ) -> Result<Change> {
+        check_order(version.applied.stamp, write.stamp)?;
+        check_shape(&version.table, &write.rows)?;
+        let mut change = Change::default();
+        if !self.writers.admit(write.id) {
+            return Ok(change);
+        }
+
+        let refused = || Change { verdict: Some(Verdict::TooMuchText), ..Change::default() };
+        let is_limited = is_whole && may_keep_text(&version.table, &write.rows);
+        let series = match is_limited.then(|| version.dictionary.find(&write.rows)) {
+            Some(Some(known)) => known,
+            // A write that is refused must add no series.
+            Some(None) if self.keeps_too_much_text(version, &write.rows)? => return Ok(refused()),
+            _ => version.dictionary.intern(&write.rows),
+        };
+        let (mut rows, rule) =
+            (row_set(&version.table, &write.rows, series), &write.rows.on_conflict);
+
+        let suspects = self.suspects(&rows, version.dictionary.len());
+        let most_text = if is_limited { MAX_KEPT_TEXT_BYTES } else { usize::MAX };
+        change.found = look_up(version, (&mut rows, rule), &suspects, write.stamp, most_text)?;
+        if change.found.kept_text > most_text {
+            return Ok(refused());
+        }
+        for rows in into_blocks(rows, &change.found.dropped, block_rows) {
+            change.touches.add(&rows);
+            let chunk = Chunk::new(rows, write.stamp, &version.dictionary);
+            change.added.0 += chunk.len() as u64;
+            change.added.1 += chunk.digest;
+            change.chunks.push(chunk);
+        }
+        if *rule == OnConflict::Nothing {
+            change.verdict = Some(Verdict::Applied { added: change.added.0 });
+        }
+        self.join_small(version, &mut change, block_rows)?;
+        Ok(change)
+    }
+
+    /// Whether these rows would keep more text than one part may. Changes nothing.
+    pub fn keeps_too_much_text(&self, version: &Version, rows: &Rows) -> Result<bool> {
+        check_shape(&version.table, rows)?;
+        let may_exist = |row: u32, id: &u32| {
+            self.last_times.get(*id as usize).is_some_and(|&last| rows.times[row as usize] <= last)
+        };
+        let (picked, series): (Vec<u32>, Vec<u32>) = (0..)
+            .zip(version.dictionary.find_each(rows))
+            .filter_map(|(row, id)| Some((row, id.filter(|id| may_exist(row, id))?)))
+            .unzip();
+        let found = look_up_all(version, &rows.select(picked), series, MAX_KEPT_TEXT_BYTES)?;
+        Ok(found.kept_text > MAX_KEPT_TEXT_BYTES)
+    }
+
+    /// The rows that are not the latest of their series so far.
+    fn suspects(&mut self, rows: &RowSet, series: usize) -> Vec<u32> {
+        self.last_times.resize(series, i64::MIN);
+        let mut suspects = Vec::new();
+        for (row, (&id, &time)) in rows.series.iter().zip(&rows.times).enumerate() {
+            let last = &mut self.last_times[id as usize];
+            if time > *last {
+                *last = time;
+            } else {
+                suspects.push(row as u32);
+            }
+        }
+        suspects
+    }
+
+    /// Joins a small write to the small chunk before it, so that a trickle makes few chunks.
+    fn join_small(&self, version: &Version, change: &mut Change, block_rows: usize) -> Result<()> {
+        if let ([chunk], [.., last]) = (&mut change.chunks[..], &version.buffer[self.frozen..])
+            && last.data.len() + chunk.len() <= block_rows / 4
+            && last.data.text_bytes() + chunk.text_bytes() <= MAX_JOINED_TEXT
+        {
+            let mut last = last.clone();
+            let at = version.buffer.len() - 1;
+            if let Some((_, marks)) = change.found.chunk_marks.pop_if(|(marked, _)| *marked == at) {
+                last.add(marks);
+            }
+            *chunk = last.joined(chunk)?;
+            change.joined = true;
+        }
+        Ok(())
+    }
+}
+
+impl Change {
+    /// About the memory of the marks that it makes.
+    pub fn mark_bytes(&self) -> u64 {
+        let all = self.found.chunk_marks.iter().chain(&self.found.segment_marks);
+        all.flat_map(|(_, marks)| marks).map(Mark::bytes).sum()
+    }
+
+    /// Makes the change, in the version that it was worked out from.
+    pub fn commit(self, version: &mut Version, stamp: Stamp) {
+        version.changes.record(version.applied.stamp, stamp, self.touches);
+        for (at, marks) in self.found.chunk_marks {
+            version.buffer[at].add(marks);
+        }
+        for (at, marks) in self.found.segment_marks {
+            Arc::make_mut(&mut version.segments)[at].add(marks);
+        }
+        if let Some(last) = version.buffer.pop_if(|_| self.joined) {
+            version.buffer_bytes -= last.data.bytes();
+        }
+        version.buffer_bytes += self.chunks.iter().map(|chunk| chunk.bytes()).sum::<usize>();
+        version.buffer.extend(self.chunks.into_iter().map(Marked::new));
+
+        let applied = &mut version.applied;
+        applied.stamp = stamp;
+        applied.rows = applied.rows + self.added.0 - self.found.removed.0;
+        applied.digest += self.added.1;
+        applied.digest -= self.found.removed.1;
+    }
+}
+
+impl View {
+    /// About how much more memory the replica's series would take with those of a write's parts. It stops
+    /// counting once that is over `enough`.
+    pub fn growth_of_series(&self, parts: &[EncodedRows], enough: u64) -> Result<u64> {
+        let version = &self.0.awake()?;
+        let (mut bytes, mut counted) = (0, Default::default());
+        for part in parts {
+            let rows = part.decode()?;
+            check_shape(&version.table, &rows)?;
+            bytes += version.dictionary.growth(&rows, &mut counted);
+            if bytes > enough {
+                break;
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// Whether writing `rows` now would change nothing. It takes as long as applying them would if
+    /// so, and next to no time if their last is new.
+    pub fn holds(&self, rows: &Rows) -> Result<bool> {
+        let version = &self.0.awake()?;
+        check_shape(&version.table, rows)?;
+        let holds = |rows: &Rows| {
+            let Some(series) = version.dictionary.find(rows) else { return Ok(false) };
+            look_up_all(version, rows, series, usize::MAX)
+                .map(|found| !found.dropped.contains(&false))
+        };
+        let last = rows.slice(rows.len().saturating_sub(1)..rows.len());
+        let outcome = holds(&last).and_then(|has_last| Ok(has_last && holds(rows)?));
+        outcome.inspect_err(|error| version.alarm.note(error))
+    }
+}
+
+/// Looks up rows that are not going to be applied.
+fn look_up_all(
+    version: &Version,
+    rows: &Rows,
+    series: Vec<u32>,
+    most_text: usize,
+) -> Result<Findings> {
+    let (all, mut set) =
+        (Vec::from_iter(0..rows.len() as u32), row_set(&version.table, rows, series));
+    look_up(version, (&mut set, &rows.on_conflict), &all, Life::NEVER, most_text)
+}
+
+/// Whether a row that these change may keep a text, also in a column that was added after they were made.
+fn may_keep_text(table: &Table, rows: &Rows) -> bool {
+    let mut added = table.values[rows.values.len()..].iter();
+    let has_added_text = added.any(|&column| table.columns[column].ty == ColumnType::Text);
+    rows.may_keep_text() || (has_added_text && matches!(rows.on_conflict, OnConflict::Update(_)))
+}
+
+fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
+    // A column that is all null gets no cells, except for the first, whose nulls count in a digest.
+    let kept = rows.values.iter().enumerate().filter(|&(at, array)| at == 0 || !is_all_null(array));
+    let cells = kept.map(|(value, array)| {
+        let mut cells = Cells::new(table, value);
+        cells.extend_from_arrow(array);
+        cells
+    });
+    RowSet { series, times: rows.times.clone(), ..RowSet::of(cells.collect()) }
+}
+
+/// Cuts `rows` into blocks, leaving out those that are `dropped`, if that says anything.
+fn into_blocks(rows: RowSet, dropped: &[bool], block_rows: usize) -> Vec<RowSet> {
+    let kept = rows.len() - dropped.iter().filter(|&&is_dropped| is_dropped).count();
+    if kept == rows.len() && (1..=block_rows).contains(&kept) {
+        return vec![rows];
+    }
+    let empty = |start: usize| {
+        let mut block = rows.emptied();
+        block.reserve(block_rows.min(kept - start));
+        block
+    };
+    let mut blocks: Vec<RowSet> = (0..kept).step_by(block_rows).map(empty).collect();
+    let (mut row, mut placed) = (0, 0);
+    let gaps = dropped.iter().enumerate().filter(|(_, is_dropped)| **is_dropped);
+    for end in gaps.map(|(row, _)| row).chain([rows.len()]) {
+        while row < end {
+            let count = (end - row).min(block_rows - placed % block_rows);
+            blocks[placed / block_rows].extend_by_range(&rows, row..row + count);
+            (row, placed) = (row + count, placed + count);
+        }
+        row += 1;
+    }
+    blocks
+}
+
+/// Refuses a write that its node should never have logged, before it can do harm.
+pub fn check_order(last: Stamp, stamp: Stamp) -> Result<()> {
+    if stamp <= last || stamp == Life::NEVER {
+        let message = format!("a write stamped {stamp} follows one stamped {last}");
+        return Err(ErrorKind::Internal.error(message));
+    }
+    Ok(())
+}
+
+fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
+    let tags_fit = rows.tags.len() == table.tags.len()
+        && rows.tags.iter().all(|tag| {
+            let bound = tag.dictionary.len() as u32;
+            tag.codes.len() == rows.len()
+                && tag.codes.iter().fold(true, |all, &code| all & (code < bound))
+        });
+    let values_fit = rows.values.len() <= table.values.len()
+        && rows.values.iter().zip(&table.values).all(|(array, &column)| {
+            array.len() == rows.len() && *array.data_type() == table.columns[column].ty.arrow()
+        });
+    if tags_fit && values_fit {
+        return Ok(());
+    }
+    Err(ErrorKind::Internal.error(format!("a write does not fit table \"{}\"", table.name)))
+}

@@ -1,0 +1,246 @@
+//! Finding the stored rows that have the keys of a write's suspects.
+//!
+//! They are looked up together, by an ordinary scan of the chunks and blocks that could hold one. A
+//! suspect that would change nothing is dropped. Any other that is found takes the values that it
+//! [keeps](super::conflict), and leaves a mark on the old row.
+//! A source that sends hours again makes every row a suspect, so they are indexed
+//! by counting and not by hashing.
+
+use std::ops::Range;
+
+use trefoil_exact::Digest;
+use trefoil_model::{OnConflict, Result, Stamp, TimeRange};
+
+use crate::cells::Cells;
+use crate::marks::Mark;
+use crate::predicate::Sieve;
+use crate::rowset::{Life, RowSet, runs};
+use crate::segment::Reader;
+use crate::series::Selection;
+use crate::version::Version;
+
+/// What a write's suspects turn out to be.
+#[derive(Default)]
+pub struct Findings {
+    /// New marks, by position in the buffer and among the segments.
+    pub chunk_marks: Vec<(usize, Vec<Mark>)>,
+    pub segment_marks: Vec<(usize, Vec<Mark>)>,
+    /// How many rows those are on, and their digest.
+    pub removed: (u64, Digest),
+    /// For each row of the write, whether it is there already or a later row has its key. Empty if
+    /// there was no suspect.
+    pub dropped: Vec<bool>,
+    /// The bytes of text that the rows which were found keep. Counted only if there is a limit.
+    pub kept_text: usize,
+}
+
+/// The suspects by key.
+struct Index {
+    /// Their distinct times, ascending.
+    times: Vec<i64>,
+    /// The least of their series.
+    first: u32,
+    /// Where in `entries` each series from `first` on begins, and where the last ends.
+    starts: Vec<u32>,
+    /// The time and row of each, sorted by series, time and row.
+    entries: Vec<(i64, u32)>,
+}
+
+impl Index {
+    /// For at least one suspect, in ascending order.
+    fn new(rows: &RowSet, suspects: &[u32]) -> Self {
+        let ids = || suspects.iter().map(|&row| rows.series[row as usize]);
+        let (first, last) = ids().fold((u32::MAX, 0), |(a, b), id| (a.min(id), b.max(id)));
+        let mut starts = vec![0; (last - first) as usize + 2];
+        ids().for_each(|id| starts[(id - first) as usize] += 1);
+        let mut total = 0;
+        for start in &mut starts {
+            total += *start;
+            *start = total;
+        }
+
+        // Dealt from the last to the first, each end moves down to its start.
+        let (mut entries, mut times) = (vec![(0, 0); suspects.len()], Vec::new());
+        for &row in suspects.iter().rev() {
+            let (id, time) = (rows.series[row as usize], rows.times[row as usize]);
+            let start = &mut starts[(id - first) as usize];
+            *start -= 1;
+            entries[*start as usize] = (time, row);
+            times.extend((times.last() != Some(&time)).then_some(time));
+        }
+        if !times.is_sorted_by(|later, earlier| later >= earlier) {
+            let ranges = starts.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
+            ranges.for_each(|range| entries[range].sort_unstable());
+        }
+        times.sort_unstable();
+        times.dedup();
+        Self { times, first, starts, entries }
+    }
+
+    #[inline]
+    fn of_series(&self, series: u32) -> &[(i64, u32)] {
+        match self.starts.get(series.wrapping_sub(self.first) as usize..) {
+            Some(&[start, end, ..]) => &self.entries[start as usize..end as usize],
+            _ => &[],
+        }
+    }
+
+    /// The last suspect with this key, which is the last row of the write with it.
+    #[inline]
+    fn winner(&self, time: i64, series: u32) -> Option<usize> {
+        let entries = self.of_series(series);
+        let &(found, row) = entries[..entries.partition_point(|entry| entry.0 <= time)].last()?;
+        (found == time).then_some(row as usize)
+    }
+
+    /// For each row, whether a later one has its key. All but the first of those are suspects.
+    fn losers(&self, rows: &RowSet, suspects: &[u32]) -> Vec<bool> {
+        let mut losers = vec![false; rows.len()];
+        for ends in self.starts.windows(2) {
+            let pairs = self.entries[ends[0] as usize..ends[1] as usize].windows(2);
+            pairs
+                .filter(|pair| pair[0].0 == pair[1].0)
+                .for_each(|it| losers[it[0].1 as usize] = true);
+        }
+        if suspects.len() < rows.len() {
+            for row in self.at_suspect_times(&rows.times).flatten() {
+                let winner = self.winner(rows.times[row], rows.series[row]);
+                losers[row] = winner.is_some_and(|winner| winner != row);
+            }
+        }
+        losers
+    }
+
+    /// The least range that holds those of the suspects' times that are in `time`, if any are.
+    fn times_in(&self, time: TimeRange) -> Option<TimeRange> {
+        let later = &self.times[self.times.partition_point(|&at| at < time.first)..];
+        let within = &later[..later.partition_point(|&at| at <= time.last)];
+        Some(TimeRange { first: *within.first()?, last: *within.last()? })
+    }
+
+    /// Where `times` are those of some suspect. Rows come in runs of one time, and most runs have
+    /// no suspect, so this is far cheaper than looking up each row's key.
+    fn at_suspect_times<'a>(&'a self, times: &'a [i64]) -> impl Iterator<Item = Range<usize>> + 'a {
+        runs(times).filter(|run| self.times.binary_search(&times[run.start]).is_ok())
+    }
+
+    /// Passes every live row that has a suspect's key in `time`.
+    fn sieve(&self, time: TimeRange) -> Sieve {
+        let end = self.first + self.starts.len() as u32 - 1;
+        let has_one = |&id: &u32| self.of_series(id).iter().any(|entry| time.contains(entry.0));
+        let series = Selection::of(end as usize, (self.first..end).filter(has_one).collect());
+        Sieve { stamp: Life::NEVER, time, series: Some(series), ..Sieve::ALL }
+    }
+}
+
+struct Lookup<'a> {
+    version: &'a Version,
+    rows: &'a mut RowSet,
+    rule: &'a OnConflict,
+    most_text: usize,
+    stamp: Stamp,
+    index: Index,
+    findings: Findings,
+}
+
+/// Looks up the rows at the ascending positions `suspects`, of a write at `stamp`, and completes them by its
+/// `rule`. It gives up once they keep over `most_text` bytes of text. At [`Life::NEVER`] they are only compared.
+pub fn look_up(
+    version: &Version,
+    (rows, rule): (&mut RowSet, &OnConflict),
+    suspects: &[u32],
+    stamp: Stamp,
+    most_text: usize,
+) -> Result<Findings> {
+    if suspects.is_empty() {
+        return Ok(Findings::default());
+    }
+    let index = Index::new(rows, suspects);
+    let dropped = index.losers(rows, suspects);
+    // From the last to the first, so that a key's last row always stands for all after the next loser.
+    for loser in (0..rows.len()).rev().filter(|&row| dropped[row]) {
+        let winner = index.winner(rows.times[loser], rows.series[loser]);
+        rows.keep_of_own(winner.expect("a later row has its key"), loser, rule);
+    }
+    let findings = Findings { dropped, ..Findings::default() };
+    let mut lookup = Lookup { version, rows, rule, most_text, stamp, index, findings };
+    lookup.search_buffer();
+    lookup.search_segments()?;
+    lookup.rows.values.iter_mut().for_each(Cells::trim_nulls);
+    Ok(lookup.findings)
+}
+
+impl Lookup<'_> {
+    fn search_buffer(&mut self) {
+        let (mut found, mut sieve) = (RowSet::new(&self.version.table), None);
+        for (at, chunk) in self.version.buffer.iter().enumerate() {
+            let Some(time) = self.index.times_in(chunk.time) else { continue };
+            let sieve = sieve.get_or_insert_with(|| self.index.sieve(TimeRange::default()));
+            sieve.time = time;
+            chunk.read(sieve, &mut found);
+            let marks = self.compare(&mut found);
+            self.findings.chunk_marks.extend((!marks.is_empty()).then_some((at, marks)));
+        }
+    }
+
+    fn search_segments(&mut self) -> Result<()> {
+        let mut found = RowSet::new(&self.version.table);
+        for (at, segment) in self.version.segments.iter().enumerate() {
+            let index = &segment.data.index;
+            let Some(time) = self.index.times_in(segment.time) else { continue };
+            let sieve = self.index.sieve(time);
+            let mut blocks = sieve.pruner(self.version).blocks_of(&segment.data);
+            if blocks.is_empty() {
+                continue;
+            }
+            let lists = index.lists(&segment.data.file.path, &blocks)?;
+            blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time).is_some());
+            let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
+            let mut marks = Vec::new();
+            while self.findings.kept_text <= self.most_text
+                && reader.read(segment, &sieve, &mut found)?
+            {
+                marks.extend(self.compare(&mut found));
+            }
+            self.findings.segment_marks.extend((!marks.is_empty()).then_some((at, marks)));
+        }
+        Ok(())
+    }
+
+    /// Holds stored rows against the write, clears them, and returns marks for those it replaces.
+    fn compare(&mut self, found: &mut RowSet) -> Vec<Mark> {
+        let (findings, mut replaced) = (&mut self.findings, Vec::new());
+        for run in found.runs() {
+            // Both the run and its series' suspects are in order of time, and the last of a time wins.
+            let suspects = self.index.of_series(found.series[run.start]);
+            let mut at = suspects.partition_point(|&(time, _)| time < found.times[run.start]);
+            for (old, &time) in run.clone().zip(&found.times[run]) {
+                at += suspects[at..].iter().take_while(|suspect| suspect.0 <= time).count();
+                let Some(&(_, new)) = suspects[..at].last().filter(|last| last.0 == time) else {
+                    continue;
+                };
+                let (new, stored) = (new as usize, (&*found, old));
+                // Even if the row does not change, since an earlier part of the write may change it first.
+                if self.most_text < usize::MAX {
+                    findings.kept_text += self.rows.kept_text(new, stored, self.rule);
+                }
+                if !self.rows.changes(new, stored, self.rule) {
+                    findings.dropped[new] = true;
+                } else if self.stamp != Life::NEVER && findings.kept_text <= self.most_text {
+                    self.rows.keep_of_stored(new, stored, self.rule);
+                    replaced.push(old);
+                }
+            }
+        }
+        findings.removed.0 += replaced.len() as u64;
+        findings.removed.1 += found.digest_of(&replaced, &self.version.dictionary);
+        let until = self.stamp;
+        let mark = |old: usize| {
+            let values = found.values.iter().map(|cells| cells.number(old)).collect();
+            Mark { time: found.times[old], series: found.series[old], until, values }
+        };
+        let marks = replaced.into_iter().map(mark).collect();
+        found.clear();
+        marks
+    }
+}

@@ -1,0 +1,7 @@
+//! Applying the log's entries: writes and deletions, each at most once.
+
+pub(crate) mod apply;
+pub(crate) mod conflict;
+pub(crate) mod delete;
+pub(crate) mod lookup;
+pub(crate) mod writers;
