@@ -5,7 +5,7 @@ another node had room.
 
 **The cause.** Any node that answered pings could be given a replica, and a move was given up only if its node was lost or drained.
 
-**The fix.** The steward [notes](../crates/node/src/steward/stuck.rs) how far each new replica has come. If one comes no further in 20 s,
+**The fix.** The steward [notes](../crates/node/src/rebalancer/stuck.rs) how far each new replica has come. If one comes no further in 20 s,
 while its node answers and its group has a leader, that node is *stuck* for five minutes. This covers a node that is full, mute or behind
 with the catalog alike. The planner gives a stuck node only what no other can take, and gives up a move to it if the move only evens
 things out, or can be made elsewhere.

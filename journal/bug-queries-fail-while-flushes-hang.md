@@ -5,7 +5,7 @@
 **The cause.** A replica applies nothing while its buffer is full. The leader went on taking writes, which waited in the log.
 
 **The fix.** A write now waits while the buffers of all replicas that answer are full, and is refused with `53000` after 10 s. That alone is not enough, since some writes are under way as the buffers fill. So once a query has
-waited a second, the replica applies what that query needs although its buffer is full. All of a node's buffers share [one bounded overdraft](../crates/node/src/replica/buffers.rs) for this. It serves a full disk too.
+waited a second, the replica applies what that query needs although its buffer is full. All of a node's buffers share [one bounded overdraft](../crates/node/src/replica/memtables.rs) for this. It serves a full disk too.
 
 **The tests.** `test_queries_go_on_while_no_flush_of_a_partition_ends` in `tests/test_failing_log.py`, and a unit test of the overdraft.
 

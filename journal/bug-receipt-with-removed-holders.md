@@ -5,7 +5,7 @@ served clients, but waited for ever to spend its receipt, and voted in no group.
 
 **The cause.** Only a holder whose disk had been replaced counted as having refused the receipt.
 
-**The fix.** A holder that has been [removed](../crates/node/src/membership/renew.rs) counts so too. The node then clears its doubt by its peers, as
+**The fix.** A holder that has been [removed](../crates/node/src/membership/rejoin.rs) counts so too. The node then clears its doubt by its peers, as
 after a power cut. It is not taken for an emptied disk in any other way, since that would lower the number of reports that clear a doubt.
 
 **The test.** `test_a_node_whose_receipt_is_with_removed_nodes_votes_again`.

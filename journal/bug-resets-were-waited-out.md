@@ -9,7 +9,7 @@ It was not that: at a load of 28, with as few as 2% of packets reset, writes kep
 2. If the answer to a handshake is lost, TCP repeats it after a second, which is also when a node gives up connecting.
 3. A leader stays the leader while most of its heartbeats get through, but a write needs many messages in a row to do so.
 
-**The fix.** A [caller](../crates/wire/src/caller.rs) probes once its last call has waited for a quarter of a second, and then ever more seldom. A node [begins another handshake](../crates/node/src/net/lane.rs) after 150 ms, and
+**The fix.** A [caller](../crates/wire/src/caller.rs) probes once its last call has waited for a quarter of a second, and then ever more seldom. A node [begins another handshake](../crates/node/src/net/connection.rs) after 150 ms, and
 a third after 400. These are the longest stalls of the other nodes' writes and queries, in faults of 4 s on five nodes. The two programs ran side by side, at a load of about 100.
 
 | packets reset | faults | before: median, most | after |

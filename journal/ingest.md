@@ -95,7 +95,7 @@ could be ahead of a live one, and every query of that partition waited for them.
 | **the leader looks them up beforehand** (87af11b) | 110 → 111 ms | 35 → 41 ms | 10.7M |
 
 One run each, and the steady stage includes a cold start. If the partition holds every row already, the write is logged
-with none. [`repeats.rs`](../crates/node/src/replica/repeats.rs) says why that is safe. Two things that look like
+with none. [`repeats.rs`](../crates/node/src/replica/deduplication.rs) says why that is safe. Two things that look like
 improvements are not:
 
 - **Dropping only the rows that are there.** A write of the same keys could land between the lookup and the entry, and
@@ -150,7 +150,7 @@ change) is flat: the kernel 47%, of which switching is 16 and loopback TCP 9; to
 
 | design | what it spares | |
 | --- | --- | --- |
-| A replica's task runs on a [crew](../crates/node/src/runtime/crew.rs), which the log's driver wakes directly. | Two of the three wake-ups of each apply, and applying no longer waits for the control thread. | 9e253d5 |
+| A replica's task runs on a [crew](../crates/node/src/runtime/executor.rs), which the log's driver wakes directly. | Two of the three wake-ups of each apply, and applying no longer waits for the control thread. | 9e253d5 |
 | The driver sends and reads small entries itself. | Three wake-ups a write. | the same |
 | The leader asks [one follower](../crates/node/src/replica/quorum.rs) whether it is there, instead of placing a fence. | Four of six. | the same |
 | One intake thread, and writes of up to 32,768 rows are encoded on it. | A second worker that was woken in vain. | the same |

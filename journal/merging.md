@@ -49,7 +49,7 @@ replica flushes at a phase of its own (7493fe3). That was reasoned, and its effe
 ### Spreading them out
 
 One at a time still means a whole core on every node at once: on the whole fleet, by arithmetic, six cores for 45 s of every five minutes. So a node that is being
-queried now [rests](../crates/node/src/replica/leisure.rs) after each merge for four times as long as it took (4d224b2). No merge waits for more than four minutes,
+queried now [rests](../crates/node/src/replica/compaction_throttle.rs) after each merge for four times as long as it took (4d224b2). No merge waits for more than four minutes,
 so a node that cannot afford to rest does not. A random delay for each replica would spread them too, but would make a trickle's small merges wait as long as the large ones.
 
 Two clusters side by side on eight shared cores, just after loading (`--seed 11 --history 30m --panel-rate 150 --warmup 1s --duration 60s`):

@@ -62,7 +62,7 @@ took over 10 s is followed by another, up to four, so that what is installed is 
 Rebuilding, draining a node and evening out a grown cluster are one *move*
 ([`catalog/repair`](../crates/catalog/src/repair)). A pure plan decides which to begin: missing copies
 before evenness, newest windows first, and at most four to a node. The
-[steward](../crates/node/src/steward/mod.rs), on the catalog's leader, sees each through:
+[steward](../crates/node/src/rebalancer/mod.rs), on the catalog's leader, sees each through:
 
 | step | the catalog then says | and so |
 | --- | --- | --- |

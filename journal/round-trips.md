@@ -59,7 +59,7 @@ groups that two nodes have in common. But a node sends each partition only a few
 is little to share without making queries wait. Neither was built.
 
 A fence answers one question: which is the last write that this query must see? **The catalog's leader already
-knows, since it stamped that write.** So it keeps a [ledger](../crates/catalog/src/ledger.rs) of the last stamp that it
+knows, since it stamped that write.** So it keeps a [ledger](../crates/catalog/src/watermarks.rs) of the last stamp that it
 gave each partition, and a query's stamp comes with whatever is new in it. A replica
 [answers](../crates/node/src/replica/threshold.rs) once it has applied a write stamped at or above that.
 
@@ -95,7 +95,7 @@ back, each passing three threads. But what makes a stamp fresh is only that no l
 when the request *began*. Such a leader would have had a majority's votes. So it is enough that a majority has
 seen no later term, each at some moment after that, whoever asks them.
 
-The asker now [does](../crates/node/src/catalog/witness.rs), while it asks the leader, and asks no more than it needs:
+The asker now [does](../crates/node/src/catalog/term_check.rs), while it asks the leader, and asks no more than it needs:
 
 - The leader counts, and so does the asker if it is a voter. The voters are those that the leader names with its
   term, after the request has reached it, just as when it counted them itself.

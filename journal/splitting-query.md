@@ -52,15 +52,20 @@ Counted among the modules of each folder, without tests, with re-exports followe
 | where | before | after | what moved |
 | --- | --- | --- | --- |
 | top of `query` | 26 | 3 | the `Host` trait away from its implementation; the stages' transport below their relay; the monitor takes the cluster, not the engine |
+| top of `node` | 23 | 3 | the rebalancer out of `catalog`, to above the replicas; calls to the side that makes them; the suspension's file out of `recovery` |
 | `leaf/`, now `scan/{route,serve}` | 17 | 5 and 4 | the messages into a file of their own; `Route` away from `Dispatcher` |
 | `operators/` | 10 | none | `StandIn` out of `mod.rs` |
 | `dialect/rewrite/` | 11 | 2 | four helpers out of `mod.rs` |
 | `template/` | 7 | 2 | one constant |
 | `monitor/` | 7 | 3 | its requests to `cluster` |
 
-Four of over five modules are left: `plan/bind` (13), `session` (7), `dialect/typing` (6) and `plan/aggregate_pushdown` (6). Each is
+In SQL, four of over five modules are left: `plan/bind` (13), `session` (7), `dialect/typing` (6) and `plan/aggregate_pushdown` (6). Each is
 one type whose methods lie in several files. The binder's also recurse as SQL's grammar does, so moving definitions cannot untie them.
 The top of `scan` has a circle of five, because `stand_in::execute` names the leaves that can give coded batches.
+
+`node/replica` keeps one of 24, since `Replica` and `LocalReplicas` hold the state of every task that also uses them. Only giving those
+tasks types of their own would untie it. `node/catalog` and `node/recovery` have six each. Folders did not help `store`: it has 13 at its
+top, where it had 12, and 12 in `aggregate/`.
 
 ## What the plan had missed
 

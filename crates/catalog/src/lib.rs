@@ -13,7 +13,6 @@ mod epoch;
 #[cfg(test)]
 mod example;
 mod fork;
-mod ledger;
 mod placement;
 mod proxies;
 mod redundancy;
@@ -31,6 +30,7 @@ mod time;
 mod trash;
 mod uncommitted;
 mod users;
+mod watermarks;
 
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};
@@ -39,7 +39,6 @@ pub use capacity::{Usage, is_current};
 pub use change::{Applicant, Change, table_was_dropped};
 pub use cluster_id::ClusterId;
 pub use epoch::{Basis, Epoch};
-pub use ledger::{Excerpt, Ledger};
 pub use placement::{DiskReport, Health, REPLICAS, ShardPlan, check_zone, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
 pub use redundancy::{
@@ -61,3 +60,5 @@ pub use time::{Clocks, Correction, TimeSetting, Timekeeping};
 pub use trash::{Trash, TrashItem, TrashKey};
 pub use uncommitted::Uncommitted;
 pub use users::{MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};
+
+pub use crate::watermarks::{WatermarkDelta, WriteWatermarks};

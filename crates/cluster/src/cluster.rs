@@ -56,7 +56,7 @@ pub fn find_table(snapshot: &Snapshot, name: &str) -> Result<(TableId, Arc<Table
 
 /// A snapshot of known age.
 #[derive(Clone, Debug)]
-pub struct Cut {
+pub struct StaleSnapshot {
     /// The snapshot.
     pub snapshot: Snapshot,
     /// A moment before its stamp was asked for. It has every write that was acknowledged by then.
@@ -80,8 +80,8 @@ impl Counted {
     }
 }
 
-/// Has the node keep its [`Cluster::cut`] recent, until this is dropped.
-pub type CutLease = Arc<()>;
+/// Has the node keep its [`Cluster::stale_snapshot`] recent, until this is dropped.
+pub type StaleReadLease = Arc<()>;
 
 /// The cluster, as seen from one node.
 ///
@@ -106,10 +106,10 @@ pub trait Cluster: Send + Sync + 'static {
     }
 
     /// Says that a connection allows stale reads.
-    fn lease_cuts(&self) -> CutLease;
+    fn lease_stale_reads(&self) -> StaleReadLease;
 
     /// The latest snapshot that can be fenced and read without any leader, if there is one.
-    fn cut(&self) -> Option<Cut>;
+    fn stale_snapshot(&self) -> Option<StaleSnapshot>;
 
     /// How far a replica of each of these partitions must be to answer at `stamp`. They come from
     /// the catalog of that stamp's snapshot, which this node has taken.

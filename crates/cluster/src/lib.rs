@@ -19,7 +19,7 @@ mod settings;
 
 pub use answer::Answer;
 pub use audit::Audit;
-pub use cluster::{Cluster, Counted, Cut, CutLease, Snapshot, find_table};
+pub use cluster::{Cluster, Counted, Snapshot, StaleReadLease, StaleSnapshot, find_table};
 pub use monitor::{MonitorRequest, QueriesRequest, QueryReport, Selection};
 pub use phase::{Phase, PhaseTimes, Stopwatch};
 pub use problems::find_problems;

@@ -1,12 +1,12 @@
 //! Which snapshot a connection reads at, when `trefoil.max_staleness` lets it be an old one.
 //!
-//! The node keeps a recent [`Cut`] that can be read without any leader. A connection may use it
+//! The node keeps a recent [`StaleSnapshot`] that can be read without any leader. A connection may use it
 //! unless it is too old, or would take the connection back behind its own writes or reads. Ages are
 //! measured on this node's monotonic clock from before a stamp was asked for, so they err only
 //! towards too old, and no wall clock matters.
 //!
 //! The connection's own last snapshot is a candidate too. Otherwise a busy connection that had once
-//! taken a fresh stamp would stay ahead of every cut, by taking another for each query.
+//! taken a fresh stamp would stay ahead of every stale snapshot, by taking another for each query.
 //!
 //! One that was asked for after a statement arrived is not stale at all, for that statement. So a
 //! driver that sends `Parse` and `Execute` together pays for one stamp, and not for two.
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use trefoil_catalog::Catalog;
 use trefoil_model::{Error, ErrorKind, Result, Stamp};
 
-use crate::{Cluster, Cut, Settings, Snapshot};
+use crate::{Cluster, Settings, Snapshot, StaleSnapshot};
 
 /// No snapshot is promised to stay readable for longer.
 const STALEST: Duration = Duration::from_secs(600);
@@ -36,7 +36,7 @@ struct Floor {
     read: Stamp,
     /// When its last write ended. Any stamp that is asked for later is above all that it has saved.
     written: Option<Instant>,
-    last_fresh: Option<Cut>,
+    last_fresh: Option<StaleSnapshot>,
     /// When the statement that is running had arrived by.
     arrived: Option<Instant>,
 }
@@ -64,26 +64,31 @@ impl Recency {
 
 impl Floor {
     /// The newest snapshot at hand that is young enough at `now`, and not below the floor.
-    fn choose(&self, cut: Option<&Cut>, now: Instant, allowed: Duration) -> Option<Snapshot> {
-        let is_fit = |cut: &&Cut| {
-            let is_fresh = self.arrived.is_some_and(|arrived| arrived < cut.asked);
+    fn choose(
+        &self,
+        stale: Option<&StaleSnapshot>,
+        now: Instant,
+        allowed: Duration,
+    ) -> Option<Snapshot> {
+        let is_fit = |stale: &&StaleSnapshot| {
+            let is_fresh = self.arrived.is_some_and(|arrived| arrived < stale.asked);
             let allowed = if is_fresh { allowed.max(SHARED_FOR) } else { allowed };
-            now.duration_since(cut.asked) < allowed.min(STALEST)
-                && cut.snapshot.stamp >= self.read
-                && self.written.is_none_or(|written| written < cut.asked)
+            now.duration_since(stale.asked) < allowed.min(STALEST)
+                && stale.snapshot.stamp >= self.read
+                && self.written.is_none_or(|written| written < stale.asked)
         };
-        let fit = cut.into_iter().chain(&self.last_fresh).filter(is_fit);
-        fit.map(|cut| &cut.snapshot).max_by_key(|snapshot| snapshot.stamp).cloned()
+        let fit = stale.into_iter().chain(&self.last_fresh).filter(is_fit);
+        fit.map(|stale| &stale.snapshot).max_by_key(|snapshot| snapshot.stamp).cloned()
     }
 }
 
 /// The snapshot for a query: the pinned one, an old one if that is allowed, or else a fresh one.
 pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snapshot> {
     if settings.snapshot.is_none() {
-        let cut = (!settings.max_staleness.is_zero()).then(|| cluster.cut()).flatten();
+        let stale = (!settings.max_staleness.is_zero()).then(|| cluster.stale_snapshot()).flatten();
         let mut floor = settings.recency.0.lock();
         // A forced recovery ends the connection's own last snapshot too.
-        if let Some(old) = floor.choose(cut.as_ref(), Instant::now(), settings.max_staleness)
+        if let Some(old) = floor.choose(stale.as_ref(), Instant::now(), settings.max_staleness)
             && cluster.catalog().check_barrier(old.stamp).is_ok()
         {
             floor.read = old.stamp;
@@ -113,7 +118,7 @@ pub async fn current_snapshot(cluster: &dyn Cluster, settings: &Settings) -> Res
     let mut floor = settings.recency.0.lock();
     floor.read = floor.read.max(snapshot.stamp);
     if settings.snapshot.is_none() {
-        floor.last_fresh = Some(Cut { snapshot: snapshot.clone(), asked });
+        floor.last_fresh = Some(StaleSnapshot { snapshot: snapshot.clone(), asked });
     }
     Ok(snapshot)
 }
@@ -126,11 +131,11 @@ mod tests {
     fn an_old_snapshot_is_used_only_if_it_is_young_enough_and_not_below_the_floor() {
         let start = Instant::now();
         let at = |second: i64| start + Duration::from_secs(second as u64);
-        let cut = |second| Cut {
+        let stale = |second| StaleSnapshot {
             snapshot: Snapshot { stamp: Stamp(second), catalog: Arc::default() },
             asked: at(second),
         };
-        // The node's cut is from second 10.
+        // The node's stale snapshot is from second 10.
         for (read, written, last_fresh, now, allowed, chosen) in [
             (0, None, None, 12, 5, Some(10)),
             (0, None, None, 16, 5, None),
@@ -141,9 +146,9 @@ mod tests {
             (11, None, Some(11), 12, 5, Some(11)),
             (11, Some(12), Some(11), 13, 5, None),
         ] {
-            let (written, last_fresh) = (written.map(at), last_fresh.map(cut));
+            let (written, last_fresh) = (written.map(at), last_fresh.map(stale));
             let floor = Floor { read: Stamp(read), written, last_fresh, arrived: None };
-            let snapshot = floor.choose(Some(&cut(10)), at(now), Duration::from_secs(allowed));
+            let snapshot = floor.choose(Some(&stale(10)), at(now), Duration::from_secs(allowed));
             assert_eq!(snapshot.map(|it| it.stamp.0), chosen, "{floor:?} at {now}");
         }
     }
@@ -163,7 +168,7 @@ mod tests {
             let floor = Floor {
                 read: Stamp(7),
                 written: written.map(at),
-                last_fresh: Some(Cut { snapshot: snapshot.clone(), asked: at(10) }),
+                last_fresh: Some(StaleSnapshot { snapshot: snapshot.clone(), asked: at(10) }),
                 arrived: Some(at(arrived)),
             };
             assert_eq!(floor.choose(None, at(now), Duration::ZERO).is_some(), is_used, "{floor:?}");

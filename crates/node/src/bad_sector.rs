@@ -1,7 +1,7 @@
 //! A file of the log, or of the catalog, that the disk keeps failing to read.
 //!
 //! No error shows that it will last, and the same one may strike every node at once. So the node goes on
-//! trying, and [retires](crate::membership::renew) the disk only once its peers say that every group does well without it.
+//! trying, and [retires](crate::membership::rejoin) the disk only once its peers say that every group does well without it.
 //! Even then nothing is deleted before it has been rebuilt.
 //!
 //! Nodes that are in this state must not vouch for one another. Each says that it is, long before it asks.
@@ -25,7 +25,7 @@ use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{self, Disk};
 use crate::membership::identity::{self, Identity};
 use crate::membership::join::{call_seed, which_cluster};
-use crate::membership::{renew, suspension};
+use crate::membership::{rejoin, suspension};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::notices::Notices;
@@ -203,7 +203,7 @@ async fn ask(config: &Config, seed: &str, question: &MayGo) -> Result<()> {
 }
 
 fn seeds(config: &Config, disk: &Disk) -> Vec<String> {
-    let mut seeds = [renew::saved_peers(disk), admitted::with_join_list(config)].concat();
+    let mut seeds = [rejoin::saved_peers(disk), admitted::with_join_list(config)].concat();
     seeds.retain(|seed| *seed != config.advertise.peer && !seed.is_empty());
     seeds
 }

@@ -11,8 +11,8 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
 use trefoil_cluster::{
-    Cluster, Cut, CutLease, MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport,
-    Snapshot,
+    Cluster, MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport, Snapshot,
+    StaleReadLease, StaleSnapshot,
 };
 use trefoil_model::{
     Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, SnapshotId, Stamp,
@@ -23,17 +23,17 @@ use trefoil_router::Class;
 use trefoil_store::View;
 
 use crate::catalog::client::CatalogClient;
-use crate::coordinator::cuts::Cuts;
 use crate::coordinator::fence::fence_all;
+use crate::coordinator::stale_snapshots::StaleSnapshots;
 use crate::coordinator::verify::verify;
 use crate::coordinator::write::Writer;
-use crate::net::lane::Lane;
+use crate::net::connection::TrafficClass;
 use crate::net::leaders::Leaders;
 use crate::queries::LateEngine;
 use crate::recovery::Recovery;
-use crate::replica::host::Host;
 use crate::replica::lead::Firmness;
-use crate::replica::upkeep::Tidy;
+use crate::replica::local::LocalReplicas;
+use crate::replica::maintenance::Tidy;
 use crate::report::{Report, Reporter};
 use crate::runtime::threads::finish;
 use crate::upgrade;
@@ -47,9 +47,9 @@ const VERIFIED_AT_ONCE: usize = 16;
 pub(crate) struct ClusterHandle {
     pub catalog: Arc<CatalogClient>,
     pub leaders: Arc<Leaders>,
-    pub host: Arc<Host>,
+    pub local: Arc<LocalReplicas>,
     pub writer: Arc<Writer>,
-    pub cuts: Arc<Cuts>,
+    pub stale_snapshots: Arc<StaleSnapshots>,
     pub engine: Arc<LateEngine>,
     pub reporter: Arc<Reporter>,
     pub recovery: Arc<Recovery>,
@@ -82,27 +82,27 @@ impl Cluster for ClusterHandle {
         })
     }
 
-    fn lease_cuts(&self) -> CutLease {
-        self.cuts.lease()
+    fn lease_stale_reads(&self) -> StaleReadLease {
+        self.stale_snapshots.lease()
     }
 
-    fn cut(&self) -> Option<Cut> {
-        let cut = self.cuts.latest()?.cut.clone();
-        self.catalog().check_barrier(cut.snapshot.stamp).ok().map(|()| cut)
+    fn stale_snapshot(&self) -> Option<StaleSnapshot> {
+        let stale = self.stale_snapshots.latest()?.stale.clone();
+        self.catalog().check_barrier(stale.snapshot.stamp).ok().map(|()| stale)
     }
 
     fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold> {
-        let (cut, ledger) = (self.cuts.latest(), self.catalog.ledger.read());
+        let (stale, watermarks) = (self.stale_snapshots.latest(), self.catalog.watermarks.read());
         let threshold = |partition: &Arc<Partition>| {
-            let fence = partition.seal().or_else(|| cut.as_ref()?.fence_for(partition, stamp));
-            fence.map_or_else(|| ledger.threshold(partition.id, stamp), Threshold::Fence)
+            let fence = partition.seal().or_else(|| stale.as_ref()?.fence_for(partition, stamp));
+            fence.map_or_else(|| watermarks.threshold(partition.id, stamp), Threshold::Fence)
         };
         partitions.iter().map(threshold).collect()
     }
 
     fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Stamp {
-        let ledger = self.catalog.ledger.read();
-        let last = |&partition: &PartitionId| match ledger.threshold(partition, stamp) {
+        let watermarks = self.catalog.watermarks.read();
+        let last = |&partition: &PartitionId| match watermarks.threshold(partition, stamp) {
             Threshold::Write(last) | Threshold::Stamp(last) => last,
             Threshold::Fence(_) => stamp,
         };
@@ -115,9 +115,9 @@ impl Cluster for ClusterHandle {
         threshold: Option<Threshold>,
     ) -> BoxFuture<'_, Result<View>> {
         Box::pin(async move {
-            let replica = self.host.counted_replica(partition).await.map_err(as_missing)?;
-            self.host.show_added_columns(&replica).await;
-            self.host.workshop.leisure.note_query();
+            let replica = self.local.counted_replica(partition).await.map_err(as_missing)?;
+            self.local.show_added_columns(&replica).await;
+            self.local.context.throttle.note_query();
             match threshold {
                 Some(threshold) => {
                     replica.view_at(threshold, &self.leaders, REPLICA_PATIENCE).await
@@ -128,12 +128,13 @@ impl Cluster for ClusterHandle {
     }
 
     fn lag(&self, partition: PartitionId) -> Duration {
-        self.host.lag(partition)
+        self.local.lag(partition)
     }
 
     fn call(&self, node: NodeId, class: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>> {
-        let lane = if class == Class::Panel { Lane::Panels } else { Lane::Analysts };
-        let replies = self.leaders.peers.call_engine(node, lane, call);
+        let traffic_class =
+            if class == Class::Panel { TrafficClass::Panels } else { TrafficClass::Analysts };
+        let replies = self.leaders.peers.call_engine(node, traffic_class, call);
         futures::future::ready(replies).try_flatten_stream().err_into().boxed()
     }
 

@@ -9,7 +9,7 @@ use crate::disk::Disk;
 use crate::net::peers::Peers;
 
 /// What a node stands on, once it has a name. The simulation brings its own.
-pub(crate) struct Footing {
+pub(crate) struct NodeContext {
     pub disk: Arc<Disk>,
     pub copy: Arc<CatalogCopy>,
     pub peers: Arc<Peers>,

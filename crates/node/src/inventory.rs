@@ -14,7 +14,7 @@ use crate::Config;
 use crate::catalog::inventories::{GetDiskSummary, GetInventory, Inventory};
 use crate::disk::size_and_available;
 use crate::net::call::Handlers;
-use crate::replica::host::Host;
+use crate::replica::local::LocalReplicas;
 use crate::runtime::threads::blocking;
 
 /// The pause between measurements, and what each replica adds to it, since each is visited.
@@ -26,12 +26,12 @@ const DISK_PER_LOG_GROWTH: u64 = 8;
 
 /// Serves both calls, and returns the task that keeps their answers fresh.
 pub(crate) fn serve(
-    host: Arc<Host>,
+    local: Arc<LocalReplicas>,
     config: &Config,
     handlers: &mut Handlers,
 ) -> impl Future<Output = Result<()>> + use<> {
     let (measured, latest) = watch::channel(None::<Arc<DiskReport>>);
-    let source = Arc::new(Source { log: host.log.clone(), latest });
+    let source = Arc::new(Source { log: local.log.clone(), latest });
     handlers.serve(&source, |source, GetInventory| async move { source.inventory().await });
     handlers.serve(&source, |source, GetDiskSummary| async move {
         let Inventory { is_writable, disk } = source.inventory().await;
@@ -42,8 +42,8 @@ pub(crate) fn serve(
     options.wal_bytes = config.wal_bytes.map_or(options.wal_bytes, |bytes| bytes as usize);
     async move {
         loop {
-            let (host, options) = (host.clone(), options.clone());
-            let report = blocking(move || measure(&host, &options)).await;
+            let (local, options) = (local.clone(), options.clone());
+            let report = blocking(move || measure(&local, &options)).await;
             #[cfg(all(test, target_os = "linux"))]
             let report = crate::simulation::pretend_sizes(report);
             let pause = ROUND + ROUND_PER_REPLICA * report.replicas.len() as u32;
@@ -67,11 +67,11 @@ impl Source {
 }
 
 /// A disk that does not say how large it is has no room.
-fn measure(host: &Host, log: &trefoil_log::Options) -> DiskReport {
-    let replicas = BTreeMap::from_iter(host.replica_bytes());
+fn measure(local: &LocalReplicas, log: &trefoil_log::Options) -> DiskReport {
+    let replicas = BTreeMap::from_iter(local.replica_bytes());
     let stored = replicas.values().sum();
-    let (size, available) = size_and_available(&host.workshop.disk.replicas()).unwrap_or_default();
-    let files = std::fs::read_dir(host.workshop.disk.log()).into_iter().flatten().flatten();
+    let (size, available) = size_and_available(&local.context.disk.replicas()).unwrap_or_default();
+    let files = std::fs::read_dir(local.context.disk.log()).into_iter().flatten().flatten();
     let log_bytes = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
     let growth = (log.wal_bytes as u64).saturating_sub(log_bytes).min(size / DISK_PER_LOG_GROWTH);
     let reserved = log.least_free_bytes() + growth;
@@ -80,6 +80,6 @@ fn measure(host: &Host, log: &trefoil_log::Options) -> DiskReport {
         free: available.saturating_sub(reserved),
         stored,
         replicas,
-        spares: host.workshop.spares.layouts(),
+        spares: local.context.spares.layouts(),
     }
 }

@@ -3,7 +3,7 @@
 //! This crate ties the catalog, the log and the store together, and knows nothing of SQL or
 //! of clients' protocols. [`Node::start`] only builds the parts and introduces them to each other.
 //!
-//! A write goes from `write` to `replica::lead` on its partition's leader, through the log, to
+//! A write goes from `coordinator::write` to `replica::lead` on its partition's leader, through the log, to
 //! `replica::apply` on each replica. A query gets its stamp from `catalog::client`, and with it each
 //! partition's threshold, and its rows from `replica`.
 
@@ -24,6 +24,7 @@ mod net;
 mod notices;
 mod public_folder;
 mod queries;
+mod rebalancer;
 mod recovery;
 mod replica;
 mod report;
@@ -31,7 +32,6 @@ mod room;
 mod runtime;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
-mod steward;
 mod upgrade;
 
 use std::net::TcpListener;
@@ -56,34 +56,35 @@ use crate::catalog::voter::Voter;
 use crate::cluster::ClusterHandle;
 pub use crate::config::Config;
 use crate::config::DEFAULT_GRACE;
-use crate::context::Footing;
-use crate::coordinator::cuts::Cuts;
+use crate::context::NodeContext;
 use crate::coordinator::delete;
+use crate::coordinator::stale_snapshots::StaleSnapshots;
 use crate::coordinator::write::Writer;
 use crate::disk::Disk;
 use crate::membership::discovery::Discovery;
 pub use crate::membership::found::{has_cluster, init};
 pub use crate::membership::identity::cluster_of;
 use crate::membership::identity::{self, Identity};
-pub use crate::membership::renew::{finish_retiring, trust_disk};
+pub use crate::membership::rejoin::{finish_retiring, trust_disk};
 use crate::membership::sole_voter::Inquiry;
-use crate::membership::{admit, former, found, join, reinstate, renew, suspension};
+use crate::membership::suspension::Suspension;
+use crate::membership::{admit, former, found, join, reinstate, rejoin, suspension};
 use crate::net::call::Handlers;
-use crate::net::door::Door;
 use crate::net::leaders::Leaders;
+use crate::net::listener::PeerListener;
 use crate::net::packets::Outbox;
 use crate::net::peers::Peers;
 use crate::notices::Notices;
+use crate::rebalancer::Rebalancer;
 pub use crate::recovery::{NEW_ID, RecoveryPermit};
 use crate::recovery::{Parts, Recovery};
-use crate::replica::host::{Host, Workshop};
+use crate::replica::local::{LocalReplicas, ReplicaContext};
 use crate::replica::overdue::keep_demoting_and_promoting;
 use crate::replica::scrub::keep_scrubbing;
 use crate::replica::seal::{keep_fetching_stragglers, keep_sealing};
 pub use crate::replica::set_aside::{GivenUp, read_tail};
+use crate::runtime::supervisor::Supervisor;
 use crate::runtime::threads::Threads;
-use crate::runtime::vital::Vitals;
-use crate::steward::Steward;
 
 /// Long enough for a healthy peer's answer, and short against a panel's 100 ms.
 const ESTIMATE_GRACE: Duration = Duration::from_millis(30);
@@ -109,8 +110,8 @@ pub struct Node {
     cluster: Arc<dyn Cluster>,
     log: Arc<Log>,
     disk: Arc<Disk>,
-    door: Arc<Door>,
-    vitals: Vitals,
+    peer_listener: Arc<PeerListener>,
+    supervisor: Supervisor,
     threads: Threads,
 }
 
@@ -123,15 +124,17 @@ impl Node {
         let all_cores = || std::thread::available_parallelism().map_or(1, usize::from);
         let cores = config.threads.unwrap_or_else(all_cores).max(1);
         let threads = Threads::start(cores)?;
-        let vitals = Vitals::default();
+        let supervisor = Supervisor::default();
         let disk = Arc::new(Disk::open(&config.data_dir)?);
         let assembly =
-            assemble(config.clone(), peers, disk.clone(), &threads, cores, &vitals, engine);
+            assemble(config.clone(), peers, disk.clone(), &threads, cores, &supervisor, engine);
         match threads.control.block_on(assembly) {
-            Ok((cluster, log, door)) => Ok(Self { cluster, log, disk, door, vitals, threads }),
+            Ok((cluster, log, peer_listener)) => {
+                Ok(Self { cluster, log, disk, peer_listener, supervisor, threads })
+            }
             Err(error) => {
                 drop(threads);
-                Err(renew::retire_if_at_fault(&disk, bad_sector::look_into(&config, &disk, error)))
+                Err(rejoin::retire_if_at_fault(&disk, bad_sector::look_into(&config, &disk, error)))
             }
         }
     }
@@ -141,15 +144,15 @@ impl Node {
         &self.threads.queries
     }
 
-    /// The runtime on which to take in rows, where a door can tell them from queries in time.
+    /// The runtime on which to take in rows, where a listener can tell them from queries in time.
     pub fn intake_runtime(&self) -> &Handle {
         &self.threads.intake
     }
 
     /// Resolves if the node cannot go on.
     pub async fn failed(&self) -> Error {
-        let error = renew::retire_if_at_fault(&self.disk, self.vitals.failed().await);
-        if let Err(error) = renew::add_seeds(&self.disk, self.door.callers()) {
+        let error = rejoin::retire_if_at_fault(&self.disk, self.supervisor.failed().await);
+        if let Err(error) = rejoin::add_seeds(&self.disk, self.peer_listener.callers()) {
             tracing::warn!("cannot note who has called this node: {error}");
         }
         error
@@ -174,12 +177,12 @@ async fn assemble(
     disk: Arc<Disk>,
     threads: &Threads,
     cores: usize,
-    vitals: &Vitals,
+    supervisor: &Supervisor,
     new_engine: NewEngine<'_>,
-) -> Result<(Arc<dyn Cluster>, Arc<Log>, Arc<Door>)> {
+) -> Result<(Arc<dyn Cluster>, Arc<Log>, Arc<PeerListener>)> {
     let recalled = upgrade::recall(&disk);
     identity::check_is_named(&config, &disk)?;
-    let is_renewed = renew::renew_if_retired(&config, &disk).await?;
+    let is_renewed = rejoin::rejoin_if_retired(&config, &disk).await?;
     // That file may be why the disk was retired, and a new member has prepared for nothing.
     if !is_renewed {
         recalled?;
@@ -189,7 +192,7 @@ async fn assemble(
     let applicant = join::applicant(&config, identity::disk_id(&disk)?);
     let known = Identity::load(&disk)?;
     let order = if known.is_none() { disk.load(found::FILE)? } else { None };
-    let door = Door::open(
+    let peer_listener = PeerListener::open(
         listener,
         config.tls.clone(),
         applicant.disk,
@@ -198,10 +201,10 @@ async fn assemble(
     )?;
     let identity = match known {
         Some(identity) => identity,
-        None => join::enter(&config, &disk, &door, &applicant, order).await?,
+        None => join::enter(&config, &disk, &peer_listener, &applicant, order).await?,
     };
     disk.forget(found::FILE)?;
-    door.belong_to(identity.cluster);
+    peer_listener.belong_to(identity.cluster);
     let me = identity.member;
 
     let copy = CatalogCopy::load(&disk)?;
@@ -211,7 +214,7 @@ async fn assemble(
     if suspension::is_cloning(&disk) {
         peers.part_from_original();
     }
-    let mark = renew::mark(&config, &disk, applicant.disk)?;
+    let mark = rejoin::mark(&config, &disk, applicant.disk)?;
     let mut log_options = trefoil_log::Options {
         mark,
         new_disk,
@@ -230,12 +233,13 @@ async fn assemble(
         log_options.wal_bytes = bytes as usize;
     }
     let log = Log::open(&disk.log(), me, log_options, Outbox::new(peers.clone()))?;
-    vitals.spawn("the log", log.failed().map(Err));
+    supervisor.spawn("the log", log.failed().map(Err));
     let log = Arc::new(log);
 
-    let footing = Footing { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
+    let node_context =
+        NodeContext { disk: disk.clone(), copy, peers: peers.clone(), log: log.clone() };
     let (cluster, handlers) =
-        take_part(&config, &applicant, footing, threads, cores, vitals).await?;
+        start_services(&config, &applicant, node_context, threads, cores, supervisor).await?;
     let notices = cluster.reporter.notices.clone();
     if let Err(error) = identity::label(&disk, peers.cluster_id()) {
         tracing::warn!("cannot label the disk with its cluster's id: {error}");
@@ -243,7 +247,7 @@ async fn assemble(
     let name = (identity, peers.cluster_id());
     let watching =
         bad_sector::keep_watching(config.clone(), disk.clone(), name, log.clone(), notices);
-    vitals.spawn("the disk", watching);
+    supervisor.spawn("the disk", watching);
     let (catalog, late_engine) = (cluster.catalog.clone(), cluster.engine.clone());
     let options = EngineOptions {
         memory_bytes: config.query_memory_bytes.unwrap_or(Share::Queries.bytes() as usize),
@@ -260,7 +264,7 @@ async fn assemble(
         new_engine(cluster.clone(), options)?
     };
     late_engine.get_or_init(|| Arc::downgrade(&engine));
-    door.serve(peers, log.clone(), handlers, engine.clone(), threads.queries.clone());
+    peer_listener.serve(peers, log.clone(), handlers, engine.clone(), threads.queries.clone());
 
     if known.is_none() {
         catalog.announce(&applicant).await;
@@ -269,20 +273,20 @@ async fn assemble(
         }
     }
     tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
-    Ok((cluster, log, door))
+    Ok((cluster, log, peer_listener))
 }
 
 /// Starts all that lies below SQL, and returns it with the calls that it serves.
-async fn take_part(
+async fn start_services(
     config: &Config,
     applicant: &Applicant,
-    footing: Footing,
+    node_context: NodeContext,
     threads: &Threads,
     cores: usize,
-    vitals: &Vitals,
+    supervisor: &Supervisor,
 ) -> Result<(ClusterHandle, Arc<Handlers>)> {
-    let suspension = recovery::prepare(&footing).await?;
-    let Footing { disk, copy, peers, log } = footing;
+    let suspension = recovery::prepare(&node_context).await?;
+    let NodeContext { disk, copy, peers, log } = node_context;
     tracing::info!("this is node {} of cluster {}", peers.me.node, peers.cluster_id());
     if suspension.is_none() {
         // Before any replica starts, since none may go on until these have checked the disk.
@@ -292,7 +296,7 @@ async fn take_part(
     let mut handlers = Handlers::default();
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
-    let refusal = suspension.map(suspension::Suspension::refusal);
+    let refusal = suspension.map(Suspension::refusal);
     let group = config.stamp_group.unwrap_or(trefoil_catalog::STAMP_GROUP);
     let catalog = CatalogClient::start(
         (copy.clone(), voter.group.clone()),
@@ -300,10 +304,10 @@ async fn take_part(
         refusal,
         group,
         &mut handlers,
-        vitals,
+        supervisor,
     );
     let notices = Arc::<Notices>::default();
-    let is_cloning = suspension.is_some_and(suspension::Suspension::is_cloning);
+    let is_cloning = suspension.is_some_and(Suspension::is_cloning);
     let discovery = Discovery::serve(
         config,
         peers.clone(),
@@ -317,14 +321,20 @@ async fn take_part(
     tokio::spawn(inquiry.clone().note_unlisted_peers());
     admit::serve(catalog.clone(), inquiry.clone(), is_cloning, &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
-    let workshop =
-        Workshop::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
-    let host =
-        Host::start(workshop, log.clone(), catalog.clone(), inquiry.clone(), &mut handlers, vitals);
-    replica::audit::serve(&host, &mut handlers);
-    replica::delete::serve(&host, &leaders, &mut handlers);
-    replica::backup::serve((&host, &leaders), &threads.backups, &mut handlers, vitals);
-    let (seat, replicas) = (voter.clone(), host.clone());
+    let context =
+        ReplicaContext::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
+    let local = LocalReplicas::start(
+        context,
+        log.clone(),
+        catalog.clone(),
+        inquiry.clone(),
+        &mut handlers,
+        supervisor,
+    );
+    replica::audit::serve(&local, &mut handlers);
+    replica::delete::serve(&local, &leaders, &mut handlers);
+    replica::backup::serve((&local, &leaders), &threads.backups, &mut handlers, supervisor);
+    let (seat, replicas) = (voter.clone(), local.clone());
     let member_of = move |group| match group {
         PartitionId::CATALOG => seat.group(),
         partition => replicas.group(partition),
@@ -335,7 +345,7 @@ async fn take_part(
         peers.clone(),
         log.clone(),
         voter.clone(),
-        (host.clone(), notices),
+        (local.clone(), notices),
         engine.clone(),
         &mut handlers,
     );
@@ -344,66 +354,80 @@ async fn take_part(
         log: log.clone(),
         client: catalog.clone(),
         voter: voter.clone(),
-        host: host.clone(),
+        local: local.clone(),
         discovery,
         applicant: applicant.clone(),
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
     upgrade::serve(&disk, &mut handlers);
-    vitals.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
-    renew::serve(&log, &mut handlers);
+    supervisor.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
+    rejoin::serve(&log, &mut handlers);
     bad_sector::serve(catalog.clone(), peers.clone(), &mut handlers);
     reinstate::serve(copy.clone(), log.clone(), &peers, &mut handlers);
-    vitals.spawn("measuring the disk", inventory::serve(host.clone(), config, &mut handlers));
-    vitals.spawn("checking links", net::echo::serve(peers.clone(), log.clone(), &mut handlers));
+    supervisor.spawn("measuring the disk", inventory::serve(local.clone(), config, &mut handlers));
+    supervisor.spawn("checking links", net::echo::serve(peers.clone(), log.clone(), &mut handlers));
     let handlers = peers.serve(handlers);
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);
-    let steward = Steward {
+    let rebalancer = Rebalancer {
         voter: voter.clone(),
         catalog: catalog.clone(),
         leaders: leaders.clone(),
         grace,
         findings: reporter.findings.clone(),
     };
-    vitals.spawn("the steward", steward.run());
-    vitals.spawn("overdue voters", keep_demoting_and_promoting(host.clone(), grace));
+    supervisor.spawn("the steward", rebalancer.run());
+    supervisor.spawn("overdue voters", keep_demoting_and_promoting(local.clone(), grace));
     let scrub_interval = config.scrub_interval.unwrap_or(DEFAULT_SCRUB_INTERVAL);
-    vitals.spawn("the scrub", keep_scrubbing(host.clone(), leaders.clone(), scrub_interval));
+    supervisor.spawn("the scrub", keep_scrubbing(local.clone(), leaders.clone(), scrub_interval));
     let seal_after = config.seal_after.unwrap_or(DEFAULT_SEAL_AFTER);
-    vitals.spawn("fetching stragglers", keep_fetching_stragglers(host.clone()));
-    vitals.spawn("sealing", keep_sealing(host.clone(), catalog.clone(), seal_after));
-    vitals
+    supervisor.spawn("fetching stragglers", keep_fetching_stragglers(local.clone()));
+    supervisor.spawn("sealing", keep_sealing(local.clone(), catalog.clone(), seal_after));
+    supervisor
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
-    vitals.spawn("lapses", voter.lapses.clone().keep_releasing(log.lapses(), catalog.clone()));
-    vitals.spawn("telling of forks", voter.clone().keep_telling_of_forks());
-    vitals.spawn("the catalog's voter", voter.clone().keep_seat(log.clone(), oracle, inquiry));
-    vitals.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
-    vitals.spawn("recovery", recovery.clone().run());
+    supervisor.spawn("lapses", voter.lapses.clone().keep_releasing(log.lapses(), catalog.clone()));
+    supervisor.spawn("telling of forks", voter.clone().keep_telling_of_forks());
+    supervisor.spawn("the catalog's voter", voter.clone().keep_seat(log.clone(), oracle, inquiry));
+    supervisor.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
+    supervisor.spawn("recovery", recovery.clone().run());
     // An operator may restore a disk that the catalog on it has written off.
     if suspension.is_none() {
-        vitals.spawn("the disk", renew::watch_successions(copy.clone(), log.clone()));
-        vitals.spawn(
+        supervisor.spawn("the disk", rejoin::watch_successions(copy.clone(), log.clone()));
+        supervisor.spawn(
             "the disk",
             reinstate::keep_place(catalog.clone(), peers.clone(), applicant.clone()),
         );
-        vitals.spawn("the disk", renew::keep_revoking_receipts(copy.clone(), log.clone()));
-        vitals.spawn("the disk", renew::keep_disowning(copy.clone(), peers.clone()));
+        supervisor.spawn("the disk", rejoin::keep_revoking_receipts(copy.clone(), log.clone()));
+        supervisor.spawn("the disk", rejoin::keep_disowning(copy.clone(), peers.clone()));
     }
-    vitals.spawn(
+    supervisor.spawn(
         "the disk",
-        replica::set_aside::look_after(host.clone(), voter.clone(), reporter.notices.clone()),
+        replica::set_aside::look_after(local.clone(), voter.clone(), reporter.notices.clone()),
     );
-    vitals.spawn("the disk", former::look_after(disk.clone(), copy, me, reporter.notices.clone()));
+    supervisor
+        .spawn("the disk", former::look_after(disk.clone(), copy, me, reporter.notices.clone()));
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
-    let horizons = delete::keep_moving_horizons(host.clone(), catalog.clone(), writer.clone());
-    vitals.spawn("moving horizons", horizons);
-    let cuts = Arc::new(Cuts::default());
-    vitals.spawn("taking cuts", cuts.clone().keep_cutting(catalog.clone(), leaders.clone()));
+    let horizons = delete::keep_moving_horizons(local.clone(), catalog.clone(), writer.clone());
+    supervisor.spawn("moving horizons", horizons);
+    let stale_snapshots = Arc::new(StaleSnapshots::default());
+    supervisor.spawn(
+        "taking cuts",
+        stale_snapshots.clone().keep_refreshing(catalog.clone(), leaders.clone()),
+    );
     let backups = Default::default();
     Ok((
-        ClusterHandle { catalog, leaders, host, writer, cuts, reporter, recovery, engine, backups },
+        ClusterHandle {
+            catalog,
+            leaders,
+            local,
+            writer,
+            stale_snapshots,
+            reporter,
+            recovery,
+            engine,
+            backups,
+        },
         handlers,
     ))
 }

@@ -10,7 +10,7 @@ use trefoil_cluster::{MonitorRequest, QueriesRequest, QueryReport, QueryService}
 use trefoil_model::{ErrorKind, Result};
 
 use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
+use crate::net::connection::TrafficClass;
 
 /// The node's engine, which is made only after its calls have been declared.
 pub(crate) type LateEngine = OnceLock<Weak<dyn QueryService>>;
@@ -25,7 +25,7 @@ impl Call for MonitorRequest {
     type Reply = Result<Bytes>;
     const NAME: &'static str = "monitor";
     /// A reply may take megabytes, which stamps must not wait behind.
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(3);
 }
 

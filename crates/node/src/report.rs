@@ -18,7 +18,7 @@ use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::notices::Notices;
 use crate::queries::LateEngine;
-use crate::replica::host::Host;
+use crate::replica::local::LocalReplicas;
 
 /// Longer than it takes to plan a change of the catalog and to commit it.
 const LONG_SILENCE: Duration = Duration::from_secs(5);
@@ -36,7 +36,7 @@ pub(crate) struct Reporter {
     peers: Arc<Peers>,
     log: Arc<Log>,
     pub voter: Arc<Voter>,
-    host: Arc<Host>,
+    local: Arc<LocalReplicas>,
     engine: Arc<LateEngine>,
     pub notices: Arc<Notices>,
     pub findings: Arc<Mutex<Findings>>,
@@ -47,13 +47,13 @@ pub(crate) fn serve(
     peers: Arc<Peers>,
     log: Arc<Log>,
     voter: Arc<Voter>,
-    (host, notices): (Arc<Host>, Arc<Notices>),
+    (local, notices): (Arc<LocalReplicas>, Arc<Notices>),
     engine: Arc<LateEngine>,
     handlers: &mut Handlers,
 ) -> Arc<Reporter> {
     let (findings, started) = (Arc::default(), Instant::now());
     let reporter =
-        Arc::new(Reporter { peers, log, voter, host, engine, notices, findings, started });
+        Arc::new(Reporter { peers, log, voter, local, engine, notices, findings, started });
     handlers.serve(&reporter, |reporter, Report| async move { reporter.report() });
     reporter
 }
@@ -77,9 +77,9 @@ impl Reporter {
     pub fn memberships(&self) -> Memberships {
         let catalog = self.voter.group().map(|group| (PartitionId::CATALOG, group));
         let report = |(id, group)| {
-            Some((id, member_report(&group, self.host.is_out_of_service(id), &self.log)?))
+            Some((id, member_report(&group, self.local.is_out_of_service(id), &self.log)?))
         };
-        let groups = self.host.groups().into_iter().chain(catalog).filter_map(report).collect();
+        let groups = self.local.groups().into_iter().chain(catalog).filter_map(report).collect();
         let (incarnation, is_stopping) = (self.peers.me.incarnation, self.log.is_abdicating());
         let leads = self.voter.role().1;
         Memberships {
@@ -110,7 +110,7 @@ impl Reporter {
                 .into(),
             ..NodeStatus::default()
         };
-        self.host.describe(&mut status);
+        self.local.describe(&mut status);
         let Findings { held_back, zone_risks } = &*self.findings.lock();
         status.zones_at_risk = zone_risks.as_ref().map(|risks| risks.len() as u64);
         status.repairs_held_back = held_back.replicas();
@@ -124,11 +124,11 @@ impl Reporter {
         let fork = in_log.map(|why| format!("the catalog has forked: {why}"));
         let fork = fork.or_else(|| Some(self.voter.check_copy().err()?.message));
         let problem = fork.map(|message| Severity::Unavailable.problem("forked", message));
-        problem.into_iter().chain(self.host.conflicts()).chain(self.unproven_disks()).collect()
+        problem.into_iter().chain(self.local.conflicts()).chain(self.unproven_disks()).collect()
     }
 
     fn unproven_disks(&self) -> Option<Problem> {
-        let groups = self.host.groups().into_iter().map(|(_, group)| group);
+        let groups = self.local.groups().into_iter().map(|(_, group)| group);
         let mut groups = self.voter.group().into_iter().chain(groups);
         let emptied = groups.find_map(|group| group.status().borrow().passed_over)?;
         let me = self.peers.me.node;
@@ -157,7 +157,7 @@ impl Reporter {
             cpu_seconds: usage.cpu_seconds,
             memory_bytes: usage.memory_bytes,
             peak_memory_bytes: usage.peak_memory_bytes,
-            replicas: self.host.reports(),
+            replicas: self.local.reports(),
             memberships: self.memberships(),
             certificate: self.peers.tls.as_ref().map(|tls| tls.report()),
             problems: self

@@ -31,7 +31,7 @@ use rights::Access;
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind};
-use trefoil_cluster::{Answer, CutLease, Snapshot, find_table, recency};
+use trefoil_cluster::{Answer, Snapshot, StaleReadLease, find_table, recency};
 use trefoil_model::{Client, Error, ErrorKind, InventoryItem, NodeId, Result, Table, cut_name};
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
@@ -66,7 +66,7 @@ pub struct Session {
     last_cursor_kept: Option<u64>,
     progress: Arc<Mutex<Progress>>,
     /// Held while the connection allows stale reads.
-    cuts: Option<CutLease>,
+    stale_reads: Option<StaleReadLease>,
     /// See [`Session::batch_inserts`].
     batches_inserts: bool,
     batch: Option<Box<Batch>>,
@@ -112,7 +112,7 @@ impl Session {
         let progress = Arc::default();
         // A clone, so that `RESET ALL` keeps the connection's recency.
         let initial = variables.clone();
-        let (transaction, cuts, batches_inserts, batch) = Default::default();
+        let (transaction, stale_reads, batches_inserts, batch) = Default::default();
         let mut session = Self {
             engine,
             client,
@@ -126,7 +126,7 @@ impl Session {
             cursors: 0,
             last_cursor_kept: None,
             progress,
-            cuts,
+            stale_reads,
             batches_inserts,
             batch,
         };
@@ -649,11 +649,11 @@ impl Session {
         self.variables.in_transaction = self.open().map(|it| it.modes);
         self.variables.settings.uncommitted =
             self.open().map(|it| it.drops.changes.clone()).unwrap_or_default();
-        // Cuts are leased as soon as stale reads are allowed, so that there is one before an election.
+        // The lease is taken as soon as stale reads are allowed, so that there is a snapshot before an election.
         if self.variables.settings.max_staleness.is_zero() {
-            self.cuts = None;
+            self.stale_reads = None;
         } else {
-            self.cuts.get_or_insert_with(|| self.engine.cluster().lease_cuts());
+            self.stale_reads.get_or_insert_with(|| self.engine.cluster().lease_stale_reads());
         }
     }
 

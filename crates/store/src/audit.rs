@@ -9,9 +9,9 @@ use crate::View;
 use crate::compaction::rollup::Rollup;
 use crate::files::directory::{MANIFEST, corrupt};
 use crate::files::manifest::Manifest;
-use crate::marks::Marked;
-use crate::predicate::Sieve;
-use crate::rowset::{Life, RowSet};
+use crate::predicate::Predicate;
+use crate::replacements::WithReplacements;
+use crate::rowset::{RowSet, Visibility};
 use crate::segment::{Segment, check_bytes};
 use crate::series::Dictionary;
 use crate::version::Version;
@@ -23,7 +23,7 @@ pub fn check_manifest(version: &Version) -> Result<()> {
     beside.map_or(Ok(()), |path| Manifest::read(&path).map(drop))
 }
 
-/// Reads every byte of every numbered file, one segment at a time, and every row of the buffer.
+/// Reads every byte of every numbered file, one segment at a time, and every row of the memtable.
 pub fn audit(version: &Version) -> Result<Audit> {
     let mut tally = Tally { horizon: version.applied.stamp.horizon(), ..Tally::default() };
     let mut rows = RowSet::new(&version.table);
@@ -35,8 +35,8 @@ pub fn audit(version: &Version) -> Result<Audit> {
         }
     }
     version.rollups.iter().try_for_each(check_rollup)?;
-    for chunk in &version.buffer {
-        chunk.read_stored(&Sieve::ALL, &mut rows)?;
+    for chunk in &version.memtable {
+        chunk.read_stored(&Predicate::ALL, &mut rows)?;
         tally.add(&rows, &version.dictionary);
         rows.clear();
     }
@@ -52,7 +52,7 @@ pub fn audit(version: &Version) -> Result<Audit> {
 }
 
 /// Checks one segment of a version that is awake.
-pub fn check_segment(version: &Version, segment: &Marked<Segment>) -> Result<()> {
+pub fn check_segment(version: &Version, segment: &WithReplacements<Segment>) -> Result<()> {
     Tally::default().add_segment(segment, &version.dictionary, &mut RowSet::new(&version.table))
 }
 
@@ -76,7 +76,7 @@ impl Scrub {
     }
 
     fn check_next(&mut self, version: &Arc<Version>) -> Result<()> {
-        let number = |segment: &Marked<Segment>| segment.data.file.number;
+        let number = |segment: &WithReplacements<Segment>| segment.data.file.number;
         let Some(left) = &mut self.left else {
             self.left = Some(version.indexed_files().map(|it| it.file.number).collect());
             check_manifest(version)?;
@@ -107,7 +107,7 @@ impl Tally {
     /// Counts a segment in, by way of the empty `rows`, and checks it against its own digest.
     fn add_segment(
         &mut self,
-        segment: &Marked<Segment>,
+        segment: &WithReplacements<Segment>,
         dictionary: &Dictionary,
         rows: &mut RowSet,
     ) -> Result<()> {
@@ -125,30 +125,31 @@ impl Tally {
 
     /// Counts `rows` in, and returns the digest of them all, replaced or not.
     fn add(&mut self, rows: &RowSet, dictionary: &Dictionary) -> Digest {
-        let mut by_life = vec![(0, Digest::default()); rows.lives.len()];
+        let mut by_visibility = vec![(0, Digest::default()); rows.visibilities.len()];
         rows.for_each_digest(dictionary, |row, digest| {
-            let (count, sum) = &mut by_life[rows.life[row] as usize];
+            let (count, sum) = &mut by_visibility[rows.visibility[row] as usize];
             (*count, *sum) = (*count + 1, *sum + digest);
         });
-        for (&life, &(count, digest)) in rows.lives.iter().zip(&by_life) {
-            if !life.is_replaced() {
+        for (&visibility, &(count, digest)) in rows.visibilities.iter().zip(&by_visibility) {
+            if !visibility.is_replaced() {
                 self.rows += count;
                 self.live += digest;
             }
             // Merges forget what is below the horizon whenever they happen to run, so history
             // must not depend on it.
-            if let Some(life) = life.above(self.horizon)
-                && life != Life::starting(Life::ALWAYS)
+            if let Some(visibility) = visibility.above(self.horizon)
+                && visibility != Visibility::starting(Visibility::ALWAYS)
             {
-                self.history += Digest(digest.0.wrapping_mul(weight(life)));
+                self.history += Digest(digest.0.wrapping_mul(weight(visibility)));
             }
         }
-        by_life.into_iter().map(|(_, digest)| digest).sum()
+        by_visibility.into_iter().map(|(_, digest)| digest).sum()
     }
 }
 
-/// An odd multiplier for the digests of rows with this life. Multiplying distributes over their
+/// An odd multiplier for the digests of rows with this visibility. Multiplying distributes over their
 /// sum, so it does not matter how a layout groups them.
-fn weight(life: Life) -> u128 {
-    Digest::of([life.from.0.to_le_bytes(), life.until.0.to_le_bytes()].as_flattened()).0 | 1
+fn weight(visibility: Visibility) -> u128 {
+    Digest::of([visibility.from.0.to_le_bytes(), visibility.until.0.to_le_bytes()].as_flattened()).0
+        | 1
 }

@@ -9,8 +9,8 @@ use trefoil_model::{ColumnRole, ErrorKind, LogPosition, Result, Stamp, TimeRange
 
 use crate::files::directory::{MANIFEST, StoredFile, failed};
 use crate::files::manifest::Manifest;
-use crate::marks::Marked;
-use crate::rowset::{Life, RowSet};
+use crate::replacements::WithReplacements;
+use crate::rowset::{RowSet, Visibility};
 use crate::segment::Segment;
 use crate::version::Version;
 
@@ -138,7 +138,7 @@ fn inspect_replica(
 
 fn describe(
     version: &Version,
-    segment: &Marked<Segment>,
+    segment: &WithReplacements<Segment>,
     max_rows: usize,
 ) -> Result<SegmentDescription> {
     let (table, index) = (&version.table, &segment.data.index);
@@ -170,11 +170,11 @@ fn describe(
             last_key: key(rows.len() - 1),
         });
         stored_rows.extend((0..rows.len().min(max_rows - stored_rows.len())).map(|row| {
-            let life = rows.life_of(row);
+            let visibility = rows.visibility_of(row);
             StoredRow {
                 cells: columns().map(|column| cell(row, column)).collect(),
-                stamp: (life.from != Life::ALWAYS).then_some(life.from),
-                replaced_at: life.is_replaced().then_some(life.until),
+                stamp: (visibility.from != Visibility::ALWAYS).then_some(visibility.from),
+                replaced_at: visibility.is_replaced().then_some(visibility.until),
             }
         }));
         Ok(())

@@ -1,14 +1,14 @@
 //! One replica on disk: apply, flush, merge and scan.
 //!
-//! A replica is a *buffer* of recent writes and a set of immutable *segments*, each sorted in one
+//! A replica is a *memtable* of recent writes and a set of immutable *segments*, each sorted in one
 //! layout's order. Tags become one integer, the *series*, on the way in, and everything after that
 //! works on series.
 //!
 //! ```text
-//!  Write --apply--> buffer --flush--> segments --merge--> fewer segments, all in this layout
-//!                      \                 /
-//!                       `---- View -----'--scan--> Morsels --> Arrow batches
-//!                              `--aggregate--> Totals
+//!  Write --apply--> memtable --flush--> segments --merge--> fewer segments, all in this layout
+//!                        \                 /
+//!                         `---- View -----'--scan--> Morsels --> Arrow batches
+//!                                `--aggregate--> Totals
 //! ```
 //!
 //! A write of a key that exists is resolved into a whole row on applying, so a scan never compares rows: it reads the blocks that
@@ -22,22 +22,22 @@
 mod aggregate;
 mod alarm;
 mod audit;
-mod buffer;
-mod cells;
 mod changes;
 mod compaction;
 mod digest;
 mod files;
 mod inspect;
-mod marks;
+mod memtable;
 mod options;
 mod predicate;
 mod read;
+mod replacements;
 mod replica;
 mod rowset;
 mod segment;
 mod series;
 mod tombstone;
+mod value_column;
 mod version;
 mod write;
 
@@ -51,7 +51,6 @@ pub use files::format::check_format;
 pub use files::manifest::Reach;
 pub use files::salvage::Damage;
 pub use inspect::{BlockDescription, SegmentDescription, StoredRow, inspect};
-pub use marks::all_mark_bytes;
 pub use options::{Options, Owner};
 pub use read::scan::{Morsel, View};
 pub use replica::Replica;
@@ -60,3 +59,5 @@ pub use series::written_series_bytes;
 pub use write::apply::Write;
 pub use write::delete::Delete;
 pub use write::writers::Verdict;
+
+pub use crate::replacements::all_replacement_bytes;

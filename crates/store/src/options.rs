@@ -23,7 +23,7 @@ impl Owner {
 pub struct Options {
     /// The rows in a block, which is the least that a scan can read.
     pub block_rows: usize,
-    /// A buffer that takes this much memory wants a flush. At twice this size it is full.
+    /// A memtable that takes this much memory wants a flush. At twice this size it is full.
     pub buffer_bytes: usize,
     /// The largest segment, counting 16 bytes a row, 8 a value, and text. Writing one takes about
     /// a fiftieth as much memory, and a sixth if its rows come in another order.

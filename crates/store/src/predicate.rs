@@ -2,12 +2,12 @@
 
 use trefoil_model::{Filter, Stamp, TimeRange, ValueRange};
 
-use crate::rowset::Life;
+use crate::rowset::Visibility;
 use crate::series::Selection;
 use crate::version::Version;
 
 /// Which rows a reader wants.
-pub struct Sieve {
+pub struct Predicate {
     /// Those that were live at this stamp,
     pub stamp: Stamp,
     /// lie in this range,
@@ -18,11 +18,11 @@ pub struct Sieve {
     pub value_ranges: Vec<ValueRange>,
 }
 
-impl Sieve {
+impl Predicate {
     /// Every row that is live now.
     pub const ALL: Self = Self {
         value_ranges: Vec::new(),
-        stamp: Life::NEVER,
+        stamp: Visibility::NEVER,
         time: TimeRange { first: i64::MIN, last: i64::MAX },
         series: None,
     };

@@ -2,7 +2,7 @@
 //!
 //! Flushes and merges do their long work on a version that nobody can change, holding no lock that
 //! applying or scanning needs. Then they *commit*: they save a manifest, and make the same edit to
-//! the current version, handing the marks that were made meanwhile to their new segments.
+//! the current version, handing the replacements that were made meanwhile to their new segments.
 //!
 //! A replica that nobody writes to is *dormant*: it keeps only what its manifest holds. Readers borrow
 //! the rest from caches of bounded size, and a write takes it back.
@@ -31,7 +31,7 @@ use crate::files::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, fa
 use crate::files::export;
 use crate::files::manifest::Manifest;
 use crate::files::salvage::{Damage, Sources};
-use crate::marks::{Gauge, Mark, Marked};
+use crate::replacements::{Gauge, Replacement, WithReplacements};
 use crate::segment::Segment;
 use crate::version::{SeriesFile, Version};
 use crate::write::apply::{Applier, Change, check_order};
@@ -60,8 +60,8 @@ pub struct Replica {
     wants_cheap_merge: AtomicBool,
     merge_backlog: AtomicU64,
     /// Changed only by whoever holds the applier.
-    mark_bytes: Gauge,
-    marks_made: AtomicU64,
+    replacement_bytes: Gauge,
+    replacements_made: AtomicU64,
 }
 
 /// What the disk holds besides the current version's files.
@@ -191,7 +191,7 @@ impl Replica {
         *saved = new.saved.into_inner();
         let mut applier = self.applier.lock();
         *applier = new.applier.into_inner();
-        self.mark_bytes.set(version.mark_bytes());
+        self.replacement_bytes.set(version.replacement_bytes());
         *self.current.write() = Arc::new(version);
         Ok(true)
     }
@@ -217,10 +217,10 @@ impl Replica {
             wants_merge: AtomicBool::default(),
             wants_cheap_merge: AtomicBool::default(),
             merge_backlog: AtomicU64::default(),
-            mark_bytes: Gauge::default(),
-            marks_made: AtomicU64::default(),
+            replacement_bytes: Gauge::default(),
+            replacements_made: AtomicU64::default(),
         };
-        replica.mark_bytes.set(replica.version().mark_bytes());
+        replica.replacement_bytes.set(replica.version().replacement_bytes());
         replica.reconsider_merging();
         replica
     }
@@ -367,9 +367,9 @@ impl Replica {
         let mut current = self.current.write();
         let version = Arc::make_mut(&mut current);
         if let Some((write, change)) = write.zip(change) {
-            if let bytes @ 1.. = change.mark_bytes() {
-                self.mark_bytes.set(self.mark_bytes() + bytes);
-                self.marks_made.fetch_add(bytes, Ordering::Relaxed);
+            if let bytes @ 1.. = change.replacement_bytes() {
+                self.replacement_bytes.set(self.replacement_bytes() + bytes);
+                self.replacements_made.fetch_add(bytes, Ordering::Relaxed);
             }
             change.verdict.inspect(|&verdict| applier.writers.note(write.id, verdict));
             change.commit(version, write.stamp);
@@ -487,7 +487,7 @@ impl Replica {
             applied: version.applied.position.index,
             flushed: version.flushed.position.index,
             rows: version.applied.rows,
-            buffered_rows: version.buffer.iter().map(|chunk| chunk.data.len() as u64).sum(),
+            buffered_rows: version.memtable.iter().map(|chunk| chunk.data.len() as u64).sum(),
             bytes: version.indexed_files().map(|it| it.index_extent.end()).sum::<u64>()
                 + series_bytes,
             series: version.series() as u64,
@@ -499,22 +499,22 @@ impl Replica {
         }
     }
 
-    /// The memory that the buffer takes.
+    /// The memory that the memtable takes.
     pub fn buffer_bytes(&self) -> usize {
         self.current.read().buffer_bytes
     }
 
-    /// About the memory that the marks on its replaced rows take.
-    pub fn mark_bytes(&self) -> u64 {
-        self.mark_bytes.get()
+    /// About the memory that the replacements on its replaced rows take.
+    pub fn replacement_bytes(&self) -> u64 {
+        self.replacement_bytes.get()
     }
 
-    /// The same for all the marks that it has made since it was opened.
-    pub fn marks_made(&self) -> u64 {
-        self.marks_made.load(Ordering::Relaxed)
+    /// The same for all the replacements that it has made since it was opened.
+    pub fn replacements_made(&self) -> u64 {
+        self.replacements_made.load(Ordering::Relaxed)
     }
 
-    /// Whether the buffer is large enough to be worth a flush, whatever its age.
+    /// Whether the memtable is large enough to be worth a flush, whatever its age.
     pub fn wants_flush(&self) -> bool {
         self.buffer_bytes() >= self.options.buffer_bytes
     }
@@ -524,7 +524,7 @@ impl Replica {
         self.buffer_bytes() >= self.full_bytes()
     }
 
-    /// The size from which its buffer [is full](Self::is_full).
+    /// The size from which its memtable [is full](Self::is_full).
     pub fn full_bytes(&self) -> usize {
         self.options.buffer_bytes.saturating_mul(2)
     }
@@ -537,7 +537,7 @@ impl Replica {
         let (frozen, writers) = {
             let mut applier = self.applier.lock();
             let version = self.version();
-            applier.frozen = version.buffer.len();
+            applier.frozen = version.memtable.len();
             (version, applier.writers.clone())
         };
         let outcome = self.flush_frozen(&frozen, writers);
@@ -550,10 +550,10 @@ impl Replica {
             return Ok(());
         }
         let (mut segments, mut series_file) = (Vec::new(), frozen.series_file.clone());
-        if !frozen.buffer.is_empty() {
+        if !frozen.memtable.is_empty() {
             self.is_at_rest.store(false, Ordering::Relaxed);
             self.ensure_manifest(&mut self.saved.lock())?;
-            segments = self.rewriter(frozen, frozen.applied.stamp).flush(&frozen.buffer)?;
+            segments = self.rewriter(frozen, frozen.applied.stamp).flush(&frozen.memtable)?;
             if series_file.as_ref().is_none_or(|file| file.series < frozen.dictionary.len()) {
                 let (new, bytes) =
                     SeriesFile::of(&frozen.dictionary, self.directory.claim(Kind::Series));
@@ -562,9 +562,9 @@ impl Replica {
             }
         }
         self.commit(Some(writers), |version, applier| {
-            let flushed: Vec<_> = version.buffer.drain(..frozen.buffer.len()).collect();
-            let marks = flushed.iter().map(|chunk| &chunk.marks);
-            version.add_segments(&segments, frozen.applied.stamp, marks);
+            let flushed: Vec<_> = version.memtable.drain(..frozen.memtable.len()).collect();
+            let replacements = flushed.iter().map(|chunk| &chunk.replacements);
+            version.add_segments(&segments, frozen.applied.stamp, replacements);
             version.buffer_bytes -= flushed.iter().map(|it| it.data.bytes()).sum::<usize>();
             version.series_file.clone_from(&series_file);
             version.flushed = frozen.applied;
@@ -582,17 +582,17 @@ impl Replica {
         self.reconsider_merging();
     }
 
-    /// Makes it dormant, unless its buffer has rows.
+    /// Makes it dormant, unless its memtable has rows.
     pub fn doze(&self) {
         let mut applier = self.applier.lock();
         let mut version = Version::clone(&self.version());
-        if let (Some(file), []) = (&version.series_file, &version.buffer[..]) {
+        if let (Some(file), []) = (&version.series_file, &version.memtable[..]) {
             version.dictionary.put_away(file);
         }
         if version.dictionary.is_empty() {
             version.changes.forget();
             applier.doze();
-            *self.current.write() = Arc::new(Version { buffer: Vec::new(), ..version });
+            *self.current.write() = Arc::new(Version { memtable: Vec::new(), ..version });
         }
     }
 
@@ -616,8 +616,8 @@ impl Replica {
     pub fn merge(&self) -> Result<bool> {
         self.directory.check_healthy()?;
         let _merging = self.merging.lock();
-        // The buffer is not needed, and should not outlive its flush.
-        let before = Version { buffer: Vec::new(), ..Version::clone(&*self.version().awake()?) };
+        // The memtable is not needed, and should not outlive its flush.
+        let before = Version { memtable: Vec::new(), ..Version::clone(&*self.version().awake()?) };
         let situation = self.situation(&before);
         let Some(chosen) = situation.next_merge() else {
             let plan = self.next_rollup(&before, &situation);
@@ -626,13 +626,13 @@ impl Replica {
         self.rewrite(&before, &chosen).map(|()| true)
     }
 
-    /// Rewrites the segment whose flushed marks take the most memory, which frees that. Says whether any has some.
-    pub fn absorb_marks(&self) -> Result<bool> {
+    /// Rewrites the segment whose flushed replacements take the most memory, which frees that. Says whether any has some.
+    pub fn absorb_replacements(&self) -> Result<bool> {
         self.directory.check_healthy()?;
         let _merging = self.merging.lock();
-        let before = Arc::new(Version { buffer: Vec::new(), ..Version::clone(&self.version()) });
-        let bytes = |it: &Marked<Segment>| -> u64 {
-            it.marks.as_of(before.flushed.stamp).map(Mark::bytes).sum()
+        let before = Arc::new(Version { memtable: Vec::new(), ..Version::clone(&self.version()) });
+        let bytes = |it: &WithReplacements<Segment>| -> u64 {
+            it.replacements.as_of(before.flushed.stamp).map(Replacement::bytes).sum()
         };
         match before.segments.iter().map(bytes).zip(0..).max() {
             Some((1.., at)) => self.rewrite(&*before.awake()?, &[at]).map(|()| true),
@@ -642,7 +642,8 @@ impl Replica {
 
     /// Merges the segments at these positions.
     fn rewrite(&self, before: &Version, chosen: &[usize]) -> Result<()> {
-        let inputs: Vec<&Marked<Segment>> = chosen.iter().map(|&at| &before.segments[at]).collect();
+        let inputs: Vec<&WithReplacements<Segment>> =
+            chosen.iter().map(|&at| &before.segments[at]).collect();
         let outputs = self.rewriter(before, before.flushed.stamp).merge(&inputs)?;
         self.commit(None, |version, _| {
             version.replace_segments(&inputs, &outputs, before.flushed.stamp)
@@ -762,7 +763,7 @@ impl Replica {
         if version.table.columns != table.columns {
             Arc::make_mut(&mut version).widen(Table::clone(&table));
         }
-        if !version.buffer.is_empty() || !version.segments.iter().all(|it| is_older(&it.data)) {
+        if !version.memtable.is_empty() || !version.segments.iter().all(|it| is_older(&it.data)) {
             version = version.awake()?;
             self.ensure_manifest(&mut self.saved.lock())?;
         }
@@ -851,7 +852,7 @@ impl Replica {
             let mut applier = self.applier.lock();
             let mut version = Version::clone(&self.version());
             edit(&mut version, Some(&mut applier));
-            self.mark_bytes.set(version.mark_bytes());
+            self.replacement_bytes.set(version.replacement_bytes());
             *self.current.write() = Arc::new(version);
         }
         self.reconsider_merging();
@@ -863,7 +864,7 @@ impl Replica {
         (order, grain) != (&self.layout.order, &self.layout.grain)
     }
 
-    /// The answer does not depend on the buffer, so applying never changes it.
+    /// The answer does not depend on the memtable, so applying never changes it.
     fn reconsider_merging(&self) {
         let version = self.version();
         let situation = self.situation(&version);
@@ -876,22 +877,26 @@ impl Replica {
 
     fn situation(&self, version: &Version) -> Situation {
         let (stamp, slice) = (version.flushed.stamp, policy::slice_micros(&version.table));
-        let candidate = |segment: &Marked<Segment>| {
+        let candidate = |segment: &WithReplacements<Segment>| {
             let index = &segment.data.index;
             let all_expired = index.last_replaced <= stamp.horizon();
-            let marks = segment.marks.as_of(stamp).count() as u64;
+            let replacements = segment.replacements.as_of(stamp).count() as u64;
             Candidate {
                 stray: index.stray,
                 time: index.time,
-                bytes: policy::weight(index.row_bytes, index.rows, index.replaced_rows + marks),
+                bytes: policy::weight(
+                    index.row_bytes,
+                    index.rows,
+                    index.replaced_rows + replacements,
+                ),
                 rows: index.rows,
                 foreign: self.is_foreign(&segment.data),
                 demand: segment.data.demand.load(Ordering::Relaxed),
-                marks,
+                replacements,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
                 has_due_tombstones: policy::are_tombstones_due(
-                    segment.marks.tombstones.as_of(stamp).count(),
-                    segment.marks.tombstones.as_of(stamp.horizon()).count(),
+                    segment.replacements.tombstones.as_of(stamp).count(),
+                    segment.replacements.tombstones.as_of(stamp.horizon()).count(),
                 ),
             }
         };

@@ -4,16 +4,16 @@ use std::ops::Range;
 
 use trefoil_model::{ColumnType, Stamp, Table, TimeRange, ValueRange};
 
-use crate::cells::{Cells, key, remove_at};
+use crate::value_column::{ValueColumn, key, remove_at};
 
 /// When a row was written, and when it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Life {
+pub struct Visibility {
     pub from: Stamp,
     pub until: Stamp,
 }
 
-impl Life {
+impl Visibility {
     /// Stands for any stamp at or below the horizon: no snapshot can tell those apart.
     pub const ALWAYS: Stamp = Stamp(i64::MIN);
     /// The end of a row that has not been replaced.
@@ -44,12 +44,12 @@ impl Life {
 pub struct RowSet {
     pub series: Vec<u32>,
     pub times: Vec<i64>,
-    /// Each row's position in `lives`. Empty in a scan's output, where every row is live.
-    pub life: Vec<u32>,
-    /// A whole write shares one life, so there are few.
-    pub lives: Vec<Life>,
+    /// Each row's position in `visibilities`. Empty in a scan's output, where every row is live.
+    pub visibility: Vec<u32>,
+    /// A whole write shares one visibility, so there are few.
+    pub visibilities: Vec<Visibility>,
     /// All the table's values, those that a scan wants, or those that a write does not leave null.
-    pub values: Vec<Cells>,
+    pub values: Vec<ValueColumn>,
     /// Stretches of rows, ascending, that are known to be of one series each, with rising times.
     pub long_runs: Vec<Range<u32>>,
 }
@@ -57,18 +57,18 @@ pub struct RowSet {
 impl RowSet {
     /// No rows, with all of the table's values.
     pub fn new(table: &Table) -> Self {
-        Self::of((0..table.values.len()).map(|value| Cells::new(table, value)).collect())
+        Self::of((0..table.values.len()).map(|value| ValueColumn::new(table, value)).collect())
     }
 
     /// No rows, with these values.
-    pub fn of(values: Vec<Cells>) -> Self {
-        let (series, times, life, lives, long_runs) = Default::default();
-        Self { series, times, life, lives, values, long_runs }
+    pub fn of(values: Vec<ValueColumn>) -> Self {
+        let (series, times, visibility, visibilities, long_runs) = Default::default();
+        Self { series, times, visibility, visibilities, values, long_runs }
     }
 
     /// No rows, with the same values as these.
     pub fn emptied(&self) -> Self {
-        Self::of(self.values.iter().map(Cells::emptied).collect())
+        Self::of(self.values.iter().map(ValueColumn::emptied).collect())
     }
 
     pub fn len(&self) -> usize {
@@ -78,10 +78,10 @@ impl RowSet {
     pub fn clear(&mut self) {
         self.series.clear();
         self.times.clear();
-        self.life.clear();
-        self.lives.clear();
+        self.visibility.clear();
+        self.visibilities.clear();
         self.long_runs.clear();
-        self.values.iter_mut().for_each(Cells::clear);
+        self.values.iter_mut().for_each(ValueColumn::clear);
     }
 
     pub fn reserve(&mut self, rows: usize) {
@@ -90,9 +90,9 @@ impl RowSet {
         self.values.iter_mut().for_each(|cells| cells.bits.reserve(rows));
     }
 
-    pub fn reserve_with_lives(&mut self, rows: usize) {
+    pub fn reserve_with_visibilities(&mut self, rows: usize) {
         self.reserve(rows);
-        self.life.reserve(rows);
+        self.visibility.reserve(rows);
     }
 
     /// The memory that `rows` such rows take, without their text.
@@ -102,7 +102,8 @@ impl RowSet {
 
     /// The memory that the rows take, as [`Options`](crate::Options) counts it.
     pub fn bytes(&self) -> usize {
-        self.fixed_bytes(self.len()) + self.values.iter().map(Cells::text_bytes).sum::<usize>()
+        self.fixed_bytes(self.len())
+            + self.values.iter().map(ValueColumn::text_bytes).sum::<usize>()
     }
 
     /// The same, but for some of them.
@@ -114,19 +115,19 @@ impl RowSet {
     }
 
     #[inline]
-    pub fn life_of(&self, row: usize) -> Life {
-        self.lives[self.life[row] as usize]
+    pub fn visibility_of(&self, row: usize) -> Visibility {
+        self.visibilities[self.visibility[row] as usize]
     }
 
-    /// Adds a life for rows to refer to.
-    pub fn add_life(&mut self, life: Life) -> u32 {
-        if self.lives.last() != Some(&life) {
-            self.lives.push(life);
+    /// Adds a visibility for rows to refer to.
+    pub fn add_visibility(&mut self, visibility: Visibility) -> u32 {
+        if self.visibilities.last() != Some(&visibility) {
+            self.visibilities.push(visibility);
         }
-        self.lives.len() as u32 - 1
+        self.visibilities.len() as u32 - 1
     }
 
-    /// Appends these rows of `other`, which has all the table's values, without their lives.
+    /// Appends these rows of `other`, which has all the table's values, without their visibilities.
     pub fn extend(&mut self, other: &Self, rows: impl Iterator<Item = usize> + Clone) {
         self.series.extend(rows.clone().map(|row| other.series[row]));
         self.times.extend(rows.clone().map(|row| other.times[row]));
@@ -160,7 +161,7 @@ impl RowSet {
         }
     }
 
-    /// Appends consecutive rows of `other`, which has the same values, without their lives.
+    /// Appends consecutive rows of `other`, which has the same values, without their visibilities.
     pub fn extend_by_range(&mut self, other: &Self, rows: Range<usize>) {
         self.series.extend_from_slice(&other.series[rows.clone()]);
         self.times.extend_from_slice(&other.times[rows.clone()]);
@@ -169,7 +170,7 @@ impl RowSet {
         }
     }
 
-    /// Takes out the rows at these ascending positions, from rows that have no lives.
+    /// Takes out the rows at these ascending positions, from rows that have no visibilities.
     pub fn remove(&mut self, rows: &[usize]) {
         remove_at(&mut self.series, rows);
         remove_at(&mut self.times, rows);
@@ -192,10 +193,10 @@ impl RowSet {
         })
     }
 
-    /// The runs of rows that have one time and life.
+    /// The runs of rows that have one time and visibility.
     pub fn instants(&self) -> impl Iterator<Item = Range<usize>> + '_ {
         runs(&self.times).flat_map(|time| {
-            runs(&self.life[time.clone()])
+            runs(&self.visibility[time.clone()])
                 .map(move |run| time.start + run.start..time.start + run.end)
         })
     }

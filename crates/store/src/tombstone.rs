@@ -1,9 +1,9 @@
 //! Range tombstones: notes that all the rows of some series, in a range of time, have been deleted.
 //!
-//! A tombstone is kept among the [marks](crate::marks) of each chunk and segment that was there when it was
+//! A tombstone is kept among the [replacements](crate::replacements) of each chunk and segment that was there when it was
 //! applied, and covers every row of those. Rows that are written later go into others, which do not have
 //! it. So it takes the same memory however many rows it covers. A flush or a merge gives each covered row
-//! the tombstone's stamp as the end of its life, just as it does for a row that was replaced.
+//! the tombstone's stamp as the end of its visibility, just as it does for a row that was replaced.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Stamp, TimeRange};
 
-use crate::predicate::Sieve;
-use crate::rowset::{Life, RowSet, runs};
+use crate::predicate::Predicate;
+use crate::rowset::{RowSet, Visibility, runs};
 use crate::series::Selection;
 
 /// The rows of these series in this time were deleted at this stamp.
@@ -25,16 +25,16 @@ pub struct Tombstone {
 }
 
 impl Tombstone {
-    /// For the rows of a sieve, in a replica that has so many series.
-    pub fn new(until: Stamp, sieve: &Sieve, all_series: usize) -> Self {
-        let series = match sieve.series.as_ref().map(Selection::sorted) {
+    /// For the rows of a predicate, in a replica that has so many series.
+    pub fn new(until: Stamp, predicate: &Predicate, all_series: usize) -> Self {
+        let series = match predicate.series.as_ref().map(Selection::sorted) {
             None => std::iter::once(0..all_series as u32).collect(),
             Some(ids) => {
                 let stretches = ids.chunk_by(|id, next| id + 1 == *next);
                 stretches.map(|ids| ids[0]..ids[0] + ids.len() as u32).collect()
             }
         };
-        Self { until, time: sieve.time, series }
+        Self { until, time: predicate.time, series }
     }
 
     pub fn has(&self, series: u32) -> bool {
@@ -51,13 +51,13 @@ impl Tombstone {
         Some([self.series.first()?.start, self.series.last()?.end - 1])
     }
 
-    /// Whether it may hide a row that the sieve would otherwise pass in `time`.
-    pub fn hides_from(&self, sieve: &Sieve, time: TimeRange) -> bool {
+    /// Whether it may hide a row that the predicate would otherwise pass in `time`.
+    pub fn hides_from(&self, predicate: &Predicate, time: TimeRange) -> bool {
         let has_one =
             |wanted: &Selection| self.series.iter().any(|it| wanted.any_in([it.start, it.end - 1]));
-        self.until <= sieve.stamp
+        self.until <= predicate.stamp
             && self.time.overlaps(time)
-            && sieve.series.as_ref().is_none_or(has_one)
+            && predicate.series.as_ref().is_none_or(has_one)
     }
 }
 
@@ -101,11 +101,12 @@ impl Tombstones {
         }
     }
 
-    /// Ends the lives of the same rows instead, unless they had ended before.
-    pub fn end_lives_in(&self, rows: &mut RowSet, start: usize, stamp: Stamp) {
+    /// Ends the visibilities of the same rows instead, unless they had ended before.
+    pub fn end_visibilities_in(&self, rows: &mut RowSet, start: usize, stamp: Stamp) {
         for (row, until) in self.find(rows, start, stamp) {
-            if !rows.life_of(row).is_replaced() {
-                rows.life[row] = rows.add_life(Life { until, ..rows.life_of(row) });
+            if !rows.visibility_of(row).is_replaced() {
+                rows.visibility[row] =
+                    rows.add_visibility(Visibility { until, ..rows.visibility_of(row) });
             }
         }
     }

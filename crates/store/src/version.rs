@@ -10,12 +10,12 @@ use trefoil_model::{ErrorKind, LogPosition, Result, Stamp, Table};
 
 use crate::Owner;
 use crate::alarm::Alarm;
-use crate::buffer::Chunk;
 use crate::changes::Changes;
 use crate::compaction::rollup::Rollup;
 use crate::files::directory::{StoredFile, corrupt};
-use crate::marks::{Mark, Marked, Marks};
-use crate::rowset::Life;
+use crate::memtable::Chunk;
+use crate::replacements::{Replacement, Replacements, WithReplacements};
+use crate::rowset::Visibility;
 use crate::segment::Segment;
 use crate::series::{Dictionary, Handle, Reading};
 use crate::tombstone::Tombstones;
@@ -35,7 +35,7 @@ pub struct Progress {
 impl Default for Progress {
     fn default() -> Self {
         let (position, digest) = Default::default();
-        Self { position, stamp: Life::ALWAYS, rows: 0, digest }
+        Self { position, stamp: Visibility::ALWAYS, rows: 0, digest }
     }
 }
 
@@ -76,14 +76,14 @@ pub struct Version {
     pub dictionary: Handle,
     /// Covers every series in `segments`.
     pub series_file: Option<Arc<SeriesFile>>,
-    pub segments: Arc<Vec<Marked<Segment>>>,
+    pub segments: Arc<Vec<WithReplacements<Segment>>>,
     /// Of some of `segments`, the highest level first.
     pub rollups: Arc<Vec<Rollup>>,
     /// Oldest first.
-    pub buffer: Vec<Marked<Chunk>>,
+    pub memtable: Vec<WithReplacements<Chunk>>,
     pub buffer_bytes: usize,
     pub applied: Progress,
-    /// What the files cover: every row of `segments`, and the marks up to its stamp.
+    /// What the files cover: every row of `segments`, and the replacements up to its stamp.
     pub flushed: Progress,
     /// The horizon of the peers that it was [salvaged](crate::files::salvage) from, which may be ahead of
     /// its own until it has caught up.
@@ -106,11 +106,11 @@ impl Version {
             series_file: None,
             segments: Arc::default(),
             rollups: Arc::default(),
-            buffer: Vec::new(),
+            memtable: Vec::new(),
             buffer_bytes: 0,
             applied: Progress::default(),
             flushed: Progress::default(),
-            donors_horizon: Life::ALWAYS,
+            donors_horizon: Visibility::ALWAYS,
             midway: Arc::default(),
             changes: Arc::default(),
             alarm: Arc::default(),
@@ -145,11 +145,11 @@ impl Version {
         stored.map_or_else(|| self.dictionary.len(), |file| file.series)
     }
 
-    /// About the memory of its marks.
-    pub fn mark_bytes(&self) -> u64 {
-        let chunks = self.buffer.iter().map(|chunk| &chunk.marks);
-        let all = self.segments.iter().map(|segment| &segment.marks).chain(chunks);
-        all.flat_map(Marks::iter).map(Mark::bytes).sum()
+    /// About the memory of its replacements.
+    pub fn replacement_bytes(&self) -> u64 {
+        let chunks = self.memtable.iter().map(|chunk| &chunk.replacements);
+        let all = self.segments.iter().map(|segment| &segment.replacements).chain(chunks);
+        all.flat_map(Replacements::iter).map(Replacement::bytes).sum()
     }
 
     /// Checks that its files are there and seem whole, without reading their rows.
@@ -201,7 +201,7 @@ impl Version {
         Err(ErrorKind::Unavailable.error("the replica has yet to hear of a column that was added"))
     }
 
-    /// Takes another definition of its table, whose other columns are null. Its files and its buffer stay as they are.
+    /// Takes another definition of its table, whose other columns are null. Its files and its memtable stay as they are.
     pub fn widen(&mut self, table: Table) {
         self.table = Arc::new(table);
     }
@@ -222,36 +222,41 @@ impl Version {
     /// `stamp`, and drops the rollups of the inputs.
     pub fn replace_segments(
         &mut self,
-        inputs: &[&Marked<Segment>],
+        inputs: &[&WithReplacements<Segment>],
         outputs: &[Arc<Segment>],
         stamp: Stamp,
     ) {
-        let is_input = |segment: &mut Marked<Segment>| {
+        let is_input = |segment: &mut WithReplacements<Segment>| {
             inputs.iter().any(|input| Arc::ptr_eq(&input.data, &segment.data))
         };
         let replaced: Vec<_> = Arc::make_mut(&mut self.segments).extract_if(.., is_input).collect();
-        self.add_segments(outputs, stamp, replaced.iter().map(|segment| &segment.marks));
+        self.add_segments(outputs, stamp, replaced.iter().map(|segment| &segment.replacements));
         let is_whole = |it: &Rollup| !inputs.iter().any(|input| it.has(input.data.file.number));
         Arc::make_mut(&mut self.rollups).retain(is_whole);
     }
 
     /// Adds segments that were made from rows as they were known at `stamp`, and hands them those
-    /// of the rows' `marks` that came later. No two of them hold the same time.
+    /// of the rows' `replacements` that came later. No two of them hold the same time.
     pub fn add_segments<'a>(
         &mut self,
         segments: &[Arc<Segment>],
         stamp: Stamp,
-        marks: impl Iterator<Item = &'a Marks> + Clone,
+        replacements: impl Iterator<Item = &'a Replacements> + Clone,
     ) {
-        let tombstones = marks.clone().flat_map(|marks| marks.tombstones.iter());
+        let tombstones =
+            replacements.clone().flat_map(|replacements| replacements.tombstones.iter());
         let tombstones: Tombstones = tombstones.filter(|it| it.until > stamp).cloned().collect();
-        let later: Vec<&Mark> =
-            marks.flat_map(Marks::iter).filter(|mark| mark.until > stamp).collect();
+        let later: Vec<&Replacement> = replacements
+            .flat_map(Replacements::iter)
+            .filter(|replacement| replacement.until > stamp)
+            .collect();
         Arc::make_mut(&mut self.segments).extend(segments.iter().map(|segment| {
-            let own = later.iter().filter(|mark| segment.index.time.contains(mark.time));
+            let own =
+                later.iter().filter(|replacement| segment.index.time.contains(replacement.time));
             let covering = tombstones.iter().filter(|it| it.time.overlaps(segment.index.time));
-            let marks = Marks::from_iter(own.copied().cloned()).with(covering.cloned().collect());
-            Marked::with(Arc::clone(segment), marks)
+            let replacements =
+                Replacements::from_iter(own.copied().cloned()).with(covering.cloned().collect());
+            WithReplacements::with(Arc::clone(segment), replacements)
         }));
     }
 }

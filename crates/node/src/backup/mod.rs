@@ -72,7 +72,7 @@ pub(crate) async fn run(
         _ => Repository::open(&location).await?,
     };
     let is_in_data_dir =
-        matches!(action, Action::Backup { .. }) && cluster.host.check_place(&location)?;
+        matches!(action, Action::Backup { .. }) && cluster.local.check_place(&location)?;
     let place = Place { location, id: repository.id.clone() };
     let (downloads, overdue) = Default::default();
     let job = Job { cluster, repository, place, number, id: rand::random(), downloads, overdue };

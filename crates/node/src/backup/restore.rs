@@ -24,7 +24,7 @@ use trefoil_model::{
 use super::downloads::patience;
 use super::{Cleanup, Job, RETRY_AFTER, Retries, call_node, report, while_renewing};
 use crate::catalog::windows;
-use crate::net::leaders::Electorate;
+use crate::net::leaders::GroupMembers;
 use crate::replica::backup::{Download, Install, Installed};
 
 impl Job<'_> {
@@ -207,7 +207,7 @@ impl Job<'_> {
             let mut errors = self.stage(&now, &download, lacking, &mut staged, fetched).await?;
             if is_majority(&now, &staged) {
                 let install = Install { partition: id, content: part.content };
-                match self.cluster.leaders.ask(&Electorate::from(&*now), &install).await {
+                match self.cluster.leaders.ask(&GroupMembers::from(&*now), &install).await {
                     Ok(index) => break index,
                     Err(unconfirmed) => errors.push(unconfirmed.error),
                 }

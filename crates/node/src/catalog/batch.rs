@@ -18,18 +18,18 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
-use trefoil_catalog::{Catalog, Excerpt, StampRoute};
+use trefoil_catalog::{Catalog, StampRoute, WatermarkDelta};
 use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
 use trefoil_resources::metrics;
 
 use super::client::{CatalogClient, QUEUE, join_next_batch};
 use super::copy::Update;
-use super::oracle::{Grant, Petition, StampsWanted, Wish};
-use super::witness::Witnesses;
+use super::oracle::{CatalogOp, CatalogRequest, CatalogResponse, StampsWanted};
+use super::term_check::TermCheck;
 use crate::net::call::{Call, Handlers};
+use crate::net::connection::TrafficClass;
 use crate::net::hedge::hedge;
-use crate::net::lane::Lane;
-use crate::net::leaders::{Electorate, PATIENCE};
+use crate::net::leaders::{GroupMembers, PATIENCE};
 
 /// How long a proxy may take, beyond its pauses, before the next one is asked too.
 const PROXY_TIMEOUT: Duration = Duration::from_millis(40);
@@ -52,7 +52,7 @@ struct AskProxy {
 }
 
 impl Call for AskProxy {
-    type Reply = Result<(Grant, Update)>;
+    type Reply = Result<(CatalogResponse, Update)>;
     const NAME: &'static str = "ask-proxy";
     const TIMEOUT: Duration = PATIENCE;
 }
@@ -64,18 +64,19 @@ pub(super) fn serve(client: &Arc<CatalogClient>, handlers: &mut Handlers) {
         metrics::STAMP_REQUESTS.with(["proxy"]).inc();
         let known = (wanted.reads > 0).then_some(wanted.known);
         let (first_read, first_write) = join_next_batch(queue, wanted).await?;
-        let writes = known.map_or_else(Excerpt::default, |known| client.ledger.read().since(known));
-        Ok((Grant { first_read, first_write, writes }, client.copy.since(version)))
+        let writes = known
+            .map_or_else(WatermarkDelta::default, |known| client.watermarks.read().since(known));
+        Ok((CatalogResponse { first_read, first_write, writes }, client.copy.since(version)))
     });
 }
 
 /// The task behind one queue.
 pub(super) struct Batcher {
     client: Arc<CatalogClient>,
-    lane: Lane,
+    traffic_class: TrafficClass,
     /// In which tier it is a proxy, or 0 if it asks for this node alone.
     tier: usize,
-    witnesses: Witnesses,
+    term_check: TermCheck,
     /// Its route, and the version of the catalog that it was worked out from.
     route: Option<(u64, Arc<StampRoute>)>,
     /// Until when the second choice of proxy is asked first.
@@ -83,9 +84,16 @@ pub(super) struct Batcher {
 }
 
 impl Batcher {
-    pub fn new(client: &Arc<CatalogClient>, lane: Lane, tier: usize) -> Self {
-        let witnesses = Witnesses::new(client.leaders.clone(), client.seat.clone(), lane);
-        Self { client: client.clone(), lane, tier, witnesses, route: None, swapped_until: None }
+    pub fn new(client: &Arc<CatalogClient>, traffic_class: TrafficClass, tier: usize) -> Self {
+        let term_check = TermCheck::new(client.leaders.clone(), client.seat.clone(), traffic_class);
+        Self {
+            client: client.clone(),
+            traffic_class,
+            tier,
+            term_check,
+            route: None,
+            swapped_until: None,
+        }
     }
 
     pub async fn run(mut self, mut waiting: mpsc::Receiver<Waiter>) -> Result<()> {
@@ -96,12 +104,12 @@ impl Batcher {
             let wanted = StampsWanted::sum(batch.iter().map(|(wanted, _)| wanted), known);
             let has_reads = wanted.reads > 0;
 
-            let mut next = self.ask(&catalog, &route, wanted).await.map(|grant| {
+            let mut next = self.ask(&catalog, &route, wanted).await.map(|response| {
                 if has_reads {
-                    self.client.ledger.write().absorb(grant.writes);
-                    known = grant.first_read;
+                    self.client.watermarks.write().absorb(response.writes);
+                    known = response.first_read;
                 }
-                (grant.first_read, grant.first_write)
+                (response.first_read, response.first_write)
             });
             for (wanted, reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
@@ -132,31 +140,31 @@ impl Batcher {
         catalog: &Catalog,
         route: &StampRoute,
         wanted: StampsWanted,
-    ) -> Result<Grant> {
-        let Self { client, lane, tier, witnesses, swapped_until, .. } = self;
+    ) -> Result<CatalogResponse> {
+        let Self { client, traffic_class, tier, term_check, swapped_until, .. } = self;
         client.check_may_ask()?;
-        let (grant, update) = if route.proxies.is_empty() {
-            ask_leader(client, witnesses, catalog, &wanted).await?
+        let (response, update) = if route.proxies.is_empty() {
+            ask_leader(client, term_check, catalog, &wanted).await?
         } else {
             let call = AskProxy { tier: *tier + 1, version: catalog.version, wanted };
-            let by_proxy = ask_proxies(client, *lane, route, &call, swapped_until);
-            let directly = ask_leader(client, witnesses, catalog, &call.wanted);
+            let by_proxy = ask_proxies(client, *traffic_class, route, &call, swapped_until);
+            let directly = ask_leader(client, term_check, catalog, &call.wanted);
             hedge(by_proxy, sleep(PROXIES_TIMEOUT), || directly).await?
         };
         client.copy.accept(update);
         client.copy.check_not_forked()?;
-        Ok(grant)
+        Ok(response)
     }
 }
 
 /// Asks the first proxy that is not suspect, and the next if that one is slow or fails.
 async fn ask_proxies(
     client: &CatalogClient,
-    lane: Lane,
+    traffic_class: TrafficClass,
     route: &StampRoute,
     call: &AskProxy,
     swapped_until: &mut Option<Instant>,
-) -> Option<(Grant, Update)> {
+) -> Option<(CatalogResponse, Update)> {
     let peers = &client.leaders.peers;
     let mut present = route.proxies.iter().copied().filter(|&proxy| !peers.is_suspect(proxy));
     let mut choices = [present.next(), present.next()];
@@ -164,7 +172,7 @@ async fn ask_proxies(
     choices.rotate_left(usize::from(is_swapped));
 
     let ask = async |proxy: Option<NodeId>| {
-        Some((proxy, peers.call_on(lane, proxy?, call).await.ok()?.ok()?))
+        Some((proxy, peers.call_on(traffic_class, proxy?, call).await.ok()?.ok()?))
     };
     let second = || ask(choices[1]).map(|reply| reply.ok_or(()));
     let (by, reply) =
@@ -175,19 +183,21 @@ async fn ask_proxies(
     Some(reply)
 }
 
-/// Asks the likeliest leader with witnesses. If that does not work, finds the leader and has it confirm.
+/// Asks the likeliest leader with a term check. If that does not work, finds the leader and has it confirm.
 async fn ask_leader(
     client: &CatalogClient,
-    witnesses: &mut Witnesses,
+    term_check: &mut TermCheck,
     catalog: &Catalog,
     wanted: &StampsWanted,
-) -> Result<(Grant, Update)> {
-    let (leaders, voters) = (&client.leaders, Electorate::from(catalog));
-    let petition = Petition { version: catalog.version, wish: Wish::Stamps(wanted.clone()) };
+) -> Result<(CatalogResponse, Update)> {
+    let (leaders, voters) = (&client.leaders, GroupMembers::from(catalog));
+    let catalog_request =
+        CatalogRequest { version: catalog.version, op: CatalogOp::Stamps(wanted.clone()) };
     let leader = leaders.guess(&voters);
     let overdue =
         tokio::time::timeout(LEADER_TIMEOUT, leaders.find_way_round(leader, &voters)).map(drop);
-    let confirmed = || leaders.ask(&voters, &petition);
-    let outcome = hedge(witnesses.ask(catalog, leader, petition.clone()), overdue, confirmed).await;
+    let confirmed = || leaders.ask(&voters, &catalog_request);
+    let outcome =
+        hedge(term_check.ask(catalog, leader, catalog_request.clone()), overdue, confirmed).await;
     outcome.map_err(|unconfirmed| unconfirmed.error)
 }

@@ -11,20 +11,20 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc, oneshot};
 use trefoil_catalog::{
-    Applicant, Catalog, Change, Fate, Ledger, PROXY_TIERS, Partition, Request, Subjects,
-    Transition, request_is_too_old,
+    Applicant, Catalog, Change, Fate, PROXY_TIERS, Partition, Request, Subjects, Transition,
+    WriteWatermarks, request_is_too_old,
 };
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, TableId};
 
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
-use super::oracle::{Petition, StampsWanted, Watch, Wish};
+use super::oracle::{CatalogOp, CatalogRequest, StampsWanted, Watch};
 use super::voter::Seat;
 use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
-use crate::net::leaders::{Electorate, Leaders, Unconfirmed};
+use crate::net::connection::TrafficClass;
+use crate::net::leaders::{GroupMembers, Leaders, Unconfirmed};
 use crate::net::peers::{Peers, Ping};
-use crate::runtime::vital::Vitals;
+use crate::runtime::supervisor::Supervisor;
 
 pub(super) const QUEUE: usize = 1 << 14;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -62,7 +62,7 @@ type Reopener = (Transition, oneshot::Sender<Result<()>>);
 pub(crate) struct CatalogClient {
     pub copy: Arc<CatalogCopy>,
     /// Covers every stamp that [`Self::stamp`] has returned.
-    pub ledger: RwLock<Ledger>,
+    pub watermarks: RwLock<WriteWatermarks>,
     /// What every request is told, once the node is waiting for a forced recovery.
     refusal: Mutex<Option<Error>>,
     /// What they are told once the node [has heard](crate::membership::discovery) that its cluster has been replaced.
@@ -88,18 +88,18 @@ impl CatalogClient {
         refusal: Option<Error>,
         stamp_group: usize,
         handlers: &mut Handlers,
-        vitals: &Vitals,
+        supervisor: &Supervisor,
     ) -> Arc<Self> {
         let (readers, reading) = mpsc::channel(QUEUE);
         let (writers, writing) = mpsc::channel(QUEUE);
         let (proxied, proxying): (_, Vec<_>) =
             (0..PROXY_TIERS).map(|_| mpsc::channel(QUEUE)).unzip();
         let (reopeners, reopening) = mpsc::channel(QUEUE);
-        let (ledger, withheld, applicants, hurry) = Default::default();
+        let (watermarks, withheld, applicants, hurry) = Default::default();
         let refusal = Mutex::new(refusal);
         let client = Arc::new(Self {
             copy,
-            ledger,
+            watermarks,
             refusal,
             withheld,
             applicants,
@@ -121,18 +121,22 @@ impl CatalogClient {
         });
         {
             // A query then gets its stamp without waking any other thread of this node.
-            let _query_threads = client.leaders.peers.runtime(Lane::Stamps).enter();
-            vitals.spawn("stamping queries", Batcher::new(&client, Lane::Stamps, 0).run(reading));
-        }
-        vitals.spawn("stamping writes", Batcher::new(&client, Lane::Control, 0).run(writing));
-        for (tier, queue) in (1..).zip(proxying) {
-            vitals.spawn(
-                "stamping for others",
-                Batcher::new(&client, Lane::Control, tier).run(queue),
+            let _query_threads = client.leaders.peers.runtime(TrafficClass::Stamps).enter();
+            supervisor.spawn(
+                "stamping queries",
+                Batcher::new(&client, TrafficClass::Stamps, 0).run(reading),
             );
         }
-        vitals.spawn("reopening partitions", client.clone().keep_reopening(reopening));
-        vitals.spawn("following the catalog", client.clone().keep_following());
+        supervisor
+            .spawn("stamping writes", Batcher::new(&client, TrafficClass::Control, 0).run(writing));
+        for (tier, queue) in (1..).zip(proxying) {
+            supervisor.spawn(
+                "stamping for others",
+                Batcher::new(&client, TrafficClass::Control, tier).run(queue),
+            );
+        }
+        supervisor.spawn("reopening partitions", client.clone().keep_reopening(reopening));
+        supervisor.spawn("following the catalog", client.clone().keep_following());
         client
     }
 
@@ -231,7 +235,7 @@ impl CatalogClient {
     }
 
     /// A stamp to read at, above every stamp issued before this call. By the time that it returns,
-    /// the copy has every change below it, and the ledger every write.
+    /// the copy has every change below it, and the watermark table every write.
     pub async fn stamp(&self) -> Result<Stamp> {
         let wanted = StampsWanted { reads: 1, ..StampsWanted::default() };
         join_next_batch(&self.readers, wanted).await.map(|(read, _)| read)
@@ -252,19 +256,19 @@ impl CatalogClient {
 
     /// Changes the catalog, and the copy with it.
     pub async fn change(&self, change: Change) -> Result<()> {
-        self.request(change.subjects(), |request| Wish::Change(request, change.clone())).await
+        self.request(change.subjects(), |request| CatalogOp::Change(request, change.clone())).await
     }
 
     /// Closes, seals or reopens partitions.
     pub async fn make_transitions(&self, transitions: Vec<Transition>) -> Result<()> {
-        self.petition(Wish::Transitions(transitions)).await.map_err(|it| it.error)
+        self.catalog_request(CatalogOp::Transitions(transitions)).await.map_err(|it| it.error)
     }
 
-    /// Has a wish granted once, however many copies of it are sent.
-    async fn request(&self, subjects: Subjects, wish: impl Fn(Request) -> Wish) -> Result<()> {
+    /// Has an operation carried out once, however many copies of it are sent.
+    async fn request(&self, subjects: Subjects, op: impl Fn(Request) -> CatalogOp) -> Result<()> {
         for _ in 0..MOST_OVERTAKINGS {
             let request = self.copy.get().request(rand::random(), subjects);
-            match self.petition(wish(request)).await {
+            match self.catalog_request(op(request)).await {
                 Ok(()) => match self.copy.get().requests.fate(&request) {
                     Fate::Applied => return Ok(()),
                     Fate::Overtaken => {}
@@ -296,12 +300,12 @@ impl CatalogClient {
 
     /// Has the catalog's leader take the voters' clocks for right.
     pub async fn accept_clocks(&self) -> Result<()> {
-        self.request(Subjects::TIME, Wish::AcceptClocks).await
+        self.request(Subjects::TIME, CatalogOp::AcceptClocks).await
     }
 
     /// Makes sure that the window which holds `time` has its partitions.
     pub async fn open_window(&self, table: TableId, time: i64) -> Result<()> {
-        let outcome = self.petition(Wish::Window { table, time }).await;
+        let outcome = self.catalog_request(CatalogOp::Window { table, time }).await;
         outcome.map_err(|unconfirmed| unconfirmed.error)
     }
 
@@ -349,11 +353,12 @@ impl CatalogClient {
         self.hurry.notify_waiters();
     }
 
-    async fn petition(&self, wish: Wish) -> Result<(), Unconfirmed> {
+    async fn catalog_request(&self, op: CatalogOp) -> Result<(), Unconfirmed> {
         self.check_may_ask().map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let catalog = self.copy.get();
-        let petition = Petition { version: catalog.version, wish };
-        let (_, update) = self.leaders.ask(&Electorate::from(&*catalog), &petition).await?;
+        let catalog_request = CatalogRequest { version: catalog.version, op };
+        let (_, update) =
+            self.leaders.ask(&GroupMembers::from(&*catalog), &catalog_request).await?;
         self.copy.accept(update);
         Ok(())
     }
@@ -374,7 +379,7 @@ impl CatalogClient {
         while !self.is_suspended() {
             let catalog = self.copy.get();
             let watch = Watch { version: catalog.version };
-            match self.leaders.ask(&Electorate::from(&*catalog), &watch).await {
+            match self.leaders.ask(&GroupMembers::from(&*catalog), &watch).await {
                 Ok(update) => {
                     self.copy.accept(update);
                     if self.copy.check_not_forked().is_err() {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_catalog::DiskReport;
 
 use crate::net::call::Call;
-use crate::net::lane::Lane;
+use crate::net::connection::TrafficClass;
 use crate::net::peers::Ping;
 
 /// What a node says about its disk.
@@ -34,6 +34,6 @@ pub(crate) struct GetInventory;
 impl Call for GetInventory {
     type Reply = Inventory;
     const NAME: &'static str = "inventory";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(3);
 }

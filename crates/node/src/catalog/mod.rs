@@ -2,7 +2,7 @@
 //!
 //! Every node keeps a [copy], and is a [client] of the catalog's leader. A few nodes are also
 //! [voters](voter), which apply the catalog's log, and the one that leads them is the [oracle]: it
-//! issues the stamps and makes the changes. It is also the [steward](crate::steward), which sees repairs through.
+//! issues the stamps and makes the changes. It is also the [rebalancer](crate::rebalancer), which sees repairs through.
 
 mod batch;
 pub(crate) mod client;
@@ -11,7 +11,7 @@ pub(crate) mod inventories;
 pub(crate) mod lapses;
 pub(crate) mod oracle;
 mod successors;
+pub(crate) mod term_check;
 mod timekeeper;
 pub(crate) mod voter;
 pub(crate) mod windows;
-pub(crate) mod witness;

@@ -2,11 +2,11 @@
 //!
 //! One task does both, a batch of requests at a time. For each batch it first confirms with a
 //! quorum that it still leads, so no other leader can have issued a later stamp before the requests
-//! arrived, unless all who ask have [witnesses](super::witness) of their own.
+//! arrived, unless all who ask make a [term check](super::term_check) of their own.
 //!
 //! A change gets a stamp too, and no further stamp is issued until it has been applied: whoever is
 //! given a stamp is given every change below it. Whoever is given one to read at is also told of the
-//! writes below it, from the [`Ledger`].
+//! writes below it, from the [`WriteWatermarks`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use trefoil_catalog::{
-    Catalog, Change, Excerpt, Fate, Ledger, Secrets, StampIssuer, Step, Transition,
+    Catalog, Change, Fate, Secrets, StampIssuer, Step, Transition, WatermarkDelta, WriteWatermarks,
     request_is_too_old,
 };
 use trefoil_log::{Failure, Group, Roster, Status};
@@ -22,12 +22,12 @@ use trefoil_model::{ErrorKind, PartitionId, Secret, Stamp, TableId, Term};
 use trefoil_resources::metrics;
 
 use super::copy::Update;
+use super::term_check::{self, Claim, OnTrust};
 use super::timekeeper::{self, Timekeeper};
 use super::voter::{Command, State, Voter};
-use super::witness::{self, Claim, OnTrust};
 use super::{lapses, windows};
 use crate::net::call::{Call, Handlers};
-use crate::net::leaders::{Rebuff, leading_term};
+use crate::net::leaders::{LeaderError, leading_term};
 use crate::net::peers::Ping;
 
 /// Each node has only a few requests under way at a time.
@@ -37,13 +37,13 @@ const LONGEST_WATCH: Duration = Duration::from_secs(5);
 
 /// A request to the catalog's leader, from a node whose copy is at `version`.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Petition {
+pub(super) struct CatalogRequest {
     pub version: u64,
-    pub wish: Wish,
+    pub op: CatalogOp,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Wish {
+pub(super) enum CatalogOp {
     Stamps(StampsWanted),
     /// It is granted also if the request is settled already. The asker finds its fate in the catalog.
     Change(trefoil_catalog::Request, Change),
@@ -62,7 +62,7 @@ pub(super) enum Wish {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct StampsWanted {
     pub reads: u64,
-    /// The asker's ledger covers the stamps up to this one.
+    /// The asker's watermark table covers the stamps up to this one.
     pub known: Stamp,
     /// So many for the writes of each partition, or of none, in turn.
     pub writes: Vec<(Option<PartitionId>, u32)>,
@@ -83,18 +83,18 @@ impl StampsWanted {
     }
 }
 
-/// The stamps that were wanted. It is empty for any other wish.
+/// The stamps that were wanted. It is empty for any other operation.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Grant {
+pub(super) struct CatalogResponse {
     pub first_read: Stamp,
     pub first_write: Stamp,
-    /// What brings the asker's ledger up to its stamps for reads, if it wanted any.
-    pub writes: Excerpt,
+    /// What brings the asker's watermark table up to its stamps for reads, if it wanted any.
+    pub writes: WatermarkDelta,
 }
 
-impl Call for Petition {
+impl Call for CatalogRequest {
     /// With what brings the copy up to the stamp.
-    type Reply = Result<(Grant, Update), Rebuff>;
+    type Reply = Result<(CatalogResponse, Update), LeaderError>;
     const NAME: &'static str = "petition";
 }
 
@@ -105,19 +105,19 @@ pub(super) struct Watch {
 }
 
 impl Call for Watch {
-    type Reply = Result<Update, Rebuff>;
+    type Reply = Result<Update, LeaderError>;
     const NAME: &'static str = "watch-catalog";
     const IS_AWAITED: bool = false;
 }
 
 struct Request {
-    wish: Wish,
+    op: CatalogOp,
     /// The term that the asker will have confirmed, if it sees to that itself.
     claimed: Option<Term>,
-    reply: oneshot::Sender<Result<Grant, Rebuff>>,
+    reply: oneshot::Sender<Result<CatalogResponse, LeaderError>>,
 }
 
-/// Takes petitions, and turns them away unless this node leads the catalog.
+/// Takes requests, and turns them away unless this node leads the catalog.
 pub(crate) struct Oracle {
     voter: Arc<Voter>,
     requests: mpsc::Sender<Request>,
@@ -136,44 +136,51 @@ impl Oracle {
         let (sender, requests) = mpsc::channel(QUEUE);
         let oracle =
             Arc::new(Self { voter: voter.clone(), requests: sender, opening: Default::default() });
-        handlers.serve(&oracle, Self::petition);
+        handlers.serve(&oracle, Self::catalog_request);
         handlers.serve(&oracle, Self::on_trust);
         handlers.serve(&oracle, Self::watch);
-        witness::serve(&voter, handlers);
+        term_check::serve(&voter, handlers);
         OracleTask { voter, requests }
     }
 
-    fn check_leading(&self) -> Result<Term, Rebuff> {
-        leading_term(&self.voter.group().ok_or(Rebuff::NotLeader(None))?)
+    fn check_leading(&self) -> Result<Term, LeaderError> {
+        leading_term(&self.voter.group().ok_or(LeaderError::NotLeader(None))?)
     }
 
-    async fn petition(self: Arc<Self>, petition: Petition) -> Result<(Grant, Update), Rebuff> {
+    async fn catalog_request(
+        self: Arc<Self>,
+        catalog_request: CatalogRequest,
+    ) -> Result<(CatalogResponse, Update), LeaderError> {
         self.check_leading()?;
         // The node that passed the request on has looked too, but it may have been trying for seconds since,
         // and an empty disk may have given way to the real one meanwhile.
-        if let Wish::Change(_, Change::Join(applicant)) = &petition.wish
+        if let CatalogOp::Change(_, Change::Join(applicant)) = &catalog_request.op
             && let Some(old) = self.voter.copy.get().predecessor_of(applicant)
         {
             // First, since the real disk may be back by the time that the ping has failed.
             self.voter.copy.successors.expect(applicant, old);
             if self.voter.peers.call(old.node, &Ping).await.is_ok() {
                 let running = format!("node {} is running on another disk", old.node);
-                return Err(Rebuff::Refused(ErrorKind::Unavailable.error(running)));
+                return Err(LeaderError::Refused(ErrorKind::Unavailable.error(running)));
             }
         }
-        let is_for_stamps = matches!(petition.wish, Wish::Stamps(_));
-        let grant = match petition.wish {
-            Wish::Window { table, time } => self.open_window(table, time).await?,
-            wish => self.submit(wish, None).await?,
+        let is_for_stamps = matches!(catalog_request.op, CatalogOp::Stamps(_));
+        let response = match catalog_request.op {
+            CatalogOp::Window { table, time } => self.open_window(table, time).await?,
+            op => self.submit(op, None).await?,
         };
-        let update = self.update_since(petition.version);
+        let update = self.update_since(catalog_request.version);
         Ok((
-            grant,
-            update.ok_or(if is_for_stamps { Rebuff::NotLeader(None) } else { Rebuff::Deposed })?,
+            response,
+            update.ok_or(if is_for_stamps {
+                LeaderError::NotLeader(None)
+            } else {
+                LeaderError::Deposed
+            })?,
         ))
     }
 
-    /// What goes with a grant. By then a true leader has applied all that any node has, so one that is behind
+    /// What goes with a response. By then a true leader has applied all that any node has, so one that is behind
     /// its asker has been deposed, or leads from a disk that has lost changes.
     fn update_since(&self, version: u64) -> Option<Update> {
         let is_behind = self.voter.state.borrow().catalog.version < version;
@@ -182,28 +189,32 @@ impl Oracle {
 
     async fn on_trust(
         self: Arc<Self>,
-        OnTrust(Petition { version, wish }, recollection): OnTrust,
-    ) -> Result<(Claim, Grant, Update), Rebuff> {
-        let group = self.voter.group().ok_or(Rebuff::NotLeader(None))?;
+        OnTrust(CatalogRequest { version, op }, recollection): OnTrust,
+    ) -> Result<(Claim, CatalogResponse, Update), LeaderError> {
+        let group = self.voter.group().ok_or(LeaderError::NotLeader(None))?;
         let Status { leading, leader, term, voters, .. } = group.status().borrow().clone();
         let has_gone_back = recollection.is_some_and(|it| group.is_given_away_by(&it));
-        if !leading || has_gone_back || !matches!(wish, Wish::Stamps(_)) {
-            return Err(Rebuff::NotLeader(leader));
+        if !leading || has_gone_back || !matches!(op, CatalogOp::Stamps(_)) {
+            return Err(LeaderError::NotLeader(leader));
         }
-        let grant = self.submit(wish, Some(term)).await?;
+        let response = self.submit(op, Some(term)).await?;
         let claim = Claim { leader: self.voter.peers.me, term, voters };
-        Ok((claim, grant, self.update_since(version).ok_or(Rebuff::NotLeader(None))?))
+        Ok((claim, response, self.update_since(version).ok_or(LeaderError::NotLeader(None))?))
     }
 
-    async fn submit(&self, wish: Wish, claimed: Option<Term>) -> Result<Grant, Rebuff> {
+    async fn submit(
+        &self,
+        op: CatalogOp,
+        claimed: Option<Term>,
+    ) -> Result<CatalogResponse, LeaderError> {
         let (reply, replied) = oneshot::channel();
-        let request = Request { wish, claimed, reply };
-        self.requests.send(request).await.map_err(|_| Rebuff::NotLeader(None))?;
-        replied.await.map_err(|_| Rebuff::Deposed)?
+        let request = Request { op, claimed, reply };
+        self.requests.send(request).await.map_err(|_| LeaderError::NotLeader(None))?;
+        replied.await.map_err(|_| LeaderError::Deposed)?
     }
 
     /// Anyone who is ahead may answer, since the caller may not even have heard of the leader.
-    async fn watch(self: Arc<Self>, Watch { version }: Watch) -> Result<Update, Rebuff> {
+    async fn watch(self: Arc<Self>, Watch { version }: Watch) -> Result<Update, LeaderError> {
         let mut catalog = self.voter.copy.watch();
         if catalog.borrow().version <= version {
             self.check_leading()?;
@@ -213,30 +224,33 @@ impl Oracle {
         Ok(self.voter.copy.since(version))
     }
 
-    async fn open_window(&self, table: TableId, time: i64) -> Result<Grant, Rebuff> {
+    async fn open_window(&self, table: TableId, time: i64) -> Result<CatalogResponse, LeaderError> {
         let turn = self.opening.lock().await;
         let catalog = self.voter.copy.get();
         let (joined, expected) = (catalog.nodes.len(), catalog.expected_nodes);
         if joined < expected {
             let waiting = format!("only {joined} of the first {expected} nodes have joined");
-            return Err(Rebuff::Refused(ErrorKind::Unavailable.error(waiting)));
+            return Err(LeaderError::Refused(ErrorKind::Unavailable.error(waiting)));
         }
         // A new leader's copy may lack the table for a moment yet.
-        let entry = catalog.tables.get(&table).ok_or(Rebuff::NotLeader(None))?;
+        let entry = catalog.tables.get(&table).ok_or(LeaderError::NotLeader(None))?;
         if entry.windows.contains_key(&entry.table.window_of(time).first) {
             drop(turn);
             return self
                 .submit(
-                    Wish::Stamps(StampsWanted { writes: vec![(None, 1)], ..Default::default() }),
+                    CatalogOp::Stamps(StampsWanted {
+                        writes: vec![(None, 1)],
+                        ..Default::default()
+                    }),
                     None,
                 )
                 .await;
         }
         let plan = windows::plan(&self.voter.peers, &catalog, entry, time).await;
-        let (shards, map) = plan.map_err(Rebuff::Refused)?;
+        let (shards, map) = plan.map_err(LeaderError::Refused)?;
         let change = Change::OpenWindow { table, time, shards, map };
         let request = catalog.request(rand::random(), change.subjects());
-        self.submit(Wish::Change(request, change), None).await
+        self.submit(CatalogOp::Change(request, change), None).await
     }
 }
 
@@ -244,14 +258,14 @@ impl OracleTask {
     /// Answers whoever asked just before this node gave up its seat.
     pub fn turn_away_the_rest(&mut self) {
         while let Ok(request) = self.requests.try_recv() {
-            let _ = request.reply.send(Err(Rebuff::NotLeader(None)));
+            let _ = request.reply.send(Err(LeaderError::NotLeader(None)));
         }
     }
 
     pub async fn run(&mut self, group: &Group) {
         let mut chores = tokio::time::interval(CHORES_EVERY);
         chores.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut reign: Option<Reign> = None;
+        let mut leader_term: Option<LeaderTerm> = None;
         let mut batch = Vec::new();
         loop {
             let chores_due = tokio::select! {
@@ -263,72 +277,75 @@ impl OracleTask {
                     timekeeper::follow(&self.voter.peers, group);
                 }
                 let term = leading_term(group)?;
-                let reign = match reign.take_if(|reign| reign.term == term) {
-                    Some(current) => reign.insert(current),
-                    None => reign.insert(Reign::begin(&self.voter, group, term).await?),
+                let leader_term = match leader_term.take_if(|leader_term| leader_term.term == term)
+                {
+                    Some(current) => leader_term.insert(current),
+                    None => leader_term.insert(LeaderTerm::begin(&self.voter, group, term).await?),
                 };
                 if chores_due {
-                    return reign.do_chores().await;
+                    return leader_term.do_chores().await;
                 }
                 if batch.iter().any(|request| request.claimed != Some(term)) {
-                    group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
+                    group.fence(term).await.map_err(|failure| LeaderError::of(failure, group))?;
                 }
-                reign.grant_all(&mut batch, reign.timekeeper.running()).await;
+                leader_term.grant_all(&mut batch, leader_term.timekeeper.running()).await;
                 Ok(())
             };
-            if let Err(rebuff) = outcome.await {
-                batch.drain(..).for_each(|request| _ = request.reply.send(Err(rebuff.clone())));
+            if let Err(leader_error) = outcome.await {
+                batch
+                    .drain(..)
+                    .for_each(|request| _ = request.reply.send(Err(leader_error.clone())));
             }
         }
     }
 }
 
 /// One term as leader.
-struct Reign {
+struct LeaderTerm {
     voter: Arc<Voter>,
     group: Group,
     term: Term,
     issuer: StampIssuer,
     timekeeper: Timekeeper,
-    ledger: Ledger,
+    watermarks: WriteWatermarks,
     /// The highest ceiling proposed so far.
     proposed: Stamp,
     /// Set once an entry's fate is unknown. It may be a change that later stamps would have to show.
     deposed: bool,
 }
 
-impl Reign {
-    async fn begin(voter: &Arc<Voter>, group: &Group, term: Term) -> Result<Self, Rebuff> {
+impl LeaderTerm {
+    async fn begin(voter: &Arc<Voter>, group: &Group, term: Term) -> Result<Self, LeaderError> {
         let ceiling = wait_for(voter, |state| state.applied.term >= term).await.ceiling;
         let timekeeper = Timekeeper::take_over(&voter.peers, group, ceiling)?;
         tracing::info!("leading the catalog in term {term}");
         let issuer = StampIssuer::above(ceiling);
-        let mut reign = Self {
+        let mut leader_term = Self {
             timekeeper,
             voter: voter.clone(),
             group: group.clone(),
             term,
             issuer,
-            ledger: Ledger::above(ceiling),
+            watermarks: WriteWatermarks::above(ceiling),
             proposed: ceiling,
             deposed: false,
         };
-        let has_gap = reign.timekeeper.has_gap();
+        let has_gap = leader_term.timekeeper.has_gap();
         // After an outage, no client may be given a stamp that stands for the time before it.
-        reign.keep_time().await?;
-        let (time, ceiling) = (reign.timekeeper.running(), voter.state.borrow().ceiling);
+        leader_term.keep_time().await?;
+        let (time, ceiling) = (leader_term.timekeeper.running(), voter.state.borrow().ceiling);
         if StampIssuer::time_behind(time) > ceiling || (has_gap && time > ceiling) {
             // No ceiling is logged first, or a successor might find that one, and no gap.
-            let stamp = reign.issuer.issue(1, time, time).expect("none is above the ceiling");
-            reign.commit(Command::Change(stamp, Change::SkipStamps(ceiling))).await?;
+            let stamp = leader_term.issuer.issue(1, time, time).expect("none is above the ceiling");
+            leader_term.commit(Command::Change(stamp, Change::SkipStamps(ceiling))).await?;
         }
         for lapse in voter.lapses.unnoted() {
-            reign.change(lapses::noting(lapse), reign.timekeeper.running()).await?;
+            leader_term.change(lapses::noting(lapse), leader_term.timekeeper.running()).await?;
         }
-        Ok(reign)
+        Ok(leader_term)
     }
 
-    async fn keep_time(&mut self) -> Result<(), Rebuff> {
+    async fn keep_time(&mut self) -> Result<(), LeaderError> {
         let catalog = self.voter.state.borrow().catalog.clone();
         match self.timekeeper.correct(&catalog.time) {
             Some(setting) => self.set_time(Change::SetTime(setting)).await,
@@ -336,7 +353,7 @@ impl Reign {
         }
     }
 
-    async fn set_time(&mut self, setting: Change) -> Result<(), Rebuff> {
+    async fn set_time(&mut self, setting: Change) -> Result<(), LeaderError> {
         self.change(setting, self.timekeeper.running()).await?;
         self.timekeeper.note_setting();
         Ok(())
@@ -346,84 +363,93 @@ impl Reign {
     /// transitions of a batch make one change, after the rest.
     async fn grant_all(&mut self, batch: &mut Vec<Request>, time: Stamp) {
         let (mut transitions, mut waiting) = (Vec::new(), Vec::new());
-        for Request { wish, reply, .. } in batch.drain(..) {
+        for Request { op, reply, .. } in batch.drain(..) {
             // Its asker has given up, or was answered another way. To spend an fsync on it would keep the
             // next ones waiting until they give up too.
             if reply.is_closed() {
                 continue;
             }
-            if let Wish::Transitions(more) = wish {
+            if let CatalogOp::Transitions(more) = op {
                 transitions.extend(more);
                 waiting.push(reply);
             } else {
-                let _ = reply.send(self.grant(wish, time).await);
+                let _ = reply.send(self.grant(op, time).await);
             }
         }
         if !waiting.is_empty() {
             let outcome = self.change(Change::Transitions(transitions), time).await;
             for reply in waiting {
-                let _ = reply.send(outcome.clone().map(|()| Grant::default()));
+                let _ = reply.send(outcome.clone().map(|()| CatalogResponse::default()));
             }
         }
     }
 
-    async fn grant(&mut self, wish: Wish, time: Stamp) -> Result<Grant, Rebuff> {
-        match wish {
-            Wish::Stamps(wanted) => return self.grant_stamps(wanted, time).await,
-            Wish::Change(request, _) | Wish::AcceptClocks(request)
+    async fn grant(&mut self, op: CatalogOp, time: Stamp) -> Result<CatalogResponse, LeaderError> {
+        match op {
+            CatalogOp::Stamps(wanted) => return self.grant_stamps(wanted, time).await,
+            CatalogOp::Change(request, _) | CatalogOp::AcceptClocks(request)
                 if !self.is_open(&request)? => {}
-            Wish::Change(request, change) => {
+            CatalogOp::Change(request, change) => {
                 if self.voter.state.borrow().catalog.secrets.is_none() {
                     let [decoys, tokens] = rand::random::<[[u8; 32]; 2]>().map(Secret);
                     self.change(Change::Secrets(Secrets { decoys, tokens }), time).await?;
                 }
                 self.change(Change::Once(request, change.into()), time).await?;
             }
-            Wish::Transitions(_) => unreachable!("those of a batch are made together"),
-            Wish::AcceptClocks(request) => {
+            CatalogOp::Transitions(_) => unreachable!("those of a batch are made together"),
+            CatalogOp::AcceptClocks(request) => {
                 let catalog = self.voter.state.borrow().catalog.clone();
-                let setting = self.timekeeper.accept(&catalog.time).map_err(Rebuff::Refused)?;
+                let setting =
+                    self.timekeeper.accept(&catalog.time).map_err(LeaderError::Refused)?;
                 self.set_time(Change::Once(request, Change::SetTime(setting).into())).await?;
             }
-            Wish::Window { .. } => unreachable!("a window is planned before it is queued"),
+            CatalogOp::Window { .. } => unreachable!("a window is planned before it is queued"),
         }
-        Ok(Grant::default())
+        Ok(CatalogResponse::default())
     }
 
-    fn is_open(&self, request: &trefoil_catalog::Request) -> Result<bool, Rebuff> {
+    fn is_open(&self, request: &trefoil_catalog::Request) -> Result<bool, LeaderError> {
         match self.voter.state.borrow().catalog.requests.fate(request) {
-            Fate::Forgotten => Err(Rebuff::Refused(request_is_too_old())),
+            Fate::Forgotten => Err(LeaderError::Refused(request_is_too_old())),
             fate => Ok(fate == Fate::Open),
         }
     }
 
     /// The reads come first, so that they need not wait for the writes of their own batch.
-    async fn grant_stamps(&mut self, wanted: StampsWanted, time: Stamp) -> Result<Grant, Rebuff> {
+    async fn grant_stamps(
+        &mut self,
+        wanted: StampsWanted,
+        time: Stamp,
+    ) -> Result<CatalogResponse, LeaderError> {
         metrics::STAMP_REQUESTS.with(["leader"]).inc();
         let total = u32::try_from(wanted.reads.saturating_add(wanted.for_writes()));
-        let too_many = |_| Rebuff::Refused(ErrorKind::Overloaded.error("too many stamps at once"));
+        let too_many =
+            |_| LeaderError::Refused(ErrorKind::Overloaded.error("too many stamps at once"));
         let total = total.map_err(too_many)?;
         let first_read = self.issue(total, time).await?;
         let first_write = Stamp(first_read.0 + wanted.reads as i64);
-        let writes =
-            if wanted.reads > 0 { self.ledger.since(wanted.known) } else { Excerpt::default() };
-        self.ledger.note_writes(first_write, &wanted.writes);
-        Ok(Grant { first_read, first_write, writes })
+        let writes = if wanted.reads > 0 {
+            self.watermarks.since(wanted.known)
+        } else {
+            WatermarkDelta::default()
+        };
+        self.watermarks.note_writes(first_write, &wanted.writes);
+        Ok(CatalogResponse { first_read, first_write, writes })
     }
 
-    async fn change(&mut self, change: Change, time: Stamp) -> Result<(), Rebuff> {
+    async fn change(&mut self, change: Change, time: Stamp) -> Result<(), LeaderError> {
         let stamp = self.issue(1, time).await?;
         let mut trial = Catalog::clone(&self.voter.state.borrow().catalog);
-        trial.apply(stamp, &change).map_err(Rebuff::Refused)?;
+        trial.apply(stamp, &change).map_err(LeaderError::Refused)?;
         self.commit(Command::Change(stamp, change)).await
     }
 
-    async fn issue(&mut self, count: u32, time: Stamp) -> Result<Stamp, Rebuff> {
+    async fn issue(&mut self, count: u32, time: Stamp) -> Result<Stamp, LeaderError> {
         loop {
             let state = self.voter.state.borrow().clone();
             // A successor starts above the ceilings of this term, and may already have raised them.
             if self.deposed || state.applied.term != self.term {
-                return Err(Rebuff::NotLeader(None));
+                return Err(LeaderError::NotLeader(None));
             }
             if let Some(first) = self.issuer.issue(count, time, state.ceiling) {
                 return Ok(first);
@@ -434,19 +460,21 @@ impl Reign {
             }
             let ceiling = self.issuer.ceiling_for(count, time.max(self.timekeeper.running()));
             // Losing the lead over a ceiling leaves the request itself undone.
-            self.commit(Command::Ceiling(ceiling)).await.map_err(|_| Rebuff::NotLeader(None))?;
+            self.commit(Command::Ceiling(ceiling))
+                .await
+                .map_err(|_| LeaderError::NotLeader(None))?;
         }
     }
 
-    async fn commit(&mut self, command: Command) -> Result<(), Rebuff> {
+    async fn commit(&mut self, command: Command) -> Result<(), LeaderError> {
         let proposal = self.group.propose(self.term, command.encode()).await;
         self.deposed |= proposal == Err(Failure::Unknown);
-        let index = proposal.map_err(|failure| Rebuff::of(failure, &self.group))?;
+        let index = proposal.map_err(|failure| LeaderError::of(failure, &self.group))?;
         wait_for(&self.voter, |state| state.applied.index >= index).await;
         Ok(())
     }
 
-    async fn do_chores(&mut self) -> Result<(), Rebuff> {
+    async fn do_chores(&mut self) -> Result<(), LeaderError> {
         self.keep_time().await?;
         let time = self.timekeeper.running();
         if let Some(ceiling) = self.issuer.renewal(time, self.proposed) {

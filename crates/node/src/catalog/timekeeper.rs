@@ -9,7 +9,7 @@ use trefoil_catalog::{Clocks, Correction, StampIssuer, TimeSetting, Timekeeping}
 use trefoil_log::Group;
 use trefoil_model::{ErrorKind, Result, Stamp};
 
-use crate::net::leaders::Rebuff;
+use crate::net::leaders::LeaderError;
 use crate::net::peers::Peers;
 use crate::runtime::clock::{Reading, Running};
 
@@ -55,13 +55,19 @@ pub(super) struct Timekeeper {
 impl Timekeeper {
     /// Carries on from the last leader, which logged `ceiling`. If no voter has kept its running clock,
     /// this needs the wall clocks of a majority.
-    pub fn take_over(peers: &Arc<Peers>, group: &Group, ceiling: Stamp) -> Result<Self, Rebuff> {
+    pub fn take_over(
+        peers: &Arc<Peers>,
+        group: &Group,
+        ceiling: Stamp,
+    ) -> Result<Self, LeaderError> {
         let voters = read_voters(peers, group);
         let own = peers.running_clock.reading();
         let logged = StampIssuer::time_behind(ceiling);
         let running = match own.running.filter(|own| !own.has_gap).or_else(|| best(&voters.0)) {
             Some(kept) => Running { stamp: kept.stamp.max(logged), ..kept },
-            None if !wall_clocks(&voters).have_majority() => return Err(Rebuff::NotLeader(None)),
+            None if !wall_clocks(&voters).have_majority() => {
+                return Err(LeaderError::NotLeader(None));
+            }
             // No stamp has ever been issued.
             None if ceiling == Stamp::default() => {
                 Running { stamp: Stamp(own.wall), has_gap: false }

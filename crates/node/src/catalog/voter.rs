@@ -24,7 +24,7 @@ use super::oracle::OracleTask;
 use crate::disk::Disk;
 use crate::membership::sole_voter::Inquiry;
 use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
+use crate::net::connection::TrafficClass;
 use crate::net::leaders::why_stopped;
 use crate::net::peers::Peers;
 use crate::runtime::clock::Reading;
@@ -110,7 +110,7 @@ struct CopyState;
 impl Call for CopyState {
     type Reply = State;
     const NAME: &'static str = "copy-catalog";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
 }
 
 /// Tells a voter that this node's copy of the catalog is from another history than the leader's.

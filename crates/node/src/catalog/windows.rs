@@ -14,7 +14,7 @@ use trefoil_model::{ErrorKind, PartitionId, Result, ShardMap};
 use super::inventories::{GetDiskSummary, Inventory};
 use crate::net::call::Call;
 use crate::net::peers::Peers;
-use crate::net::vigil::SMALL_CLUSTER;
+use crate::net::ping_schedule::SMALL_CLUSTER;
 use crate::runtime::threads::blocking;
 
 /// A write may be waiting for the window, and a weight that is missing only makes it less even.
@@ -34,7 +34,7 @@ pub(crate) async fn plan(
     if nodes.is_empty() {
         nodes.extend(draining.into_iter().filter(|entry| !catalog.is_removed(entry.member.node)));
     }
-    // In a large cluster the steward's last ping will do. Of a thousand new ones, some would be late.
+    // In a large cluster the rebalancer's last ping will do. Of a thousand new ones, some would be late.
     let is_large = nodes.len() > SMALL_CLUSTER;
     let ask = async |node| {
         let answer = peers.call(node, &GetDiskSummary);

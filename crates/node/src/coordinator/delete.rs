@@ -21,7 +21,7 @@ use crate::catalog::client::CatalogClient;
 use crate::cluster::ClusterHandle;
 use crate::net::leaders::PATIENCE;
 use crate::replica::delete::Count;
-use crate::replica::host::Host;
+use crate::replica::local::LocalReplicas;
 use crate::runtime::threads::finish;
 
 const LOOK_EVERY: Duration = Duration::from_secs(120);
@@ -110,14 +110,14 @@ pub(crate) async fn delete_rows(writer: Arc<Writer>, counted: Counted) -> Result
 /// Merging drops deleted rows once they are below the horizon, and that moves only with a partition's log.
 /// So when the time has come, a partition that has had no other write is sent one that changes nothing.
 pub(crate) async fn keep_moving_horizons(
-    host: Arc<Host>,
+    local: Arc<LocalReplicas>,
     client: Arc<CatalogClient>,
     writer: Arc<Writer>,
 ) -> Result<()> {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let mut waiting = Vec::new();
-        for replica in host.running() {
+        for replica in local.running() {
             let due = replica.store.view().deletions_expire_at();
             waiting.extend(due.map(|due| (due, replica.partition.lock().clone())));
             tokio::task::consume_budget().await;

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use trefoil_catalog::Partition;
 use trefoil_model::{Fence, NodeId, Result};
 
-use crate::net::leaders::{Electorate, Leaders};
+use crate::net::leaders::{GroupMembers, Leaders};
 use crate::replica::lead::{Firmness, PlaceFence, PlaceFences};
 
 /// A fence for each partition of a snapshot's catalog. No leader is asked about one that is sealed.
@@ -28,17 +28,16 @@ async fn place(
     partitions: &[&Partition],
     firmness: Firmness,
 ) -> Vec<Result<Fence>> {
-    let electorates: Vec<Electorate> = partitions.iter().map(|&p| Electorate::from(p)).collect();
+    let groups: Vec<GroupMembers> = partitions.iter().map(|&p| GroupMembers::from(p)).collect();
     let mut by_leader: HashMap<NodeId, Vec<usize>> = HashMap::new();
-    for (at, electorate) in electorates.iter().enumerate() {
-        by_leader.entry(leaders.guess(electorate)).or_default().push(at);
+    for (at, group_members) in groups.iter().enumerate() {
+        by_leader.entry(leaders.guess(group_members)).or_default().push(at);
     }
 
     let finish = async |at: usize, placed: Option<Fence>| match placed {
         Some(fence) => (at, Ok(fence)),
         None => {
-            let fence =
-                leaders.ask(&electorates[at], &PlaceFence(partitions[at].id, firmness)).await;
+            let fence = leaders.ask(&groups[at], &PlaceFence(partitions[at].id, firmness)).await;
             (at, fence.map_err(|unconfirmed| unconfirmed.error))
         }
     };

@@ -10,13 +10,13 @@ use futures::future::join_all;
 use trefoil_catalog::Partition;
 use trefoil_model::{ErrorKind, MemberId, ReplicaAudit};
 
-use crate::net::leaders::{Electorate, Leaders};
+use crate::net::leaders::{GroupMembers, Leaders};
 use crate::replica::audit::{AuditAt, outvote};
 use crate::replica::lead::Mark;
 
 /// One result for each replica of the partition.
 pub(crate) async fn verify(leaders: Arc<Leaders>, partition: Arc<Partition>) -> Vec<ReplicaAudit> {
-    let mark = leaders.ask(&Electorate::from(&*partition), &Mark(partition.id)).await;
+    let mark = leaders.ask(&GroupMembers::from(&*partition), &Mark(partition.id)).await;
     let audit = async |member: MemberId| {
         let node = member.node;
         let outcome = match &mark {

@@ -23,11 +23,11 @@ use trefoil_resources::Share;
 use trefoil_store::Verdict;
 
 use crate::catalog::client::CatalogClient;
-use crate::net::leaders::{Electorate, Leaders, Unconfirmed, log_is_overloaded};
+use crate::net::leaders::{GroupMembers, Leaders, Unconfirmed, log_is_overloaded};
+use crate::replica::backpressure::stores_are_catching_up;
+use crate::replica::deduplication::may_be_duplicates;
 use crate::replica::delete::LogDelete;
 use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save};
-use crate::replica::repeats::may_be_repeats;
-use crate::replica::strain::stores_are_catching_up;
 use crate::replica::verdict::{GetVerdict, attempt_is_stale};
 use crate::runtime::threads::blocking;
 
@@ -47,15 +47,16 @@ const MOST_CUT_PARTS: usize = 4096;
 pub(crate) struct Writer {
     catalog: Arc<CatalogClient>,
     leaders: Arc<Leaders>,
-    ledger: Mutex<Ledger>,
+    in_flight: Mutex<InFlightWrites>,
     /// One window is opened at a time, so that a crowd of writers asks for it once.
     opening: tokio::sync::Mutex<()>,
 }
 
 impl Writer {
     pub fn new(catalog: Arc<CatalogClient>, leaders: Arc<Leaders>) -> Arc<Self> {
-        let ledger = Mutex::new(Ledger { writer: rand::random(), ..Ledger::default() });
-        Arc::new(Self { catalog, leaders, ledger, opening: Default::default() })
+        let in_flight =
+            Mutex::new(InFlightWrites { writer: rand::random(), ..InFlightWrites::default() });
+        Arc::new(Self { catalog, leaders, in_flight, opening: Default::default() })
     }
 
     /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, no write is sent,
@@ -183,11 +184,12 @@ impl Writer {
         attempt: Option<Attempt>,
         abandoned: &CancellationToken,
     ) -> Result<(usize, Stamp), Unconfirmed> {
-        let (partition, electorate) = (write.partition.id, Electorate::from(&*write.partition));
+        let (partition, group_members) =
+            (write.partition.id, GroupMembers::from(&*write.partition));
         let (added, recovered) = loop {
-            let own = self.ledger.lock().begin();
-            let outcome = self.save_as(own, &write, attempt, &electorate, abandoned).await;
-            self.ledger.lock().settle(own);
+            let own = self.in_flight.lock().begin();
+            let outcome = self.save_as(own, &write, attempt, &group_members, abandoned).await;
+            self.in_flight.lock().settle(own);
             match outcome? {
                 (Verdict::Applied { added }, recovered) => break (added as usize, recovered),
                 (Verdict::Superseded, _) => {
@@ -201,7 +203,8 @@ impl Writer {
             }
         };
         if is_long(&std::mem::take(&mut write.rows)) {
-            while let Ok(true) = self.leaders.ask(&electorate, &AwaitApplying(partition)).await {}
+            while let Ok(true) = self.leaders.ask(&group_members, &AwaitApplying(partition)).await {
+            }
         }
         Ok((if write.counts_new_rows { added } else { write.count }, recovered))
     }
@@ -212,17 +215,23 @@ impl Writer {
         own: WriteId,
         write: &Write,
         attempt: Option<Attempt>,
-        electorate: &Electorate,
+        group_members: &GroupMembers,
         abandoned: &CancellationToken,
     ) -> Result<(Verdict, Stamp), Unconfirmed> {
-        let &Write { ref partition, ref rows, may_be_repeats, .. } = write;
+        let &Write { ref partition, ref rows, may_be_duplicates, .. } = write;
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let (is_attempt, rows) = (attempt.is_some(), rows.clone());
         let wants_verdict = is_attempt || write.counts_new_rows || write.may_keep_text;
-        let save =
-            Save { partition: partition.id, id, rows, may_be_repeats, is_attempt, wants_verdict };
-        let logged = self.send(electorate, &save, abandoned).await?;
+        let save = Save {
+            partition: partition.id,
+            id,
+            rows,
+            may_be_duplicates,
+            is_attempt,
+            wants_verdict,
+        };
+        let logged = self.send(group_members, &save, abandoned).await?;
         let recovered = self.last_recovery();
         if let Some(verdict) = logged.verdict {
             return Ok((verdict, recovered));
@@ -248,13 +257,13 @@ impl Writer {
     /// Nor is a write refused for a backlog that is getting shorter.
     async fn send(
         &self,
-        electorate: &Electorate,
+        group_members: &GroupMembers,
         save: &Save,
         abandoned: &CancellationToken,
     ) -> Result<Logged, Unconfirmed> {
         let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
         loop {
-            let outcome = self.leaders.ask_unless(Some(abandoned), electorate, save).await;
+            let outcome = self.leaders.ask_unless(Some(abandoned), group_members, save).await;
             let Err(failure) = outcome else { return outcome };
             maybe_done |= failure.maybe_done;
             if failure.error == stores_are_catching_up() {
@@ -279,10 +288,11 @@ impl Writer {
         counted: (Stamp, trefoil_model::Content),
         abandoned: Option<&CancellationToken>,
     ) -> Result<(), Unconfirmed> {
-        let id = self.ledger.lock().begin();
+        let id = self.in_flight.lock().begin();
         let call = LogDelete(partition.id, trefoil_store::Delete { id, rows, counted });
-        let outcome = self.leaders.ask_unless(abandoned, &Electorate::from(partition), &call).await;
-        self.ledger.lock().settle(id);
+        let outcome =
+            self.leaders.ask_unless(abandoned, &GroupMembers::from(partition), &call).await;
+        self.in_flight.lock().settle(id);
         outcome
     }
 }
@@ -315,7 +325,7 @@ struct Write {
     partition: Arc<Partition>,
     count: usize,
     rows: Parts,
-    may_be_repeats: bool,
+    may_be_duplicates: bool,
     /// How many of the table's values the statement knew of.
     values: usize,
     /// Whether only the rows that are new count.
@@ -325,9 +335,9 @@ struct Write {
 
 impl Write {
     fn empty(partition: Arc<Partition>) -> Self {
-        let (count, rows, may_be_repeats, values, counts_new_rows, may_keep_text) =
+        let (count, rows, may_be_duplicates, values, counts_new_rows, may_keep_text) =
             Default::default();
-        Self { partition, count, rows, may_be_repeats, values, counts_new_rows, may_keep_text }
+        Self { partition, count, rows, may_be_duplicates, values, counts_new_rows, may_keep_text }
     }
 }
 
@@ -350,7 +360,7 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             }
             write.rows.push(part)?;
             write.count += rows.len();
-            write.may_be_repeats |= may_be_repeats(&rows, now);
+            write.may_be_duplicates |= may_be_duplicates(&rows, now);
             write.may_keep_text |= rows.may_keep_text();
             write.values = rows.values.len();
             write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
@@ -383,13 +393,13 @@ pub fn outcome_of_statement(
 
 /// Numbers this node's writes, and knows which of them it is still waiting for.
 #[derive(Default)]
-struct Ledger {
+struct InFlightWrites {
     writer: u64,
     next: u64,
     waiting: BTreeSet<u64>,
 }
 
-impl Ledger {
+impl InFlightWrites {
     fn begin(&mut self) -> WriteId {
         let sequence = self.next;
         self.next += 1;
@@ -414,21 +424,21 @@ mod tests {
     use crate::catalog::copy::{CatalogCopy, Update};
     use crate::coordinator::delete::LOGGED_AT_ONCE;
     use crate::net::call::Handlers;
-    use crate::net::leaders::Rebuff;
+    use crate::net::leaders::LeaderError;
     use crate::net::peers::Peers;
-    use crate::runtime::vital::Vitals;
+    use crate::runtime::supervisor::Supervisor;
 
     const ME: MemberId = MemberId { node: NodeId(1), incarnation: 0 };
 
     /// Leads every partition, and gives each call the same reply once it is let.
     struct Leader {
-        reply: Result<(), Rebuff>,
+        reply: Result<(), LeaderError>,
         calls: tokio::sync::watch::Sender<usize>,
         replies: Semaphore,
     }
 
     impl Leader {
-        fn with_writer(reply: Result<(), Rebuff>) -> (Arc<Self>, Arc<Writer>) {
+        fn with_writer(reply: Result<(), LeaderError>) -> (Arc<Self>, Arc<Writer>) {
             let leader = Self { reply, calls: Default::default(), replies: Semaphore::new(0) };
             let (leader, mut handlers) = (Arc::new(leader), Handlers::default());
             handlers.serve(&leader, |leader, _: Save| async {
@@ -437,20 +447,20 @@ mod tests {
             handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
             let copy = CatalogCopy::new(Catalog::default());
             let peers = Peers::new(crate::Identity::of(ME), None, copy.watch(), Handle::current());
-            let (leaders, vitals) = (Leaders::new(peers.clone()), Vitals::default());
+            let (leaders, supervisor) = (Leaders::new(peers.clone()), Supervisor::default());
             let catalog = CatalogClient::start(
                 (copy, Arc::default()),
                 leaders.clone(),
                 None,
                 32,
                 &mut handlers,
-                &vitals,
+                &supervisor,
             );
             peers.serve(handlers);
             (leader, Writer::new(catalog, leaders))
         }
 
-        async fn answer(self: Arc<Self>) -> Result<(), Rebuff> {
+        async fn answer(self: Arc<Self>) -> Result<(), LeaderError> {
             self.calls.send_modify(|calls| *calls += 1);
             self.replies.acquire().await.unwrap().forget();
             self.reply.clone()
@@ -513,13 +523,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_write_that_is_turned_down_is_not_sent_again_once_its_statement_has_ended() {
-        let catching_up = Rebuff::Refused(stores_are_catching_up());
-        for (rebuff, calls) in
-            [(catching_up, 3), (Rebuff::NotLeader(None), 1), (Rebuff::Deposed, 1)]
+        let catching_up = LeaderError::Refused(stores_are_catching_up());
+        for (leader_error, calls) in
+            [(catching_up, 3), (LeaderError::NotLeader(None), 1), (LeaderError::Deposed, 1)]
         {
-            let (leader, writer) = Leader::with_writer(Err(rebuff.clone()));
+            let (leader, writer) = Leader::with_writer(Err(leader_error.clone()));
             leader.replies.add_permits(calls - 1);
-            assert_eq!(leader.calls_of(&writer, 1, 1, calls).await, calls, "{rebuff:?}");
+            assert_eq!(leader.calls_of(&writer, 1, 1, calls).await, calls, "{leader_error:?}");
         }
     }
 
@@ -551,7 +561,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_write_that_fails_gives_up_its_turn_and_is_settled() {
-        let full = Rebuff::Refused(ErrorKind::DiskFull.error("no room"));
+        let full = LeaderError::Refused(ErrorKind::DiskFull.error("no room"));
         let (leader, writer) = Leader::with_writer(Err(full));
         leader.replies.add_permits(3);
         let waiting = CancellationToken::new();
@@ -559,7 +569,7 @@ mod tests {
         let outcomes = tokio::time::timeout(Duration::from_secs(60), saving).await;
         let outcome = outcome_of_statement(outcomes.expect("a turn was kept"), 3, "saved");
         assert_eq!((outcome.unwrap_err().kind, *leader.calls.borrow()), (ErrorKind::DiskFull, 3));
-        assert!(writer.ledger.lock().waiting.is_empty());
+        assert!(writer.in_flight.lock().waiting.is_empty());
     }
 
     #[tokio::test]
@@ -590,7 +600,7 @@ mod tests {
             leader.replies.add_permits(1);
             let recover = async {
                 leader.has_had(2).await;
-                while writer.ledger.lock().waiting.len() > 1 {
+                while writer.in_flight.lock().waiting.len() > 1 {
                     tokio::task::yield_now().await;
                 }
                 let changes = vec![(Stamp(1), Change::Recover); recoveries];
@@ -626,12 +636,12 @@ mod tests {
 
     #[test]
     fn a_write_that_is_still_waited_for_is_never_declared_settled() {
-        let mut ledger = Ledger::default();
-        let (slow, quick) = (ledger.begin(), ledger.begin());
-        ledger.settle(quick);
-        let next = ledger.begin();
+        let mut in_flight = InFlightWrites::default();
+        let (slow, quick) = (in_flight.begin(), in_flight.begin());
+        in_flight.settle(quick);
+        let next = in_flight.begin();
         assert_eq!(next.settled_below, slow.sequence);
-        ledger.settle(slow);
-        assert_eq!(ledger.begin().settled_below, next.sequence);
+        in_flight.settle(slow);
+        assert_eq!(in_flight.begin().settled_below, next.sequence);
     }
 }

@@ -11,7 +11,7 @@
 //!
 //! Introductions are the only thing that passes between epochs, and each tells both nodes the other's. A node
 //! that hears of one which [replaces](Epoch::replaces) its own *gives way*: it stops serving at once, and
-//! [retires](super::renew) its disk.
+//! [retires](super::rejoin) its disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;

@@ -1,6 +1,6 @@
 //! What a node's earlier disks held, in folders named `former-*`, and when that may be deleted.
 //!
-//! A disk that is [retired](super::renew) may hold the only copy of some rows. It is deleted only where the
+//! A disk that is [retired](super::rejoin) may hold the only copy of some rows. It is deleted only where the
 //! cluster is known to have all that it held: in the same cluster, with no forced recovery since, if it
 //! was no sole voter, and once a majority of each group has replaced its replica. Any other folder is *kept*: `status` names it
 //! until an operator takes it away.

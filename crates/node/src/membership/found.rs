@@ -54,7 +54,7 @@ pub(crate) fn obstacle(disk: u128, others: &[Answer]) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::lane::Affiliation;
+    use crate::net::connection::Affiliation;
 
     #[test]
     fn a_node_founds_only_if_no_seed_can_be_in_a_cluster_or_about_to_found_one() {

@@ -19,8 +19,8 @@ use super::identity::Identity;
 use crate::catalog::client::Past;
 use crate::disk::Disk;
 use crate::net::call::{self, Call};
-use crate::net::door::Door;
-use crate::net::lane::{self, Affiliation, Greeting};
+use crate::net::connection::{self, Affiliation, Handshake};
+use crate::net::listener::PeerListener;
 use crate::{Config, admitted};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -43,7 +43,7 @@ pub(crate) fn as_founder_if_first(me: Applicant, config: &Config, catalog: &Cata
 pub(crate) async fn enter(
     config: &Config,
     disk: &Disk,
-    door: &Door,
+    peer_listener: &PeerListener,
     applicant: &Applicant,
     order: Option<ClusterId>,
 ) -> Result<Identity> {
@@ -57,7 +57,7 @@ pub(crate) async fn enter(
     let wanted = config.cluster.map_or(Wanted::Any, Wanted::Named);
     let join = Join { applicant: applicant.clone(), past: Past::Nothing, wanted };
     let listed = admitted::with_join_list(config);
-    let seeds = || [listed.clone(), door.callers()].concat();
+    let seeds = || [listed.clone(), peer_listener.callers()].concat();
     let (identity, catalog) = find_cluster(config, seeds, &join, order).await?;
     identity.save(disk, &catalog)
 }
@@ -132,7 +132,9 @@ pub(crate) async fn which_cluster(
     seed: &str,
     tls: Option<&Arc<Tls>>,
 ) -> std::io::Result<Affiliation> {
-    let ask = async { lane::hear(&mut lane::dial(seed, tls, Greeting::WhichCluster).await?).await };
+    let ask = async {
+        connection::hear(&mut connection::dial(seed, tls, Handshake::WhichCluster).await?).await
+    };
     tokio::time::timeout(ASK_TIMEOUT, ask).await?
 }
 
@@ -156,9 +158,10 @@ pub(crate) async fn call_seed<C: Call>(
     tls: Option<&Arc<Tls>>,
     call: &C,
 ) -> Result<C::Reply> {
-    let greeting = Greeting::Open { cluster, lane: C::LANE, ends: None };
-    let caller = lane::caller(&tokio::runtime::Handle::current(), seed, tls.cloned(), move || {
-        greeting.clone()
-    });
+    let handshake = Handshake::Open { cluster, traffic_class: C::TRAFFIC_CLASS, ends: None };
+    let caller =
+        connection::caller(&tokio::runtime::Handle::current(), seed, tls.cloned(), move || {
+            handshake.clone()
+        });
     Ok(call::send(&caller, call).await?)
 }

@@ -10,6 +10,6 @@ pub(crate) mod found;
 pub(crate) mod identity;
 pub(crate) mod join;
 pub(crate) mod reinstate;
-pub(crate) mod renew;
+pub(crate) mod rejoin;
 pub(crate) mod sole_voter;
 pub(crate) mod suspension;

@@ -16,13 +16,13 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Error, ErrorKind};
 use trefoil_wire::{Broken, Caller, Service};
 
-use super::lane::Lane;
+use super::connection::TrafficClass;
 
 /// A request that one node can make of another.
 pub(crate) trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     const NAME: &'static str;
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     /// A backstop only: a call ends much sooner if its node stops answering pings.
     const TIMEOUT: Duration = Duration::from_secs(10);
     /// Whether somebody waits for a prompt reply, so that a late one is a reason to look for another leader.

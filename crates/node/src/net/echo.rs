@@ -5,7 +5,7 @@
 //! one at fault. So it only tells the leader, which tries the same with the rest of its group. If that fails
 //! too, the node is *choked*, and hands its leads to others for as long as it stays so.
 //!
-//! Echoes have a lane of their own. They wait behind no other message, and none waits behind a lost one.
+//! Echoes have a connection of their own. They wait behind no other message, and none waits behind a lost one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use trefoil_log::Log;
 use trefoil_model::{NodeId, Result};
 
 use super::call::{Call, Handlers};
-use super::lane::Lane;
+use super::connection::TrafficClass;
 use super::peers::{Peers, Ping};
 
 /// More than a jumbo frame.
@@ -37,7 +37,7 @@ struct Echo(Bytes);
 impl Call for Echo {
     type Reply = Bytes;
     const NAME: &'static str = "echo";
-    const LANE: Lane = Lane::Echoes;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Echoes;
 }
 
 /// Tells a leader that an echo to it was lost, and names the other members of its group.
@@ -73,7 +73,7 @@ impl Peers {
         };
         let found = found.await;
         if found == Some(false) {
-            peer.hang_up(|lane| lane == Lane::Echoes);
+            peer.hang_up(|traffic_class| traffic_class == TrafficClass::Echoes);
         }
         *finding = Some((found, Instant::now()));
         found

@@ -47,7 +47,7 @@ const MAX_REMEMBERED: usize = 1 << 16;
 
 /// Why a member did not do what was asked of its group's leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Rebuff {
+pub(crate) enum LeaderError {
     /// It does not lead, and did nothing. It may know who does.
     NotLeader(Option<NodeId>),
     /// It appended the request and then lost the lead.
@@ -56,7 +56,7 @@ pub(crate) enum Rebuff {
     Refused(Error),
 }
 
-impl Rebuff {
+impl LeaderError {
     pub fn of(failure: Failure, group: &Group) -> Self {
         match failure {
             Failure::NotLeader => Self::NotLeader(group.status().borrow().leader),
@@ -74,7 +74,7 @@ pub(crate) fn log_is_overloaded() -> Error {
 /// The term in which this node leads a group, if it does.
 ///
 /// Nothing watches the leader of a sleeping group, so a request that finds none here wakes it.
-pub(crate) fn leading_term(group: &Group) -> Result<Term, Rebuff> {
+pub(crate) fn leading_term(group: &Group) -> Result<Term, LeaderError> {
     let status = group.status();
     let status = status.borrow();
     if status.leading {
@@ -83,7 +83,7 @@ pub(crate) fn leading_term(group: &Group) -> Result<Term, Rebuff> {
     if status.asleep {
         group.wake();
     }
-    Err(Rebuff::NotLeader(status.leader))
+    Err(LeaderError::NotLeader(status.leader))
 }
 
 /// Why a group's status will never change again.
@@ -117,7 +117,7 @@ where
         let (peers, group) = (&parts.0, parts.1(group)?);
         let mut status = group.status();
         let leader = match leading_term(&group) {
-            Err(Rebuff::NotLeader(leader)) => leader.filter(|&leader| leader != peers.me.node),
+            Err(LeaderError::NotLeader(leader)) => leader.filter(|&leader| leader != peers.me.node),
             _ => None,
         };
         let reachable = async {
@@ -156,20 +156,20 @@ impl Unconfirmed {
 }
 
 /// A group's members, the likeliest leader first.
-pub(crate) struct Electorate {
+pub(crate) struct GroupMembers {
     group: PartitionId,
     nodes: Vec<NodeId>,
     longest_pause: Duration,
 }
 
-impl From<&Partition> for Electorate {
+impl From<&Partition> for GroupMembers {
     fn from(partition: &Partition) -> Self {
         let members = partition.placements().map(|placement| placement.member.node);
         Self::new(partition.id, [partition.preferred_leader].into_iter().chain(members))
     }
 }
 
-impl From<&Catalog> for Electorate {
+impl From<&Catalog> for GroupMembers {
     fn from(catalog: &Catalog) -> Self {
         let voters = catalog.voters.iter().chain(&catalog.leaving_voters);
         let longest_pause = LONGEST_PAUSE.max(CATALOG_PAUSE_PER_NODE * catalog.nodes.len() as u32);
@@ -189,19 +189,19 @@ impl Leaders {
     }
 
     /// Whom to ask first.
-    pub fn guess(&self, electorate: &Electorate) -> NodeId {
-        let remembered = self.guesses.lock().get(&electorate.group).copied();
-        let remembered = remembered.filter(|node| electorate.nodes.contains(node));
+    pub fn guess(&self, group_members: &GroupMembers) -> NodeId {
+        let remembered = self.guesses.lock().get(&group_members.group).copied();
+        let remembered = remembered.filter(|node| group_members.nodes.contains(node));
         // Before the catalog has its first node, the only member can be this one.
-        remembered.or(electorate.nodes.first().copied()).unwrap_or(self.peers.me.node)
+        remembered.or(group_members.nodes.first().copied()).unwrap_or(self.peers.me.node)
     }
 
     /// Has the group's leader answer a call, which must be safe to repeat.
-    pub async fn ask<T, C>(&self, electorate: &Electorate, call: &C) -> Result<T, Unconfirmed>
+    pub async fn ask<T, C>(&self, group_members: &GroupMembers, call: &C) -> Result<T, Unconfirmed>
     where
-        C: Call<Reply = Result<T, Rebuff>>,
+        C: Call<Reply = Result<T, LeaderError>>,
     {
-        self.ask_unless(None, electorate, call).await
+        self.ask_unless(None, group_members, call).await
     }
 
     /// The same, but nothing more is sent once the call's statement is `abandoned`, since its client may have
@@ -209,15 +209,15 @@ impl Leaders {
     pub async fn ask_unless<T, C>(
         &self,
         abandoned: Option<&CancellationToken>,
-        electorate: &Electorate,
+        group_members: &GroupMembers,
         call: &C,
     ) -> Result<T, Unconfirmed>
     where
-        C: Call<Reply = Result<T, Rebuff>>,
+        C: Call<Reply = Result<T, LeaderError>>,
     {
         let deadline = Instant::now() + PATIENCE;
         let (mut maybe_done, mut pause) = (false, Duration::ZERO);
-        let (mut node, mut round) = (self.guess(electorate), Vec::new());
+        let (mut node, mut round) = (self.guess(group_members), Vec::new());
         let is_abandoned = || abandoned.is_some_and(CancellationToken::is_cancelled);
         loop {
             if is_abandoned() {
@@ -228,29 +228,31 @@ impl Leaders {
             let reply = tokio::select! {
                 biased;
                 reply = self.call_or_relay(node, call, is_abandoned) => reply,
-                reply = self.go_round(node, electorate, call, is_abandoned, &mut maybe_done) => {
+                reply = self.go_round(node, group_members, call, is_abandoned, &mut maybe_done) => {
                     return Ok(reply);
                 }
             };
             match reply {
                 Ok(Ok(reply)) => {
-                    self.remember(electorate.group, node);
+                    self.remember(group_members.group, node);
                     return Ok(reply);
                 }
-                Ok(Err(Rebuff::Refused(error))) => return Err(Unconfirmed { maybe_done, error }),
-                Ok(Err(Rebuff::NotLeader(leader))) => hint = leader,
-                Ok(Err(Rebuff::Deposed)) => maybe_done = true,
+                Ok(Err(LeaderError::Refused(error))) => {
+                    return Err(Unconfirmed { maybe_done, error });
+                }
+                Ok(Err(LeaderError::NotLeader(leader))) => hint = leader,
+                Ok(Err(LeaderError::Deposed)) => maybe_done = true,
                 Err(failure) => maybe_done |= failure.maybe_received,
             }
             if Instant::now() > deadline {
-                return Err(Unconfirmed { maybe_done, error: electorate.has_no_leader() });
+                return Err(Unconfirmed { maybe_done, error: group_members.has_no_leader() });
             }
             let hint = hint.filter(|&leader| !self.peers.is_suspect(leader));
-            node = electorate.next(&mut round, node, hint);
+            node = group_members.next(&mut round, node, hint);
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            pause = (pause * 2).clamp(Duration::from_millis(1), electorate.longest_pause);
+            pause = (pause * 2).clamp(Duration::from_millis(1), group_members.longest_pause);
         }
     }
 
@@ -261,10 +263,10 @@ impl Leaders {
         is_abandoned: impl Fn() -> bool,
     ) -> Result<C::Reply, NoReply>
     where
-        C: Call<Reply = Result<T, Rebuff>>,
+        C: Call<Reply = Result<T, LeaderError>>,
     {
         let leader = match self.peers.call(node, call).await? {
-            Err(Rebuff::NotLeader(Some(leader)))
+            Err(LeaderError::NotLeader(Some(leader)))
                 if self.peers.is_suspect(leader) && !is_abandoned() =>
             {
                 leader
@@ -280,13 +282,13 @@ impl Leaders {
     async fn go_round<T, C>(
         &self,
         asked: NodeId,
-        electorate: &Electorate,
+        group_members: &GroupMembers,
         call: &C,
         is_abandoned: impl Fn() -> bool,
         maybe_done: &mut bool,
     ) -> T
     where
-        C: Call<Reply = Result<T, Rebuff>>,
+        C: Call<Reply = Result<T, LeaderError>>,
     {
         if !C::IS_AWAITED {
             return pending().await;
@@ -295,7 +297,7 @@ impl Leaders {
         loop {
             let (via, leader) = match next_way.take() {
                 Some(way) => way,
-                None => self.find_way_round(asked, electorate).await,
+                None => self.find_way_round(asked, group_members).await,
             };
             if is_abandoned() {
                 return pending().await;
@@ -311,41 +313,45 @@ impl Leaders {
             let reply = tokio::select! {
                 biased;
                 reply = Box::pin(attempt) => reply,
-                way = Box::pin(self.find_way(leader, electorate, false)) => {
+                way = Box::pin(self.find_way(leader, group_members, false)) => {
                     next_way = Some(way);
                     continue;
                 }
             };
             match reply {
                 Ok(Ok(reply)) => {
-                    self.remember(electorate.group, leader);
+                    self.remember(group_members.group, leader);
                     return reply;
                 }
-                Ok(Err(Rebuff::Deposed)) => {}
+                Ok(Err(LeaderError::Deposed)) => {}
                 Ok(Err(_)) => *maybe_done = was_in_doubt,
                 Err(failure) => *maybe_done = was_in_doubt || failure.maybe_received,
             }
-            sleep(electorate.longest_pause).await;
+            sleep(group_members.longest_pause).await;
         }
     }
 
     /// Waits until `asked` is late or out of reach for large messages, and another member leads or can reach
     /// the leader. Or until it is slow and has been replaced. Returns that member and the leader.
-    pub async fn find_way_round(&self, asked: NodeId, electorate: &Electorate) -> (NodeId, NodeId) {
-        self.find_way(asked, electorate, true).await
+    pub async fn find_way_round(
+        &self,
+        asked: NodeId,
+        group_members: &GroupMembers,
+    ) -> (NodeId, NodeId) {
+        self.find_way(asked, group_members, true).await
     }
 
     /// The same. Only if it `may_stay` will another way to `asked` itself do.
     async fn find_way(
         &self,
         asked: NodeId,
-        electorate: &Electorate,
+        group_members: &GroupMembers,
         may_stay: bool,
     ) -> (NodeId, NodeId) {
         let peers = &self.peers;
-        let others = || electorate.nodes.iter().copied().filter(move |&member| member != asked);
+        let others = || group_members.nodes.iter().copied().filter(move |&member| member != asked);
         let ask_others = async |is_for_large, patience, may_stay| {
-            let find = FindLeader { group: electorate.group, is_for_large };
+            let find = FindLeader { group: group_members.group, is_for_large };
             let ask = async |via| {
                 let leader = timeout(patience, peers.call(via, &find)).await;
                 Some((via, leader.ok()?.ok()?.filter(|&leader| may_stay || leader != asked)?))
@@ -364,7 +370,7 @@ impl Leaders {
                 if let Some(way) = Box::pin(ask_others(false, patience, is_late)).await {
                     return way;
                 }
-                sleep(electorate.longest_pause).await;
+                sleep(group_members.longest_pause).await;
             }
         };
         let if_choked = async {
@@ -396,7 +402,7 @@ impl Leaders {
     }
 }
 
-impl Electorate {
+impl GroupMembers {
     fn new(group: PartitionId, members: impl Iterator<Item = NodeId>) -> Self {
         let mut seen = HashSet::new();
         let nodes = members.filter(|&node| seen.insert(node)).collect();
@@ -432,11 +438,11 @@ mod tests {
 
     #[test]
     fn hints_are_followed_and_otherwise_every_member_gets_its_turn() {
-        let electorate = Electorate::new(PartitionId(1), [4, 2, 6].map(NodeId).into_iter());
+        let group_members = GroupMembers::new(PartitionId(1), [4, 2, 6].map(NodeId).into_iter());
         for (asked, hint, next) in
             [(4, None, 2), (6, None, 4), (4, Some(6), 6), (2, Some(2), 6), (2, Some(9), 6)]
         {
-            let chosen = electorate.next(&mut Vec::new(), NodeId(asked), hint.map(NodeId));
+            let chosen = group_members.next(&mut Vec::new(), NodeId(asked), hint.map(NodeId));
             assert_eq!(chosen, NodeId(next));
         }
     }
@@ -444,9 +450,9 @@ mod tests {
     #[test]
     fn a_member_that_keeps_naming_a_former_leader_keeps_nobody_from_being_asked() {
         let nodes = [2, 1, 3, 5].map(NodeId).into_iter();
-        let (electorate, mut round) = (Electorate::new(PartitionId(1), nodes), Vec::new());
+        let (group_members, mut round) = (GroupMembers::new(PartitionId(1), nodes), Vec::new());
         let next = |&asked: &NodeId| {
-            Some(electorate.next(&mut round, asked, (asked == NodeId(5)).then_some(NodeId(3))))
+            Some(group_members.next(&mut round, asked, (asked == NodeId(5)).then_some(NodeId(3))))
         };
         let asked = std::iter::successors(Some(NodeId(3)), next).take(8).map(|node| node.0);
         assert_eq!(Vec::from_iter(asked), [3, 5, 2, 1, 3, 5, 2, 1]);

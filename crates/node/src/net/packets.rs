@@ -1,4 +1,4 @@
-//! Raft packets between nodes, as notes on lanes of their own.
+//! Raft packets between nodes, as notes on connections of their own.
 //!
 //! The log's threads write them to the sockets themselves, and never wait. Raft repeats whatever
 //! matters, so a packet that cannot be sent soon is dropped.
@@ -15,7 +15,7 @@ use trefoil_log::{Log, Transport};
 use trefoil_model::NodeId;
 use trefoil_wire::Service;
 
-use super::lane::Lane;
+use super::connection::TrafficClass;
 use super::peer::Peer;
 use super::peers::Peers;
 
@@ -44,13 +44,13 @@ impl Outbox {
 impl Transport for Outbox {
     fn send(&self, to: NodeId, kind: trefoil_log::Lane, packet: Bytes) {
         let Some(peer) = self.peer(to) else { return };
-        let lane = match kind {
-            trefoil_log::Lane::Control => Lane::Heartbeats,
-            trefoil_log::Lane::Bulk => Lane::Entries,
+        let traffic_class = match kind {
+            trefoil_log::Lane::Control => TrafficClass::Heartbeats,
+            trefoil_log::Lane::Bulk => TrafficClass::Entries,
         };
         peer.is_used.store(true, Relaxed);
         peer.is_watched.store(true, Relaxed);
-        self.peers.caller(&peer, lane).tell(packet);
+        self.peers.caller(&peer, traffic_class).tell(packet);
     }
 }
 

@@ -7,7 +7,7 @@
 //! another as well. So a peer that is only busy for a moment loses no work.
 //!
 //! Replies show as well as pings do that a peer is there. So it is pinged promptly only when it owes
-//! one, or when its replies have just ceased, and otherwise [seldom](super::vigil). They cease when all requests are
+//! one, or when its replies have just ceased, and otherwise [seldom](super::ping_schedule). They cease when all requests are
 //! stuck on a lost node, and the next step of those requests must not have to find it out all over again.
 
 use std::sync::OnceLock;
@@ -20,8 +20,8 @@ use tonic::transport::Channel;
 use trefoil_model::MemberId;
 use trefoil_wire::Caller;
 
+use super::connection::TrafficClass;
 use super::echo::Finding;
-use super::lane::Lane;
 use crate::runtime::clock::Reading;
 
 /// A ping that has taken this long makes its peer late. With the wait before the ping is sent, that is
@@ -59,7 +59,7 @@ pub(super) struct Peer {
     pub has_replied: AtomicBool,
     /// How many pings in a row have timed out.
     timeouts: AtomicU32,
-    callers: [OnceLock<(Lane, Caller)>; Lane::COUNT],
+    callers: [OnceLock<(TrafficClass, Caller)>; TrafficClass::COUNT],
     pub stages: Mutex<Option<Channel>>,
     pub finding: Finding,
     /// Its clock at the last ping, and when that was.
@@ -122,8 +122,8 @@ impl Peer {
         self.has_replied.store(true, Relaxed);
     }
 
-    pub fn caller(&self, lane: Lane, create: impl FnOnce() -> Caller) -> &Caller {
-        &self.callers[lane as usize].get_or_init(|| (lane, create())).1
+    pub fn caller(&self, traffic_class: TrafficClass, create: impl FnOnce() -> Caller) -> &Caller {
+        &self.callers[traffic_class as usize].get_or_init(|| (traffic_class, create())).1
     }
 
     /// What its clock says by now, if it answers pings.
@@ -162,19 +162,20 @@ impl Peer {
         // a suspect too, so theirs are renewed only once it is back: a peer that is merely slow to take
         // connections must not be sent more and more of them.
         if reading.is_none() {
-            self.hang_up(|lane| !lane.carries_packets());
+            self.hang_up(|traffic_class| !traffic_class.carries_packets());
             *self.stages.lock() = None;
         } else if had_failed {
-            self.hang_up(Lane::carries_packets);
+            self.hang_up(TrafficClass::carries_packets);
         }
         self.owes_reply.store(false, Relaxed);
         self.late.send_if_modified(|late| std::mem::replace(late, reading.is_none()) != *late);
         self.set_suspect(reading.is_none());
     }
 
-    pub fn hang_up(&self, is_meant: impl Fn(Lane) -> bool) {
+    pub fn hang_up(&self, is_meant: impl Fn(TrafficClass) -> bool) {
         let open = self.callers.iter().filter_map(OnceLock::get);
-        open.filter(|(lane, _)| is_meant(*lane)).for_each(|(_, caller)| caller.hang_up());
+        open.filter(|(traffic_class, _)| is_meant(*traffic_class))
+            .for_each(|(_, caller)| caller.hang_up());
     }
 
     fn set_suspect(&self, silent: bool) {

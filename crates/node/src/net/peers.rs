@@ -23,16 +23,16 @@ use trefoil_model::{MemberId, NodeId};
 use trefoil_wire::{Caller, Inflow};
 
 use super::call::{self, Call, Handlers, NoReply};
-use super::lane::{self, Ends, Greeting, Lane};
+use super::connection::{self, Ends, Handshake, TrafficClass};
 use super::peer::{PING_TIMEOUT, Peer};
-use super::vigil::{SMALL_CLUSTER, Signs, Vigil};
+use super::ping_schedule::{PingSchedule, SMALL_CLUSTER, Signs};
 use crate::membership::identity::Identity;
 use crate::runtime::clock::{Reading, RunningClock};
 
 /// All peers are looked at on the same beat, which then wakes a thread only once.
 const BEAT: Duration = Duration::from_millis(200);
 
-/// The bytes of long replies that may be on their way over each kind of lane, for each query thread. That is
+/// The bytes of long replies that may be on their way over each traffic class, for each query thread. That is
 /// a few milliseconds of what a thread can take in, and enough to keep it busy across zones.
 const INFLOW_PER_THREAD: u32 = 512 << 10;
 const GRANT_LAPSE: Duration = Duration::from_millis(30);
@@ -60,7 +60,7 @@ struct Relay {
 impl Call for Relay {
     type Reply = Result<Bytes, NoReply>;
     const NAME: &'static str = "relay";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
@@ -84,11 +84,11 @@ pub(crate) struct Peers {
     control: Handle,
     queries: Handle,
     analysts: OnceLock<Handle>,
-    /// Each kind of lane has its own, since threads of a low priority may be slow to read theirs.
-    inflows: [Inflow; Lane::COUNT],
+    /// Each traffic class has its own, since threads of a low priority may be slow to read theirs.
+    inflows: [Inflow; TrafficClass::COUNT],
 }
 
-/// What both ends of a lane must have in common.
+/// What both ends of a connection must have in common.
 fn greeted_epoch(catalog: &Catalog, cloned: &OnceLock<u64>) -> u64 {
     let epoch = catalog.epoch.id();
     if cloned.get() == Some(&epoch) { !epoch } else { epoch }
@@ -127,7 +127,7 @@ impl Peers {
     pub fn serve(self: &Arc<Self>, mut handlers: Handlers) -> Arc<Handlers> {
         handlers.serve(self, |peers, Ping| async move { peers.running_clock.reading() });
         handlers.serve(self, |peers, Relay { to, name, call }| async move {
-            peers.exchange(to, Relay::LANE, &name, call).await
+            peers.exchange(to, Relay::TRAFFIC_CLASS, &name, call).await
         });
         self.own_handlers.get_or_init(|| Arc::new(handlers)).clone()
     }
@@ -143,17 +143,17 @@ impl Peers {
         node: NodeId,
         call: &C,
     ) -> Result<C::Reply, NoReply> {
-        self.call_on(C::LANE, node, call).await
+        self.call_on(C::TRAFFIC_CLASS, node, call).await
     }
 
-    /// The same, on another lane than its usual one.
+    /// The same, in another traffic class than its usual one.
     pub async fn call_on<C: Call>(
         self: &Arc<Self>,
-        lane: Lane,
+        traffic_class: TrafficClass,
         node: NodeId,
         call: &C,
     ) -> Result<C::Reply, NoReply> {
-        let exchange = self.exchange(node, lane, C::NAME, call::encode(call));
+        let exchange = self.exchange(node, traffic_class, C::NAME, call::encode(call));
         let reply = tokio::time::timeout(C::TIMEOUT, exchange).await;
         let reply = reply.unwrap_or_else(|_| Err(NoReply::lost("no answer in time")));
         let named =
@@ -177,9 +177,13 @@ impl Peers {
         if let Some(machine) = crate::simulation::here() {
             return machine.call_at(address, name, call).await;
         }
-        let greeting = Greeting::Open { cluster: self.cluster, lane: Lane::Control, ends: None };
+        let handshake = Handshake::Open {
+            cluster: self.cluster,
+            traffic_class: TrafficClass::Control,
+            ends: None,
+        };
         let caller =
-            lane::caller(&self.control, address, self.tls.clone(), move || greeting.clone());
+            connection::caller(&self.control, address, self.tls.clone(), move || handshake.clone());
         call::send_encoded(&caller, name, call).await
     }
 
@@ -197,7 +201,7 @@ impl Peers {
     async fn exchange(
         self: &Arc<Self>,
         node: NodeId,
-        lane: Lane,
+        traffic_class: TrafficClass,
         name: &str,
         call: Bytes,
     ) -> Result<Bytes, NoReply> {
@@ -213,7 +217,7 @@ impl Peers {
         peer.owes_reply.store(true, Relaxed);
         tokio::select! {
             biased;
-            reply = self.carry(&peer, lane, name, call) => {
+            reply = self.carry(&peer, traffic_class, name, call) => {
                 reply.inspect(|_| peer.note_reply())
             }
             _ = suspect.wait_for(|&suspect| suspect) => Err(NoReply::lost("stopped answering")),
@@ -224,7 +228,7 @@ impl Peers {
     async fn carry(
         &self,
         peer: &Peer,
-        lane: Lane,
+        traffic_class: TrafficClass,
         name: &str,
         call: Bytes,
     ) -> Result<Bytes, NoReply> {
@@ -232,10 +236,10 @@ impl Peers {
         if let Some(machine) = crate::simulation::here() {
             return machine.call(&peer.address, (peer.member, self.epoch()), name, call).await;
         }
-        call::send_encoded(self.caller(peer, lane), name, call).await
+        call::send_encoded(self.caller(peer, traffic_class), name, call).await
     }
 
-    /// Names the threads that drive the lanes of analysts, which exist once the engine does.
+    /// Names the threads that drive the connections of analysts, which exist once the engine does.
     pub fn drive_analysts_on(&self, runtime: &Handle) {
         self.analysts.get_or_init(|| runtime.clone());
     }
@@ -244,12 +248,12 @@ impl Peers {
     pub fn call_engine(
         self: &Arc<Self>,
         node: NodeId,
-        lane: Lane,
+        traffic_class: TrafficClass,
         call: Bytes,
     ) -> Result<BoxStream<'static, Result<Bytes, NoReply>>, NoReply> {
         let peer = self.peer(node)?;
         peer.owes_reply.store(true, Relaxed);
-        let replies = self.caller(&peer, lane).call(&[], call).err_into();
+        let replies = self.caller(&peer, traffic_class).call(&[], call).err_into();
         Ok(replies.inspect_ok(move |_| peer.note_reply()).boxed())
     }
 
@@ -258,8 +262,12 @@ impl Peers {
         let peer = self.peer(node)?;
         let open = || {
             // A channel does its I/O on the runtime that created it.
-            let _runtime = self.runtime(Lane::Stages).enter();
-            lane::channel(&peer.address, self.tls.clone(), self.greeter(&peer, Lane::Stages))
+            let _runtime = self.runtime(TrafficClass::Stages).enter();
+            connection::channel(
+                &peer.address,
+                self.tls.clone(),
+                self.handshaker(&peer, TrafficClass::Stages),
+            )
         };
         Ok(peer.stages.lock().get_or_insert_with(open).clone())
     }
@@ -315,7 +323,7 @@ impl Peers {
         greeted_epoch(&self.catalog.borrow(), &self.cloned_epoch)
     }
 
-    /// Closes all lanes between a copy that is to be a clone and its original, which would take it for the member
+    /// Closes all connections between a copy that is to be a clone and its original, which would take it for the member
     /// that it was copied from. Must come before the first call.
     pub fn part_from_original(&self) {
         self.cloned_epoch.get_or_init(|| self.catalog.borrow().epoch.id());
@@ -386,48 +394,64 @@ impl Peers {
         peer.ok_or_else(|| NoReply::unsent("not in this node's catalog yet"))
     }
 
-    pub(super) fn caller<'a>(&self, peer: &'a Peer, lane: Lane) -> &'a Caller {
+    pub(super) fn caller<'a>(&self, peer: &'a Peer, traffic_class: TrafficClass) -> &'a Caller {
         let create = || {
-            lane::caller(
-                self.runtime(lane),
+            connection::caller(
+                self.runtime(traffic_class),
                 &peer.address,
                 self.tls.clone(),
-                self.greeter(peer, lane),
+                self.handshaker(peer, traffic_class),
             )
-            .paced_by(lane.has_long_replies().then(|| self.inflows[lane as usize].clone()))
+            .paced_by(
+                traffic_class
+                    .has_long_replies()
+                    .then(|| self.inflows[traffic_class as usize].clone()),
+            )
         };
-        peer.caller(lane, create)
+        peer.caller(traffic_class, create)
     }
 
-    /// The threads that wait for a lane's replies, and so had best read them too.
-    pub fn runtime(&self, lane: Lane) -> &Handle {
-        match lane {
-            Lane::Control | Lane::Bulk | Lane::Heartbeats | Lane::Entries | Lane::Echoes => {
-                &self.control
+    /// The threads that wait for a connection's replies, and so had best read them too.
+    pub fn runtime(&self, traffic_class: TrafficClass) -> &Handle {
+        match traffic_class {
+            TrafficClass::Control
+            | TrafficClass::Bulk
+            | TrafficClass::Heartbeats
+            | TrafficClass::Entries
+            | TrafficClass::Echoes => &self.control,
+            TrafficClass::Stamps | TrafficClass::Panels => &self.queries,
+            TrafficClass::Analysts | TrafficClass::Stages => {
+                self.analysts.get().unwrap_or(&self.queries)
             }
-            Lane::Stamps | Lane::Panels => &self.queries,
-            Lane::Analysts | Lane::Stages => self.analysts.get().unwrap_or(&self.queries),
         }
     }
 
-    /// Makes the greeting anew for each connection, since this node's address may change.
-    fn greeter(&self, peer: &Peer, lane: Lane) -> impl Fn() -> Greeting + Send + Sync + use<> {
+    /// Makes the handshake anew for each connection, since this node's address may change.
+    fn handshaker(
+        &self,
+        peer: &Peer,
+        traffic_class: TrafficClass,
+    ) -> impl Fn() -> Handshake + Send + Sync + use<> {
         let (me, cluster, catalog, to) = (self.me, self.cluster, self.catalog.clone(), peer.member);
         let cloned = self.cloned_epoch.clone();
         move || {
             let catalog = catalog.borrow();
             let own = catalog.nodes.get(&me.node).map(|me| me.addresses.peer.clone());
             let (address, epoch) = (own.unwrap_or_default(), greeted_epoch(&catalog, &cloned));
-            Greeting::Open { cluster, lane, ends: Some(Ends { from: me, address, to, epoch }) }
+            Handshake::Open {
+                cluster,
+                traffic_class,
+                ends: Some(Ends { from: me, address, to, epoch }),
+            }
         }
     }
 
     async fn keep_watching(self: Arc<Self>, turn: NodeId, peer: Weak<Peer>) {
         let is_small = || self.cluster_size() <= SMALL_CLUSTER;
-        let (mut is_due, mut vigil) = (is_small(), Vigil::new(turn.0));
+        let (mut is_due, mut ping_schedule) = (is_small(), PingSchedule::new(turn.0));
         while let Some(peer) = peer.upgrade() {
             if peer.needs_prompt_ping() || is_due {
-                let ping = self.carry(&peer, Ping::LANE, Ping::NAME, call::encode(&Ping));
+                let ping = self.carry(&peer, Ping::TRAFFIC_CLASS, Ping::NAME, call::encode(&Ping));
                 peer.judge(ping.map(|reply| call::decode::<Ping>(&reply.ok()?).ok())).await;
             }
             let beat = (self.first_beat.elapsed().as_millis() / BEAT.as_millis()) as u32 + 1;
@@ -438,8 +462,8 @@ impl Peers {
                 was_watched: peer.is_watched.swap(false, Relaxed) || is_small(),
                 has_replied: peer.has_replied.swap(false, Relaxed),
             };
-            is_due = vigil.note(beat, signs);
-            if vigil.is_over() || !self.is_current(&peer) {
+            is_due = ping_schedule.note(beat, signs);
+            if ping_schedule.is_over() || !self.is_current(&peer) {
                 self.forget(&peer);
             }
         }

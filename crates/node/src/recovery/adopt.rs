@@ -11,23 +11,26 @@ use trefoil_model::{LogPosition, MemberId, PartitionId, Result};
 
 use super::plan::Plan;
 use crate::catalog::voter::State;
-use crate::context::Footing;
+use crate::context::NodeContext;
 use crate::disk::remove_dir_if_present;
 use crate::membership::former;
 use crate::membership::suspension::{PLAN, SUSPENSION, Suspension};
 
 /// Adopts a plan if there is one for this disk. Otherwise suspends the log if the disk is to wait for
 /// one, and says so. Must come before any group is started.
-pub(crate) async fn prepare(footing: &Footing) -> Result<Option<Suspension>> {
-    let Footing { disk, log, .. } = footing;
+pub(crate) async fn prepare(node_context: &NodeContext) -> Result<Option<Suspension>> {
+    let NodeContext { disk, log, .. } = node_context;
     let Some(suspension) = disk.load::<Suspension>(SUSPENSION)? else { return Ok(None) };
     match disk.load::<Plan>(PLAN)?.filter(|plan| plan.tickets.contains(&suspension.ticket)) {
-        Some(plan) => adopt(&plan, footing).await.map(|()| None),
+        Some(plan) => adopt(&plan, node_context).await.map(|()| None),
         None => log.suspend().await.map(|()| Some(suspension)),
     }
 }
 
-async fn adopt(plan: &Plan, Footing { disk, copy, peers, log, .. }: &Footing) -> Result<()> {
+async fn adopt(
+    plan: &Plan,
+    NodeContext { disk, copy, peers, log, .. }: &NodeContext,
+) -> Result<()> {
     let groups = refoundings(plan, peers.me);
     let is_kept = |it: &&Refounding| matches!(it.origin, Origin::Source | Origin::Follower);
     let mut kept: BTreeSet<_> = groups.iter().filter(is_kept).map(|it| it.group).collect();

@@ -43,10 +43,10 @@ use crate::catalog::client::CatalogClient;
 use crate::catalog::voter::Voter;
 use crate::disk::Disk;
 use crate::membership::discovery::{Discovery, Introduction};
-use crate::membership::renew;
+use crate::membership::rejoin;
 use crate::membership::suspension::{PLAN, SUSPENSION, Suspension};
 use crate::net::call::{Call, Handlers};
-use crate::replica::host::Host;
+use crate::replica::local::LocalReplicas;
 use crate::runtime::threads::{blocking, finish};
 
 /// How the line of a recovery's outcome begins that gives the cluster's new id.
@@ -131,7 +131,7 @@ pub(crate) struct Parts {
     pub log: Arc<Log>,
     pub client: Arc<CatalogClient>,
     pub voter: Arc<Voter>,
-    pub host: Arc<Host>,
+    pub local: Arc<LocalReplicas>,
     pub discovery: Arc<Discovery>,
     /// What this node tells the catalog about itself.
     pub applicant: Applicant,
@@ -162,7 +162,7 @@ impl Recovery {
         suspension: Option<Suspension>,
         handlers: &mut Handlers,
     ) -> Arc<Self> {
-        partitions::serve(&parts.host, handlers);
+        partitions::serve(&parts.local, handlers);
         let stage = watch::Sender::new(suspension.map_or(Stage::Running, Stage::Suspended));
         let (changing, coordinating) = Default::default();
         let recovery = Arc::new(Self { parts, stage, changing, coordinating });
@@ -183,7 +183,7 @@ impl Recovery {
     /// Ends only with the reason for the node to start over.
     pub async fn run(self: Arc<Self>) -> Result<()> {
         let (mut stage, Parts { disk, discovery, .. }) = (self.stage.subscribe(), &self.parts);
-        let give_way = |successor| Err(renew::give_way(disk, discovery.peers.cluster, successor));
+        let give_way = |successor| Err(rejoin::give_way(disk, discovery.peers.cluster, successor));
         tokio::select! {
             biased;
             _ = stage.wait_for(|now| !matches!(now, Stage::Running)) => {}

@@ -22,7 +22,7 @@ use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::replica::holding::Fitness;
-use crate::replica::host::Host;
+use crate::replica::local::LocalReplicas;
 use crate::runtime::threads::blocking;
 
 /// Time for a majority to replace its leader, if the group was asleep or the nodes were only just lost.
@@ -62,9 +62,9 @@ impl Call for Force {
     const NAME: &'static str = "force";
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Survey| async move {
-        host.groups().iter().for_each(|(_, group)| group.wake());
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, Survey| async move {
+        local.groups().iter().for_each(|(_, group)| group.wake());
         tokio::time::sleep(SETTLING).await;
         let standing = async |(id, group): (PartitionId, Group)| {
             let term = group.status().borrow().term;
@@ -72,16 +72,16 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
             let Status { last, is_forked, .. } = *group.status().borrow();
             (id, leading, last, is_forked)
         };
-        let all = join_all(host.groups().into_iter().map(standing)).await;
+        let all = join_all(local.groups().into_iter().map(standing)).await;
         let judge = move |(id, leading, last, is_forked)| {
-            let forked = if is_forked { host.log.outline(id)? } else { None };
-            Ok((id, Standing { leading, last, fitness: host.fitness(id), forked }))
+            let forked = if is_forked { local.log.outline(id)? } else { None };
+            Ok((id, Standing { leading, last, fitness: local.fitness(id), forked }))
         };
         blocking(move || all.into_iter().map(judge).collect()).await
     });
-    handlers.serve(host, |host, Force { group, revision }| async move {
+    handlers.serve(local, |local, Force { group, revision }| async move {
         let stopped = || ErrorKind::Unavailable.error(format!("group {group} is not running"));
-        let found = host.groups().into_iter().find(|&(id, _)| id == group);
+        let found = local.groups().into_iter().find(|&(id, _)| id == group);
         found.ok_or_else(stopped)?.1.force_alone(revision).await
     });
 }

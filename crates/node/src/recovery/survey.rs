@@ -55,9 +55,9 @@ pub(super) struct Holding {
 
 pub(super) async fn take(parts: &Parts, suspension: Suspension) -> Result<Holdings> {
     let Suspension { ticket, basis, .. } = suspension;
-    let Parts { log, client, voter, host, .. } = parts;
+    let Parts { log, client, voter, local, .. } = parts;
     log.suspend().await?;
-    let stores = host.stores().await?;
+    let stores = local.stores().await?;
     // Starting a replica may have brought its log in line with its store.
     log.suspend().await?;
 

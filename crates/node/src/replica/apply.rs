@@ -14,17 +14,17 @@ use trefoil_store::Write;
 
 use super::backup::Installation;
 use super::delay::Delay;
-use super::host::Workshop;
+use super::local::ReplicaContext;
 use super::retry::Backoff;
 use super::salvage::Salvager;
 use super::{Command, Replica};
 use crate::net::leaders::why_stopped;
-use crate::runtime::crew::in_place;
+use crate::runtime::executor::in_place;
 use crate::runtime::threads::blocking;
 
 const READ_BYTES: usize = 4 << 20;
-/// So many bytes of rows are applied before the buffer is looked at again. A larger write waits for
-/// its [turn](super::buffers::Buffers::turn).
+/// So many bytes of rows are applied before the memtable is looked at again. A larger write waits for
+/// its [turn](super::memtables::Memtables::turn).
 const APPLY_BYTES: usize = 4 << 20;
 /// A replica that cannot flush must not keep the others from their turns.
 const LONGEST_TURN: Duration = Duration::from_secs(30);
@@ -45,31 +45,32 @@ enum Obstacle {
 }
 
 impl Replica {
-    /// Applies committed entries for as long as the store can take them. For a crew's thread.
-    pub(super) async fn keep_applying(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+    /// Applies committed entries for as long as the store can take them. For an executor's thread.
+    pub(super) async fn keep_applying(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
         let mut status = self.group.status();
         let mut flushes = self.flushes.subscribe();
         let mut backoff = Backoff::default();
         let mut delay = Delay::default();
-        let (mut salvager, mut committed_when_condemned) = (Salvager::default(), None);
+        let (mut salvager, mut committed_when_quarantined) = (Salvager::default(), None);
         let (mut turn, mut idle_since) = (None, tokio::time::Instant::now());
-        let (mut overdue, mut overdraft) = (self.overdue.subscribe(), workshop.buffers.overdraft());
+        let (mut overdue, mut overdraft) =
+            (self.overdue.subscribe(), context.memtables.overdraft());
         loop {
             let mut now = status.borrow_and_update().clone();
             flushes.mark_unchanged();
             let applied = self.store.applied().index;
             // What is set aside must have all that has committed here.
             now.needs_checkpoint
-                .take_if(|_| now.is_unproven && applied < now.committed && !self.is_condemned());
-            self.arrears.lock().note(applied, now.committed, Instant::now());
-            let is_full = workshop.buffers.is_full(&self.store);
+                .take_if(|_| now.is_unproven && applied < now.committed && !self.is_quarantined());
+            self.apply_lag.lock().note(applied, now.committed, Instant::now());
+            let is_full = context.memtables.is_full(&self.store);
             // Its share of the budget may have shrunk since the flushing task last looked.
             if self.awaits_flush.swap(is_full, Ordering::Relaxed) != is_full {
                 self.progress.send_modify(|_| {});
             }
             let may_overdraw = overdraft.has_room(is_full.then(|| self.store.buffer_bytes()));
             let is_overdue = applied < *overdue.borrow_and_update();
-            let is_stopped = self.is_condemned()
+            let is_stopped = self.is_quarantined()
                 || self.store.poison().is_some()
                 || now.needs_checkpoint.is_some();
             // Others get their turns between the parts of a write, unless its entry itself takes much memory.
@@ -79,9 +80,9 @@ impl Replica {
                 unfinished.as_ref().is_some_and(|entry| entry.data.len() > READ_BYTES)
             };
             turn.take_if(|_| is_stopped || !(is_full || holds_much));
-            let is_condemned = self.is_condemned();
-            committed_when_condemned.take_if(|_| !is_condemned);
-            let outcome = if is_condemned {
+            let is_quarantined = self.is_quarantined();
+            committed_when_quarantined.take_if(|_| !is_quarantined);
+            let outcome = if is_quarantined {
                 // What looks like damage may be a file of another version, which must be left alone.
                 let dir = self.store.dir().to_owned();
                 blocking(move || trefoil_store::check_format(&dir, usize::MAX)).await?;
@@ -89,12 +90,12 @@ impl Replica {
                 // A member that needs a checkpoint cannot lead, and its log may be the only one with the last
                 // entries. No peer could then ever have applied those.
                 // Nor could peers that are always a little behind ever reach an aim that moved with the log.
-                let aim = *committed_when_condemned.get_or_insert(now.committed);
+                let aim = *committed_when_quarantined.get_or_insert(now.committed);
                 let at_least = now
                     .needs_checkpoint
                     .unwrap_or(aim.max(LogIndex(now.first_index.0.saturating_sub(1))));
-                match self.copy_checkpoint(at_least, workshop).await {
-                    Err(_) if salvager.attempt(self, workshop).await => Ok(()),
+                match self.copy_checkpoint(at_least, context).await {
+                    Err(_) if salvager.attempt(self, context).await => Ok(()),
                     outcome => outcome,
                 }
             } else if applied.0 + 1 < now.first_index.0 {
@@ -102,24 +103,24 @@ impl Replica {
                 let dir = self.store.dir().display();
                 Err(ErrorKind::Corrupt.error(format!("{dir} has lost the entries after {applied}")))
             } else if let Some(at_least) = now.needs_checkpoint {
-                self.copy_checkpoint(at_least, workshop).await
+                self.copy_checkpoint(at_least, context).await
             } else if applied < now.committed && (!is_full || (is_overdue && may_overdraw)) {
-                let last = delay.wait(workshop, applied, now.committed).await;
-                let marks = self.store.marks_made();
+                let last = delay.wait(context, applied, now.committed).await;
+                let marks = self.store.replacements_made();
                 let mut waking = None;
                 let mut outcome = self.apply_next(last, turn.is_some(), false).await;
                 if let Ok(Some(Obstacle::Dormant(bytes))) = outcome {
                     // It may have been evicted in the middle of a write, by a replica that now waits for the turn.
                     turn = None;
                     self.unfinished.lock().take();
-                    let Workshop { eviction, flushes, .. } = workshop;
+                    let ReplicaContext { eviction, flushes, .. } = context;
                     waking = Some(eviction.make_room_for_series(bytes, flushes).await);
                     outcome = self.apply_next(last, false, true).await;
                 }
                 if let Ok(Some(Obstacle::LargeWrite)) = outcome {
                     drop(turn.take());
                     let is_awaited = overdue.wait_for(|&last| applied < last).map(drop);
-                    turn = Some(self.await_turn(is_awaited, workshop).await);
+                    turn = Some(self.await_turn(is_awaited, context).await);
                     outcome = self.apply_next(last, true, waking.is_some()).await;
                 }
                 drop(waking);
@@ -130,19 +131,19 @@ impl Replica {
                 }
                 // Not from each wake-up, since queries and new entries may never cease to come.
                 idle_since = tokio::time::Instant::now();
-                if self.store.marks_made() > marks {
-                    workshop.make_room_for_marks().await;
+                if self.store.replacements_made() > marks {
+                    context.make_room_for_replacements().await;
                 }
                 match outcome {
-                    Ok(Some(Obstacle::Installation(it))) => self.install_backup(it, workshop).await,
-                    Ok(Some(Obstacle::LostWrite)) => self.take_back_lost_write(workshop).await,
+                    Ok(Some(Obstacle::Installation(it))) => self.install_backup(it, context).await,
+                    Ok(Some(Obstacle::LostWrite)) => self.take_back_lost_write(context).await,
                     outcome => outcome.map(drop),
                 }
             } else {
                 let turn_ends = async {
                     let is_awaited = async {
                         sleep_until(idle_since + SHORTEST_TURN).await;
-                        workshop.buffers.until_a_query_awaits_a_turn().await;
+                        context.memtables.until_a_query_awaits_a_turn().await;
                         while !overdraft.take_over(&self.store) {
                             sleep(SHORTEST_TURN).await;
                         }
@@ -158,7 +159,7 @@ impl Replica {
                         self.unfinished.lock().take();
                         Ok(())
                     }
-                    () = self.condemned.notified() => Ok(()),
+                    () = self.quarantined.notified() => Ok(()),
                 }
             };
             self.cope(outcome, &mut backoff).await?;
@@ -172,7 +173,7 @@ impl Replica {
         may_wake: bool,
     ) -> Result<Option<Obstacle>> {
         let (_applying, replica) = (self.applying.lock().await, self.clone());
-        if self.is_condemned() {
+        if self.is_quarantined() {
             return Ok(None);
         }
         in_place(move || replica.apply_some(last, has_turn, may_wake)).await
@@ -242,10 +243,10 @@ impl Replica {
     /// Tells how much memory the store has taken since now, given the size of the rows that it has applied. A short
     /// row can replace a wide one, or keep its text.
     fn growth(&self) -> impl Fn(usize) -> usize {
-        let (buffer, marks) = (self.store.buffer_bytes(), self.store.marks_made());
+        let (memtable, marks) = (self.store.buffer_bytes(), self.store.replacements_made());
         move |rows| {
-            let buffered = self.store.buffer_bytes().saturating_sub(buffer);
-            rows.max(buffered) + (self.store.marks_made() - marks) as usize
+            let buffered = self.store.buffer_bytes().saturating_sub(memtable);
+            rows.max(buffered) + (self.store.replacements_made() - marks) as usize
         }
     }
 
@@ -276,9 +277,9 @@ impl Replica {
         Ok(true)
     }
 
-    async fn take_back_lost_write(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+    async fn take_back_lost_write(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
         let (_applying, replica) = (self.applying.lock().await, self.clone());
-        workshop.installs.run(move || replica.store.take_back_unfinished_write()).await?;
+        context.installs.run(move || replica.store.take_back_unfinished_write()).await?;
         tracing::warn!("partition {} took back part of a write that its log has lost", self.id);
         self.flushes.send_replace(());
         Ok(())

@@ -6,10 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Audit, LogIndex, NodeId, PartitionId, Result};
 
+use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 use crate::replica::damage::Outvote;
-use crate::replica::host::Host;
 
 /// How long a replica may take to reach the mark.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -39,14 +39,14 @@ impl Call for AuditAt {
     const TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 }
 
-pub(crate) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, DigestAt { partition, index }| async move {
-        Ok(host.replica(partition).await?.marked_view(index, PATIENCE).await?.digest())
+pub(crate) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, DigestAt { partition, index }| async move {
+        Ok(local.replica(partition).await?.marked_view(index, PATIENCE).await?.digest())
     });
-    handlers.serve(host, |host, AuditAt { partition, index }| async move {
-        let replica = host.replica(partition).await?;
+    handlers.serve(local, |local, AuditAt { partition, index }| async move {
+        let replica = local.replica(partition).await?;
         let outcome = match replica.marked_view(index, PATIENCE).await {
-            Ok(view) => host.workshop.audits.run(move || view.audit()).await,
+            Ok(view) => local.context.audits.run(move || view.audit()).await,
             Err(error) => Err(error),
         };
         replica.confess().await.map_or(outcome, Err)

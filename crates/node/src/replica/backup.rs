@@ -25,14 +25,14 @@ use trefoil_model::{
 use trefoil_store::{ExportedFile, exported_files};
 
 use super::Replica;
-use super::host::{Host, Workshop};
 use super::lead::Payload;
+use super::local::{LocalReplicas, ReplicaContext};
 use crate::backup_place::check_place;
 use crate::disk::remove_dir_if_present;
 use crate::net::call::{Call, Handlers};
-use crate::net::leaders::{Leaders, Rebuff};
+use crate::net::leaders::{LeaderError, Leaders};
+use crate::runtime::supervisor::Supervisor;
 use crate::runtime::threads::{Pool, blocking};
-use crate::runtime::vital::Vitals;
 
 pub(crate) const HOLDS: &str = "backups";
 /// In a replica's folder: the files that have been fetched, and those that are being fetched.
@@ -145,7 +145,7 @@ pub(crate) struct Install {
 }
 
 impl Call for Install {
-    type Reply = Result<LogIndex, Rebuff>;
+    type Reply = Result<LogIndex, LeaderError>;
     const NAME: &'static str = "backup-install";
 }
 
@@ -171,7 +171,7 @@ pub(super) struct Installation {
 }
 
 struct Service {
-    host: Arc<Host>,
+    local: Arc<LocalReplicas>,
     leaders: Arc<Leaders>,
     threads: Handle,
     exports: Pool,
@@ -181,13 +181,13 @@ struct Service {
 }
 
 pub(crate) fn serve(
-    (host, leaders): (&Arc<Host>, &Arc<Leaders>),
+    (local, leaders): (&Arc<LocalReplicas>, &Arc<Leaders>),
     threads: &Handle,
     handlers: &mut Handlers,
-    vitals: &Vitals,
+    supervisor: &Supervisor,
 ) {
     let service = Arc::new(Service {
-        host: host.clone(),
+        local: local.clone(),
         leaders: leaders.clone(),
         threads: threads.clone(),
         exports: Pool::new(threads, 2),
@@ -203,13 +203,13 @@ pub(crate) fn serve(
     });
     handlers.serve(&service, |it, call| it.clone().aside(it.upload(call)));
     handlers.serve(&service, |it, call| it.clone().aside(it.download(call)));
-    handlers.serve(host, |host, Install { partition, content }| async move {
-        host.member_of(partition)?.append(Payload::Install(content)).await.map(|(index, _)| index)
+    handlers.serve(local, |local, Install { partition, content }| async move {
+        local.member_of(partition)?.append(Payload::Install(content)).await.map(|(index, _)| index)
     });
-    handlers.serve(host, |host, Installed { partition, index }| async move {
-        host.replica(partition).await?.installed(index).await
+    handlers.serve(local, |local, Installed { partition, index }| async move {
+        local.replica(partition).await?.installed(index).await
     });
-    vitals.spawn("releasing held files", service.keep_releasing());
+    supervisor.spawn("releasing held files", service.keep_releasing());
 }
 
 impl Place {
@@ -223,11 +223,11 @@ impl Place {
     }
 }
 
-impl Host {
+impl LocalReplicas {
     /// [`check_place`], as this node sees it.
     pub(crate) fn check_place(&self, location: &Location) -> Result<bool> {
         let is_alone = self.catalog.copy.get().nodes.len() == 1;
-        check_place(location, Some(self.workshop.disk.root()), is_alone)
+        check_place(location, Some(self.context.disk.root()), is_alone)
     }
 }
 
@@ -242,7 +242,7 @@ impl Service {
 
     /// The folder of a job's holds, which this keeps from lapsing.
     fn holds_of(&self, job: u64) -> PathBuf {
-        let dir = self.host.workshop.disk.root().join(HOLDS).join(format!("{job:016x}"));
+        let dir = self.local.context.disk.root().join(HOLDS).join(format!("{job:016x}"));
         self.heard.lock().insert(dir.clone(), Instant::now());
         dir
     }
@@ -250,7 +250,7 @@ impl Service {
     async fn keep_releasing(self: Arc<Self>) -> Result<()> {
         loop {
             tokio::time::sleep(HOLD_LAPSES_AFTER / 10).await;
-            let all = jobs_in(&self.host.workshop.disk.root().join(HOLDS));
+            let all = jobs_in(&self.local.context.disk.root().join(HOLDS));
             let mut lapsed = Vec::new();
             {
                 let mut heard = self.heard.lock();
@@ -267,9 +267,9 @@ impl Service {
 
     async fn hold(self: Arc<Self>, hold: Hold) -> Result<Held> {
         let Hold { job, partition, stamp, table, threshold, unless } = hold;
-        let replica = self.host.counted_replica(partition).await?;
+        let replica = self.local.counted_replica(partition).await?;
         let view = replica.view_at(threshold, &self.leaders, CATCH_UP_TIMEOUT).await?;
-        self.host.catalog.copy.get().check_barrier(stamp)?;
+        self.local.catalog.copy.get().check_barrier(stamp)?;
         let dir = self.holds_of(job).join(partition.to_string());
         let export = move || {
             let content = view.content_at(stamp)?;
@@ -289,7 +289,7 @@ impl Service {
 
     async fn upload(self: Arc<Self>, upload: Upload) -> Result<Uploaded> {
         let Upload { job, partition, place, to } = upload;
-        self.host.check_place(&place.location)?;
+        self.local.check_place(&place.location)?;
         let (repository, dir) =
             (place.open().await?, self.holds_of(job).join(partition.to_string()));
         let held = dir.clone();
@@ -307,14 +307,14 @@ impl Service {
             let (this, repository, shelf, dir) = (&self, &repository, &shelf, dir.clone());
             sends.push(async move {
                 let (_turn, path) = (this.files.acquire().await, dir.join(&file.name));
-                if shelf.has(listed, |bytes| this.host.workshop.receiving.take(bytes)).await? {
+                if shelf.has(listed, |bytes| this.local.context.receiving.take(bytes)).await? {
                     return Ok(0);
                 }
                 if let Err(error) = blocking(move || file.check(&dir)).await {
-                    this.host.member_of(partition).iter().for_each(|it| it.suspicion.notify_one());
+                    this.local.member_of(partition).iter().for_each(|it| it.suspicion.notify_one());
                     return Err(worth_holding_again(error));
                 }
-                let pace = |bytes| this.host.workshop.sending.take(bytes);
+                let pace = |bytes| this.local.context.sending.take(bytes);
                 repository.upload(&listed.object, path, pace).await.map(|()| listed.bytes)
             });
         }
@@ -335,7 +335,7 @@ impl Service {
         let repository = place.open().await?;
         let mut dir = None;
         if let Some(partition) = partition {
-            let home = self.host.replica(partition).await?.store.dir().to_owned();
+            let home = self.local.replica(partition).await?.store.dir().to_owned();
             if home.join(STAGED).exists() {
                 return Ok(0);
             }
@@ -351,7 +351,7 @@ impl Service {
             let target = dir.as_ref().map(|(_, arriving)| arriving.join(name));
             fetches.push(async {
                 let _turn = self.files.acquire().await;
-                let pace = |bytes| self.host.workshop.receiving.take(bytes);
+                let pace = |bytes| self.local.context.receiving.take(bytes);
                 let outcome = repository.download((object, *bytes), target, pace).await;
                 if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
                     repository.note_damage(object).await;
@@ -391,19 +391,19 @@ impl Replica {
     pub(super) async fn install_backup(
         self: &Arc<Self>,
         Installation { position, stamp, content }: Installation,
-        workshop: &Workshop,
+        context: &ReplicaContext,
     ) -> Result<()> {
         let (replica, staged) = (self.clone(), self.store.dir().join(STAGED));
         if staged.exists() {
             let install = move || replica.store.install_export(&staged, content, position, stamp);
-            workshop.installs.run(install).await?;
+            context.installs.run(install).await?;
             self.meter_sorting();
             self.absolve().await;
             self.progress.send_modify(|now| now.last_write = stamp);
             self.flushes.send_replace(());
         } else {
             let committed = self.group.status().borrow().committed;
-            self.copy_checkpoint(committed, workshop).await?;
+            self.copy_checkpoint(committed, context).await?;
         }
         self.remove_staged().await;
         Ok(())

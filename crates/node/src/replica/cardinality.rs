@@ -17,7 +17,7 @@ use trefoil_resources::Budget;
 use trefoil_store::written_series_bytes;
 
 use super::Replica;
-use super::host::Workshop;
+use super::local::ReplicaContext;
 use crate::runtime::threads::blocking;
 
 /// Series may take this share of the budget. Flushing and merging them takes about as much again.
@@ -60,14 +60,14 @@ impl Replica {
     pub(super) async fn claim_room_for_series(
         &self,
         rows: &Parts,
-        workshop: &Workshop,
+        context: &ReplicaContext,
     ) -> Result<Claim> {
         // A dormant partition does not count, and could otherwise outgrow the node a step at a time.
         let own = self.store.view().series_bytes();
         let room = || room().min((Budget::current().total() / BUDGET_SHARE).saturating_sub(own));
         let least_room = || self.peers_room_for_series().unwrap_or(u64::MAX).min(room());
         let replicas = self.partition.lock().replicas.len() as u64;
-        let claim = |bytes| workshop.claims.within(least_room(), bytes, replicas);
+        let claim = |bytes| context.claims.within(least_room(), bytes, replicas);
         if let Some(claim) = claim(MOST_GROWTH * rows.decoded_bytes() as u64) {
             return Ok(claim);
         }
@@ -77,13 +77,13 @@ impl Replica {
             move || view.growth_of_series(&sent, Budget::current().total() / BUDGET_SHARE);
         let growth = match is_quick {
             true => blocking(measure).await,
-            false => workshop.comparisons.run(measure).await,
+            false => context.comparisons.run(measure).await,
         };
         // If that cannot be told, as when the store is damaged, the log goes on without it.
         let growth = growth.unwrap_or(0);
         if least_room() < growth && growth <= room() {
             // The peers were last asked at the write before this, which may be long ago.
-            self.ask_peers(&workshop.peers).await;
+            self.ask_peers(&context.peers).await;
         }
         let began = Instant::now();
         while growth <= least_room() {

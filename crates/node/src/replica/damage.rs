@@ -1,6 +1,6 @@
 //! A store that is found damaged: out of service at once, and then replaced by a peer's checkpoint.
 //!
-//! Whoever comes across the damage *condemns* the store: opening it, a scan, a merge, the scrub, or
+//! Whoever comes across the damage *quarantines* the store: opening it, a scan, a merge, the scrub, or
 //! peers that outvote its digest. From then on it answers nothing and changes none of its files. Its
 //! member goes on voting, since the log is unharmed, and [`apply`](super::apply) starts a copy.
 //!
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Error, ErrorKind, PartitionId, ReplicaState, Result};
 
 use super::Replica;
-use super::host::{Host, Workshop};
+use super::local::{LocalReplicas, ReplicaContext};
 use crate::disk::exists;
 use crate::net::call::{Call, Handlers};
 use crate::runtime::threads::blocking;
@@ -61,16 +61,16 @@ impl Call for Suspect {
     const NAME: &'static str = "suspect";
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Outvote { partition, why, is_reported }| async move {
-        let Ok(replica) = host.replica(partition).await else { return };
-        replica.condemn(ErrorKind::Mismatch.error(why));
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, Outvote { partition, why, is_reported }| async move {
+        let Ok(replica) = local.replica(partition).await else { return };
+        replica.quarantine(ErrorKind::Mismatch.error(why));
         if is_reported {
             replica.confess().await;
         }
     });
-    handlers.serve(host, |host, Suspect(partition)| async move {
-        if let Ok(replica) = host.replica(partition).await {
+    handlers.serve(local, |local, Suspect(partition)| async move {
+        if let Ok(replica) = local.replica(partition).await {
             replica.suspicion.notify_one();
         }
     });
@@ -119,10 +119,10 @@ impl Replica {
         match (failure, earlier.filter(|finding| !finding.is_mended)) {
             // This comes first, since passing an audit does not undo it.
             (_, Some(Finding { error, is_unread, .. })) if error.kind == ErrorKind::Mismatch => {
-                self.condemn(error);
+                self.quarantine(error);
                 self.finding.lock().iter_mut().for_each(|finding| finding.is_unread = is_unread);
             }
-            (Some(failure), _) => self.condemn(Error { kind: ErrorKind::Corrupt, ..failure }),
+            (Some(failure), _) => self.quarantine(Error { kind: ErrorKind::Corrupt, ..failure }),
             // Checksums keep such damage from being served, and the file may have been put back.
             (_, Some(_)) => self.suspicion.notify_one(),
             (None, None) => {}
@@ -130,7 +130,7 @@ impl Replica {
     }
 
     /// Takes the store out of service until it has been replaced.
-    pub(super) fn condemn(&self, error: Error) {
+    pub(super) fn quarantine(&self, error: Error) {
         let mut finding = self.finding.lock();
         if finding.as_ref().is_some_and(|finding| !finding.is_mended) {
             return;
@@ -143,7 +143,7 @@ impl Replica {
             }
         });
         *finding = Some(Finding { error, is_mended: false, is_reported: false, is_unread: false });
-        self.condemned.notify_one();
+        self.quarantined.notify_one();
     }
 
     /// Looks again at a finding that could not be read. Unless it was outvoted, the store need only pass an audit.
@@ -162,11 +162,11 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn is_condemned(&self) -> bool {
+    pub(super) fn is_quarantined(&self) -> bool {
         self.finding.lock().as_ref().is_some_and(|finding| !finding.is_mended)
     }
 
-    /// Whether it is condemned for files that fail their own checks, and not for disagreeing with peers.
+    /// Whether it is quarantined for files that fail their own checks, and not for disagreeing with peers.
     pub(super) fn has_corrupt_files(&self) -> bool {
         let finding = self.finding.lock();
         finding.as_ref().is_some_and(|it| !it.is_mended && it.error.kind == ErrorKind::Corrupt)
@@ -230,12 +230,12 @@ impl Replica {
     }
 
     /// Audits the store whenever there is a reason to doubt it.
-    pub(super) async fn keep_clearing_suspicion(&self, workshop: &Workshop) {
+    pub(super) async fn keep_clearing_suspicion(&self, context: &ReplicaContext) {
         loop {
             self.suspicion.notified().await;
             if let Ok(view) = self.view(None, Duration::ZERO).await {
                 // The store's alarm passes on what it finds.
-                let _ = workshop.audits.run(move || view.audit()).await;
+                let _ = context.audits.run(move || view.audit()).await;
             }
         }
     }
@@ -244,7 +244,7 @@ impl Replica {
         let replica = Arc::downgrade(self);
         self.store.on_damage(move |error| {
             if let Some(replica) = replica.upgrade() {
-                replica.condemn(error);
+                replica.quarantine(error);
             }
         });
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use trefoil_model::{LogIndex, Result};
 
-use super::host::{Host, Workshop};
+use super::local::{LocalReplicas, ReplicaContext};
 use crate::runtime::threads::blocking;
 
 const FILE: &str = "apply-delay";
@@ -26,7 +26,7 @@ impl Delay {
     /// Returns the last entry that may be applied: at once, unless there is a delay.
     pub async fn wait(
         &mut self,
-        node: &Workshop,
+        node: &ReplicaContext,
         applied: LogIndex,
         committed: LogIndex,
     ) -> LogIndex {
@@ -42,12 +42,12 @@ impl Delay {
     }
 }
 
-pub(super) async fn keep_reading(host: Arc<Host>) -> Result<()> {
+pub(super) async fn keep_reading(local: Arc<LocalReplicas>) -> Result<()> {
     loop {
-        let file = host.workshop.disk.root().join(FILE);
+        let file = local.context.disk.root().join(FILE);
         let text = blocking(move || std::fs::read_to_string(file)).await.unwrap_or_default();
         let delay = Duration::from_millis(text.trim().parse().unwrap_or(0)).min(LONGEST);
-        if std::mem::replace(&mut *host.workshop.apply_delay.lock(), delay) != delay {
+        if std::mem::replace(&mut *local.context.apply_delay.lock(), delay) != delay {
             tracing::warn!("replicas now apply their logs {delay:?} late, because of {FILE}");
         }
         tokio::time::sleep(LOOK_EVERY).await;

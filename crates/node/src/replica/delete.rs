@@ -9,11 +9,11 @@ use tokio_util::sync::CancellationToken;
 use trefoil_model::{Content, Deletion, PartitionId, Result, Stamp, Threshold};
 use trefoil_store::Delete;
 
-use super::host::Host;
 use super::lead::Payload;
+use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
-use crate::net::leaders::{Leaders, Rebuff, leading_term};
+use crate::net::connection::TrafficClass;
+use crate::net::leaders::{LeaderError, Leaders, leading_term};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -29,7 +29,7 @@ pub(crate) struct Count {
 impl Call for Count {
     type Reply = Result<Content>;
     const NAME: &'static str = "count-to-delete";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 }
 
@@ -38,17 +38,17 @@ impl Call for Count {
 pub(crate) struct LogDelete(pub PartitionId, pub Delete);
 
 impl Call for LogDelete {
-    type Reply = Result<(), Rebuff>;
+    type Reply = Result<(), LeaderError>;
     const NAME: &'static str = "delete";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
-pub(crate) fn serve(host: &Arc<Host>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
-    let both = Arc::new((host.clone(), leaders.clone()));
+pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
+    let both = Arc::new((local.clone(), leaders.clone()));
     handlers.serve(&both, |both, Count { partition, rows, stamp, threshold }| async move {
-        let (host, leaders) = &*both;
-        let view = host
+        let (local, leaders) = &*both;
+        let view = local
             .counted_replica(partition)
             .await?
             .view_at(threshold, leaders, CATCH_UP_TIMEOUT)
@@ -56,15 +56,15 @@ pub(crate) fn serve(host: &Arc<Host>, leaders: &Arc<Leaders>, handlers: &mut Han
         let hung_up = CancellationToken::new();
         let _until_dropped = hung_up.clone().drop_guard();
         let count = move || view.content_of(&rows, stamp, || !hung_up.is_cancelled());
-        host.workshop.counts.run(count).await
+        local.context.counts.run(count).await
     });
-    handlers.serve(host, |host, LogDelete(partition, delete)| async move {
-        let replica = host.member_of(partition)?;
+    handlers.serve(local, |local, LogDelete(partition, delete)| async move {
+        let replica = local.member_of(partition)?;
         leading_term(&replica.group)?;
         replica
-            .hold_back(&Default::default(), &host.workshop.peers)
+            .hold_back(&Default::default(), &local.context.peers)
             .await
-            .map_err(Rebuff::Refused)?;
+            .map_err(LeaderError::Refused)?;
         replica.append(Payload::Delete(delete)).await.map(drop)
     });
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_log::{Fingerprint, Verdict};
 use trefoil_model::{ErrorKind, PartitionId, Result, Severity};
 
-use super::host::Host;
+use super::local::LocalReplicas;
 use super::set_aside;
 use crate::net::call::{Call, Handlers};
 use crate::runtime::threads::blocking;
@@ -28,19 +28,20 @@ impl Call for Conflicts {
     const NAME: &'static str = "conflicts";
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers
-        .serve(host, |host, Conflicts(id, theirs)| async move { host.log.judge(id, theirs).await });
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, Conflicts(id, theirs)| async move {
+        local.log.judge(id, theirs).await
+    });
 }
 
-impl Host {
+impl LocalReplicas {
     /// Whether a replica that no longer belongs here has committed entries that its partition lacks. Fails until
     /// a majority has said. One that stored its own demotion has been following a leader, and need not ask.
     ///
     /// Otherwise, whatever they cannot show that they have is [set aside](set_aside).
     pub(super) async fn has_forked(&self, id: PartitionId) -> Result<bool> {
         let (peers, log, catalog) =
-            (&self.workshop.peers, self.log.clone(), self.catalog.copy.get());
+            (&self.context.peers, self.log.clone(), self.catalog.copy.get());
         let me = peers.me;
         let look = move || -> Result<_> {
             let Some(partition) = catalog.partitions().find(|it| it.id == id) else {
@@ -64,7 +65,7 @@ impl Host {
             Some(Verdict::Has(index)) => Some(*index),
             _ => None,
         };
-        let (log, disk) = (self.log.clone(), self.workshop.disk.clone());
+        let (log, disk) = (self.log.clone(), self.context.disk.clone());
         blocking(move || {
             if proven.is_none() {
                 set_aside::keep_folder(&disk, id, committed)?;
@@ -76,11 +77,11 @@ impl Host {
 
     /// Names such a replica in `status`, and returns once an operator has taken its folder away.
     pub(super) async fn keep_until_taken(&self, id: PartitionId) {
-        let dir = self.workshop.disk.replicas().join(id.to_string());
+        let dir = self.context.disk.replicas().join(id.to_string());
         let message = format!(
             "node {} keeps {}, since partition {id} has gone on without saved writes that this replica \
              has; copy the data directory to read them, and delete the folder to end this",
-            self.workshop.peers.me.node,
+            self.context.peers.me.node,
             dir.display()
         );
         tracing::error!("{message}");

@@ -1,11 +1,11 @@
-//! Bounding what all a node's replicas keep in memory besides their buffers: series, and marks.
+//! Bounding what all a node's replicas keep in memory besides their memtables: series, and replacements.
 //!
 //! A replica must apply whatever its log has, so it cannot refuse. It waits instead, while memory is
 //! taken back from whichever replica can best spare it:
 //!
 //! - A write wakes a dormant replica, which then holds all its series. If there is no room for those, the
 //!   replicas that were written longest ago are flushed and made dormant before their time.
-//! - A replaced row leaves a mark until its segment is rewritten. If there are too many, the most marked
+//! - A replaced row leaves a replacement until its segment is rewritten. If there are too many, the most marked
 //!   segments are rewritten before their time.
 //!
 //! Only replicas that are in service give way, so nobody waits for memory that cannot come back.
@@ -19,17 +19,17 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use trefoil_model::{ErrorKind, PartitionId, Result};
 use trefoil_resources::Budget;
-use trefoil_store::{all_mark_bytes, written_series_bytes};
+use trefoil_store::{all_replacement_bytes, written_series_bytes};
 
 use super::Replica;
-use super::host::Workshop;
+use super::local::ReplicaContext;
 use crate::runtime::threads::{Pool, blocking};
 
 /// The percentage of the budget for the series of replicas that are awake. It is more than what
 /// [new ones](super::cardinality) are admitted to, so that replicas which are all in use do not take turns.
 const SERIES_PERCENT: u64 = 40;
-/// Applying waits while marks take this share of the budget. Rewriting begins at half as much.
-const MARKS_SHARE: u64 = 16;
+/// Applying waits while replacements take this share of the budget. Rewriting begins at half as much.
+const REPLACEMENTS_SHARE: u64 = 16;
 /// For how long a replica that must give way may first catch up with its log.
 const CATCH_UP: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(10);
@@ -97,15 +97,15 @@ impl Eviction {
         Waking(self, bytes)
     }
 
-    /// Rewrites marked segments until the marks take no more than `bytes`, or none is left that can be.
-    async fn absorb_marks(&self, bytes: u64, flushes: &Pool, merges: &Pool) {
+    /// Rewrites marked segments until the replacements take no more than `bytes`, or none is left that can be.
+    async fn absorb_replacements(&self, bytes: u64, flushes: &Pool, merges: &Pool) {
         let mut tried = BTreeSet::new();
-        while all_mark_bytes() > bytes {
-            let marked = self.candidates(&tried).filter(|it| it.store.mark_bytes() > 0);
-            let Some(most) = marked.max_by_key(|it| it.store.mark_bytes()) else { return };
-            match most.absorb_marks(flushes, merges).await {
+        while all_replacement_bytes() > bytes {
+            let marked = self.candidates(&tried).filter(|it| it.store.replacement_bytes() > 0);
+            let Some(most) = marked.max_by_key(|it| it.store.replacement_bytes()) else { return };
+            match most.absorb_replacements(flushes, merges).await {
                 Ok(true) => {}
-                Err(error) if error.kind == ErrorKind::Corrupt => most.condemn(error),
+                Err(error) if error.kind == ErrorKind::Corrupt => most.quarantine(error),
                 // Its own tasks will meet any other error too, and cope with it.
                 _ => _ = tried.insert(most.id),
             }
@@ -113,22 +113,22 @@ impl Eviction {
     }
 }
 
-impl Workshop {
-    /// For a replica that has just made marks. Has room made for more, and waits while there is none.
-    pub(super) async fn make_room_for_marks(&self) {
+impl ReplicaContext {
+    /// For a replica that has just made replacements. Has room made for more, and waits while there is none.
+    pub(super) async fn make_room_for_replacements(&self) {
         let (limit, absorbing) =
-            (Budget::current().total() / MARKS_SHARE, &self.eviction.absorbing);
-        if all_mark_bytes() > limit / 2
+            (Budget::current().total() / REPLACEMENTS_SHARE, &self.eviction.absorbing);
+        if all_replacement_bytes() > limit / 2
             && let Ok(alone) = absorbing.clone().try_lock_owned()
         {
             let (eviction, flushes, merges) =
                 (self.eviction.clone(), self.flushes.clone(), self.merges.clone());
             tokio::spawn(async move {
-                eviction.absorb_marks(limit / 2, &flushes, &merges).await;
+                eviction.absorb_replacements(limit / 2, &flushes, &merges).await;
                 drop(alone);
             });
         }
-        while all_mark_bytes() > limit && absorbing.try_lock().is_err() {
+        while all_replacement_bytes() > limit && absorbing.try_lock().is_err() {
             sleep(PAUSE).await;
         }
     }
@@ -150,10 +150,10 @@ impl Replica {
     }
 
     /// Says whether it has freed any.
-    async fn absorb_marks(self: &Arc<Self>, flushes: &Pool, merges: &Pool) -> Result<bool> {
+    async fn absorb_replacements(self: &Arc<Self>, flushes: &Pool, merges: &Pool) -> Result<bool> {
         let (replica, before) = (self.clone(), self.store.stats());
         self.flush(flushes).await?;
-        let is_rewritten = merges.run(move || replica.store.absorb_marks()).await?;
+        let is_rewritten = merges.run(move || replica.store.absorb_replacements()).await?;
         Ok(is_rewritten || before.buffered_rows > 0)
     }
 }

@@ -11,7 +11,7 @@ use trefoil_store::{Owner, Reach};
 
 use super::backup::STAGED;
 use super::damage::Finding;
-use super::host::Host;
+use super::local::LocalReplicas;
 use super::{Command, Replica};
 use crate::runtime::threads::blocking;
 
@@ -82,18 +82,18 @@ impl Stored {
     }
 }
 
-impl Host {
+impl LocalReplicas {
     /// Every replica that has a folder here, whether or not it runs. Waits for those that should.
     pub async fn stores(self: &Arc<Self>) -> Result<BTreeMap<PartitionId, Stored>> {
         self.until_all_started().await;
-        let host = self.clone();
+        let local = self.clone();
         blocking(move || {
             let mut stores =
-                BTreeMap::from_iter(host.running().iter().map(|it| (it.id, it.stored())));
+                BTreeMap::from_iter(local.running().iter().map(|it| (it.id, it.stored())));
             // The node's copy of the catalog may have moved a replica away that is still here.
-            for id in host.workshop.disk.stored_partitions()? {
-                let dir = host.workshop.disk.replicas().join(id.to_string());
-                let owner = Owner { cluster: host.workshop.peers.cluster.0, partition: id };
+            for id in local.context.disk.stored_partitions()? {
+                let dir = local.context.disk.replicas().join(id.to_string());
+                let owner = Owner { cluster: local.context.peers.cluster.0, partition: id };
                 let is_sound = || {
                     Finding::load(&dir, true)
                         .is_ok_and(|it| it.is_none_or(|finding| finding.is_mended))
@@ -131,7 +131,8 @@ impl Host {
 
 impl Replica {
     fn stored(&self) -> Stored {
-        let stored = Stored::new(self.store.dir(), !self.is_condemned(), || Ok(self.store.reach()));
+        let stored =
+            Stored::new(self.store.dir(), !self.is_quarantined(), || Ok(self.store.reach()));
         let committed = Some(self.group.status().borrow().committed);
         Stored { committed, flushed: self.store.stats().flushed, ..stored }
     }

@@ -28,12 +28,12 @@ use trefoil_model::{
 };
 
 use super::cardinality::Claim;
-use super::host::{Host, Workshop};
+use super::local::{LocalReplicas, ReplicaContext};
 use super::{Command, Replica, verdict};
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
-use crate::net::leaders::{Rebuff, leading_term};
+use crate::net::connection::TrafficClass;
+use crate::net::leaders::{LeaderError, leading_term};
 use crate::net::peers::Peers;
 
 const QUEUE: usize = 1024;
@@ -45,7 +45,7 @@ pub(crate) const LARGE_WRITE: usize = 256 << 10;
 const UNAPPLIED_LARGE_BYTES: usize = 2 << 20;
 /// A write counts as at least this share of its decoded size, however well it is compressed.
 const DECODED_SHARE: usize = 16;
-/// A leader whose buffer stays full for this long no longer holds up peers whose buffers have room.
+/// A leader whose memtable stays full for this long no longer holds up peers whose memtables have room.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
@@ -59,8 +59,8 @@ const STAMPINGS: usize = 3;
 pub(crate) struct Save {
     pub partition: PartitionId,
     pub id: WriteId,
-    /// Whether the leader should first see if they are [repeats](super::repeats).
-    pub may_be_repeats: bool,
+    /// Whether the leader should first see if they are [repeats](super::deduplication).
+    pub may_be_duplicates: bool,
     /// Whether the id is a client's, which may have sent a later one through another node.
     pub is_attempt: bool,
     pub wants_verdict: bool,
@@ -79,9 +79,9 @@ pub(crate) struct Logged {
 }
 
 impl Call for Save {
-    type Reply = Result<Logged, Rebuff>;
+    type Reply = Result<Logged, LeaderError>;
     const NAME: &'static str = "save";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
@@ -91,7 +91,7 @@ impl Call for Save {
 pub(crate) struct AwaitApplying(pub PartitionId);
 
 impl Call for AwaitApplying {
-    type Reply = Result<bool, Rebuff>;
+    type Reply = Result<bool, LeaderError>;
     const NAME: &'static str = "await-applying";
     const TIMEOUT: Duration = Duration::from_secs(30);
     const IS_AWAITED: bool = false;
@@ -111,7 +111,7 @@ pub(crate) enum Firmness {
 pub(crate) struct PlaceFence(pub PartitionId, pub Firmness);
 
 impl Call for PlaceFence {
-    type Reply = Result<Fence, Rebuff>;
+    type Reply = Result<Fence, LeaderError>;
     const NAME: &'static str = "fence";
 }
 
@@ -129,68 +129,68 @@ impl Call for PlaceFences {
 pub(crate) struct Mark(pub PartitionId);
 
 impl Call for Mark {
-    type Reply = Result<LogIndex, Rebuff>;
+    type Reply = Result<LogIndex, LeaderError>;
     const NAME: &'static str = "mark";
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     async fn fence(
-        host: Arc<Host>,
+        local: Arc<LocalReplicas>,
         PlaceFence(partition, firmness): PlaceFence,
-    ) -> Result<Fence, Rebuff> {
-        let replica = host.member_of(partition)?;
+    ) -> Result<Fence, LeaderError> {
+        let replica = local.member_of(partition)?;
         match firmness {
             Firmness::Confirmed => replica.request(Request::Fence).await,
             Firmness::Committed => replica.committed_fence().await,
         }
     }
 
-    verdict::serve(host, handlers);
-    handlers.serve(host, fence);
-    handlers.serve(host, |host, PlaceFences(partitions, firmness)| {
-        let fence = |id| fence(host.clone(), PlaceFence(id, firmness)).map(Result::ok);
+    verdict::serve(local, handlers);
+    handlers.serve(local, fence);
+    handlers.serve(local, |local, PlaceFences(partitions, firmness)| {
+        let fence = |id| fence(local.clone(), PlaceFence(id, firmness)).map(Result::ok);
         join_all(partitions.into_iter().map(fence))
     });
-    handlers.serve(host, |host, save: Save| async move {
-        let replica = host.member_of(save.partition)?;
+    handlers.serve(local, |local, save: Save| async move {
+        let replica = local.member_of(save.partition)?;
         leading_term(&replica.group)?;
-        replica.hold_back(&save.rows, &host.workshop.peers).await.map_err(Rebuff::Refused)?;
+        replica.hold_back(&save.rows, &local.context.peers).await.map_err(LeaderError::Refused)?;
         if save.is_attempt && verdict::is_superseded(&replica, save.id).await {
-            return Err(Rebuff::Refused(verdict::attempt_is_stale()));
+            return Err(LeaderError::Refused(verdict::attempt_is_stale()));
         }
-        let rows = match save.may_be_repeats {
-            true => replica.unless_held(save.rows, &host.workshop).await,
+        let rows = match save.may_be_duplicates {
+            true => replica.unless_held(save.rows, &local.context).await,
             false => save.rows,
         };
         let table = replica.partition.lock().table;
-        let index = replica.clone().save(save.id, rows, &host.workshop).await?;
+        let index = replica.clone().save(save.id, rows, &local.context).await?;
         let verdict = match save.wants_verdict {
             true => verdict::if_prompt(&replica, save.id, index).await,
             false => None,
         };
         let values =
-            host.catalog.copy.get().tables.get(&table).map_or(0, |it| it.table.values.len());
+            local.catalog.copy.get().tables.get(&table).map_or(0, |it| it.table.values.len());
         Ok(Logged { index, values, verdict })
     });
-    handlers.serve(host, |host, AwaitApplying(partition)| async move {
-        let replica = host.member_of(partition)?;
+    handlers.serve(local, |local, AwaitApplying(partition)| async move {
+        let replica = local.member_of(partition)?;
         let fence = replica.committed_fence().await?;
         let before = replica.store.view().last_write();
         let is_behind = replica.view(Some(fence), APPLYING_PATIENCE).await.is_err();
         if is_behind && replica.progress.borrow().setback.is_none() {
             return Ok(replica.store.view().last_write() > before);
         }
-        Ok(replica.is_majority_catching_up(&host.workshop.peers).await)
+        Ok(replica.is_majority_catching_up(&local.context.peers).await)
     });
-    handlers.serve(host, |host, Mark(partition)| async move {
-        let group = &host.member_of(partition)?.group;
+    handlers.serve(local, |local, Mark(partition)| async move {
+        let group = &local.member_of(partition)?.group;
         let proposal = group.propose(leading_term(group)?, Command::Verify.encode());
-        proposal.await.map_err(|failure| Rebuff::of(failure, group))
+        proposal.await.map_err(|failure| LeaderError::of(failure, group))
     });
 }
 
 /// Receives a request's future once the log has it, so that the task need not wait for the outcome.
-type Ticket<T> = oneshot::Sender<Result<BoxFuture<'static, Result<T, Failure>>, Rebuff>>;
+type Ticket<T> = oneshot::Sender<Result<BoxFuture<'static, Result<T, Failure>>, LeaderError>>;
 
 pub(super) enum Request {
     Write(PendingWrite),
@@ -212,7 +212,7 @@ pub(super) enum Payload {
 impl Payload {
     /// Fails if it rests on rows that a forced recovery may have lost since. It must have its stamp, so
     /// that the copy of the catalog has every recovery before that.
-    fn check(&self, catalog: &CatalogClient) -> Result<(), Rebuff> {
+    fn check(&self, catalog: &CatalogClient) -> Result<(), LeaderError> {
         let counted = match self {
             Self::Delete(delete) => delete.counted.0,
             // A recovery drops the tables of a restore that is under way.
@@ -220,7 +220,9 @@ impl Payload {
         };
         catalog.copy.get().check_barrier(counted).map_err(|_| {
             let stale = "the cluster was recovered after the rows to delete were counted";
-            Rebuff::Refused(ErrorKind::Unavailable.error(stale).with_hint("Run the DELETE again."))
+            LeaderError::Refused(
+                ErrorKind::Unavailable.error(stale).with_hint("Run the DELETE again."),
+            )
         })
     }
 
@@ -288,10 +290,10 @@ impl Replica {
         self: Arc<Self>,
         id: WriteId,
         rows: Parts,
-        workshop: &Workshop,
-    ) -> Result<LogIndex, Rebuff> {
+        context: &ReplicaContext,
+    ) -> Result<LogIndex, LeaderError> {
         // Damaged rows would stop every replica that tried to apply them.
-        rows.iter().try_for_each(|part| part.check()).map_err(Rebuff::Refused)?;
+        rows.iter().try_for_each(|part| part.check()).map_err(LeaderError::Refused)?;
         let size = rows.size().max(rows.decoded_bytes() / DECODED_SHARE);
         let allowance = match size < LARGE_WRITE {
             true => &self.inbox.unapplied_bytes,
@@ -301,10 +303,11 @@ impl Replica {
         let admission = allowance.clone().acquire_many_owned(size);
         let Ok(Ok(share)) = tokio::time::timeout(ADMISSION_TIMEOUT, admission).await else {
             let full = format!("partition {} cannot keep up with its writes", self.id);
-            return Err(Rebuff::Refused(ErrorKind::Overloaded.error(full)));
+            return Err(LeaderError::Refused(ErrorKind::Overloaded.error(full)));
         };
         // Only now, when the large writes before it have been applied.
-        let claim = self.claim_room_for_series(&rows, workshop).await.map_err(Rebuff::Refused)?;
+        let claim =
+            self.claim_room_for_series(&rows, context).await.map_err(LeaderError::Refused)?;
 
         let sizes = Vec::from_iter(rows.iter().map(EncodedRows::decoded_bytes));
         let (index, stamp) = self.append(Payload::Rows(id, rows)).await?;
@@ -315,7 +318,7 @@ impl Replica {
     }
 
     /// Stamps a change and logs it. Returns its index and its last stamp once a majority holds it durably.
-    pub(super) async fn append(&self, payload: Payload) -> Result<(LogIndex, Stamp), Rebuff> {
+    pub(super) async fn append(&self, payload: Payload) -> Result<(LogIndex, Stamp), LeaderError> {
         self.request(|ticket| Request::Write(PendingWrite { payload, ticket })).await
     }
 
@@ -329,18 +332,18 @@ impl Replica {
     }
 
     /// Waits for its turn at large writes. That may take as long as another replica's flush hangs, and meanwhile
-    /// its own buffer is not full, so nothing else would keep it from holding up its peers.
+    /// its own memtable is not full, so nothing else would keep it from holding up its peers.
     pub(super) async fn await_turn<'a>(
         &self,
         is_awaited: impl Future<Output = ()>,
-        workshop: &'a Workshop,
+        context: &'a ReplicaContext,
     ) -> SemaphorePermit<'a> {
         let readmitting = async {
-            workshop.buffers.until_no_turn_is_given_for(STUCK_AFTER).await;
+            context.memtables.until_no_turn_is_given_for(STUCK_AFTER).await;
             loop {
                 let is_leading = leading_term(&self.group).is_ok();
                 if is_leading {
-                    self.ask_peers(&workshop.peers).await;
+                    self.ask_peers(&context.peers).await;
                 }
                 self.inbox.lacks_turn.store(is_leading && self.has_peer_ahead(), Relaxed);
                 self.readmit();
@@ -349,7 +352,7 @@ impl Replica {
         };
         let turn = tokio::select! {
             biased;
-            turn = workshop.buffers.turn(is_awaited) => turn,
+            turn = context.memtables.turn(is_awaited) => turn,
             never = readmitting => never,
         };
         self.inbox.lacks_turn.store(false, Relaxed);
@@ -376,23 +379,30 @@ impl Replica {
     }
 
     /// A fence that replicas can pass even if this leader is lost now, and no other is elected.
-    pub(super) async fn committed_fence(&self) -> Result<Fence, Rebuff> {
+    pub(super) async fn committed_fence(&self) -> Result<Fence, LeaderError> {
         let committed = async {
             let fence = self.request(Request::Fence).await?;
             let mut status = self.group.status();
             let now = status.wait_for(|now| now.committed >= fence.index || !now.leading).await;
             let is_committed = now.is_ok_and(|now| now.committed >= fence.index);
-            if is_committed { Ok(fence) } else { Err(Rebuff::NotLeader(None)) }
+            if is_committed { Ok(fence) } else { Err(LeaderError::NotLeader(None)) }
         };
-        let stuck = |_| Rebuff::Refused(self.unavailable("cannot commit its log"));
+        let stuck = |_| LeaderError::Refused(self.unavailable("cannot commit its log"));
         tokio::time::timeout(COMMIT_PATIENCE, committed).await.map_err(stuck)?
     }
 
-    async fn request<T>(&self, request: impl FnOnce(Ticket<T>) -> Request) -> Result<T, Rebuff> {
+    async fn request<T>(
+        &self,
+        request: impl FnOnce(Ticket<T>) -> Request,
+    ) -> Result<T, LeaderError> {
         let (ticket, taken) = oneshot::channel();
-        self.inbox.requests.send(request(ticket)).await.map_err(|_| Rebuff::NotLeader(None))?;
-        let outcome = taken.await.map_err(|_| Rebuff::NotLeader(None))??;
-        outcome.await.map_err(|failure| Rebuff::of(failure, &self.group))
+        self.inbox
+            .requests
+            .send(request(ticket))
+            .await
+            .map_err(|_| LeaderError::NotLeader(None))?;
+        let outcome = taken.await.map_err(|_| LeaderError::NotLeader(None))??;
+        outcome.await.map_err(|failure| LeaderError::of(failure, &self.group))
     }
 
     pub(super) async fn keep_leading(
@@ -440,12 +450,12 @@ impl Replica {
         count: u32,
         client: &CatalogClient,
         peers: &Arc<Peers>,
-    ) -> Result<(Term, Stamp), Rebuff> {
+    ) -> Result<(Term, Stamp), LeaderError> {
         let known = self.partition.lock().clone();
         let (table, key) = (known.table, known.key());
         for _ in 0..STAMPINGS {
             self.inbox.note_activity();
-            let stamps = client.write_stamps(Some(self.id), count).map_err(Rebuff::Refused);
+            let stamps = client.write_stamps(Some(self.id), count).map_err(LeaderError::Refused);
             let stamped = async { tokio::try_join!(stamps, self.find_majority(term, peers)) };
             // A node that cannot call out waits seconds for stamps, and every request would wait with it.
             let mut status = self.group.status();
@@ -453,27 +463,30 @@ impl Replica {
                 biased;
                 stamped = stamped => stamped?,
                 () = status.wait_for(|now| !now.leading || now.term != term).map(drop) => {
-                    return Err(Rebuff::of(Failure::NotLeader, &self.group));
+                    return Err(LeaderError::of(Failure::NotLeader, &self.group));
                 }
             };
             let catalog = client.copy.get();
             // Members that an operator has written off may have formed a majority among themselves.
             if !catalog.is_current(peers.me) {
-                return Err(Rebuff::NotLeader(None));
+                return Err(LeaderError::NotLeader(None));
             }
             // The writer may have found the table in an old snapshot.
             if catalog.tables.get(&table).is_none_or(|table| table.dropped.is_some()) {
-                return Err(Rebuff::Refused(table_was_dropped()));
+                return Err(LeaderError::Refused(table_was_dropped()));
             }
             let partition = catalog.partition(key).filter(|it| !catalog.is_in_trash(it));
-            let partition = partition.ok_or_else(window_has_expired).map_err(Rebuff::Refused)?;
+            let partition =
+                partition.ok_or_else(window_has_expired).map_err(LeaderError::Refused)?;
             if partition.was_open_at(first) {
                 return Ok((term, first));
             }
             if !matches!(partition.phase, Phase::Open { .. }) {
-                client.reopen(partition).await.map_err(Rebuff::Refused)?;
+                client.reopen(partition).await.map_err(LeaderError::Refused)?;
             }
         }
-        Err(Rebuff::Refused(self.unavailable("was sealed again before it could take the write")))
+        Err(LeaderError::Refused(
+            self.unavailable("was sealed again before it could take the write"),
+        ))
     }
 }

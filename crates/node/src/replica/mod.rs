@@ -2,49 +2,51 @@
 //!
 //! - [lead] stamps writes and appends them, and places fences, while this member leads;
 //! - [quorum] has it refuse them if its followers are gone;
-//! - [repeats] keeps rows that it holds already out of the log;
-//! - [apply] feeds committed entries to the store, and [arrears] says how late it is;
+//! - [deduplication] keeps rows that it holds already out of the log;
+//! - [apply] feeds committed entries to the store, and [apply_lag] says how late it is;
 //! - [verdict] tells a write's gateway what came of it;
 //! - [threshold] has a query wait until the store holds all that it must see;
-//! - [upkeep] flushes and merges, and lets the log go behind what is flushed, within the node's
-//!   budget for [buffers] and at its [leisure];
-//! - [eviction] does some of that sooner, when series or marks take too much memory;
-//! - [strain] holds writers back when that falls behind, or the [backlog] of writes to apply grows;
-//! - [transfer] copies a checkpoint from a peer's [lend], at a [pace], when the log is not enough;
+//! - [maintenance] flushes and merges, and lets the log go behind what is flushed, within the node's
+//!   budget for [memtables] and under a [compaction_throttle];
+//! - [eviction] does some of that sooner, when series or replacements take too much memory;
+//! - [backpressure] holds writers back when that falls behind, or the [backlog] of writes to apply grows;
+//! - [transfer] copies a checkpoint from a peer's [checkpoint_source], at a [pace], when the log is not enough;
 //! - [damage] has that replace a store that is damaged, which [scrub] looks out for, or else
 //!   [salvage] repair it from peers that are damaged too;
 //! - [retry] decides what each of these tasks does about a failure, and [unsynced] about a failed fsync;
 //! - [seal] seals the partition once it is quiet, and lets its group sleep;
-//! - [roster] changes who is in the group, when the steward says so;
+//! - [roster] changes who is in the group, when the rebalancer says so;
 //! - [delete] counts the rows of a `DELETE`, and logs it;
 //! - [backup] sends its files to a backup, or takes them from one;
 //! - [holding] says how far it has got, for a forced recovery;
 //! - [set_aside] keeps what it gives up, unless its group is known to have that;
 //! - [status] adds up all replicas for the metrics;
-//! - [host] starts and removes replicas as the catalog says, unless a [departure] shows lost writes.
+//! - [local] starts and removes replicas as the catalog says, unless a [departure] shows lost writes.
 
 mod apply;
-mod arrears;
+mod apply_lag;
 pub(crate) mod audit;
 mod backlog;
+pub(crate) mod backpressure;
 pub(crate) mod backup;
-mod buffers;
 mod cardinality;
+mod checkpoint_source;
+mod compaction_throttle;
 pub(crate) mod damage;
+pub(crate) mod deduplication;
 mod delay;
 pub(crate) mod delete;
 mod departure;
 mod eviction;
 pub(crate) mod holding;
-pub(crate) mod host;
 pub(crate) mod lead;
-mod leisure;
-mod lend;
+pub(crate) mod local;
+pub(crate) mod maintenance;
+mod memtables;
 pub(crate) mod overdue;
 mod pace;
 mod priority_lock;
 mod quorum;
-pub(crate) mod repeats;
 mod retry;
 pub(crate) mod roster;
 mod salvage;
@@ -53,11 +55,9 @@ pub(crate) mod seal;
 pub(crate) mod set_aside;
 mod spares;
 mod status;
-pub(crate) mod strain;
 mod threshold;
 mod transfer;
 mod unsynced;
-pub(crate) mod upkeep;
 pub(crate) mod verdict;
 pub(crate) mod weigh;
 
@@ -121,10 +121,10 @@ pub(crate) struct Replica {
     /// Where among the voters it begins to look for a majority.
     quorum_turn: AtomicUsize,
     own_fences: threshold::OwnFences,
-    arrears: Mutex<arrears::Arrears>,
+    apply_lag: Mutex<apply_lag::ApplyLag>,
     /// Whether it holds all of a sealed partition, and so needs no leader.
     is_resting: AtomicBool,
-    /// Raised after each flush, which is what merging and a full buffer wait for.
+    /// Raised after each flush, which is what merging and a full memtable wait for.
     flushes: watch::Sender<()>,
     /// The views at recent `Verify` entries, and when each was taken.
     marked: Mutex<VecDeque<(View, Instant)>>,
@@ -138,16 +138,16 @@ pub(crate) struct Replica {
     overdue: watch::Sender<LogIndex>,
     /// Whether the last flush found the disk full.
     lacks_room: AtomicBool,
-    peer_strains: Mutex<strain::PeerStrains>,
-    backlogs: Mutex<strain::Backlogs>,
+    peer_backpressure: Mutex<backpressure::PeerBackpressure>,
+    backlogs: Mutex<backpressure::Backlogs>,
     /// The progress of the copy that is under way, or else of sorting the last one.
     meter: Mutex<pace::Meter>,
     /// The [rank](trefoil_catalog::Incoming::rank) with which its last copy was made.
     copy_rank: std::sync::atomic::AtomicU8,
     finding: Mutex<Option<damage::Finding>>,
     saving_finding: Mutex<()>,
-    /// Wakes the applying task when the store has been condemned.
-    condemned: Notify,
+    /// Wakes the applying task when the store has been quarantined.
+    quarantined: Notify,
     /// Says that an fsync has failed.
     poisoned: Notify,
     /// Asks for an audit.

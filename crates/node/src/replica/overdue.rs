@@ -11,23 +11,26 @@ use trefoil_log::Roster;
 use trefoil_model::{MemberId, NodeId, Result};
 
 use super::Replica;
-use super::host::Host;
+use super::local::LocalReplicas;
 use crate::net::peers::Peers;
-use crate::net::vigil::SMALL_CLUSTER;
+use crate::net::ping_schedule::SMALL_CLUSTER;
 
 const ROUND: Duration = Duration::from_secs(1);
 
-pub(crate) async fn keep_demoting_and_promoting(host: Arc<Host>, grace: Duration) -> Result<()> {
-    let (peers, mut told) = (&host.workshop.peers, Vec::new());
+pub(crate) async fn keep_demoting_and_promoting(
+    local: Arc<LocalReplicas>,
+    grace: Duration,
+) -> Result<()> {
+    let (peers, mut told) = (&local.context.peers, Vec::new());
     loop {
         tokio::time::sleep(ROUND).await;
         let mut overdue = peers.silent_for(grace);
         overdue.sort();
         if overdue != told {
-            host.log.note_overdue(overdue.clone());
+            local.log.note_overdue(overdue.clone());
         }
         let mut fellows = BTreeSet::new();
-        for replica in host.running() {
+        for replica in local.running() {
             steer_if_concerned(&replica, &overdue, peers, &mut fellows);
         }
         // Groups that sleep send nothing, so their members' silence shows only if they are watched.

@@ -18,10 +18,10 @@ use tokio::time::timeout;
 use trefoil_model::{NodeId, PartitionId, Term};
 
 use super::Replica;
-use super::host::Host;
-use crate::catalog::witness::{choose, latest_term};
+use super::local::LocalReplicas;
+use crate::catalog::term_check::{choose, latest_term};
 use crate::net::call::{Call, Handlers};
-use crate::net::leaders::Rebuff;
+use crate::net::leaders::LeaderError;
 use crate::net::peers::Peers;
 
 const PATIENCE: Duration = Duration::from_millis(10);
@@ -35,14 +35,18 @@ impl Call for Follows {
     const NAME: &'static str = "follows";
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Follows(id, term)| async move {
-        host.member_of(id).is_ok_and(|it| latest_term(&it.group.status().borrow()) == Some(term))
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, Follows(id, term)| async move {
+        local.member_of(id).is_ok_and(|it| latest_term(&it.group.status().borrow()) == Some(term))
     });
 }
 
 impl Replica {
-    pub(super) async fn find_majority(&self, term: Term, peers: &Arc<Peers>) -> Result<(), Rebuff> {
+    pub(super) async fn find_majority(
+        &self,
+        term: Term,
+        peers: &Arc<Peers>,
+    ) -> Result<(), LeaderError> {
         let (me, turn) = (peers.me.node, self.quorum_turn.load(Relaxed));
         let voters: Vec<NodeId> =
             self.group.status().borrow().voters.iter().map(|voter| voter.node).collect();
@@ -61,7 +65,7 @@ impl Replica {
             biased;
             true = are_enough => Ok(()),
             fence = self.group.fence(term) => {
-                fence.map(drop).map_err(|failure| Rebuff::of(failure, &self.group))
+                fence.map(drop).map_err(|failure| LeaderError::of(failure, &self.group))
             }
         }
     }

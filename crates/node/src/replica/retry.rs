@@ -32,14 +32,14 @@ impl Replica {
         {
             return Err(why_stopped(&self.group));
         }
-        if error.kind == ErrorKind::Io && !self.is_condemned() {
+        if error.kind == ErrorKind::Io && !self.is_quarantined() {
             // This is how a write fails when the whole directory has gone.
             let replica = self.clone();
             error = blocking(move || replica.store.check_manifest()).await.err().unwrap_or(error);
         }
         match error.kind {
             _ if self.store.poison().is_some() => self.poisoned.notify_one(),
-            ErrorKind::Corrupt => self.condemn(error),
+            ErrorKind::Corrupt => self.quarantine(error),
             ErrorKind::DiskFull | ErrorKind::Io | ErrorKind::Unavailable if backoff.0.is_zero() => {
                 tracing::warn!("the replica of partition {} will keep trying: {error}", self.id);
             }

@@ -1,4 +1,4 @@
-//! A replica's part in changing who is in its group. The [steward](crate::steward) and
+//! A replica's part in changing who is in its group. The [rebalancer](crate::rebalancer) and
 //! a [forced recovery](crate::recovery) decide; this only passes their word to the log.
 
 use std::sync::Arc;
@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use trefoil_log::{Group, Roster};
 use trefoil_model::{MemberId, PartitionId, ReplicaReport, Result};
 
-use super::host::Host;
+use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
-use crate::net::leaders::{Rebuff, leading_term};
+use crate::net::leaders::{LeaderError, leading_term};
 
 const STEP_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -23,7 +23,7 @@ pub(crate) struct Steer {
 
 impl Call for Steer {
     /// The voters and the learners afterwards.
-    type Reply = Result<(Vec<MemberId>, Vec<MemberId>), Rebuff>;
+    type Reply = Result<(Vec<MemberId>, Vec<MemberId>), LeaderError>;
     const NAME: &'static str = "steer";
 }
 
@@ -39,12 +39,12 @@ impl Call for Inspect {
     const NAME: &'static str = "inspect";
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Inspect { partition, revision }| async move {
-        Ok(host.replica_at(partition, revision).await?.report())
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, Inspect { partition, revision }| async move {
+        Ok(local.replica_at(partition, revision).await?.report())
     });
-    handlers.serve(host, |host, Steer { partition, roster }| async move {
-        let group = &host.member_of(partition)?.group;
+    handlers.serve(local, |local, Steer { partition, roster }| async move {
+        let group = &local.member_of(partition)?.group;
         let members =
             |status: &trefoil_log::Status| (status.voters.clone(), status.learners.clone());
         let mut status = group.status();
@@ -55,12 +55,12 @@ pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
         let _ = tokio::time::timeout(STEP_PATIENCE, stepped).await;
         let after = members(&status.borrow());
         // Replicas are deleted on the strength of this, and a deposed leader's may be out of date.
-        group.fence(term).await.map_err(|failure| Rebuff::of(failure, group))?;
+        group.fence(term).await.map_err(|failure| LeaderError::of(failure, group))?;
         Ok(after)
     });
 }
 
-impl Host {
+impl LocalReplicas {
     /// This node's member of a partition's group.
     pub fn group(&self, partition: PartitionId) -> Option<Group> {
         self.member_of(partition).ok().map(|replica| replica.group.clone())

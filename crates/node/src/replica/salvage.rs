@@ -5,7 +5,7 @@
 //! replica that is furthest behind succeeds first. It catches up from its log, and the others then
 //! copy it as usual.
 //!
-//! A store may also have been condemned for an error that has passed. Then nothing is found damaged, no
+//! A store may also have been quarantined for an error that has passed. Then nothing is found damaged, no
 //! peer is needed, and it is back in service once it has passed the audit with which every salvage ends.
 
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use trefoil_model::{LogIndex, Result};
 
 use super::Replica;
-use super::host::Workshop;
+use super::local::ReplicaContext;
 use crate::runtime::threads::blocking;
 
 /// An attempt reads the whole store, so a failed one is followed by a pause this many times as long.
@@ -34,7 +34,7 @@ pub(super) struct Salvager {
 
 impl Salvager {
     /// Says whether the store is back in service.
-    pub async fn attempt(&mut self, replica: &Arc<Replica>, workshop: &Workshop) -> bool {
+    pub async fn attempt(&mut self, replica: &Arc<Replica>, context: &ReplicaContext) -> bool {
         let started = Instant::now();
         if self.not_before.is_some_and(|moment| started < moment) {
             return false;
@@ -47,7 +47,7 @@ impl Salvager {
         if !replica.may_salvage() {
             return false;
         }
-        let outcome = replica.salvage(workshop).await;
+        let outcome = replica.salvage(context).await;
         let mut pause = LEAST_PAUSE;
         if outcome.is_ok() {
             let applied = replica.store.applied().index;
@@ -84,16 +84,16 @@ impl Replica {
         self.has_corrupt_files() && can_catch_up && status.needs_checkpoint.is_none()
     }
 
-    async fn salvage(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
-        let _turn = workshop.copies.acquire().await;
+    async fn salvage(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
+        let _turn = context.copies.acquire().await;
         let replica = self.clone();
-        let damage = Arc::new(workshop.installs.run(move || replica.store.damage()).await?);
+        let damage = Arc::new(context.installs.run(move || replica.store.damage()).await?);
         let donors = match damage.is_empty() {
             true => Vec::new(),
-            false => self.fetch_donors(&damage, workshop).await,
+            false => self.fetch_donors(&damage, context).await,
         };
         let replica = self.clone();
-        workshop.installs.run(move || replica.store.salvage(&damage, &donors)).await?;
+        context.installs.run(move || replica.store.salvage(&damage, &donors)).await?;
         self.remove_staging().await;
         self.absolve().await;
         self.flushes.send_replace(());

@@ -22,12 +22,12 @@ use trefoil_model::{LogIndex, NodeId, PartitionId, ReplicaState, Result};
 use trefoil_store::Scrub;
 
 use super::audit::{DigestAt, outvote};
-use super::host::Host;
 use super::lead::Mark;
+use super::local::LocalReplicas;
 use super::roster::Inspect;
 use crate::disk::Disk;
 use crate::net::call::{Call, Handlers};
-use crate::net::leaders::{Electorate, Leaders};
+use crate::net::leaders::{GroupMembers, Leaders};
 use crate::runtime::threads::blocking;
 
 /// It rests for this many times as long as it has worked.
@@ -47,33 +47,33 @@ impl Call for Dispute {
     const NAME: &'static str = "dispute";
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Dispute(id)| async move {
-        if host.member_of(id).is_ok_and(|replica| !replica.is_disputed.swap(true, Relaxed)) {
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, Dispute(id)| async move {
+        if local.member_of(id).is_ok_and(|replica| !replica.is_disputed.swap(true, Relaxed)) {
             tracing::error!("the replicas of partition {id} differ, and no two agree");
         }
     });
 }
 
 pub(crate) async fn keep_scrubbing(
-    host: Arc<Host>,
+    local: Arc<LocalReplicas>,
     leaders: Arc<Leaders>,
     interval: Duration,
 ) -> Result<()> {
     let interval = interval.max(SHORTEST_INTERVAL);
     let pause = FIRST_COMPARISON_AFTER.min(interval);
     let passes = async {
-        let mut bookmark = Bookmark::load(&host.workshop.disk).await;
+        let mut bookmark = Bookmark::load(&local.context.disk).await;
         let is_resuming = bookmark.last_done.is_some();
         sleep(pause + if is_resuming { Duration::ZERO } else { interval / FIRST_PASS_SOONER })
             .await;
-        host.until_all_started().await;
+        local.until_all_started().await;
         loop {
             let next_pass = sleep(interval);
-            for id in running(&host) {
+            for id in running(&local) {
                 if Some(id) > bookmark.last_done {
-                    compare_with_peers(&host, &leaders, id).await;
-                    scrub(&host, id).await;
+                    compare_with_peers(&local, &leaders, id).await;
+                    scrub(&local, id).await;
                     bookmark.advance(id).await;
                 }
             }
@@ -81,13 +81,13 @@ pub(crate) async fn keep_scrubbing(
             next_pass.await;
         }
     };
-    tokio::join!(keep_comparing(&host, &leaders, pause), passes).1
+    tokio::join!(keep_comparing(&local, &leaders, pause), passes).1
 }
 
 /// Oldest first. Only ids are held while the scrub waits, since a replica cannot be removed until everyone
 /// has let go of it.
-fn running(host: &Host) -> Vec<PartitionId> {
-    let mut ids = Vec::from_iter(host.running().iter().map(|replica| replica.id));
+fn running(local: &LocalReplicas) -> Vec<PartitionId> {
+    let mut ids = Vec::from_iter(local.running().iter().map(|replica| replica.id));
     ids.sort_unstable();
     ids
 }
@@ -123,48 +123,48 @@ impl Bookmark {
     }
 }
 
-async fn scrub(host: &Host, id: PartitionId) -> Option<()> {
+async fn scrub(local: &LocalReplicas, id: PartitionId) -> Option<()> {
     let mut next = Some(Scrub::default());
     while let Some(mut scrub) = next {
-        let view = host.member_of(id).ok()?.view(None, Duration::ZERO).await.ok()?;
+        let view = local.member_of(id).ok()?.view(None, Duration::ZERO).await.ok()?;
         let step = move || {
             let started = Instant::now();
             // The store's alarm passes on any damage.
             let has_more = scrub.step(&view).unwrap_or(false);
             (has_more.then_some(scrub), started.elapsed())
         };
-        let (unfinished, took) = host.workshop.audits.run(step).await;
+        let (unfinished, took) = local.context.audits.run(step).await;
         sleep(took * REST).await;
         next = unfinished;
     }
-    host.member_of(id).ok()?.discard_abandoned_copies().await;
+    local.member_of(id).ok()?.discard_abandoned_copies().await;
     Some(())
 }
 
 /// Compares every replica soon after the start, and again and again any that could not be, or is disputed.
-async fn keep_comparing(host: &Host, leaders: &Leaders, pause: Duration) {
+async fn keep_comparing(local: &LocalReplicas, leaders: &Leaders, pause: Duration) {
     sleep(pause).await;
-    let mut due = running(host);
+    let mut due = running(local);
     loop {
         let mut left = Vec::new();
         for id in due {
-            left.extend((!compare_with_peers(host, leaders, id).await).then_some(id));
+            left.extend((!compare_with_peers(local, leaders, id).await).then_some(id));
         }
         sleep(pause).await;
         let disputed =
-            host.running_where(|it| it.is_disputed.load(Relaxed) && !left.contains(&it.id));
+            local.running_where(|it| it.is_disputed.load(Relaxed) && !left.contains(&it.id));
         left.extend(disputed.iter().map(|replica| replica.id));
         due = left;
     }
 }
 
 /// Says whether that is done, which it is not while this replica or all its peers are away.
-async fn compare_with_peers(host: &Host, leaders: &Leaders, id: PartitionId) -> bool {
-    let Ok(partition) = host.member_of(id).map(|replica| replica.partition.lock().clone()) else {
+async fn compare_with_peers(local: &LocalReplicas, leaders: &Leaders, id: PartitionId) -> bool {
+    let Ok(partition) = local.member_of(id).map(|replica| replica.partition.lock().clone()) else {
         return true;
     };
     let peers = &leaders.peers;
-    let settle = || host.member_of(id).inspect(|it| it.is_disputed.store(false, Relaxed)).is_ok();
+    let settle = || local.member_of(id).inspect(|it| it.is_disputed.store(false, Relaxed)).is_ok();
     if partition.nodes().count() < 2 {
         return settle();
     }
@@ -203,7 +203,7 @@ async fn kept_digests(
         return Some((indexes[0], digests));
     }
 
-    let index = leaders.ask(&Electorate::from(partition), &Mark(id)).await.ok()?;
+    let index = leaders.ask(&GroupMembers::from(partition), &Mark(id)).await.ok()?;
     let digest = async |&(node, _): &(NodeId, u128)| {
         Some((node, peers.call(node, &DigestAt { partition: id, index }).await.ok()?.ok()?))
     };

@@ -14,7 +14,7 @@ use trefoil_catalog::{Catalog, Partition, Phase, Transition, is_current};
 use trefoil_model::Result;
 
 use super::Replica;
-use super::host::Host;
+use super::local::LocalReplicas;
 use crate::catalog::client::CatalogClient;
 use crate::net::peers::Ping;
 
@@ -28,7 +28,7 @@ const SEAL_AFTER_IF_CROWDED: Duration = Duration::from_secs(3);
 
 /// Seals each partition once its leader has seen no write for the time `after`.
 pub(crate) async fn keep_sealing(
-    host: Arc<Host>,
+    local: Arc<LocalReplicas>,
     client: Arc<CatalogClient>,
     after: Duration,
 ) -> Result<()> {
@@ -39,10 +39,10 @@ pub(crate) async fn keep_sealing(
         let changed: HashSet<_> =
             catalog.partitions_changed_since(&before).map(|it| it.id).collect();
         let awake =
-            host.running_where(|it| !it.is_resting.load(Relaxed) || changed.contains(&it.id));
+            local.running_where(|it| !it.is_resting.load(Relaxed) || changed.contains(&it.id));
         let is_crowded = awake.len() > CROWDED;
         // If the wall clock is wrong, a current window is merely sealed and reopened more often.
-        let now = host.workshop.peers.running_clock.reading().wall;
+        let now = local.context.peers.running_clock.reading().wall;
         let mut due = Vec::new();
         for replica in awake {
             let key = replica.partition.lock().key();
@@ -66,12 +66,12 @@ pub(crate) async fn keep_sealing(
 
 /// Wakes each sleeping group that this node leads, if a member that it left behind answers again. One
 /// that slept through an election never stands for another, and so nothing else would bring it level.
-pub(crate) async fn keep_fetching_stragglers(host: Arc<Host>) -> Result<()> {
-    let peers = &host.workshop.peers;
+pub(crate) async fn keep_fetching_stragglers(local: Arc<LocalReplicas>) -> Result<()> {
+    let peers = &local.context.peers;
     loop {
         tokio::time::sleep(STRAGGLERS_EVERY).await;
         let mut left_behind = BTreeMap::<_, Vec<_>>::new();
-        for replica in host.running_where(|it| it.is_resting.load(Relaxed)) {
+        for replica in local.running_where(|it| it.is_resting.load(Relaxed)) {
             let status = replica.group.status();
             let status = status.borrow();
             for member in status.lagging.iter().filter(|_| status.leading && status.asleep) {

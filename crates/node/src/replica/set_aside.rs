@@ -15,7 +15,7 @@ use serde::Serialize;
 use trefoil_log::{Entry, Group, Tail};
 use trefoil_model::{LogIndex, LogPosition, PartitionId, Parts, Result, Severity};
 
-use super::host::Host;
+use super::local::LocalReplicas;
 use super::{Command, Replica, apply};
 use crate::catalog::voter::{Voter, requested_change};
 use crate::disk::{Disk, exists, remove_dir_if_present};
@@ -77,7 +77,7 @@ pub(super) fn keep_unless_proven(disk: &Disk, replica: &Replica) -> Result<()> {
     if !status.is_unproven && !status.is_forked {
         return Ok(());
     }
-    let pinned = if replica.is_condemned() { store.pin_files() } else { store.checkpoint() }?;
+    let pinned = if replica.is_quarantined() { store.pin_files() } else { store.checkpoint() }?;
     keep_files(disk, replica.id, pinned.position(), pinned.files())
 }
 
@@ -208,19 +208,19 @@ fn worth_naming(mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
 
 /// Deletes what the groups turn out to have, and reports the rest.
 pub(crate) async fn look_after(
-    host: Arc<Host>,
+    local: Arc<LocalReplicas>,
     voter: Arc<Voter>,
     notices: Arc<Notices>,
 ) -> Result<()> {
-    let (mut searches, node) = (Searches::default(), host.workshop.peers.me.node);
+    let (mut searches, node) = (Searches::default(), local.context.peers.me.node);
     loop {
-        let (host, voter) = (host.clone(), voter.clone());
+        let (local, voter) = (local.clone(), voter.clone());
         let sift = move || {
             let group = |id| match id {
                 PartitionId::CATALOG => voter.group(),
-                _ => host.groups().into_iter().find(|it| it.0 == id).map(|it| it.1),
+                _ => local.groups().into_iter().find(|it| it.0 == id).map(|it| it.1),
             };
-            (searches.sift(&host.workshop.disk.set_aside(), group).map(worth_naming), searches)
+            (searches.sift(&local.context.disk.set_aside(), group).map(worth_naming), searches)
         };
         let left;
         (left, searches) = blocking(sift).await;

@@ -15,7 +15,7 @@ use trefoil_model::{LogIndex, LogPosition, NodeId, PartitionId, Result, Stamp};
 use trefoil_store::View;
 
 use super::Replica;
-use super::host::Host;
+use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 
@@ -46,9 +46,9 @@ impl Content {
     }
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, GetContent(id)| async move {
-        let view = host.counted_replica(id).await?.view(None, Duration::ZERO).await?;
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, GetContent(id)| async move {
+        let view = local.counted_replica(id).await?.view(None, Duration::ZERO).await?;
         Ok((view.position(), Content::of(&view)))
     });
 }
@@ -103,12 +103,12 @@ impl Spares {
     }
 }
 
-impl Host {
+impl LocalReplicas {
     /// Makes the files of a replica that has been stopped fit for a spare, if they are worth keeping.
     ///
     /// One that saw itself being replaced was moved on purpose, and must not attract its partition back.
     pub(super) async fn spare_of(&self, replica: Arc<Replica>, layout: usize) -> Option<Spare> {
-        let (peers, catalog) = (&self.workshop.peers, self.catalog.copy.get());
+        let (peers, catalog) = (&self.context.peers, self.catalog.copy.get());
         let last_seen = replica.partition.lock().clone();
         let was_away = last_seen.incoming.is_none()
             && replica.counts_for(peers.me)
@@ -116,7 +116,7 @@ impl Host {
         (was_away && !catalog.nodes.get(&peers.me.node)?.draining).then_some(())?;
         let successors = Vec::from_iter(catalog.partition(last_seen.key())?.nodes());
         replica.position_of_equal_peer(peers, successors, LogIndex(0)).await?;
-        self.workshop.flushes.run(move || replica.store.flush()).await.ok()?;
+        self.context.flushes.run(move || replica.store.flush()).await.ok()?;
         Some((last_seen.key(), layout))
     }
 }
@@ -129,7 +129,7 @@ impl Replica {
         nodes: Vec<NodeId>,
         at_least: LogIndex,
     ) -> Option<LogPosition> {
-        let own = Content::of(&self.store.view()).filter(|_| !self.is_condemned())?;
+        let own = Content::of(&self.store.view()).filter(|_| !self.is_quarantined())?;
         for node in nodes {
             if node != peers.me.node
                 && !peers.is_suspect(node)

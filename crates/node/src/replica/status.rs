@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use trefoil_cluster::{NodeStatus, ReplicaStatus};
 use trefoil_model::{PartitionId, ReplicaState, Task};
 
-use super::host::Host;
+use super::local::LocalReplicas;
 use crate::disk::size_and_available;
 use crate::room::REPLICA_BYTES;
 
@@ -14,10 +14,10 @@ use crate::room::REPLICA_BYTES;
 const NOTABLE_LAG: Duration = Duration::from_millis(100);
 const MAX_LISTED: usize = 128;
 
-impl Host {
+impl LocalReplicas {
     /// The bytes of each replica that the catalog has accepted. It visits them all.
     pub fn replica_bytes(&self) -> impl Iterator<Item = (PartitionId, u64)> {
-        let counted = self.running().into_iter().filter(|it| it.counts_for(self.workshop.peers.me));
+        let counted = self.running().into_iter().filter(|it| it.counts_for(self.context.peers.me));
         counted.map(|replica| (replica.id, replica.store.stats().bytes))
     }
 
@@ -25,11 +25,11 @@ impl Host {
     /// control thread.
     pub fn describe(&self, status: &mut NodeStatus) {
         (status.disk_size, status.disk_free) =
-            size_and_available(self.workshop.disk.root()).unwrap_or_default();
+            size_and_available(self.context.disk.root()).unwrap_or_default();
         status.states.insert("failed".into(), self.unstarted());
         for replica in self.running() {
-            let (report, lag) = (replica.report(), replica.arrears.lock().lag(Instant::now()));
-            let is_counted = replica.counts_for(self.workshop.peers.me);
+            let (report, lag) = (replica.report(), replica.apply_lag.lock().lag(Instant::now()));
+            let is_counted = replica.counts_for(self.context.peers.me);
             let state = if is_counted { report.state.name() } else { "rebuilding" };
             let is_adrift = replica.group.status().borrow().leader.is_none()
                 && !replica.is_resting.load(Relaxed);

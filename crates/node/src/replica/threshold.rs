@@ -15,12 +15,12 @@ use trefoil_store::View;
 
 use super::lead::{Firmness, PlaceFence};
 use super::{Progress, Replica};
-use crate::net::leaders::{Electorate, Leaders};
+use crate::net::leaders::{GroupMembers, Leaders};
 
 /// How long a write may take from its stamp to this replica, before a fence is placed as well.
 const WRITE_PATIENCE: Duration = Duration::from_millis(20);
 
-/// How long a query waits for a flush, before the buffer is [overdrawn](super::buffers) for it.
+/// How long a query waits for a flush, before the memtable is [overdrawn](super::memtables) for it.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The fences that a replica has had placed for its readers.
@@ -100,8 +100,8 @@ impl Replica {
             return Ok(fence);
         }
         let good_to = *fences.wanted.lock();
-        let electorate = Electorate::from(&**self.partition.lock());
-        let placed = leaders.ask(&electorate, &PlaceFence(self.id, Firmness::Confirmed)).await;
+        let group_members = GroupMembers::from(&**self.partition.lock());
+        let placed = leaders.ask(&group_members, &PlaceFence(self.id, Firmness::Confirmed)).await;
         let fence = placed.map_err(|unconfirmed| unconfirmed.error)?;
         *fences.last.lock() = Some((good_to, fence));
         Ok(fence)

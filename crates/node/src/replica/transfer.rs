@@ -1,10 +1,10 @@
 //! Replacing the store by a peer's checkpoint: to catch up, to rebuild, or to repair.
 //!
-//! The peer flushes, pins its files and [sends](super::lend) them as they are, in its own order,
+//! The peer flushes, pins its files and [sends](super::checkpoint_source) them as they are, in its own order,
 //! which costs it no sorting. They are usable as soon as they are installed, and merging then rewrites
 //! them into this replica's layout.
 //!
-//! Files wait in a folder for each peer, which outlives a crash of either end. Every attempt borrows
+//! Files wait in a folder for each peer, which outlives a crash of either end. Every attempt leases
 //! a new checkpoint and fetches only the segments that the folder lacks. That also lets a long copy
 //! catch up with its source before it is installed, by when the log may have moved far on.
 
@@ -23,9 +23,9 @@ use trefoil_resources::metrics;
 use trefoil_store::{Damage, MANIFEST_NAME, still_to_copy};
 
 use super::Replica;
+use super::checkpoint_source::{Fetch, LEASE_LAPSES_AFTER, LeaseCheckpoint, Renew, Wanted};
 use super::damage::Suspect;
-use super::host::Workshop;
-use super::lend::{Borrow, Fetch, LOAN_LAPSES_AFTER, Renew, Wanted};
+use super::local::ReplicaContext;
 use super::pace::Meter;
 use crate::catalog::inventories::GetDiskSummary;
 use crate::disk::remove_dir_if_present;
@@ -68,7 +68,7 @@ struct Source {
 /// One copy, from one peer. While it exists it counts among that peer's.
 struct Transfer<'a> {
     replica: &'a Arc<Replica>,
-    workshop: &'a Workshop,
+    context: &'a ReplicaContext,
     peer: NodeId,
     staging: PathBuf,
     last_heard: Instant,
@@ -79,14 +79,13 @@ impl Replica {
     pub(super) async fn copy_checkpoint(
         self: &Arc<Self>,
         at_least: LogIndex,
-        workshop: &Workshop,
+        context: &ReplicaContext,
     ) -> Result<()> {
         self.progress.send_modify(|now| _ = now.setback.get_or_insert(ReplicaState::Copying));
         let incoming = self.partition.lock().incoming;
-        let incoming = incoming.filter(|it| it.placement.member == workshop.peers.me);
+        let incoming = incoming.filter(|it| it.placement.member == context.peers.me);
         self.copy_rank.store(incoming.map_or(0, |it| it.rank), Ordering::Relaxed);
-        let installed =
-            self.copy_from_any(at_least.max(self.store.applied().index), workshop).await;
+        let installed = self.copy_from_any(at_least.max(self.store.applied().index), context).await;
         self.meter_sorting();
         let position = installed.inspect_err(|_| {
             // The log may yet find a way without a checkpoint, if another member takes the lead.
@@ -103,22 +102,21 @@ impl Replica {
     async fn copy_from_any(
         self: &Arc<Self>,
         at_least: LogIndex,
-        workshop: &Workshop,
+        context: &ReplicaContext,
     ) -> Result<LogPosition> {
         // The entries that it has missed may have changed nothing but the group's members.
         let holders = Vec::from_iter(self.partition.lock().nodes());
-        if let Some(position) =
-            self.position_of_equal_peer(&workshop.peers, holders, at_least).await
+        if let Some(position) = self.position_of_equal_peer(&context.peers, holders, at_least).await
         {
             let replica = self.clone();
             let skip =
                 move || replica.store.apply(position, None).and_then(|()| replica.store.flush());
-            return workshop.flushes.run(skip).await;
+            return context.flushes.run(skip).await;
         }
-        let _turn = workshop.copies.acquire().await;
-        let mut untried = self.sources(workshop).await;
+        let _turn = context.copies.acquire().await;
+        let mut untried = self.sources(context).await;
         let mut failures = String::new();
-        while let Some(mut transfer) = Transfer::choose(self, workshop, &mut untried) {
+        while let Some(mut transfer) = Transfer::choose(self, context, &mut untried) {
             let (id, peer) = (self.id, transfer.peer);
             match transfer.persist(at_least).await {
                 Ok(position) => {
@@ -130,7 +128,7 @@ impl Replica {
                 Err(error) if error.kind == ErrorKind::DiskFull => return Err(error),
                 Err(error) => {
                     if error.kind == ErrorKind::Corrupt {
-                        let _ = workshop.peers.call(peer, &Suspect(id)).await;
+                        let _ = context.peers.call(peer, &Suspect(id)).await;
                     }
                     failures += &format!("; node {peer}: {error}");
                 }
@@ -143,10 +141,10 @@ impl Replica {
     pub(super) async fn fetch_donors(
         self: &Arc<Self>,
         damage: &Arc<Damage>,
-        workshop: &Workshop,
+        context: &ReplicaContext,
     ) -> Vec<PathBuf> {
-        let (mut untried, mut donors) = (self.sources(workshop).await, Vec::new());
-        while let Some(mut transfer) = Transfer::choose(self, workshop, &mut untried) {
+        let (mut untried, mut donors) = (self.sources(context).await, Vec::new());
+        while let Some(mut transfer) = Transfer::choose(self, context, &mut untried) {
             let damage = damage.clone();
             match transfer.round(Wanted::Damaged, move |staging| damage.files_needed(staging)).await
             {
@@ -158,8 +156,8 @@ impl Replica {
     }
 
     /// The replicas on other nodes. In a planned move, the one that is to be replaced is among them.
-    async fn sources(&self, workshop: &Workshop) -> Vec<Source> {
-        let (peers, partition) = (&workshop.peers, self.partition.lock().clone());
+    async fn sources(&self, context: &ReplicaContext) -> Vec<Source> {
+        let (peers, partition) = (&context.peers, self.partition.lock().clone());
         let layout = partition.placements().find(|it| it.member == peers.me).map(|it| it.layout);
         let source = async |replica: &Placement| {
             let node = replica.member.node;
@@ -211,14 +209,14 @@ impl<'a> Transfer<'a> {
     /// Takes the best of the peers that are `untried`.
     fn choose(
         replica: &'a Arc<Replica>,
-        workshop: &'a Workshop,
+        context: &'a ReplicaContext,
         untried: &mut Vec<Source>,
     ) -> Option<Self> {
         let leader = replica.group.status().borrow().leader;
-        let mut sources = workshop.sources.lock();
+        let mut sources = context.sources.lock();
         let drawbacks = |source: Source| Drawbacks {
             must_start_over: !has_files(&replica.staging(source.node)),
-            is_silent: workshop.peers.is_suspect(source.node),
+            is_silent: context.peers.is_suspect(source.node),
             is_unwritable: source.is_unwritable,
             has_another_layout: source.has_another_layout,
             shared_domains: Reverse(source.shared_domains),
@@ -229,7 +227,7 @@ impl<'a> Transfer<'a> {
             untried.remove((0..untried.len()).min_by_key(|&at| drawbacks(untried[at]))?).node;
         sources.push(peer);
         let staging = replica.staging(peer);
-        Some(Self { replica, workshop, peer, staging, last_heard: Instant::now() })
+        Some(Self { replica, context, peer, staging, last_heard: Instant::now() })
     }
 
     /// Stays with the peer through a restart.
@@ -255,12 +253,12 @@ impl<'a> Transfer<'a> {
             }
         }
         let (replica, staging) = (self.replica.clone(), self.staging.clone());
-        let disk = self.workshop.disk.clone();
+        let disk = self.context.disk.clone();
         let install = move || {
             super::set_aside::keep_unless_proven(&disk, &replica)?;
             replica.store.install(&staging)
         };
-        self.workshop.installs.run(install).await
+        self.context.installs.run(install).await
     }
 
     /// Fetches the manifest of a new checkpoint into the folder, and then the files that `needed` names
@@ -270,8 +268,9 @@ impl<'a> Transfer<'a> {
         wanted: Wanted,
         needed: impl FnOnce(&Path) -> Result<Vec<String>> + Send + 'static,
     ) -> Result<Duration> {
-        let (peers, peer, partition) = (&self.workshop.peers, self.peer, self.replica.id);
-        let (loan, lengths) = lent(peers.call(peer, &Borrow { partition, wanted }).await)?;
+        let (peers, peer, partition) = (&self.context.peers, self.peer, self.replica.id);
+        let (lease, lengths) =
+            from_source(peers.call(peer, &LeaseCheckpoint { partition, wanted }).await)?;
         let length_of = |name: &str| {
             let is_plain = Path::new(name).file_name() == Some(name.as_ref());
             let length = lengths.get(name).copied().filter(|_| is_plain);
@@ -279,16 +278,16 @@ impl<'a> Transfer<'a> {
         };
         let renewing = async {
             loop {
-                tokio::time::sleep(LOAN_LAPSES_AFTER / 4).await;
-                let _ = peers.call(peer, &Renew(loan)).await;
+                tokio::time::sleep(LEASE_LAPSES_AFTER / 4).await;
+                let _ = peers.call(peer, &Renew(lease)).await;
             }
         };
         let fetching = async {
             let staging = self.staging.clone();
             blocking(move || fs::create_dir_all(staging)).await?;
-            self.fetch(loan, MANIFEST_NAME, length_of(MANIFEST_NAME)?).await?;
+            self.fetch(lease, MANIFEST_NAME, length_of(MANIFEST_NAME)?).await?;
             let staging = self.staging.clone();
-            let missing = self.workshop.installs.run(move || needed(&staging)).await?;
+            let missing = self.context.installs.run(move || needed(&staging)).await?;
 
             let left = missing.iter().map(|name| length_of(name)).sum::<Result<u64>>()?;
             let total = lengths.values().sum();
@@ -298,7 +297,7 @@ impl<'a> Transfer<'a> {
             *self.replica.meter.lock() = Meter::start(Task::Copying(peer), total, left);
             let started = Instant::now();
             for name in missing {
-                self.fetch(loan, &name, length_of(&name)?).await?;
+                self.fetch(lease, &name, length_of(&name)?).await?;
             }
             Ok(started.elapsed())
         };
@@ -308,15 +307,15 @@ impl<'a> Transfer<'a> {
         }
     }
 
-    async fn fetch(&mut self, loan: u64, name: &str, length: u64) -> Result<()> {
-        let Workshop { peers, receiving, .. } = self.workshop;
+    async fn fetch(&mut self, lease: u64, name: &str, length: u64) -> Result<()> {
+        let ReplicaContext { peers, receiving, .. } = self.context;
         let path = self.staging.join(name);
         let file = Arc::new(blocking(move || create_anew(&path)).await?);
         let mut offset = 0;
         while offset < length {
             let bytes = (length - offset).min(receiving.chunk_bytes());
-            let fetch = Fetch { loan, name: name.to_owned(), offset, bytes };
-            let chunk = lent(peers.call(self.peer, &fetch).await)?;
+            let fetch = Fetch { lease, name: name.to_owned(), offset, bytes };
+            let chunk = from_source(peers.call(self.peer, &fetch).await)?;
             let (file, bytes) = (file.clone(), chunk.len() as u64);
             blocking(move || (&*file).write_all(&chunk)).await?;
             (offset, self.last_heard) = (offset + bytes, Instant::now());
@@ -332,7 +331,7 @@ impl<'a> Transfer<'a> {
 
 impl Drop for Transfer<'_> {
     fn drop(&mut self) {
-        let mut sources = self.workshop.sources.lock();
+        let mut sources = self.context.sources.lock();
         let at = sources.iter().position(|&source| source == self.peer);
         sources.swap_remove(at.expect("it was added when it was chosen"));
     }
@@ -353,8 +352,8 @@ fn has_files(staging: &Path) -> bool {
     fs::read_dir(staging).is_ok_and(|mut entries| entries.nth(1).is_some())
 }
 
-/// A lender's reply. Its disk's troubles must not be taken for this one's.
-fn lent<T>(reply: Result<Result<T>, NoReply>) -> Result<T> {
+/// A source's reply. Its disk's troubles must not be taken for this one's.
+fn from_source<T>(reply: Result<Result<T>, NoReply>) -> Result<T> {
     reply?.map_err(|error| match error.kind {
         ErrorKind::DiskFull => Error { kind: ErrorKind::Unavailable, ..error },
         ErrorKind::Io => Error { kind: ErrorKind::Corrupt, ..error },

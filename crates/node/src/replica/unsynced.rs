@@ -2,7 +2,7 @@
 //!
 //! The kernel may have dropped the pages, and would report success the next time. So nothing is synced
 //! again: the store gives up every file that it was writing, and the flush, merge or copy starts over
-//! with new ones, from the buffer, the log or a peer. Until one succeeds, the log keeps its entries.
+//! with new ones, from the memtable, the log or a peer. Until one succeeds, the log keeps its entries.
 //!
 //! A disk that goes on failing is of no use. Its node stops, and is rebuilt elsewhere like any other.
 

@@ -14,8 +14,8 @@ use trefoil_model::{Error, ErrorKind, LogIndex, NodeId, PartitionId, Result, Wri
 use trefoil_store::Verdict;
 
 use super::Replica;
-use super::host::Host;
 use super::lead::APPLYING_PATIENCE;
+use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::PATIENCE;
 use crate::net::peers::Peers;
@@ -36,9 +36,9 @@ impl Call for GetVerdict {
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, GetVerdict(partition, id, index)| async move {
-        let replica = host.counted_replica(partition).await?;
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, GetVerdict(partition, id, index)| async move {
+        let replica = local.counted_replica(partition).await?;
         let before = replica.store.view().last_write();
         match replica.wait_until(|applied| applied.index >= index, APPLYING_PATIENCE).await {
             Err(_) if replica.store.view().last_write() > before => return Ok(None),

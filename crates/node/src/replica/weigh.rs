@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use trefoil_catalog::{WEIGHED_KEYS, Weight};
 
-use super::host::Host;
+use super::local::LocalReplicas;
 use crate::catalog::windows::Weigh;
 use crate::net::call::Handlers;
 use crate::runtime::threads::blocking;
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Weigh(partition)| async move {
-        let replica = host.replica(partition).await?;
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, Weigh(partition)| async move {
+        let replica = local.replica(partition).await?;
         let (rows, view) = (replica.store.stats().rows, replica.store.view());
         let shares = blocking(move || view.largest_keys(WEIGHED_KEYS)).await?;
         // Rows are not counted by key, so each series is taken to have as many as the next.

@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use trefoil_cluster::STACK_BYTES;
 
-use super::crew::Crew;
+use super::executor::Executor;
 
 /// Bounds the threads that open, save and read for the replicas, of which there may be thousands.
 const JOBS_PER_CORE: usize = 4;
@@ -25,7 +25,7 @@ pub(crate) struct Threads {
     /// whatever is large is done beside it.
     pub intake: Handle,
     /// Applying the logs.
-    pub applying: Crew,
+    pub applying: Executor,
     /// Flushes. The allocator keeps memory for each thread, so few should ever need that much.
     pub flushing: Handle,
     /// Merges and audits, at a lower priority than everything else.
@@ -58,7 +58,7 @@ impl Threads {
             queries: queries.handle().clone(),
             intake: intake.handle().clone(),
             // More than a small machine has cores, as some may be waiting for the disk.
-            applying: Crew::start("apply", (2 * cores).min(16), control.handle())?,
+            applying: Executor::start("apply", (2 * cores).min(16), control.handle())?,
             flushing: flushing.handle().clone(),
             background: background.handle().clone(),
             runtimes: vec![control, queries, intake, flushing, background, backups],

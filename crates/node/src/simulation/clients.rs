@@ -217,8 +217,8 @@ impl Clients {
                 Recency::Fresh | Recency::Audit => (self.snapshot(&node, None).await?, Some(began)),
                 Recency::Pinned(id) => (self.snapshot(&node, Some(id)).await?, None),
                 Recency::Stale => {
-                    let _lease = node.cluster.lease_cuts();
-                    node.cluster.cut().map(|cut| (cut.snapshot, Some(cut.asked)))?
+                    let _lease = node.cluster.lease_stale_reads();
+                    node.cluster.stale_snapshot().map(|cut| (cut.snapshot, Some(cut.asked)))?
                 }
             };
             self.look_for_a_recovery();

@@ -27,16 +27,16 @@ use super::{ambient, failing_calls, recoveries};
 use crate::catalog::client::Past;
 use crate::catalog::copy::CatalogCopy;
 use crate::cluster::ClusterHandle;
-use crate::context::Footing;
+use crate::context::NodeContext;
 use crate::disk::Disk;
 use crate::membership::admit::{Join, Wanted};
 use crate::membership::identity::{self, Identity};
 use crate::membership::join;
 use crate::net::call::{self, Call, Handlers, NoReply};
 use crate::net::peers::Peers;
+use crate::runtime::supervisor::Supervisor;
 use crate::runtime::threads::Threads;
-use crate::runtime::vital::Vitals;
-use crate::{Config, take_part};
+use crate::{Config, start_services};
 
 const CLUSTER: ClusterId = ClusterId(0);
 
@@ -168,9 +168,9 @@ impl Machine {
         self.process.lock().get_or_insert_with(|| {
             let runtime = new_runtime();
             runtime.spawn(async move {
-                let vitals = Vitals::default();
-                let error = match self.boot(may_found, &vitals).await {
-                    Ok(()) => vitals.failed().await,
+                let supervisor = Supervisor::default();
+                let error = match self.boot(may_found, &supervisor).await {
+                    Ok(()) => supervisor.failed().await,
                     Err(error) => error,
                 };
                 let was_put_back = std::mem::take(&mut self.condition.lock().may_be_written_off);
@@ -228,7 +228,7 @@ impl Machine {
         self.condition.lock().may_be_written_off = true;
     }
 
-    async fn boot(&'static self, may_found: bool, vitals: &Vitals) -> Result<()> {
+    async fn boot(&'static self, may_found: bool, supervisor: &Supervisor) -> Result<()> {
         let setup = world().setup;
         let config = Config {
             id: Some(self.id),
@@ -253,7 +253,7 @@ impl Machine {
                 } else {
                     self.join(&applicant)
                         .await
-                        .map_err(|it| crate::membership::renew::retire_if_at_fault(&disk, it))?
+                        .map_err(|it| crate::membership::rejoin::retire_if_at_fault(&disk, it))?
                 };
                 Identity::of(member).save(&disk, &catalog)?.member
             }
@@ -267,15 +267,15 @@ impl Machine {
         };
         let (log_disk, socket) = (self.log_disk.lock().clone(), Arc::new(Socket(self.id)));
         let (log, driver) = SteppedLog::open(log_disk, me, options, socket, rand::random());
-        vitals.spawn("the log", self.drive(driver));
+        supervisor.spawn("the log", self.drive(driver));
 
         let (log, copy, runtime) = (Arc::new(log), CatalogCopy::load(&disk)?, Handle::current());
         let peers = Peers::new(Identity::of(me), None, copy.watch(), runtime.clone());
-        let footing = Footing { disk, copy, peers, log: log.clone() };
-        let applicant = join::as_founder_if_first(applicant, &config, &footing.copy.get());
+        let node_context = NodeContext { disk, copy, peers, log: log.clone() };
+        let applicant = join::as_founder_if_first(applicant, &config, &node_context.copy.get());
         let threads = Threads::only(&runtime);
         let (cluster, handlers) =
-            take_part(&config, &applicant, footing, &threads, 1, vitals).await?;
+            start_services(&config, &applicant, node_context, &threads, 1, supervisor).await?;
         let catalog = cluster.catalog.clone();
         tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
         *self.node.lock() = Some(Arc::new(RunningNode { me, cluster, handlers, log, runtime }));

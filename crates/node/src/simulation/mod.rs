@@ -1,7 +1,7 @@
 //! Whole nodes in a simulated world, where a seed decides everything.
 //!
 //! Three to five nodes run all the code that lies below SQL, as it is: the log's driver, the catalog
-//! with its stamps and its steward, writes, fences, sealing, cuts, and stores in real files. The
+//! with its stamps and its rebalancer, writes, fences, sealing, cuts, and stores in real files. The
 //! `clients` write and read through them while `faults` strike, and the `checker` sees only what the
 //! clients see. Then the faults end, and the cluster must serve again.
 //!

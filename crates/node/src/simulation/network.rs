@@ -2,7 +2,7 @@
 //!
 //! Each message has a delay of its own, so any may overtake any other. A cut holds calls back until
 //! it heals, and loses most packets. A call whose caller has given up, or whose connection has broken,
-//! may be dropped at any point, or may still arrive and run to its end. Now and then a copy of a petition
+//! may be dropped at any point, or may still arrive and run to its end. Now and then a copy of a request
 //! that was granted arrives seconds after the call itself, as one does that its caller has sent another way too.
 
 use std::sync::Arc;

@@ -21,7 +21,7 @@ impl World {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for node in self.machines.iter().filter_map(|machine| machine.node()) {
             let catalog = node.cluster.reporter.voter.group().map(|it| (PartitionId::CATALOG, it));
-            for (id, group) in node.cluster.host.groups().into_iter().chain(catalog) {
+            for (id, group) in node.cluster.local.groups().into_iter().chain(catalog) {
                 let status = group.status().borrow().clone();
                 // A recovery never carries on from a replica that is being built, whose move could then not end.
                 if status.voters.contains(&node.me) {

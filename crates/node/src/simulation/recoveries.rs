@@ -280,7 +280,7 @@ impl Story {
             let catalog = node.cluster.catalog();
             let readings = catalog.tables.values().filter(|it| it.table.name == clients::TABLE);
             for partition in readings.flat_map(|entry| entry.partitions()) {
-                let Some(view) = node.cluster.host.view_now(partition.id) else { continue };
+                let Some(view) = node.cluster.local.view_now(partition.id) else { continue };
                 let cell = Cell::Partition((partition.time.first, partition.shard));
                 receipts.insert(cell, clients::scan(&view, Stamp(i64::MAX - 1))?.receipts);
             }
@@ -368,7 +368,7 @@ impl Story {
         let successors = BTreeSet::from_iter(partition.replicas.iter().map(|it| it.member));
         let has_let_go = |member: &MemberId| {
             let running = self.world.machine(member.node).node().filter(|it| it.me == *member);
-            let groups = running.map(|it| it.cluster.host.groups()).unwrap_or_default();
+            let groups = running.map(|it| it.cluster.local.groups()).unwrap_or_default();
             groups.iter().filter(|(id, _)| *id == partition.id).any(|(_, group)| {
                 let status = group.status().borrow().clone();
                 BTreeSet::from_iter(status.voters) == successors

@@ -22,7 +22,7 @@ use super::recoveries::copy_dir;
 use super::weather::{any, ms, up_to};
 use super::world::world;
 use crate::catalog::windows;
-use crate::net::leaders::Electorate;
+use crate::net::leaders::GroupMembers;
 use crate::replica::backup::{HOLDS, Hold, Install, Installed, STAGED};
 
 /// Each adds partitions that every later recovery has to deal with.
@@ -72,7 +72,7 @@ pub async fn back_up_and_restore(node: Arc<RunningNode>, source: &str) -> Option
     let is_most = |count: usize| (2 * count > partition.replicas.len()).then_some(());
     is_most(staged)?;
     let install = Install { partition: partition.id, content: held.content };
-    let index = cluster.leaders.ask(&Electorate::from(&*partition), &install).await.ok()?;
+    let index = cluster.leaders.ask(&GroupMembers::from(&*partition), &install).await.ok()?;
     let mut whole = 0;
     for node in partition.nodes() {
         let reply = peers.call(node, &Installed { partition: partition.id, index }).await;

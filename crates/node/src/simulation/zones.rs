@@ -147,7 +147,7 @@ impl World {
         let is_caught_moving = || {
             let is_caught = |it: &&Arc<Partition>| {
                 let groups =
-                    others.iter().filter_map(|machine| machine.node()?.cluster.host.group(it.id));
+                    others.iter().filter_map(|machine| machine.node()?.cluster.local.group(it.id));
                 let statuses = groups.map(|group| group.status().borrow().clone());
                 let is_there = |voter: &&MemberId| zone_of(voter.node) == Some(zone);
                 let latest = statuses.max_by_key(|status| status.committed).map(|it| it.voters);

@@ -18,7 +18,9 @@ use parking_lot::Mutex;
 use tonic::transport::Channel;
 use trefoil_backup::{Report, Request};
 use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
-use trefoil_cluster::{Cluster, Cut, CutLease, EngineOptions, NodeReport, Settings, Snapshot};
+use trefoil_cluster::{
+    Cluster, EngineOptions, NodeReport, Settings, Snapshot, StaleReadLease, StaleSnapshot,
+};
 use trefoil_model::{
     Client, Column, ColumnType, Error, ErrorKind, Gathered, LogIndex, LogPosition, NodeId,
     PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, SnapshotId, Stamp, Table,
@@ -144,11 +146,11 @@ impl Cluster for Node {
         })
     }
 
-    fn lease_cuts(&self) -> CutLease {
-        CutLease::default()
+    fn lease_stale_reads(&self) -> StaleReadLease {
+        StaleReadLease::default()
     }
 
-    fn cut(&self) -> Option<Cut> {
+    fn stale_snapshot(&self) -> Option<StaleSnapshot> {
         None
     }
 

@@ -47,7 +47,7 @@ struct Arguments {
     /// The seconds of one site in each write: 1 for a live fleet, more for loading history
     #[arg(long, default_value_t = 1)]
     write_seconds: i64,
-    /// Flush after this many seconds of stamps, even if the buffer is not yet large
+    /// Flush after this many seconds of stamps, even if the memtable is not yet large
     #[arg(long, default_value_t = 30)]
     flush_seconds: u64,
     #[arg(long, default_value_t = Options::default().block_rows)]

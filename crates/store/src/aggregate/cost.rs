@@ -11,10 +11,10 @@ use super::sources::{Source, Taken};
 use super::summaries::divide;
 use super::{Aggregate, Cache, MAX_CELLS, count_intervals, intervals, times_held};
 use crate::View;
-use crate::cells::Cells;
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
 use crate::read::estimate::{BLOCKS, Survey, share_of_series};
-use crate::rowset::Life;
+use crate::rowset::Visibility;
+use crate::value_column::ValueColumn;
 
 /// Summaries settle a condition on the value for about this share of the rows.
 const SETTLED: f64 = 0.5;
@@ -30,14 +30,15 @@ impl View {
         aggregate: &Aggregate,
         cache: Option<&Cache>,
     ) -> Result<Estimate> {
-        let question = Question::new(self.0.awake()?, Life::NEVER, (filter, aggregate), cache)?;
-        let sieve = Sieve::new(&question.version, Life::NEVER, filter);
-        let survey = Survey::of(&question.version, &sieve, &question.values, BLOCKS);
+        let question =
+            Question::new(self.0.awake()?, Visibility::NEVER, (filter, aggregate), cache)?;
+        let predicate = Predicate::new(&question.version, Visibility::NEVER, filter);
+        let survey = Survey::of(&question.version, &predicate, &question.values, BLOCKS);
         let mut estimate = survey.estimate();
         if estimate.blocks > 0 && cache.is_some() && question.needs_only_latest() {
             estimate.in_files = estimate.in_files.scaled(SEARCHED);
         } else if estimate.blocks > 0
-            && let Some(cost) = cost_with_summaries(&question, &sieve, &survey)
+            && let Some(cost) = cost_with_summaries(&question, &predicate, &survey)
         {
             estimate.in_files = cost;
         }
@@ -56,19 +57,24 @@ pub(super) fn operations(grouping: &Grouping) -> u64 {
 }
 
 /// That of the files, unless summaries are of no use.
-fn cost_with_summaries(question: &Question, sieve: &Sieve, survey: &Survey) -> Option<Cost> {
+fn cost_with_summaries(
+    question: &Question,
+    predicate: &Predicate,
+    survey: &Survey,
+) -> Option<Cost> {
     let (version, shortcuts, grid) =
         (&*question.version, question.shortcuts(), question.grouping().grid);
-    let window: TimeRange = sieve.time.intersect(times_held(version));
+    let window: TimeRange = predicate.time.intersect(times_held(version));
     if !shortcuts.summaries || window.is_empty() || count_intervals(window, grid) > MAX_CELLS {
         return None;
     }
-    let cells = Vec::from_iter(question.values.iter().map(|&at| Cells::new(&version.table, at)));
+    let cells =
+        Vec::from_iter(question.values.iter().map(|&at| ValueColumn::new(&version.table, at)));
     let (intervals, share) =
-        (Vec::from_iter(intervals(window, grid)), share_of_series(version, sieve));
+        (Vec::from_iter(intervals(window, grid)), share_of_series(version, predicate));
     let (mut cost, mut taken, mut pruner) =
-        (Cost::default(), Taken::default(), sieve.pruner(version));
-    for source in Source::all_in(version, window, Some(sieve)) {
+        (Cost::default(), Taken::default(), predicate.pruner(version));
+    for source in Source::all_in(version, window, Some(predicate)) {
         let file = source.file(version);
         let of_rows = |time| match source {
             Source::Segment(at) => survey.cost_in(at, time),
@@ -76,13 +82,13 @@ fn cost_with_summaries(question: &Question, sieve: &Sieve, survey: &Survey) -> O
         };
         for time in taken.left_to(source, version, window) {
             let (marked, tiers) =
-                (source.marked(version, sieve, time), shortcuts.tiers(file, sieve.stamp));
+                (source.marked(version, predicate, time), shortcuts.tiers(file, predicate.stamp));
             let division = divide(
                 &marked,
                 tiers,
                 time,
                 (&intervals, shortcuts.periods_in_interval),
-                (sieve, &cells),
+                (predicate, &cells),
             );
             cost += division.scanned.into_iter().map(of_rows).sum();
             for (tier, periods) in division.summarised {

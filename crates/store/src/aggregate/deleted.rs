@@ -7,13 +7,13 @@
 use trefoil_kernels::bitset::BitSet;
 use trefoil_model::TimeRange;
 
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
 use crate::rowset::range_of;
 use crate::series::Selection;
 use crate::tombstone::Tombstones;
 use crate::version::Version;
 
-/// A range of time in which some of the series that a sieve wants have had rows deleted.
+/// A range of time in which some of the series that a predicate wants have had rows deleted.
 pub struct Deleted {
     pub time: TimeRange,
     /// The wanted series that have lost none.
@@ -24,26 +24,26 @@ pub struct Deleted {
 
 impl Deleted {
     /// The part of `time` in which summaries would count deleted rows, if there is one.
-    pub fn within(version: &Version, sieve: &Sieve, time: TimeRange) -> Option<Self> {
+    pub fn within(version: &Version, predicate: &Predicate, time: TimeRange) -> Option<Self> {
         let segments =
             || version.segments.iter().enumerate().filter(|(_, it)| it.time.overlaps(time));
-        let all = segments().flat_map(|(_, segment)| segment.marks.tombstones.iter());
+        let all = segments().flat_map(|(_, segment)| segment.replacements.tombstones.iter());
         let all: Tombstones = all.cloned().collect();
-        let hiding = Vec::from_iter(all.iter().filter(|it| it.hides_from(sieve, time)));
+        let hiding = Vec::from_iter(all.iter().filter(|it| it.hides_from(predicate, time)));
         hiding.first()?;
         let time =
             time.intersect(range_of(hiding.iter().flat_map(|it| [it.time.first, it.time.last])));
 
         let bound = version.dictionary.len();
         let touched = BitSet::of(bound, hiding.iter().flat_map(|it| it.series()));
-        let wanted = sieve.series.as_ref().map(|series| series.sorted().into_owned());
+        let wanted = predicate.series.as_ref().map(|series| series.sorted().into_owned());
         let wanted = wanted.unwrap_or_else(|| (0..bound as u32).collect());
         let (touched, intact): (Vec<u32>, _) =
             wanted.into_iter().partition(|&id| touched.contains(id));
 
         let remains = segments().filter_map(|(at, segment)| {
             let own = Some(segment.time.intersect(time)).filter(|own| !own.is_empty())?;
-            let tombstones = segment.marks.tombstones.as_of(sieve.stamp);
+            let tombstones = segment.replacements.tombstones.as_of(predicate.stamp);
             let whole = Vec::from_iter(tombstones.filter(|it| it.time.intersect(own) == own));
             let left = touched.iter().copied().filter(|&id| !whole.iter().any(|it| it.has(id)));
             let left = Vec::from_iter(left);

@@ -11,11 +11,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use trefoil_model::{Grid, Result, TimeRange};
 
 use super::tiles::SECOND;
-use crate::cells::Cells;
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
 use crate::read::scan::Pruner;
 use crate::rowset::RowSet;
 use crate::segment::Reader;
+use crate::value_column::ValueColumn;
 use crate::version::Version;
 
 /// An excerpt is expected to have at most so many rows, or so many for each block that its edge lies in.
@@ -52,7 +52,7 @@ struct Rows {
     /// Times, counted from the excerpt's first.
     offsets: Vec<u32>,
     series: Vec<u32>,
-    values: Vec<Cells>,
+    values: Vec<ValueColumn>,
 }
 
 /// The times that an excerpt for `edge` might have, the longest first, if `span` is about as much as
@@ -107,19 +107,24 @@ impl Excerpt {
     /// The memory that it takes, or nothing if it has not been read.
     pub fn bytes(&self) -> Option<usize> {
         let Rows { starts, series, values, .. } = self.rows.get()?;
-        let text: usize = values.iter().map(Cells::text_bytes).sum();
+        let text: usize = values.iter().map(ValueColumn::text_bytes).sum();
         Some(size_of::<Self>() + 4 * starts.len() + series.len() * (8 + 8 * values.len()) + text)
     }
 
-    /// Appends those of its rows that have the sieve's time. The first call reads them all, and is
+    /// Appends those of its rows that have the predicate's time. The first call reads them all, and is
     /// made by the sweep that planned it.
-    pub fn read(&self, version: &Version, sieve: &mut Sieve, out: &mut RowSet) -> Result<()> {
-        let wanted = sieve.time;
+    pub fn read(
+        &self,
+        version: &Version,
+        predicate: &mut Predicate,
+        out: &mut RowSet,
+    ) -> Result<()> {
+        let wanted = predicate.time;
         let Rows { starts, offsets, series, values } = match self.rows.get() {
             Some(rows) => rows,
             None => {
-                sieve.time = self.label.time;
-                let rows = self.gather(version, sieve, out.emptied())?;
+                predicate.time = self.label.time;
+                let rows = self.gather(version, predicate, out.emptied())?;
                 self.rows.get_or_init(|| rows)
             }
         };
@@ -142,15 +147,15 @@ impl Excerpt {
         Ok(())
     }
 
-    fn gather(&self, version: &Version, sieve: &Sieve, mut rows: RowSet) -> Result<Rows> {
+    fn gather(&self, version: &Version, predicate: &Predicate, mut rows: RowSet) -> Result<Rows> {
         for (at, blocks) in &self.blocks {
             let segment = &version.segments[*at];
             let (index, path) = (&segment.data.index, &segment.data.file.path);
             let mut reader = Reader::open(index, path, blocks.clone(), &rows)?;
-            while reader.read(segment, sieve, &mut rows)? {}
+            while reader.read(segment, predicate, &mut rows)? {}
         }
-        for chunk in version.buffer.iter().filter(|chunk| chunk.may_match(sieve)) {
-            chunk.read(sieve, &mut rows);
+        for chunk in version.memtable.iter().filter(|chunk| chunk.may_match(predicate)) {
+            chunk.read(predicate, &mut rows);
         }
         let TimeRange { first, last } = self.label.time;
         let offset = |time: i64| (time - first) as u32;
@@ -163,7 +168,7 @@ impl Excerpt {
             order[*place as usize] = row;
             *place += 1;
         }
-        let sorted = |cells: &Cells| {
+        let sorted = |cells: &ValueColumn| {
             let mut sorted = cells.emptied();
             sorted.extend(cells, order.iter().copied());
             sorted

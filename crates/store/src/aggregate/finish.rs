@@ -19,8 +19,8 @@ use super::names::{Names, take_integer, take_text};
 use super::parts::Part;
 use super::sheet::{Column, Sheet};
 use super::totals::{Cells, Totals};
-use crate::cells::is_float;
 use crate::read::scan::bug;
+use crate::value_column::is_float;
 
 impl Totals {
     /// The answer: the start of the bucket if there is a grid, the tags, the row keys and the measures.
@@ -155,7 +155,7 @@ fn take_tags(ty: ColumnType, names: &mut [&[u8]]) -> Result<ArrayRef> {
     Ok(Arc::new(texts.finish()))
 }
 
-/// The values that have these [keys](crate::cells::key).
+/// The values that have these [keys](crate::value_column::key).
 fn from_keys(ty: ColumnType, keys: impl Iterator<Item = Option<i64>>) -> Result<ArrayRef> {
     let wide: ArrayRef = match ty {
         ColumnType::Timestamp => return Ok(times(keys)),

@@ -14,8 +14,8 @@
 //! - A segment has [summaries] of each series, which stand in for its rows wherever a whole period
 //!   falls in one cell and its least and greatest value settle the conditions. Rollups do
 //!   [the same](sources) for hours and days.
-//! - A question that does not tell the series of a [cohort](crate::series::Grain) apart takes one
-//!   summary for them all, from a segment or from the buffer.
+//! - A question that does not tell the series of a [cohort](crate::series::SeriesGrouping) apart takes one
+//!   summary for them all, from a segment or from the memtable.
 //! - The rows that an edge is about to pass are kept as an [excerpt], if they are few.
 //! - Anything else is added [row by row](rows).
 //!
@@ -372,6 +372,6 @@ impl Aggregation {
 /// A range that holds the time of every row.
 fn times_held(version: &Version) -> TimeRange {
     let segments = version.segments.iter().map(|segment| segment.time);
-    let chunks = version.buffer.iter().map(|chunk| chunk.time);
+    let chunks = version.memtable.iter().map(|chunk| chunk.time);
     range_of(segments.chain(chunks).flat_map(|time| [time.first, time.last]))
 }

@@ -8,7 +8,7 @@ use super::cache::Cache;
 use super::formulas::{Aggregate, Known};
 use super::parts::{self, Part};
 use super::totals::around;
-use crate::series::{Grain, Selection};
+use crate::series::{Selection, SeriesGrouping};
 use crate::version::Version;
 
 /// First and last values are read from the rows of the periods at each end of an interval, so that
@@ -110,19 +110,19 @@ impl Question {
         let tests_values = grouping.all_conditions().any(|it| !it.on_values.is_empty());
         // Whatever is asked of the rows that pass, summaries can show that a series has none.
         let summaries = self.cache.is_some() && (fits || !grouping.condition.on_values.is_empty());
-        let keeps = |grain: Grain| {
+        let keeps = |series_grouping: SeriesGrouping| {
             let mut tags = self.filter.tag_columns().chain(parts::tags_read(table, grouping));
             summaries
                 && !tests_values
                 && !grouping.has_ends()
-                && tags.all(|tag| grain.keeps(table, tag))
+                && tags.all(|tag| series_grouping.keeps(table, tag))
         };
         Shortcuts {
             summaries,
             are_uncertain: tests_values,
             periods_in_interval: if fits && grouping.has_ends() { PERIODS_FOR_ENDS } else { 1 },
-            stems: self.values.is_empty() && keeps(Grain::Stem),
-            cohorts: keeps(Grain::Cohort),
+            stems: self.values.is_empty() && keeps(SeriesGrouping::Stem),
+            cohorts: keeps(SeriesGrouping::Cohort),
         }
     }
 }

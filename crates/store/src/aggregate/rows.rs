@@ -21,9 +21,9 @@ use super::parts::{Kind, Part};
 use super::question::Question;
 use super::sheet::{Column, Latest};
 use super::stretches::Stretches;
-use crate::cells::{Cells, key};
 use crate::read::scan::bug;
 use crate::rowset::{RowSet, runs};
+use crate::value_column::{ValueColumn, key};
 
 /// A stretch of at least so many rows is summed with vector instructions.
 const LONG_STRETCH: usize = 48;
@@ -160,7 +160,7 @@ impl<'a> Batch<'a> {
     }
 
     /// The value column at this position in the table.
-    fn value(&self, column: usize) -> Cow<'a, Cells> {
+    fn value(&self, column: usize) -> Cow<'a, ValueColumn> {
         let all = &self.rows.values[self.question.position_of(column)];
         let Some(picks) = &self.picks else { return Cow::Borrowed(all) };
         let mut some = all.emptied();
@@ -249,7 +249,7 @@ impl<'a> Batch<'a> {
     /// Adds to some parts, each given with its position, that all have one number as their operand.
     fn add_values(&self, parts: &[(usize, &Part)], columns: &mut [Column]) -> Result<()> {
         let Part { of, ty, .. } = *parts[0].1;
-        let mut computed = Cells::of_type(ty);
+        let mut computed = ValueColumn::of_type(ty);
         let values = match of {
             Operand::Column(column) if ty != ColumnType::Timestamp => self.value(column),
             Operand::Formula(formula) => {
@@ -327,7 +327,7 @@ fn add_floats(sum: &mut Sum, ty: ColumnType, bits: &[u64], room: &mut Vec<f64>) 
 fn add_latest(
     all: &mut [Latest],
     stretches: &Stretches,
-    (times, values): (&[i64], &Cells),
+    (times, values): (&[i64], &ValueColumn),
     flip: i64,
 ) {
     for (cell, rows) in stretches.iter() {

@@ -8,9 +8,9 @@ use super::calls::{self, States};
 use super::formulas::Aggregate;
 use super::members::Members;
 use super::parts::{Kind, Part};
-use crate::cells::is_float;
+use crate::value_column::is_float;
 
-/// The latest time, and the greatest [key](crate::cells::key) at that time unless all are null.
+/// The latest time, and the greatest [key](crate::value_column::key) at that time unless all are null.
 /// For a first value, both have their bits inverted, so that the greater pair always wins.
 pub type Latest = (i64, Option<i64>);
 /// That of no rows.

@@ -7,8 +7,8 @@ use trefoil_model::TimeRange;
 
 use super::tiles::add_gaps;
 use crate::compaction::rollup::Rollup;
-use crate::marks::Marked;
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
+use crate::replacements::WithReplacements;
 use crate::segment::Segment;
 use crate::version::Version;
 
@@ -20,15 +20,15 @@ pub enum Source {
 }
 
 impl Source {
-    /// Those that have rows in `time` and are of use at the sieve's stamp, the highest first.
+    /// Those that have rows in `time` and are of use at the predicate's stamp, the highest first.
     pub fn all_in<'a>(
         version: &'a Version,
         time: TimeRange,
-        summaries_of: Option<&'a Sieve>,
+        summaries_of: Option<&'a Predicate>,
     ) -> impl Iterator<Item = Self> + 'a {
         let is_usable = move |it: &Rollup| {
             it.data.index.time.overlaps(time)
-                && summaries_of.is_some_and(|sieve| it.data.is_summarised_at(sieve.stamp))
+                && summaries_of.is_some_and(|predicate| it.data.is_summarised_at(predicate.stamp))
         };
         let rollups = (0..version.rollups.len()).filter(move |&at| is_usable(&version.rollups[at]));
         let overlaps = move |&at: &usize| version.segments[at].time.overlaps(time);
@@ -43,15 +43,23 @@ impl Source {
         }
     }
 
-    /// The file, with at least those marks on its rows that are of the sieve's series, in `time`.
-    pub fn marked(self, version: &Version, sieve: &Sieve, time: TimeRange) -> Marked<Segment> {
+    /// The file, with at least those replacements on its rows that are of the predicate's series, in `time`.
+    pub fn marked(
+        self,
+        version: &Version,
+        predicate: &Predicate,
+        time: TimeRange,
+    ) -> WithReplacements<Segment> {
         match self {
             Self::Segment(at) => version.segments[at].clone(),
             Self::Rollup(at) => {
                 let segments = segments_of(version, at, time).map(|at| &version.segments[at]);
-                let marks = segments.flat_map(|segment| segment.marks.within(time));
-                let marks = marks.filter(|mark| sieve.wants(mark.series)).cloned().collect();
-                Marked::with(Arc::clone(self.file(version)), marks)
+                let replacements = segments.flat_map(|segment| segment.replacements.within(time));
+                let replacements = replacements
+                    .filter(|replacement| predicate.wants(replacement.series))
+                    .cloned()
+                    .collect();
+                WithReplacements::with(Arc::clone(self.file(version)), replacements)
             }
         }
     }

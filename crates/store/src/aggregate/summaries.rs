@@ -1,7 +1,7 @@
 //! Adding a segment's summaries to a sheet, in place of its rows.
 //!
 //! A summary is of the rows as the segment was written, and some may have been replaced since. Their
-//! marks hold their values, so they are simply taken off the count and the sum. The least value
+//! replacements hold their values, so they are simply taken off the count and the sum. The least value
 //! cannot be corrected so, if it is the one that went. All that is known then is a bound, which
 //! becomes a [`Doubt`]. Nearly always some other row of the cell is as small as that bound, and it
 //! does not matter. Otherwise that series' rows are read after all, or if the summary is a rollup's,
@@ -25,11 +25,11 @@ use super::parts::{Kind, Part};
 use super::question::Question;
 use super::sheet::Column;
 use super::sources::Source;
-use crate::cells::{Cells, is_float, key};
-use crate::marks::{Mark, Marked};
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
+use crate::replacements::{Replacement, WithReplacements};
 use crate::segment::{Segment, Skimmed, Summary, Tier};
-use crate::series::Grain;
+use crate::series::SeriesGrouping;
+use crate::value_column::{ValueColumn, is_float, key};
 
 /// A bound on the least or the greatest value that a series has left in a period of a segment, or on
 /// the time of its first or last row there.
@@ -59,20 +59,24 @@ pub struct Division {
 /// that is at least `least_periods` times as long.
 /// Each of the `tiers` in turn takes what it can.
 pub fn divide(
-    segment: &Marked<Segment>,
+    segment: &WithReplacements<Segment>,
     tiers: impl Iterator<Item = Tier>,
     time: TimeRange,
     (intervals, least_periods): (&[TimeRange], u64),
-    (sieve, columns): (&Sieve, &[Cells]),
+    (predicate, columns): (&Predicate, &[ValueColumn]),
 ) -> Division {
     // An infinity cannot be taken off a sum again.
-    let is_finite = |mark: &Mark, cells: &Cells| {
+    let is_finite = |replacement: &Replacement, cells: &ValueColumn| {
         !is_float(cells.ty)
-            || mark.number(cells.value).is_none_or(|bits| float(cells.ty, bits).is_finite())
+            || replacement.number(cells.value).is_none_or(|bits| float(cells.ty, bits).is_finite())
     };
     let is_spoilt = |time: TimeRange| {
-        let mut marks = segment.marks.within(time).iter().filter(|mark| sieve.wants(mark.series));
-        marks.any(|mark| !columns.iter().all(|cells| is_finite(mark, cells)))
+        let mut replacements = segment
+            .replacements
+            .within(time)
+            .iter()
+            .filter(|replacement| predicate.wants(replacement.series));
+        replacements.any(|replacement| !columns.iter().all(|cells| is_finite(replacement, cells)))
     };
 
     let length = |time: &TimeRange| time.last.abs_diff(time.first).saturating_add(1);
@@ -135,17 +139,17 @@ impl Skim {
     fn visit(
         &mut self,
         segment: &Segment,
-        (sieve, columns): (&Sieve, &[Cells]),
+        (predicate, columns): (&Predicate, &[ValueColumn]),
         visit: impl FnMut(Skimmed),
     ) -> Result<()> {
-        segment.skim(self.tier, &mut self.rosters, self.periods.clone(), sieve, columns, visit)
+        segment.skim(self.tier, &mut self.rosters, self.periods.clone(), predicate, columns, visit)
     }
 
     /// The summaries that will not do, and whether any other has something to add.
     pub fn find_unsettled(
         &mut self,
         segment: &Segment,
-        wanted: (&Sieve, &[Cells]),
+        wanted: (&Predicate, &[ValueColumn]),
         summariser: &Summariser,
     ) -> Result<(Unsettled, bool)> {
         let (mut unsettled, mut useful) = (Unsettled::default(), Vec::new());
@@ -162,26 +166,28 @@ impl Skim {
         Ok((unsettled, is_useful))
     }
 
-    /// Adds all but the `unsettled`. The sieve's time is that of the periods.
+    /// Adds all but the `unsettled`. The predicate's time is that of the periods.
     pub fn add(
         mut self,
-        segment: &Marked<Segment>,
-        (sieve, columns): (&Sieve, &[Cells]),
+        segment: &WithReplacements<Segment>,
+        (predicate, columns): (&Predicate, &[ValueColumn]),
         (summariser, partial): (&Summariser, &mut Partial),
         unsettled: &Unsettled,
     ) -> Result<Vec<Doubt>> {
         let Summariser { question, resolved, positions, .. } = summariser;
         let Self { source, is_counted, .. } = self;
         let (periods, is_leader) = (self.tier.periods, self.tier.is_of_cohorts());
-        let place = |mark: &Mark| {
+        let place = |replacement: &Replacement| {
             let dictionary = &question.version.dictionary;
-            let leader = is_leader.then(|| dictionary.read().leader(Grain::Cohort, mark.series));
-            (leader.unwrap_or(mark.series), periods.of(mark.time))
+            let leader = is_leader
+                .then(|| dictionary.read().leader(SeriesGrouping::Cohort, replacement.series));
+            (leader.unwrap_or(replacement.series), periods.of(replacement.time))
         };
-        let mut marks: Vec<_> = segment.marks.hiding(sieve).map(|it| (place(it), it)).collect();
-        marks.sort_by_key(|it| it.0);
-        let bound = marks.last().map_or(0, |((series, _), _)| *series as usize + 1);
-        let marked = BitSet::of(bound, marks.iter().map(|&((series, _), _)| series));
+        let mut replacements: Vec<_> =
+            segment.replacements.hiding(predicate).map(|it| (place(it), it)).collect();
+        replacements.sort_by_key(|it| it.0);
+        let bound = replacements.last().map_or(0, |((series, _), _)| *series as usize + 1);
+        let marked = BitSet::of(bound, replacements.iter().map(|&((series, _), _)| series));
 
         let end = |(at, part): (usize, &Part)| match part.kind {
             Kind::First => Some((at, part.only, !0)),
@@ -202,11 +208,13 @@ impl Skim {
             }
             let cell = interval.1 * partial.groups + resolved.groups.of(series) as usize;
             if marked.contains(series) {
-                let from = &marks[marks.partition_point(|it| it.0 < (series, period))..];
+                let from =
+                    &replacements[replacements.partition_point(|it| it.0 < (series, period))..];
                 let own = &from[..from.partition_point(|it| it.0 == (series, period))];
                 rows = rows.saturating_sub(own.len() as u32);
                 for (at, (summary, cells)) in summaries.iter_mut().zip(columns).enumerate() {
-                    let values = own.iter().filter_map(|(_, mark)| mark.number(cells.value));
+                    let values =
+                        own.iter().filter_map(|(_, replacement)| replacement.number(cells.value));
                     for (kind, bound) in take_off(summary, cells, values) {
                         let parts = question.parts.iter().enumerate().filter(|&(part, it)| {
                             (positions[part], it.kind) == (Some(at), kind) && passed.has(it.only)
@@ -237,7 +245,7 @@ impl Skim {
             }
             summariser.add(partial, cell, (series, rows, passed), |at| &summaries[at]);
         };
-        self.visit(&segment.data, (sieve, columns), add)?;
+        self.visit(&segment.data, (predicate, columns), add)?;
         Ok(doubts)
     }
 }
@@ -392,7 +400,7 @@ impl<'a> Summariser<'a> {
 /// forgotten, and returned.
 fn take_off(
     summary: &mut Summary,
-    Cells { ty, .. }: &Cells,
+    ValueColumn { ty, .. }: &ValueColumn,
     values: impl Iterator<Item = u64>,
 ) -> Vec<(Kind, i64)> {
     let (least, greatest) = (summary.least, summary.greatest);

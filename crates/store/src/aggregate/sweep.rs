@@ -17,14 +17,14 @@ use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
 use super::summaries::{Doubt, Skim, Summariser, Unsettled, Verdict, divide};
 use super::tiles::add_gaps;
-use crate::buffer::CONDENSATION;
-use crate::cells::Cells;
-use crate::predicate::Sieve;
+use crate::memtable::CONDENSATION;
+use crate::predicate::Predicate;
 use crate::read::estimate::{cost_of_chunk, share_of_series};
 use crate::read::scan::Pruner;
 use crate::rowset::RowSet;
 use crate::segment::{Reader, Segment, Tier};
-use crate::series::{Grain, Selection};
+use crate::series::{Selection, SeriesGrouping};
+use crate::value_column::ValueColumn;
 
 /// The blocks that one step reads. A page of summaries is about as large, and counts as one.
 const STEP_BLOCKS: usize = 64;
@@ -43,7 +43,7 @@ struct Task {
 }
 
 enum Work {
-    /// The chunks at these positions of the buffer, which count as one block.
+    /// The chunks at these positions of the memtable, which count as one block.
     Chunks(Vec<usize>),
     /// Some blocks of the segment at this position.
     Blocks(usize, Vec<u32>),
@@ -65,8 +65,10 @@ impl Task {
 
 impl Shortcuts {
     /// What to condense chunks by.
-    fn grain(self) -> Option<Grain> {
-        self.stems.then_some(Grain::Stem).or(self.cohorts.then_some(Grain::Cohort))
+    fn grain(self) -> Option<SeriesGrouping> {
+        self.stems
+            .then_some(SeriesGrouping::Stem)
+            .or(self.cohorts.then_some(SeriesGrouping::Cohort))
     }
 
     /// The tiers of a file that can be used at `stamp`, the quickest to read first.
@@ -83,9 +85,9 @@ pub struct Sweep {
     pub resolved: Arc<Resolved>,
     pub partial: Partial,
     /// Its time is that of the task in hand.
-    sieve: Sieve,
+    predicate: Predicate,
     /// What takes its place for a task that has series of its own.
-    narrower: Option<Sieve>,
+    narrower: Option<Predicate>,
     shortcuts: Shortcuts,
     adder: Adder,
     tasks: VecDeque<Task>,
@@ -108,7 +110,7 @@ impl Sweep {
             question: Arc::clone(question),
             resolved: Arc::clone(resolved),
             partial: Partial::new(parts, resolved.groups.len(), has_row_keys),
-            sieve: Sieve { stamp: *stamp, time: filter.time, series, ..Sieve::ALL },
+            predicate: Predicate { stamp: *stamp, time: filter.time, series, ..Predicate::ALL },
             narrower: None,
             shortcuts: question.shortcuts(),
             adder: Adder::new(question, resolved),
@@ -117,7 +119,9 @@ impl Sweep {
             doubts: Vec::new(),
             blocks: 0,
             blocks_read: 0,
-            rows: RowSet::of(values.iter().map(|&at| Cells::new(&version.table, at)).collect()),
+            rows: RowSet::of(
+                values.iter().map(|&at| ValueColumn::new(&version.table, at)).collect(),
+            ),
         }
     }
 
@@ -130,20 +134,23 @@ impl Sweep {
 
     /// Whether it has been [narrowed](Self::narrow_to_unseen) to a small share of its series.
     pub fn is_narrow(&self) -> bool {
-        self.sieve.series.as_ref().is_some_and(|left| left.len() * NARROW <= self.resolved.len())
+        self.predicate
+            .series
+            .as_ref()
+            .is_some_and(|left| left.len() * NARROW <= self.resolved.len())
     }
 
     /// About what the tasks that it has yet to begin cost.
     pub fn cost(&self) -> Cost {
         let version = &*self.question.version;
-        let share = share_of_series(version, &self.sieve);
+        let share = share_of_series(version, &self.predicate);
         let cost = |task @ &Task { time, .. }: &Task| match &task.work {
             // Condensed chunks have a row for each set of series.
             Work::Chunks(chunks) if self.shortcuts.grain().is_some() => {
                 Cost { blocks: chunks.len() as u64, ..Cost::default() }
             }
             Work::Chunks(chunks) => {
-                chunks.iter().map(|&at| cost_of_chunk(&version.buffer[at], share, time)).sum()
+                chunks.iter().map(|&at| cost_of_chunk(&version.memtable[at], share, time)).sum()
             }
             Work::Blocks(at, _) => {
                 version.segments[*at].data.cost_of_blocks(task.blocks(), share, time)
@@ -191,7 +198,7 @@ impl Sweep {
     ) -> (Vec<Label>, Vec<Arc<Excerpt>>) {
         let (mut labels, mut excerpts) = (Vec::<Label>::new(), Vec::new());
         let (version, series) = (&self.question.version, self.resolved.len());
-        let mut pruner = self.sieve.pruner(version);
+        let mut pruner = self.predicate.pruner(version);
         // An excerpt is bounded by its rows, and a text may have any length.
         let has_text = self.rows.values.iter().any(|cells| cells.ty == ColumnType::Text);
         for edge in edges.filter(|_| !has_text) {
@@ -201,7 +208,7 @@ impl Sweep {
                     version,
                     (&mut pruner, series),
                     edge,
-                    version.time_of(self.sieve.stamp),
+                    version.time_of(self.predicate.stamp),
                 )
                 .map(|(label, excerpt)| (label, excerpt.map(Arc::new))),
             };
@@ -233,15 +240,21 @@ impl Sweep {
 
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
-        self.sieve.time = TimeRange::default();
-        let (version, sieve) = (&*self.question.version, &self.sieve);
-        let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
+        self.predicate.time = TimeRange::default();
+        let (version, predicate) = (&*self.question.version, &self.predicate);
+        let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::new());
         for &time in ranges {
-            let summaries_of = self.shortcuts.summaries.then_some(sieve);
-            let deleted = summaries_of.and_then(|sieve| Deleted::within(version, sieve, time));
+            let summaries_of = self.shortcuts.summaries.then_some(predicate);
+            let deleted =
+                summaries_of.and_then(|predicate| Deleted::within(version, predicate, time));
             let mut plan = |time| {
                 let sources = Source::all_in(version, time, summaries_of);
-                self.plan_files(sources, (time, self.shortcuts), (sieve, &mut pruner), &mut tasks);
+                self.plan_files(
+                    sources,
+                    (time, self.shortcuts),
+                    (predicate, &mut pruner),
+                    &mut tasks,
+                );
             };
             match deleted {
                 None => plan(time),
@@ -253,9 +266,10 @@ impl Sweep {
                 }
             }
             let wanted = |&at: &usize| {
-                version.buffer[at].time.overlaps(time) && version.buffer[at].may_match(sieve)
+                version.memtable[at].time.overlaps(time)
+                    && version.memtable[at].may_match(predicate)
             };
-            let chunks: Vec<usize> = (0..version.buffer.len()).filter(wanted).collect();
+            let chunks: Vec<usize> = (0..version.memtable.len()).filter(wanted).collect();
             let at_once = self.shortcuts.grain().map_or(1, |_| CONDENSATION);
             let task =
                 |some: &[usize]| Task { time, series: None, work: Work::Chunks(some.into()) };
@@ -269,17 +283,17 @@ impl Sweep {
     fn plan_deleted(&self, Deleted { time, intact, remains }: Deleted, tasks: &mut Vec<Task>) {
         let version = &*self.question.version;
         let mut plan = |series: Selection, segment: Option<usize>| {
-            let (sieve, mut own) = (self.sieve_of(time, series), Vec::new());
-            let mut pruner = sieve.pruner(version);
+            let (predicate, mut own) = (self.predicate_of(time, series), Vec::new());
+            let mut pruner = predicate.pruner(version);
             if let Some(at) = segment {
                 let work = Work::Blocks(at, pruner.blocks_of(&version.segments[at].data));
                 own.extend(Some(Task { time, series: None, work }).filter(|it| it.blocks() > 0));
             } else {
                 let shortcuts = Shortcuts { cohorts: false, ..self.shortcuts };
-                let sources = Source::all_in(version, time, Some(&sieve));
-                self.plan_files(sources, (time, shortcuts), (&sieve, &mut pruner), &mut own);
+                let sources = Source::all_in(version, time, Some(&predicate));
+                self.plan_files(sources, (time, shortcuts), (&predicate, &mut pruner), &mut own);
             }
-            let series = sieve.series.map(Arc::new);
+            let series = predicate.series.map(Arc::new);
             tasks.extend(own.into_iter().map(|task| Task { series: series.clone(), ..task }));
         };
         if intact.len() > 0 {
@@ -293,7 +307,7 @@ impl Sweep {
         &self,
         sources: impl Iterator<Item = Source>,
         (time, shortcuts): (TimeRange, Shortcuts),
-        (sieve, pruner): (&Sieve, &mut Pruner),
+        (predicate, pruner): (&Predicate, &mut Pruner),
         tasks: &mut Vec<Task>,
     ) {
         let (version, mut taken) = (&*self.question.version, Taken::default());
@@ -301,9 +315,9 @@ impl Sweep {
             let (file, before) = (source.file(version), tasks.len());
             let mut add = |time, work| tasks.push(Task { time, series: None, work });
             for time in taken.left_to(source, version, time) {
-                let tiers = shortcuts.tiers(file, sieve.stamp);
-                let marked = source.marked(version, sieve, time);
-                let wanted = (sieve, &self.rows.values[..]);
+                let tiers = shortcuts.tiers(file, predicate.stamp);
+                let marked = source.marked(version, predicate, time);
+                let wanted = (predicate, &self.rows.values[..]);
                 let intervals = (&self.partial.intervals[..], self.shortcuts.periods_in_interval);
                 let division = divide(&marked, tiers, time, intervals, wanted);
                 for time in division.scanned {
@@ -346,7 +360,7 @@ impl Sweep {
         let unseen = rows.iter().filter(|&&rows| rows == 0).count();
         if (1..rows.len()).contains(&unseen) {
             let is_unseen = |&id: &u32| rows[groups.of(id) as usize] == 0;
-            self.sieve.series = Some(match self.sieve.series.take() {
+            self.predicate.series = Some(match self.predicate.series.take() {
                 Some(selection) => selection.only(is_unseen),
                 None => {
                     let mut ids: Vec<u32> = (0..groups.series_bound as u32).collect();
@@ -379,8 +393,8 @@ impl Sweep {
     fn read_next(&mut self) -> Result<()> {
         let version = &*self.question.version;
         if let Some((at, reader)) = &mut self.reading {
-            let sieve = self.narrower.as_ref().unwrap_or(&self.sieve);
-            match reader.read(&version.segments[*at], sieve, &mut self.rows)? {
+            let predicate = self.narrower.as_ref().unwrap_or(&self.predicate);
+            match reader.read(&version.segments[*at], predicate, &mut self.rows)? {
                 true => self.blocks_read += 1,
                 false => self.reading = None,
             }
@@ -389,8 +403,8 @@ impl Sweep {
         let Some(Task { time, series, work }) = self.tasks.pop_front() else {
             return self.settle_a_doubt();
         };
-        self.sieve.time = time;
-        self.narrower = series.map(|series| self.sieve_of(time, Arc::unwrap_or_clone(series)));
+        self.predicate.time = time;
+        self.narrower = series.map(|series| self.predicate_of(time, Arc::unwrap_or_clone(series)));
         match work {
             Work::Chunks(chunks) => {
                 for at in chunks {
@@ -408,7 +422,7 @@ impl Sweep {
             }
             Work::Excerpt(excerpt) => {
                 self.blocks_read += excerpt.blocks();
-                excerpt.read(version, &mut self.sieve, &mut self.rows)?;
+                excerpt.read(version, &mut self.predicate, &mut self.rows)?;
             }
             Work::Skim(skim, feared) => {
                 self.blocks -= feared;
@@ -419,18 +433,18 @@ impl Sweep {
         Ok(())
     }
 
-    fn sieve_of(&self, time: TimeRange, series: Selection) -> Sieve {
-        Sieve { stamp: self.sieve.stamp, time, series: Some(series), ..Sieve::ALL }
+    fn predicate_of(&self, time: TimeRange, series: Selection) -> Predicate {
+        Predicate { stamp: self.predicate.stamp, time, series: Some(series), ..Predicate::ALL }
     }
 
     /// Adds the summaries that will do, and plans to look more closely at the other series.
     fn skim(&mut self, mut skim: Skim) -> Result<()> {
-        let (version, sieve) =
-            (&*self.question.version, self.narrower.as_ref().unwrap_or(&self.sieve));
-        let (source, time, periods) = (skim.source, sieve.time, skim.tier.periods);
-        let segment = &source.marked(version, sieve, time);
+        let (version, predicate) =
+            (&*self.question.version, self.narrower.as_ref().unwrap_or(&self.predicate));
+        let (source, time, periods) = (skim.source, predicate.time, skim.tier.periods);
+        let segment = &source.marked(version, predicate, time);
         let summariser = &Summariser::new(&self.question, &self.resolved);
-        let wanted = (sieve, &self.rows.values[..]);
+        let wanted = (predicate, &self.rows.values[..]);
         let (unsettled, is_useful) = match self.shortcuts.are_uncertain {
             true => skim.find_unsettled(&segment.data, wanted, summariser)?,
             false => (Unsettled::default(), true),
@@ -456,8 +470,8 @@ impl Sweep {
             [unsettled.periods.start, unsettled.periods.end - 1].map(|it| periods.time(it));
         let time = time.intersect(TimeRange { first: first.first, last: last.last });
         let series = Selection::of(self.resolved.groups.series_bound, unsettled.series);
-        let sieve = self.sieve_of(time, series);
-        let (mut pruner, mut tasks) = (sieve.pruner(version), Vec::new());
+        let predicate = self.predicate_of(time, series);
+        let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::new());
         match source {
             Source::Segment(at) => {
                 let blocks = pruner.blocks_of(&segment.data);
@@ -465,10 +479,15 @@ impl Sweep {
             }
             Source::Rollup(at) => {
                 let beneath = segments_of(version, at, time).map(Source::Segment);
-                self.plan_files(beneath, (time, self.shortcuts), (&sieve, &mut pruner), &mut tasks);
+                self.plan_files(
+                    beneath,
+                    (time, self.shortcuts),
+                    (&predicate, &mut pruner),
+                    &mut tasks,
+                );
             }
         }
-        let series = sieve.series.map(Arc::new);
+        let series = predicate.series.map(Arc::new);
         for task in tasks {
             self.blocks += task.blocks();
             self.tasks.push_front(Task { series: series.clone(), ..task });
@@ -477,14 +496,14 @@ impl Sweep {
     }
 
     fn read_chunk(&mut self, at: usize) {
-        let Self { question, resolved, sieve, partial, .. } = self;
-        let chunk = &question.version.buffer[at];
-        let condense = |grain| chunk.condensed(grain, &question.version.dictionary, sieve);
+        let Self { question, resolved, predicate, partial, .. } = self;
+        let chunk = &question.version.memtable[at];
+        let condense = |grain| chunk.condensed(grain, &question.version.dictionary, predicate);
         let Some(sets) = self.shortcuts.grain().and_then(condense) else {
-            return chunk.read(sieve, &mut self.rows);
+            return chunk.read(predicate, &mut self.rows);
         };
         let (summariser, mut interval) = (Summariser::new(question, resolved), 0);
-        sets.for_each(sieve, |time, leader, set| {
+        sets.for_each(predicate, |time, leader, set| {
             // Sets are used only where no condition is on a value.
             let Verdict::Passes(passed) = summariser.judge(leader, sets.rows(set), &[]) else {
                 return;
@@ -514,10 +533,11 @@ impl Sweep {
         let (mut series, bound): (Vec<u32>, _) = (series.collect(), index.series_bound);
         if is_leader {
             let (leaders, all) = (BitSet::of(bound as usize, series), version.dictionary.read());
-            series =
-                (0..bound).filter(|&id| leaders.contains(all.leader(Grain::Cohort, id))).collect();
+            series = (0..bound)
+                .filter(|&id| leaders.contains(all.leader(SeriesGrouping::Cohort, id)))
+                .collect();
         }
-        let sieve = self.sieve_of(time, Selection::of(bound as usize, series));
+        let predicate = self.predicate_of(time, Selection::of(bound as usize, series));
         let (segments, has_finer): (Vec<usize>, _) = match source {
             Source::Segment(at) => (vec![at], is_leader),
             // A segment's summary may hold rows that its rollup's does not, and so settle less.
@@ -530,30 +550,30 @@ impl Sweep {
             index.series.periods.nest_in(time.last - time.first + 1, index.time)
         };
         if has_finer && segments.iter().all(fits) {
-            return self.look_beneath(segments, &sieve);
+            return self.look_beneath(segments, &predicate);
         }
         for segment in segments.into_iter().map(|at| &version.segments[at]) {
             let Segment { index, file, .. } = &*segment.data;
-            let blocks = sieve.pruner(&version).blocks_of(&segment.data);
+            let blocks = predicate.pruner(&version).blocks_of(&segment.data);
             self.blocks += blocks.len() as u64;
             self.blocks_read += blocks.len() as u64;
             let mut reader = Reader::open(index, &file.path, blocks, &self.rows)?;
-            while reader.read(segment, &sieve, &mut self.rows)? {
+            while reader.read(segment, &predicate, &mut self.rows)? {
                 self.add_rows(true)?;
             }
         }
         self.add_rows(true)
     }
 
-    /// Adds the extremes that some segments' series have in the sieve's time, which their periods fit.
-    fn look_beneath(&mut self, segments: Vec<usize>, sieve: &Sieve) -> Result<()> {
+    /// Adds the extremes that some segments' series have in the predicate's time, which their periods fit.
+    fn look_beneath(&mut self, segments: Vec<usize>, predicate: &Predicate) -> Result<()> {
         let version = &*self.question.version;
         let summariser = &Summariser::new(&self.question, &self.resolved);
-        let mut pruner = sieve.pruner(version);
+        let mut pruner = predicate.pruner(version);
         for at in segments {
             let segment = &version.segments[at];
             let index = &segment.data.index;
-            let time = sieve.time.intersect(index.time);
+            let time = predicate.time.intersect(index.time);
             let skim = Skim {
                 source: Source::Segment(at),
                 tier: index.series,
@@ -566,7 +586,7 @@ impl Sweep {
             };
             self.blocks += skim.pages();
             self.blocks_read += skim.pages();
-            let wanted = (sieve, &self.rows.values[..]);
+            let wanted = (predicate, &self.rows.values[..]);
             self.doubts.extend(skim.add(
                 segment,
                 wanted,

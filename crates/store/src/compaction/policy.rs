@@ -3,7 +3,7 @@
 //! Time is divided into *slices* of an hour or so, which no segment crosses, and those into *spells*
 //! of five minutes. A spell or a slice is *settled* once rows have moved on a spell's length beyond
 //! its end, by when most late rows and corrections have come. It is then merged into one segment, if
-//! that is not too large, which takes in its strays and marks too. So a busy partition writes a row
+//! that is not too large, which takes in its strays and replacements too. So a busy partition writes a row
 //! twice, and ends with a segment for each spell. A quieter one ends with one for each slice.
 //!
 //! Before that, only what is cheap is merged, so that a trickle does not leave a file for each flush.
@@ -32,10 +32,10 @@ const TINY_SHARE: u64 = 4096;
 /// A segment is rewritten when one in so many of its rows is marked, or is of no use to anyone.
 const MARKED_SHARE: u64 = 32;
 const EXPIRED_SHARE: u64 = 8;
-/// Marks are in memory and in every manifest. Beyond this many, the most marked segment is rewritten.
-const MAX_MARKS: u64 = 1 << 16;
+/// Replacements are in memory and in every manifest. Beyond this many, the segment that has most is rewritten.
+const MAX_REPLACEMENTS: u64 = 1 << 16;
 /// Beyond those, each so many count as a segment of the backlog, so that writers feel them.
-const MARKS_PER_SEGMENT: u64 = 1 << 15;
+const REPLACEMENTS_PER_SEGMENT: u64 = 1 << 15;
 const MAX_TOMBSTONES: usize = 32;
 /// Re-sorting a copy can take hours, so it gives way to merging once that is this far behind.
 const BACKLOG_BEFORE_SORTING: u64 = 16;
@@ -92,8 +92,8 @@ pub struct Candidate {
     pub foreign: bool,
     /// How many queries have wanted it.
     pub demand: u64,
-    /// The marks that a rewrite would take in.
-    pub marks: u64,
+    /// The replacements that a rewrite would take in.
+    pub replacements: u64,
     /// The replaced rows that a rewrite would drop.
     pub expired_rows: u64,
     /// See [`are_tombstones_due`].
@@ -131,13 +131,14 @@ impl Situation {
         }
         self.best(self.due()).or_else(|| {
             let worn = those(|segment| {
-                segment.marks * MARKED_SHARE > segment.rows
+                segment.replacements * MARKED_SHARE > segment.rows
                     || is_worth_dropping(segment.expired_rows, segment.rows)
                     || segment.has_due_tombstones
             });
-            let too_many = self.excess_marks() > 0;
-            let marked = those(|segment| segment.marks > 0).filter(|_| too_many);
-            let most_marked = marked.min_by_key(|&at| segments[at].rows / segments[at].marks);
+            let too_many = self.excess_replacements() > 0;
+            let marked = those(|segment| segment.replacements > 0).filter(|_| too_many);
+            let most_marked =
+                marked.min_by_key(|&at| segments[at].rows / segments[at].replacements);
             worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
         })
     }
@@ -155,14 +156,18 @@ impl Situation {
     }
 
     /// How many fewer segments there would be after one round of the merges that are due, and some
-    /// more if there are too many marks.
+    /// more if there are too many replacements.
     pub fn backlog(&self) -> u64 {
         let fewer: u64 = self.due().iter().map(|inputs| inputs.len() as u64 - 1).sum();
-        fewer + self.excess_marks() / MARKS_PER_SEGMENT
+        fewer + self.excess_replacements() / REPLACEMENTS_PER_SEGMENT
     }
 
-    fn excess_marks(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.marks).sum::<u64>().saturating_sub(MAX_MARKS)
+    fn excess_replacements(&self) -> u64 {
+        self.segments
+            .iter()
+            .map(|segment| segment.replacements)
+            .sum::<u64>()
+            .saturating_sub(MAX_REPLACEMENTS)
     }
 
     /// Merges that are worth doing now, no two of which share a segment.
@@ -345,7 +350,7 @@ mod tests {
     #[test]
     fn a_flood_of_corrections_is_a_backlog() {
         let mut situation = in_a_row(&[1000], 30, 0);
-        situation.segments[0].marks = MAX_MARKS + 70 * MARKS_PER_SEGMENT;
+        situation.segments[0].replacements = MAX_REPLACEMENTS + 70 * REPLACEMENTS_PER_SEGMENT;
         assert_eq!(situation.backlog(), 70);
     }
 
@@ -398,16 +403,16 @@ mod tests {
 
     #[test]
     fn a_few_corrections_rewrite_nothing() {
-        for (rows, marks, expired_rows, rewritten) in [
+        for (rows, replacements, expired_rows, rewritten) in [
             (1000, 3, 9, false),
             (1000, 40, 0, true),
             (1000, 0, 200, true),
-            (1 << 30, MAX_MARKS, 0, false),
-            (1 << 30, MAX_MARKS + 1, 0, true),
+            (1 << 30, MAX_REPLACEMENTS, 0, false),
+            (1 << 30, MAX_REPLACEMENTS + 1, 0, true),
         ] {
             let mut situation = in_a_row(&[1000], 30, 0);
             situation.segments[0] =
-                Candidate { rows, marks, expired_rows, ..situation.segments[0] };
+                Candidate { rows, replacements, expired_rows, ..situation.segments[0] };
             assert_eq!(situation.next_merge().is_some(), rewritten);
         }
     }

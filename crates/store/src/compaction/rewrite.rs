@@ -18,11 +18,11 @@ use trefoil_model::{ErrorKind, Layout, Result, Stamp, TimeRange};
 use super::cuts::{Cut, cut};
 use super::policy::{slice_micros, slice_of};
 use crate::Options;
-use crate::buffer::Chunk;
 use crate::files::directory::Directory;
 use crate::files::salvage::Sources;
-use crate::marks::Marked;
-use crate::predicate::Sieve;
+use crate::memtable::Chunk;
+use crate::predicate::Predicate;
+use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, range_of};
 use crate::segment::{COHORT_PERIODS, Muster, Outline, Periods, Ranks, Segment, Writer, grain};
 use crate::series::{Ranking, Selection};
@@ -52,8 +52,8 @@ pub struct Rewriter<'a> {
 /// What one segment is made from.
 #[derive(Default)]
 struct Inputs<'a> {
-    chunks: Vec<&'a Marked<Chunk>>,
-    segments: &'a [&'a Marked<Segment>],
+    chunks: Vec<&'a WithReplacements<Chunk>>,
+    segments: &'a [&'a WithReplacements<Segment>],
     /// Where the rows are read instead, if some of `segments` are damaged.
     salvage: Option<&'a Sources>,
     /// How many rows lie in each of some ranges of time, which may overlap.
@@ -64,7 +64,7 @@ struct Inputs<'a> {
 }
 
 impl Rewriter<'_> {
-    pub fn flush(&self, chunks: &[Marked<Chunk>]) -> Result<Vec<Arc<Segment>>> {
+    pub fn flush(&self, chunks: &[WithReplacements<Chunk>]) -> Result<Vec<Arc<Segment>>> {
         let mut instants: Vec<_> = chunks.iter().flat_map(|chunk| chunk.data.counts()).collect();
         instants.sort_unstable();
         let sum = |same: &[(i64, usize)]| (same[0].0, same.iter().map(|&(_, rows)| rows).sum());
@@ -88,7 +88,7 @@ impl Rewriter<'_> {
         self.write_all(inputs, chunks.iter().map(|chunk| chunk.data.digest).sum())
     }
 
-    pub fn merge(&self, segments: &[&Marked<Segment>]) -> Result<Vec<Arc<Segment>>> {
+    pub fn merge(&self, segments: &[&WithReplacements<Segment>]) -> Result<Vec<Arc<Segment>>> {
         let digest = segments.iter().map(|input| input.data.index.digest).sum();
         // A series' rows then come mostly in order of time, and need no sorting.
         let mut segments = segments.to_vec();
@@ -187,7 +187,7 @@ impl Rewriter<'_> {
 }
 
 impl<'a> Inputs<'a> {
-    fn of(segments: &'a [&'a Marked<Segment>]) -> Self {
+    fn of(segments: &'a [&'a WithReplacements<Segment>]) -> Self {
         let indexes = || segments.iter().map(|input| &input.data.index);
         let (bytes, rows) = indexes().fold((0, 0), |(a, b), it| (a + it.row_bytes, b + it.rows));
         Self {
@@ -300,12 +300,13 @@ impl Plots<'_> {
         let ids = &self.ranks.series[plot.ranks.start as usize..plot.ranks.end as usize];
         let series = (ids.len() < self.ranks.series.len())
             .then(|| Selection::of(self.ranks.of.len(), ids.to_vec()));
-        let sieve = Sieve { stamp: self.rewriter.stamp, time: plot.time, series, ..Sieve::ALL };
+        let predicate =
+            Predicate { stamp: self.rewriter.stamp, time: plot.time, series, ..Predicate::ALL };
 
         self.rows.clear();
-        self.rows.reserve_with_lives(expected + expected / 4);
-        for chunk in self.inputs.chunks.iter().filter(|chunk| chunk.may_match(&sieve)) {
-            chunk.read_stored(&sieve, &mut self.rows)?;
+        self.rows.reserve_with_visibilities(expected + expected / 4);
+        for chunk in self.inputs.chunks.iter().filter(|chunk| chunk.may_match(&predicate)) {
+            chunk.read_stored(&predicate, &mut self.rows)?;
             if is_too_large(&self.rows) {
                 return Ok(false);
             }
@@ -318,13 +319,13 @@ impl Plots<'_> {
             }
             segments = &[];
         }
-        let mut pruner = sieve.pruner(version);
+        let mut pruner = predicate.pruner(version);
         for segment in segments {
             let blocks = pruner.blocks_of(&segment.data);
             if blocks.is_empty() {
                 continue;
             }
-            let mut stored = segment.stored(&sieve, blocks, &self.rows)?;
+            let mut stored = segment.stored(&predicate, blocks, &self.rows)?;
             while stored.read(&mut self.rows)? {
                 if is_too_large(&self.rows) {
                     return Ok(false);

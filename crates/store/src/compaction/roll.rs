@@ -5,17 +5,17 @@ use std::sync::Arc;
 use trefoil_model::{ColumnType, ErrorKind, Layout, Result};
 
 use super::rollup::Plan;
-use crate::cells::Cells;
 use crate::files::directory::{Directory, Kind};
-use crate::marks::{Marked, Marks};
-use crate::predicate::Sieve;
-use crate::rowset::{Life, RowSet, range_of};
+use crate::predicate::Predicate;
+use crate::replacements::{Replacements, WithReplacements};
+use crate::rowset::{RowSet, Visibility, range_of};
 use crate::segment::census::{Census, Values};
 use crate::segment::output::Output;
 use crate::segment::page::PAGE_RANKS;
 use crate::segment::write::{Outline, empty_index};
 use crate::segment::{Muster, Places, Ranks, Reader, Segment, Skimmed};
 use crate::series::Selection;
+use crate::value_column::ValueColumn;
 use crate::version::Version;
 
 /// The summaries that are added up at once, of each column and of all, unless one roster has more.
@@ -36,7 +36,7 @@ pub fn roll_up(
     sources.iter().try_for_each(|it| it.for_each_series(|id| present[id as usize] = true))?;
     let ranks = &Ranks::new(&ranking, |id| present[id as usize]);
 
-    let (periods, horizon) = (*periods, Life::ALWAYS);
+    let (periods, horizon) = (*periods, Visibility::ALWAYS);
     let (grain, block_rows, stray) = (0, 0, false);
     let outline = Outline { layout, grain, stray, ranks, periods, block_rows, horizon };
     let mut index = empty_index(&outline, version.table.values.len());
@@ -52,15 +52,15 @@ pub fn roll_up(
     let mut tier = Places::default();
     let columns = RowSet::new(&version.table).values;
     let types: Vec<ColumnType> = columns.iter().map(|cells| cells.ty).collect();
-    let numbers: Vec<Cells> =
+    let numbers: Vec<ValueColumn> =
         columns.iter().filter(|it| it.ty != ColumnType::Text).cloned().collect();
     let at_once = AT_ONCE.min(ALL_AT_ONCE / numbers.len().max(1));
     let (rosters, mut all_rows) = ((at_once / PAGE_RANKS / periods.len()).max(1), 0);
     for (first, ids) in (0..).step_by(rosters).zip(ranks.series.chunks(rosters * PAGE_RANKS)) {
         let mut census = Census::new(periods, ids.len(), &types);
         let series = Some(Selection::of(ranks.of.len(), ids.to_vec()));
-        let sieve = Sieve { series, ..Sieve::ALL };
-        let mut pruner = sieve.pruner(version);
+        let predicate = Predicate { series, ..Predicate::ALL };
+        let mut pruner = predicate.pruner(version);
         for source in sources {
             let own = source.index.series.periods;
             let period_of = |at| periods.of(own.time(at).first.max(source.index.time.first));
@@ -73,15 +73,22 @@ pub fn roll_up(
                     .add_summaries((rank, new_periods[period]), rows, summaries.iter())
                     .is_none()
                 {
-                    index.last_written = Life::NEVER;
+                    index.last_written = Visibility::NEVER;
                 }
             };
             let mut wanted = source.rosters_matching(source.index.series, pruner.ranks_in(source));
-            source.skim(source.index.series, &mut wanted, 0..own.len(), &sieve, &numbers, add)?;
+            source.skim(
+                source.index.series,
+                &mut wanted,
+                0..own.len(),
+                &predicate,
+                &numbers,
+                add,
+            )?;
         }
         out.put_pages((ranks, first), &census, &mut tier)?;
     }
-    if all_rows != index.rows && index.last_written != Life::NEVER {
+    if all_rows != index.rows && index.last_written != Visibility::NEVER {
         let message = format!("{}: summaries do not count the rows", directory.path.display());
         return Err(ErrorKind::Corrupt.error(message));
     }
@@ -102,7 +109,7 @@ pub fn roll_up(
 fn add_cohorts(
     muster: &mut Muster,
     sources: &[Arc<Segment>],
-    (columns, numbers): (&[Cells], &[Cells]),
+    (columns, numbers): (&[ValueColumn], &[ValueColumn]),
     rows: u64,
 ) -> Result<bool> {
     let (periods, mut counted) = (muster.periods(), 0);
@@ -117,12 +124,19 @@ fn add_cohorts(
                 counted += added.map_or(0, |()| u64::from(rows));
             };
             let mut rosters = source.rosters_matching(tier, None);
-            source.skim(tier, &mut rosters, 0..tier.periods.len(), &Sieve::ALL, numbers, add)?;
+            source.skim(
+                tier,
+                &mut rosters,
+                0..tier.periods.len(),
+                &Predicate::ALL,
+                numbers,
+                add,
+            )?;
         } else if index.rows <= (rows / STRAYS_SHARE).min(u32::MAX.into()) {
             let (blocks, mut some) = (0..index.blocks.len() as u32, RowSet::of(columns.into()));
             let mut reader = Reader::open(index, &source.file.path, blocks.collect(), &some)?;
-            let as_written = Marked::with(Arc::clone(source), Marks::default());
-            while reader.read(&as_written, &Sieve::ALL, &mut some)? {
+            let as_written = WithReplacements::with(Arc::clone(source), Replacements::default());
+            while reader.read(&as_written, &Predicate::ALL, &mut some)? {
                 let values = Values::new(&some.values);
                 for run in some.runs() {
                     let cohort = muster.finest(some.series[run.start]);

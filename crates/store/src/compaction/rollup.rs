@@ -14,7 +14,7 @@
 //! period. Cohorts are few, so every rollup has them by shorter periods too.
 //!
 //! A rollup names its segments, and is of their rows as they were written. Segments never change, so
-//! it is never wrong: later corrections are their marks, and later rows are in other segments. It
+//! it is never wrong: later corrections are their replacements, and later rows are in other segments. It
 //! goes when one of its own is merged, and is made again. Of two rollups that share a segment, the
 //! higher has all the segments of the lower.
 

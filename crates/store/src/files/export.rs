@@ -1,7 +1,7 @@
 //! Exports: a replica as it was at one stamp, as a folder of files that a backup copies.
 //!
 //! Nearly all of a replica's segments were written before the stamp, and go into the folder as hard
-//! links, which cost no space and outlive merges, restarts and the replica itself. The buffer, and any
+//! links, which cost no space and outlive merges, restarts and the replica itself. The memtable, and any
 //! segment that has later changes in it, are read at the stamp and written again. The folder has a
 //! manifest, so it is a [checkpoint](super::checkpoint) like any other, of a replica that has no log.
 
@@ -18,12 +18,12 @@ use super::directory::{Kind, MANIFEST, StoredFile, failed, seal, unreadable, uns
 use super::manifest::Manifest;
 use crate::View;
 use crate::audit::audit;
-use crate::buffer::Chunk;
 use crate::compaction::rewrite::Rewriter;
-use crate::marks::{Marked, Marks};
-use crate::predicate::Sieve;
+use crate::memtable::Chunk;
+use crate::predicate::Predicate;
 use crate::read::content::Holder;
-use crate::rowset::Life;
+use crate::replacements::{Replacements, WithReplacements};
+use crate::rowset::Visibility;
 use crate::segment::{Extent, Segment, check_bytes};
 use crate::version::{Progress, SeriesFile, Version};
 use crate::write::writers::Writers;
@@ -78,7 +78,7 @@ fn load(dir: &Path) -> Result<Version> {
 impl View {
     /// Whether no write has ever been applied to the replica.
     pub fn is_unwritten(&self) -> bool {
-        self.last_write() == Life::ALWAYS
+        self.last_write() == Visibility::ALWAYS
     }
 
     /// The last stamp of a write of which it holds only some [parts](crate::Replica::apply_part).
@@ -92,7 +92,7 @@ impl View {
             return Ok(self.0.content());
         }
         self.0.check_readable(stamp)?;
-        let change = self.0.awake()?.change_since(stamp, &Sieve::ALL);
+        let change = self.0.awake()?.change_since(stamp, &Predicate::ALL);
         Ok(self.0.content() - change.inspect_err(|error| self.0.alarm.note(error))?)
     }
 }
@@ -109,15 +109,18 @@ impl Rewriter<'_> {
         let version = self.version;
         let (mut segments, others): (Vec<_>, Vec<_>) =
             version.segments.iter().cloned().partition(|segment| keeps(&segment.data));
-        let last_write =
-            if segments.is_empty() { Life::ALWAYS } else { self.stamp.min(version.applied.stamp) };
+        let last_write = if segments.is_empty() {
+            Visibility::ALWAYS
+        } else {
+            self.stamp.min(version.applied.stamp)
+        };
         let mut rollups = Vec::clone(&version.rollups);
         rollups.retain(|rollup| {
             keeps(&rollup.data) && !others.iter().any(|it| rollup.has(it.data.file.number))
         });
 
-        let buffer = version.buffer.iter().map(Holder::Chunk);
-        let written = self.write_live_rows(others.iter().map(Holder::Segment).chain(buffer))?;
+        let memtable = version.memtable.iter().map(Holder::Chunk);
+        let written = self.write_live_rows(others.iter().map(Holder::Segment).chain(memtable))?;
         let mut series_file = version.series_file.clone();
         // The tombstones of a segment that stays may name series that have no row left.
         let is_empty = written.is_empty() && segments.is_empty();
@@ -127,7 +130,9 @@ impl Rewriter<'_> {
             fs::write(&new.file.path, &bytes).map_err(failed(&new.file.path))?;
             series_file = Some(Arc::new(new));
         }
-        segments.extend(written.into_iter().map(|data| Marked::with(data, Marks::default())));
+        segments.extend(
+            written.into_iter().map(|data| WithReplacements::with(data, Replacements::default())),
+        );
 
         let (rows, digest) = (content.rows, Digest(content.digest));
         let flushed = Progress { stamp: last_write, rows, digest, ..Progress::default() };
@@ -144,18 +149,18 @@ impl Rewriter<'_> {
             .map_err(failed(&manifest))
     }
 
-    /// Writes the rows that are live at the stamp as if they had always been there, a buffer at a time.
+    /// Writes the rows that are live at the stamp as if they had always been there, a memtable at a time.
     fn write_live_rows<'a>(
         &self,
         holders: impl Iterator<Item = Holder<'a>>,
     ) -> Result<Vec<Arc<Segment>>> {
-        let sieve = Sieve { stamp: self.stamp, ..Sieve::ALL };
+        let predicate = Predicate { stamp: self.stamp, ..Predicate::ALL };
         let (mut segments, mut chunks, mut bytes) = (Vec::new(), Vec::new(), 0);
         for holder in holders {
-            holder.read(self.version, &sieve, |rows| {
-                let chunk = Chunk::new(rows, Life::ALWAYS, &self.version.dictionary);
+            holder.read(self.version, &predicate, |rows| {
+                let chunk = Chunk::new(rows, Visibility::ALWAYS, &self.version.dictionary);
                 bytes += chunk.bytes();
-                chunks.push(Marked::new(chunk));
+                chunks.push(WithReplacements::new(chunk));
                 if bytes >= self.options.buffer_bytes {
                     segments.extend(self.flush(&std::mem::take(&mut chunks))?);
                     bytes = 0;

@@ -16,7 +16,7 @@ use trefoil_model::{Column, LogPosition, Result, Stamp, Table};
 use super::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unseal};
 use crate::Owner;
 use crate::compaction::rollup::Rollup;
-use crate::marks::{Marked, Marks};
+use crate::replacements::{Replacements, WithReplacements};
 use crate::segment::{Extent, Index, Segment};
 use crate::series::Handle;
 use crate::tombstone::Tombstone;
@@ -34,7 +34,7 @@ pub struct Manifest {
     midway: Vec<Range<Stamp>>,
     /// Its number, its series, its length, and the memory that they take.
     series_file: Option<(u64, usize, u64, u64)>,
-    segments: Vec<(Entry, Marks)>,
+    segments: Vec<(Entry, Replacements)>,
     /// Each with the positions of the segments that have it.
     tombstones: Vec<(Arc<Tombstone>, Vec<usize>)>,
     /// Each with its level and the numbers of its segments.
@@ -88,14 +88,14 @@ impl Reach {
 impl Manifest {
     /// Describes the flushed part of `version`, given the writers as they then were.
     pub fn of(version: &Version, writers: &Writers) -> Self {
-        // After a crash the later marks are made again, by the writes that made them.
-        let segment = |Marked { data, marks, .. }: &Marked<Segment>| {
-            (Entry::of(data), marks.as_of(version.flushed.stamp).cloned().collect())
+        // After a crash the later replacements are made again, by the writes that made them.
+        let segment = |WithReplacements { data, replacements, .. }: &WithReplacements<Segment>| {
+            (Entry::of(data), replacements.as_of(version.flushed.stamp).cloned().collect())
         };
         let rollup = |it: &Rollup| (Entry::of(&it.data), it.level, Arc::clone(&it.segments));
         let mut tombstones = BTreeMap::new();
         for (at, segment) in version.segments.iter().enumerate() {
-            for it in segment.marks.tombstones.as_of(version.flushed.stamp) {
+            for it in segment.replacements.tombstones.as_of(version.flushed.stamp) {
                 tombstones.entry(it.until).or_insert((Arc::clone(it), Vec::new())).1.push(at);
             }
         }
@@ -171,13 +171,14 @@ impl Manifest {
 
         // A copy's files have other numbers than they had.
         let (mut segments, mut numbers) = (Vec::new(), HashMap::default());
-        for (at, (entry, marks)) in self.segments.iter().enumerate() {
+        for (at, (entry, replacements)) in self.segments.iter().enumerate() {
             let data = open(Kind::Segment, entry)?;
             numbers.insert(entry.number, data.file.number);
             let own =
                 self.tombstones.iter().filter(|(_, places)| places.binary_search(&at).is_ok());
-            let marks = marks.clone().with(own.map(|(it, _)| Arc::clone(it)).collect());
-            segments.push(Marked::with(data, marks));
+            let replacements =
+                replacements.clone().with(own.map(|(it, _)| Arc::clone(it)).collect());
+            segments.push(WithReplacements::with(data, replacements));
         }
         let mut rollups = Vec::new();
         for (entry, level, own) in &self.rollups {

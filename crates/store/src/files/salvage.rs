@@ -18,9 +18,9 @@ use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 use super::directory::{MANIFEST, StoredFile};
 use super::manifest::Manifest;
 use crate::audit::{check_rollup, check_segment};
-use crate::marks::Marked;
-use crate::predicate::Sieve;
-use crate::rowset::{Life, RowSet};
+use crate::predicate::Predicate;
+use crate::replacements::WithReplacements;
+use crate::rowset::{RowSet, Visibility};
 use crate::segment::Segment;
 use crate::series::Selection;
 use crate::version::Version;
@@ -61,7 +61,7 @@ impl Damage {
         Ok(series.chain(segments.map(|segment| &segment.data.file)).map(StoredFile::name).collect())
     }
 
-    pub(crate) fn touches(&self, segment: &Marked<Segment>) -> bool {
+    pub(crate) fn touches(&self, segment: &WithReplacements<Segment>) -> bool {
         self.times.iter().any(|time| time.overlaps(segment.time))
     }
 }
@@ -116,10 +116,10 @@ impl Sources {
 
     /// The oldest snapshot that every source could still answer.
     pub fn horizon(&self) -> Stamp {
-        self.versions.iter().map(|version| version.horizon()).max().unwrap_or(Life::ALWAYS)
+        self.versions.iter().map(|version| version.horizon()).max().unwrap_or(Visibility::ALWAYS)
     }
 
-    /// Appends the stored rows of some series in some time, with their lives.
+    /// Appends the stored rows of some series in some time, with their visibilities.
     pub fn read(&self, series: &[u32], time: TimeRange, out: &mut RowSet) -> Result<()> {
         self.read_halving(series, time, true, out)
     }
@@ -132,16 +132,17 @@ impl Sources {
         out: &mut RowSet,
     ) -> Result<()> {
         let selection = Selection::of(self.versions[0].series(), series.to_vec());
-        let sieve = Sieve { stamp: self.stamp, time, series: Some(selection), ..Sieve::ALL };
+        let predicate =
+            Predicate { stamp: self.stamp, time, series: Some(selection), ..Predicate::ALL };
         let mut rows = out.emptied();
         for version in &self.versions {
-            if !is_corrupt(read_stored(version, &sieve, &mut rows))? {
+            if !is_corrupt(read_stored(version, &predicate, &mut rows))? {
                 append_as_of(self.stamp, &rows, out);
                 return Ok(());
             }
             rows.clear();
         }
-        drop((sieve, rows));
+        drop((predicate, rows));
 
         if time.first < time.last && (by_time || series.len() == 1) {
             let middle = time.first + (time.last - time.first) / 2;
@@ -159,12 +160,12 @@ impl Sources {
     }
 }
 
-fn read_stored(version: &Version, sieve: &Sieve, out: &mut RowSet) -> Result<()> {
-    let mut pruner = sieve.pruner(version);
+fn read_stored(version: &Version, predicate: &Predicate, out: &mut RowSet) -> Result<()> {
+    let mut pruner = predicate.pruner(version);
     for segment in version.segments.iter() {
         let blocks = pruner.blocks_of(&segment.data);
         if !blocks.is_empty() {
-            let mut stored = segment.stored(sieve, blocks, out)?;
+            let mut stored = segment.stored(predicate, blocks, out)?;
             while stored.read(out)? {}
         }
     }
@@ -173,11 +174,15 @@ fn read_stored(version: &Version, sieve: &Sieve, out: &mut RowSet) -> Result<()>
 
 /// Appends `rows` as they were known at `stamp`: without those written later, or later replacements.
 fn append_as_of(stamp: Stamp, rows: &RowSet, out: &mut RowSet) {
-    let known = (0..rows.len()).filter(|&row| rows.life_of(row).from <= stamp);
+    let known = (0..rows.len()).filter(|&row| rows.visibility_of(row).from <= stamp);
     out.extend(rows, known.clone());
-    for life in known.map(|row| rows.life_of(row)) {
-        let life = out.add_life(if life.until > stamp { Life::starting(life.from) } else { life });
-        out.life.push(life);
+    for visibility in known.map(|row| rows.visibility_of(row)) {
+        let visibility = out.add_visibility(if visibility.until > stamp {
+            Visibility::starting(visibility.from)
+        } else {
+            visibility
+        });
+        out.visibility.push(visibility);
     }
 }
 

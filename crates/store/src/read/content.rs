@@ -5,9 +5,9 @@
 
 use trefoil_model::{Content, ErrorKind, Result, Stamp, TimeRange};
 
-use crate::buffer::Chunk;
-use crate::marks::{Marked, Marks};
-use crate::predicate::Sieve;
+use crate::memtable::Chunk;
+use crate::predicate::Predicate;
+use crate::replacements::{Replacements, WithReplacements};
 use crate::rowset::{RowSet, range_of};
 use crate::segment::{Reader, Segment};
 use crate::series::Selection;
@@ -16,16 +16,16 @@ use crate::version::Version;
 /// A place that holds rows.
 #[derive(Clone, Copy)]
 pub enum Holder<'a> {
-    Chunk(&'a Marked<Chunk>),
-    Segment(&'a Marked<Segment>),
+    Chunk(&'a WithReplacements<Chunk>),
+    Segment(&'a WithReplacements<Segment>),
 }
 
 impl Holder<'_> {
-    /// Gives `visit` the rows that pass the sieve, about a block at a time.
+    /// Gives `visit` the rows that pass the predicate, about a block at a time.
     pub fn read(
         self,
         version: &Version,
-        sieve: &Sieve,
+        predicate: &Predicate,
         mut visit: impl FnMut(RowSet) -> Result<()>,
     ) -> Result<()> {
         let mut rows = RowSet::new(&version.table);
@@ -34,16 +34,16 @@ impl Holder<'_> {
             _ => visit(std::mem::replace(rows, rows.emptied())),
         };
         match self {
-            Self::Chunk(chunk) if chunk.may_match(sieve) => chunk.read(sieve, &mut rows),
+            Self::Chunk(chunk) if chunk.may_match(predicate) => chunk.read(predicate, &mut rows),
             Self::Chunk(_) => {}
             Self::Segment(segment) => {
-                let blocks = sieve.pruner(version).blocks_of(&segment.data);
+                let blocks = predicate.pruner(version).blocks_of(&segment.data);
                 if blocks.is_empty() {
                     return Ok(());
                 }
                 let Segment { index, file, .. } = &*segment.data;
                 let mut reader = Reader::open(index, &file.path, blocks, &rows)?;
-                while reader.read(segment, sieve, &mut rows)? {
+                while reader.read(segment, predicate, &mut rows)? {
                     hand_over(&mut rows)?;
                 }
             }
@@ -51,19 +51,19 @@ impl Holder<'_> {
         hand_over(&mut rows)
     }
 
-    fn content(self, version: &Version, sieve: &Sieve) -> Result<Content> {
-        if let Self::Segment(Marked { data, marks, time }) = self
-            && sieve.series.is_none()
-            && sieve.time.intersect(*time) == *time
-            && data.is_summarised_at(sieve.stamp)
+    fn content(self, version: &Version, predicate: &Predicate) -> Result<Content> {
+        if let Self::Segment(WithReplacements { data, replacements, time }) = self
+            && predicate.series.is_none()
+            && predicate.time.intersect(*time) == *time
+            && data.is_summarised_at(predicate.stamp)
             && data.index.replaced_rows == 0
-            && marks.iter().next().is_none()
-            && marks.tombstones.is_empty()
+            && replacements.iter().next().is_none()
+            && replacements.tombstones.is_empty()
         {
             return Ok(Content { rows: data.index.rows, digest: data.index.digest.0 });
         }
         let mut sum = Content::default();
-        self.read(version, sieve, |rows| {
+        self.read(version, predicate, |rows| {
             let digest = rows.digest(&version.dictionary).0;
             sum = sum + Content { rows: rows.len() as u64, digest };
             Ok(())
@@ -71,39 +71,49 @@ impl Holder<'_> {
         Ok(sum)
     }
 
-    /// A part of `sieve` outside which it has the same rows at `stamp` as at every later one. `None` if
+    /// A part of `predicate` outside which it has the same rows at `stamp` as at every later one. `None` if
     /// there is no difference at all.
-    fn changed_after(self, stamp: Stamp, version: &Version, sieve: &Sieve) -> Option<Sieve> {
+    fn changed_after(
+        self,
+        stamp: Stamp,
+        version: &Version,
+        predicate: &Predicate,
+    ) -> Option<Predicate> {
         let narrowed = |time: TimeRange, series| {
-            Some(Sieve { time: time.intersect(sieve.time), series, ..Sieve::ALL })
+            Some(Predicate { time: time.intersect(predicate.time), series, ..Predicate::ALL })
         };
-        let is_deleted_later = |marks: &Marks| {
-            marks.tombstones.iter().any(|it| it.until > stamp && it.hides_from(sieve, sieve.time))
+        let is_deleted_later = |replacements: &Replacements| {
+            replacements
+                .tombstones
+                .iter()
+                .any(|it| it.until > stamp && it.hides_from(predicate, predicate.time))
         };
-        let marks = match self {
-            Self::Segment(Marked { data, marks, .. })
-                if data.is_summarised_at(stamp) && !is_deleted_later(marks) =>
+        let replacements = match self {
+            Self::Segment(WithReplacements { data, replacements, .. })
+                if data.is_summarised_at(stamp) && !is_deleted_later(replacements) =>
             {
-                marks
+                replacements
             }
-            _ => return narrowed(sieve.time, sieve.series.clone()),
+            _ => return narrowed(predicate.time, predicate.series.clone()),
         };
         let later = || {
-            let in_time = marks.within(sieve.time).iter();
-            in_time.filter(|mark| mark.until > stamp && sieve.wants(mark.series))
+            let in_time = replacements.within(predicate.time).iter();
+            in_time.filter(|replacement| {
+                replacement.until > stamp && predicate.wants(replacement.series)
+            })
         };
         later().next()?;
-        let mut ids: Vec<u32> = later().map(|mark| mark.series).collect();
+        let mut ids: Vec<u32> = later().map(|replacement| replacement.series).collect();
         ids.sort_unstable();
         ids.dedup();
         let series = Selection::of(version.dictionary.len(), ids);
-        narrowed(range_of(later().map(|mark| mark.time)), Some(series))
+        narrowed(range_of(later().map(|replacement| replacement.time)), Some(series))
     }
 }
 
 impl Version {
     fn holders(&self) -> impl Iterator<Item = Holder<'_>> {
-        self.segments.iter().map(Holder::Segment).chain(self.buffer.iter().map(Holder::Chunk))
+        self.segments.iter().map(Holder::Segment).chain(self.memtable.iter().map(Holder::Chunk))
     }
 
     /// The content of all the rows now.
@@ -111,21 +121,25 @@ impl Version {
         Content { rows: self.applied.rows, digest: self.applied.digest.0 }
     }
 
-    /// The content of a sieve's rows, in a version that is awake.
-    pub fn content_of(&self, sieve: &Sieve, is_wanted: impl Fn() -> bool) -> Result<Content> {
+    /// The content of a predicate's rows, in a version that is awake.
+    pub fn content_of(
+        &self,
+        predicate: &Predicate,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Content> {
         self.holders().try_fold(Content::default(), |sum, holder| match is_wanted() {
-            true => Ok(sum + holder.content(self, sieve)?),
+            true => Ok(sum + holder.content(self, predicate)?),
             false => Err(ErrorKind::Cancelled.error("nobody waits for the count")),
         })
     }
 
-    /// What must be added to the content of a sieve's rows at `earlier` to give that at the sieve's own
+    /// What must be added to the content of a predicate's rows at `earlier` to give that at the predicate's own
     /// stamp. The version must be awake, and readable at both.
-    pub fn change_since(&self, earlier: Stamp, sieve: &Sieve) -> Result<Content> {
+    pub fn change_since(&self, earlier: Stamp, predicate: &Predicate) -> Result<Content> {
         let mut change = Content::default();
         for holder in self.holders().filter(|_| earlier < self.applied.stamp) {
-            if let Some(mut part) = holder.changed_after(earlier, self, sieve) {
-                part.stamp = sieve.stamp;
+            if let Some(mut part) = holder.changed_after(earlier, self, predicate) {
+                part.stamp = predicate.stamp;
                 change = change + holder.content(self, &part)?;
                 part.stamp = earlier;
                 change = change - holder.content(self, &part)?;

@@ -12,10 +12,10 @@ use trefoil_model::{Cost, Estimate, Filter, Result, TimeRange};
 
 use super::scan::Pruner;
 use crate::View;
-use crate::buffer::Chunk;
-use crate::marks::Marked;
-use crate::predicate::Sieve;
-use crate::rowset::Life;
+use crate::memtable::Chunk;
+use crate::predicate::Predicate;
+use crate::replacements::WithReplacements;
+use crate::rowset::Visibility;
 use crate::segment::{Price, Segment};
 use crate::series::Selection;
 use crate::version::Version;
@@ -28,7 +28,7 @@ const SEGMENTS: usize = 12;
 const SHORT_LIST: usize = 256;
 /// Making a row's columns for a fragment, and running that, takes about so many simple operations.
 pub(crate) const SCAN_OPERATIONS: u64 = 3;
-/// A row of the buffer is found in the time that it takes to decode so many values.
+/// A row of the memtable is found in the time that it takes to decode so many values.
 const BUFFERED_VALUES: u64 = 4;
 
 impl View {
@@ -41,7 +41,8 @@ impl View {
     pub fn estimate_by_sample(&self, filter: &Filter, sample: usize) -> Result<Estimate> {
         let version = &self.0.awake()?;
         let mut estimate =
-            Survey::of(version, &Sieve::new(version, Life::NEVER, filter), &[0], sample).estimate();
+            Survey::of(version, &Predicate::new(version, Visibility::NEVER, filter), &[0], sample)
+                .estimate();
         for cost in [&mut estimate.in_files, &mut estimate.in_buffer] {
             cost.rows = cost.rows.saturating_mul(SCAN_OPERATIONS);
         }
@@ -49,10 +50,10 @@ impl View {
     }
 }
 
-/// About how many blocks of each of a replica's segments a sieve wants.
+/// About how many blocks of each of a replica's segments a predicate wants.
 pub(crate) struct Survey<'a> {
     version: &'a Version,
-    sieve: &'a Sieve,
+    predicate: &'a Predicate,
     /// By the segments' positions.
     blocks: Vec<u64>,
     /// What was found of the reading of one segment's blocks, which is taken to hold for the others: the
@@ -62,8 +63,13 @@ pub(crate) struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     /// For a scan of the values at these positions among the table's, judged by about `sample` blocks.
-    pub fn of(version: &'a Version, sieve: &'a Sieve, values: &[usize], sample: usize) -> Self {
-        let (time, mut pruner) = (sieve.time, sieve.pruner(version));
+    pub fn of(
+        version: &'a Version,
+        predicate: &'a Predicate,
+        values: &[usize],
+        sample: usize,
+    ) -> Self {
+        let (time, mut pruner) = (predicate.time, predicate.pruner(version));
         let all = || version.segments.iter().map(|segment| &*segment.data);
         let segments = all().filter(|segment| segment.index.time.overlaps(time)).collect();
         let (found, witness) =
@@ -77,16 +83,19 @@ impl<'a> Survey<'a> {
                 .then(|| (reads.bytes as f64 / usual as f64, reads.requests as f64 / blocks as f64))
         });
         let blocks = all().map(|segment| found.get(&segment.file.number).copied().unwrap_or(0));
-        Self { version, sieve, blocks: blocks.collect(), reads }
+        Self { version, predicate, blocks: blocks.collect(), reads }
     }
 
-    /// The cost of the rows that the segment at this position has in a part of the sieve's time.
+    /// The cost of the rows that the segment at this position has in a part of the predicate's time.
     pub fn cost_in(&self, at: usize, time: TimeRange) -> Cost {
         let segment = &self.version.segments[at].data;
-        let part = segment.share_around(time) / segment.share_around(self.sieve.time);
+        let part = segment.share_around(time) / segment.share_around(self.predicate.time);
         let blocks = (self.blocks[at] as f64 * part).ceil();
-        let cost =
-            segment.cost_of_blocks(blocks as u64, share_of_series(self.version, self.sieve), time);
+        let cost = segment.cost_of_blocks(
+            blocks as u64,
+            share_of_series(self.version, self.predicate),
+            time,
+        );
         self.reads.map_or(cost, |(bytes, requests)| Cost {
             bytes: (cost.bytes as f64 * bytes) as u64,
             requests: (blocks * requests).ceil() as u64,
@@ -96,8 +105,9 @@ impl<'a> Survey<'a> {
 
     /// With each row counted for one operation.
     pub fn estimate(&self) -> Estimate {
-        let (version, sieve, mut estimate) = (self.version, self.sieve, Estimate::default());
-        let (time, share) = (sieve.time, share_of_series(version, sieve));
+        let (version, predicate, mut estimate) =
+            (self.version, self.predicate, Estimate::default());
+        let (time, share) = (predicate.time, share_of_series(version, predicate));
         // Suppose that rows are spread evenly over the series, and over each segment's time.
         let (mut flushed, mut buffered) = (0.0, 0.0);
         for (at, (segment, &blocks)) in version.segments.iter().zip(&self.blocks).enumerate() {
@@ -112,10 +122,10 @@ impl<'a> Survey<'a> {
                 estimate.in_files += self.cost_in(at, time);
             }
         }
-        for chunk in &version.buffer {
+        for chunk in &version.memtable {
             buffered += chunk.data.len() as f64 * chunk.time.share_in(time);
             estimate.total_blocks += 1;
-            if chunk.may_match(sieve) {
+            if chunk.may_match(predicate) {
                 estimate.blocks += 1;
                 estimate.rows += chunk.data.len() as u64;
                 estimate.in_buffer += cost_of_chunk(chunk, share, time);
@@ -131,14 +141,14 @@ fn is_foreign(segment: &Segment, version: &Version) -> bool {
     *segment.index.layout.order != *version.order
 }
 
-/// The share of a replica's series that a sieve wants.
-pub(crate) fn share_of_series(version: &Version, sieve: &Sieve) -> f64 {
+/// The share of a replica's series that a predicate wants.
+pub(crate) fn share_of_series(version: &Version, predicate: &Predicate) -> f64 {
     let share = |series: &Selection| series.len() as f64 / version.dictionary.len().max(1) as f64;
-    sieve.series.as_ref().map_or(1.0, share)
+    predicate.series.as_ref().map_or(1.0, share)
 }
 
-/// The cost of the rows that a chunk of the buffer has in `time`, of a `share` of the series.
-pub(crate) fn cost_of_chunk(chunk: &Marked<Chunk>, share: f64, time: TimeRange) -> Cost {
+/// The cost of the rows that a chunk of the memtable has in `time`, of a `share` of the series.
+pub(crate) fn cost_of_chunk(chunk: &WithReplacements<Chunk>, share: f64, time: TimeRange) -> Cost {
     let rows = (chunk.data.len() as f64 * chunk.time.share_in(time) * share) as u64;
     Cost { blocks: 1, values: rows * BUFFERED_VALUES, rows, ..Cost::default() }
 }

@@ -16,11 +16,11 @@ use trefoil_model::{
 
 use super::estimate::{SCAN_OPERATIONS, cost_of_chunk, share_of_series};
 use crate::audit::{audit, check_manifest};
-use crate::cells::Cells;
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
 use crate::rowset::RowSet;
 use crate::segment::{Reader, Segment};
 use crate::series::SelectedRanks;
+use crate::value_column::ValueColumn;
 use crate::version::Version;
 
 /// The blocks in a morsel.
@@ -29,26 +29,26 @@ const MORSEL_BLOCKS: usize = 64;
 const BATCH_ROWS: usize = 6144;
 const BATCH_BYTES: usize = 4 << 20;
 
-/// Finds the blocks that a sieve may want.
+/// Finds the blocks that a predicate may want.
 pub struct Pruner<'a> {
-    sieve: &'a Sieve,
+    predicate: &'a Predicate,
     version: &'a Version,
     /// The wanted ranks in each order met so far. There is one, unless some segments are foreign.
     ranks: Vec<SelectedRanks>,
 }
 
-impl Sieve {
+impl Predicate {
     pub fn pruner<'a>(&'a self, version: &'a Version) -> Pruner<'a> {
-        Pruner { sieve: self, version, ranks: Vec::new() }
+        Pruner { predicate: self, version, ranks: Vec::new() }
     }
 }
 
 impl Pruner<'_> {
     pub fn blocks_of(&mut self, segment: &Segment) -> Vec<u32> {
-        self.blocks_in(segment, self.sieve.time)
+        self.blocks_in(segment, self.predicate.time)
     }
 
-    /// The same for another range of time than the sieve's.
+    /// The same for another range of time than the predicate's.
     pub fn blocks_in(&mut self, segment: &Segment, time: TimeRange) -> Vec<u32> {
         match segment.index.time.overlaps(time) {
             true => segment.blocks_matching(time, self.ranks_in(segment)),
@@ -58,7 +58,7 @@ impl Pruner<'_> {
 
     /// The wanted series in a segment's order, unless all are wanted.
     pub fn ranks_in(&mut self, segment: &Segment) -> Option<&SelectedRanks> {
-        let (selection, order) = (self.sieve.series.as_ref()?, &segment.index.layout.order);
+        let (selection, order) = (self.predicate.series.as_ref()?, &segment.index.layout.order);
         let at = self.ranks.iter().position(|ranks| ranks.ranking.order == *order);
         let at = at.unwrap_or_else(|| {
             let bounds = self.version.segments.iter().map(|other| other.data.index.series_bound);
@@ -75,7 +75,7 @@ impl Pruner<'_> {
 enum Piece {
     /// Some blocks of the segment at this position.
     Segment(usize, Vec<u32>),
-    /// The chunk at this position of the buffer.
+    /// The chunk at this position of the memtable.
     Chunk(usize),
 }
 
@@ -134,16 +134,21 @@ impl View {
         self.check_scan(stamp, columns)?;
         let awake = Self(self.0.awake()?);
         awake.0.check_tests(stamp, filter)?;
-        awake.plan(Sieve::new(&awake.0, stamp, filter), columns, self.is_dormant())
+        awake.plan(Predicate::new(&awake.0, stamp, filter), columns, self.is_dormant())
     }
 
     /// Plans a scan of a view that is awake.
-    pub(crate) fn morsels(&self, sieve: Sieve, columns: &[usize]) -> Result<Vec<Morsel>> {
-        self.plan(sieve, columns, true)
+    pub(crate) fn morsels(&self, predicate: Predicate, columns: &[usize]) -> Result<Vec<Morsel>> {
+        self.plan(predicate, columns, true)
     }
 
-    fn plan(&self, sieve: Sieve, columns: &[usize], keeps_series: bool) -> Result<Vec<Morsel>> {
-        let mut scan = Scan::new(&self.0, sieve, columns)?;
+    fn plan(
+        &self,
+        predicate: Predicate,
+        columns: &[usize],
+        keeps_series: bool,
+    ) -> Result<Vec<Morsel>> {
+        let mut scan = Scan::new(&self.0, predicate, columns)?;
         if !keeps_series {
             scan.version = self.0.with_dictionary(self.0.dictionary.emptied());
         }
@@ -166,7 +171,7 @@ impl View {
             morsel.blocks += blocks;
             morsel.pieces.push_back(piece);
         };
-        for piece in self.pieces(&scan.sieve) {
+        for piece in self.pieces(&scan.predicate) {
             match piece {
                 Piece::Chunk(_) => add(piece, 1),
                 Piece::Segment(at, blocks) => {
@@ -179,15 +184,15 @@ impl View {
         Ok(morsels)
     }
 
-    /// Recomputes the content from the files, bypassing every cache, and from the buffer. Fails
+    /// Recomputes the content from the files, bypassing every cache, and from the memtable. Fails
     /// with `Corrupt` if a checksum is wrong or the result is not the digest that was kept.
     pub fn audit(&self) -> Result<Audit> {
         let outcome = check_manifest(&self.0).and_then(|()| audit(&self.0));
         outcome.inspect_err(|error| self.0.alarm.note(error))
     }
 
-    fn pieces<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = Piece> + 'a {
-        let mut pruner = sieve.pruner(&self.0);
+    fn pieces<'a>(&'a self, predicate: &'a Predicate) -> impl Iterator<Item = Piece> + 'a {
+        let mut pruner = predicate.pruner(&self.0);
         let segments = self.0.segments.iter().enumerate().filter_map(move |(at, segment)| {
             let blocks = pruner.blocks_of(&segment.data);
             (!blocks.is_empty()).then(|| {
@@ -195,7 +200,8 @@ impl View {
                 Piece::Segment(at, blocks)
             })
         });
-        let chunks = self.0.buffer.iter().enumerate().filter(|(_, chunk)| chunk.may_match(sieve));
+        let chunks =
+            self.0.memtable.iter().enumerate().filter(|(_, chunk)| chunk.may_match(predicate));
         segments.chain(chunks.map(|(at, _)| Piece::Chunk(at)))
     }
 }
@@ -204,8 +210,8 @@ impl View {
 struct Scan {
     /// It may lack its dictionary.
     version: Arc<Version>,
-    sieve: Sieve,
-    /// The part of the series that the sieve wants.
+    predicate: Predicate,
+    /// The part of the series that the predicate wants.
     share: f64,
     schema: SchemaRef,
     roles: Vec<ColumnRole>,
@@ -214,14 +220,14 @@ struct Scan {
 }
 
 impl Scan {
-    fn new(version: &Arc<Version>, sieve: Sieve, columns: &[usize]) -> Result<Self> {
+    fn new(version: &Arc<Version>, predicate: Predicate, columns: &[usize]) -> Result<Self> {
         let table = &version.table;
         let schema = Arc::new(table.arrow_schema().project(columns).map_err(bug)?);
         let roles: Vec<ColumnRole> = columns.iter().map(|&column| table.role(column)).collect();
         let values = (0..table.values.len()).filter(|&at| roles.contains(&ColumnRole::Value(at)));
-        let blank = RowSet::of(values.map(|value| Cells::new(table, value)).collect());
-        let share = share_of_series(version, &sieve);
-        Ok(Self { version: Arc::clone(version), sieve, share, schema, roles, blank })
+        let blank = RowSet::of(values.map(|value| ValueColumn::new(table, value)).collect());
+        let share = share_of_series(version, &predicate);
+        Ok(Self { version: Arc::clone(version), predicate, share, schema, roles, blank })
     }
 
     fn batch(&self, version: &Version, rows: RowSet, may_code: bool) -> Result<RecordBatch> {
@@ -260,8 +266,8 @@ pub struct Morsel {
     scan: Arc<Scan>,
     blocks: usize,
     pieces: VecDeque<Piece>,
-    /// The position of the segment that is being read, its reader, and any narrower sieve for it.
-    reading: Option<(usize, Reader, Option<Sieve>)>,
+    /// The position of the segment that is being read, its reader, and any narrower predicate for it.
+    reading: Option<(usize, Reader, Option<Predicate>)>,
     /// The version with its series, if they had to be loaded again.
     woken: Option<Arc<Version>>,
     /// A guess at the size of the next.
@@ -276,10 +282,10 @@ impl Morsel {
 
     /// About what reading it to the end costs.
     pub fn cost(&self) -> Cost {
-        let Scan { version, sieve, share, .. } = &*self.scan;
-        let (share, time) = (*share, sieve.time);
+        let Scan { version, predicate, share, .. } = &*self.scan;
+        let (share, time) = (*share, predicate.time);
         let cost = |piece: &Piece| match piece {
-            Piece::Chunk(at) => cost_of_chunk(&version.buffer[*at], share, time),
+            Piece::Chunk(at) => cost_of_chunk(&version.memtable[*at], share, time),
             Piece::Segment(at, blocks) => {
                 version.segments[*at].data.cost_of_blocks(blocks.len() as u64, share, time)
             }
@@ -323,7 +329,7 @@ impl Morsel {
 
     fn next_batch(&mut self, may_code: bool) -> Result<Option<RecordBatch>> {
         let (version, mut rows) = (self.awake()?, self.scan.blank.emptied());
-        if self.scan.sieve.value_ranges.is_empty() {
+        if self.scan.predicate.value_ranges.is_empty() {
             rows.reserve(self.last_batch_rows);
             self.fill(&version, &mut rows)?;
             self.last_batch_rows = rows.len();
@@ -336,7 +342,7 @@ impl Morsel {
                 if all.len() == 0 {
                     break;
                 }
-                rows.extend_in_value_ranges(&all, &self.scan.sieve.value_ranges);
+                rows.extend_in_value_ranges(&all, &self.scan.predicate.value_ranges);
             }
         }
         (rows.len() > 0).then(|| self.scan.batch(&version, rows, may_code)).transpose()
@@ -344,7 +350,7 @@ impl Morsel {
 
     /// Reads blocks until there are rows for a batch, or no more.
     fn fill(&mut self, version: &Version, rows: &mut RowSet) -> Result<()> {
-        let Scan { sieve, blank, .. } = &*self.scan;
+        let Scan { predicate, blank, .. } = &*self.scan;
         loop {
             // Rows that were replaced or deleted leave their text behind, and a batch of none would end the scan.
             if rows.len() == 0 {
@@ -353,16 +359,20 @@ impl Morsel {
                 break;
             }
             if let Some((at, reader, narrower)) = &mut self.reading
-                && reader.read(&version.segments[*at], narrower.as_ref().unwrap_or(sieve), rows)?
+                && reader.read(
+                    &version.segments[*at],
+                    narrower.as_ref().unwrap_or(predicate),
+                    rows,
+                )?
             {
                 continue;
             }
             self.reading = None;
             match self.pieces.pop_front() {
-                Some(Piece::Chunk(at)) => version.buffer[at].read(sieve, rows),
+                Some(Piece::Chunk(at)) => version.memtable[at].read(predicate, rows),
                 Some(Piece::Segment(at, mut blocks)) => {
                     let segment = &*version.segments[at].data;
-                    let narrower = segment.narrow(version, sieve, &mut blocks)?;
+                    let narrower = segment.narrow(version, predicate, &mut blocks)?;
                     if !blocks.is_empty() {
                         let reader =
                             Reader::open(&segment.index, &segment.file.path, blocks, blank)?;

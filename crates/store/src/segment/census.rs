@@ -8,15 +8,15 @@ use trefoil_model::ColumnType;
 
 use super::page::{self, PAGE_RANKS};
 use super::{Periods, Summary};
-use crate::cells::Cells;
 use crate::rowset::RowSet;
+use crate::value_column::ValueColumn;
 
 /// The values of a block, ready to be added up.
-pub struct Values<'a>(Vec<(&'a Cells, Option<Splitter>)>);
+pub struct Values<'a>(Vec<(&'a ValueColumn, Option<Splitter>)>);
 
 impl<'a> Values<'a> {
-    pub fn new(columns: &'a [Cells]) -> Self {
-        let splitter = |cells: &Cells| {
+    pub fn new(columns: &'a [ValueColumn]) -> Self {
+        let splitter = |cells: &ValueColumn| {
             let is_plain = cells.ty == ColumnType::Float64 && !cells.has_nulls();
             is_plain.then(|| Splitter::for_bits(&cells.bits)).flatten()
         };
@@ -85,7 +85,7 @@ impl Census {
     /// Takes in the live ones of some rows, in any order.
     pub fn add_rows(&mut self, rows: &RowSet, rank_of: impl Fn(u32) -> u32) {
         let values = Values::new(&rows.values);
-        for row in (0..rows.len()).filter(|&row| !rows.life_of(row).is_replaced()) {
+        for row in (0..rows.len()).filter(|&row| !rows.visibility_of(row).is_replaced()) {
             values.add_run(row, &rows.times[row..=row], [(&mut *self, rank_of(rows.series[row]))]);
         }
     }

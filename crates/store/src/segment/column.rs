@@ -18,7 +18,7 @@ use trefoil_kernels::varint::{Cursor, put_compressed, put_section, put_unsigned}
 use trefoil_model::ColumnType;
 
 use super::keys::Run;
-use crate::cells::{Cells, is_float};
+use crate::value_column::{ValueColumn, is_float};
 
 /// Codes one column after another, in the same memory.
 #[derive(Default)]
@@ -32,7 +32,7 @@ pub struct Encoder {
 
 impl Encoder {
     /// Appends `cells`, which are the rows of `runs`.
-    pub fn encode(&mut self, cells: &Cells, runs: &[Run], out: &mut Vec<u8>) {
+    pub fn encode(&mut self, cells: &ValueColumn, runs: &[Run], out: &mut Vec<u8>) {
         let is_odd = |bits: u64| {
             let value = float(cells.ty, bits);
             !value.is_finite() | (value.to_bits() == (-0.0f64).to_bits())
@@ -76,7 +76,7 @@ impl Encoder {
 }
 
 /// A bit for each row that is null, and then each other row that is not ordinary, with its cell.
-fn oddities(cells: &Cells, is_ordinary: impl Fn(usize) -> bool) -> Vec<u8> {
+fn oddities(cells: &ValueColumn, is_ordinary: impl Fn(usize) -> bool) -> Vec<u8> {
     let rows = cells.bits.len();
     let mut nulls = vec![0; if cells.has_nulls() { rows.div_ceil(8) } else { 0 }];
     let (mut floats, mut last) = (Vec::new(), 0);
@@ -117,7 +117,7 @@ impl Decoder {
         bytes: &[u8],
         runs: &[Run],
         picks: &[Pick],
-        out: &mut Cells,
+        out: &mut ValueColumn,
     ) -> Option<()> {
         let (mut bytes, start) = (Cursor(bytes), out.bits.len());
         let mut oddities = Cursor(bytes.section()?);
@@ -162,7 +162,7 @@ impl Decoder {
         bytes: &[u8],
         runs: &[Run],
         picks: &[Pick],
-        out: &mut Cells,
+        out: &mut ValueColumn,
     ) -> Option<()> {
         let (mut pack, ladder, mut next) = (Unpacker::new(bytes)?, ladder(out.ty), 0);
         self.scales.resize(picks.last()?.run + 1, 0);
@@ -185,7 +185,7 @@ fn decode_text(
     mut bytes: Cursor,
     all_rows: usize,
     rows: impl Iterator<Item = usize>,
-    out: &mut Cells,
+    out: &mut ValueColumn,
 ) -> Option<()> {
     let mut starts = vec![0; all_rows + 1];
     for row in 0..all_rows {

@@ -1,6 +1,6 @@
-//! Expanding a block's [keys](super::keys) into a series, a time and perhaps a life for each wanted row.
+//! Expanding a block's [keys](super::keys) into a series, a time and perhaps a visibility for each wanted row.
 //!
-//! The part of each time vector that lies in the sieve's time is found once for the block. A run's
+//! The part of each time vector that lies in the predicate's time is found once for the block. A run's
 //! times are then copied from there, a stretch between two gaps at a time.
 
 use std::fs::File;
@@ -16,8 +16,8 @@ use super::keys::{Gap, Keys, Place, Run, VectorRef};
 use super::read::Wanted;
 use super::vectors::{Page, PageRef};
 use super::{Index, malformed};
-use crate::predicate::Sieve;
-use crate::rowset::{Life, RowSet};
+use crate::predicate::Predicate;
+use crate::rowset::{RowSet, Visibility};
 
 /// A reader holds on to pages of vectors until they have so many times.
 const MAX_HELD_TIMES: usize = 1 << 20;
@@ -25,7 +25,7 @@ const MAX_HELD_TIMES: usize = 1 << 20;
 /// A segment, and the pages of vectors that the block at hand may use.
 type Pages<'a> = (&'a Index, (&'a File, &'a Path), &'a [PageRef]);
 
-/// The part of a vector that lies in the sieve's time.
+/// The part of a vector that lies in the predicate's time.
 #[derive(Clone)]
 struct Window {
     /// Positions in the vector.
@@ -42,9 +42,9 @@ pub struct Expander {
     held_times: usize,
     /// For each of the block's vectors, once a run has wanted it.
     windows: Vec<Option<Window>>,
-    /// The windows' times end to end, and for each the position of its life in the output.
+    /// The windows' times end to end, and for each the position of its visibility in the output.
     times: Vec<i64>,
-    lives: Vec<u32>,
+    visibilities: Vec<u32>,
     picks: Vec<Pick>,
 }
 
@@ -54,26 +54,26 @@ impl Expander {
         &mut self,
         pages: Pages,
         keys: &Keys,
-        (sieve, wanted): (&Sieve, Wanted),
+        (predicate, wanted): (&Predicate, Wanted),
         out: &mut RowSet,
     ) -> Result<&[Pick]> {
         self.windows.clear();
         self.windows.resize(keys.vectors.len(), None);
         self.times.clear();
-        self.lives.clear();
+        self.visibilities.clear();
         self.picks.clear();
         let (mut untils, mut restamped) = (&keys.untils[..], &keys.restamped[..]);
         for (at, run) in keys.runs.iter().enumerate() {
-            let has_untils = run.is_replaced && wanted.lives;
+            let has_untils = run.is_replaced && wanted.visibilities;
             let own_untils = if has_untils { untils.split_off(..run.len as usize) } else { None };
-            if !sieve.wants(run.series) || run.is_replaced && !wanted.replaced {
+            if !predicate.wants(run.series) || run.is_replaced && !wanted.replaced {
                 continue;
             }
             let window = match &self.windows[run.vector as usize] {
                 Some(window) => window.clone(),
                 None => {
                     let vector = keys.vectors[run.vector as usize];
-                    let window = self.open(pages, keys, vector, (sieve.time, wanted), out)?;
+                    let window = self.open(pages, keys, vector, (predicate.time, wanted), out)?;
                     self.windows[run.vector as usize].insert(window).clone()
                 }
             };
@@ -81,8 +81,8 @@ impl Expander {
             let start = out.len();
             let first = for_each_stretch(gaps, &window, |stretch| {
                 out.times.extend_from_slice(&self.times[stretch.clone()]);
-                if wanted.lives {
-                    out.life.extend_from_slice(&self.lives[stretch]);
+                if wanted.visibilities {
+                    out.visibility.extend_from_slice(&self.visibilities[stretch]);
                 }
             });
             let rows = first..first + out.times.len() - start;
@@ -91,18 +91,18 @@ impl Expander {
             }
             out.series.resize(out.times.len(), run.series);
             out.long_runs.push(start as u32..out.len() as u32);
-            if wanted.lives {
+            if wanted.visibilities {
                 while restamped.first().is_some_and(|&(row, _)| row < run.row) {
                     restamped = &restamped[1..];
                 }
-                correct_lives(run, rows.clone(), restamped, own_untils, out);
+                correct_visibilities(run, rows.clone(), restamped, own_untils, out);
             }
             self.picks.push(Pick { run: at, rows });
         }
         Ok(&self.picks)
     }
 
-    /// Finds the part of a vector that lies in `time`, and adds its lives to `out` if they are wanted.
+    /// Finds the part of a vector that lies in `time`, and adds its visibilities to `out` if they are wanted.
     fn open(
         &mut self,
         pages: Pages,
@@ -114,7 +114,7 @@ impl Expander {
         let (len, start, page) = (len as usize, self.times.len(), &mut None);
         let (times, stamps, first) = match place {
             Place::Inline(first) => (&keys.times, &keys.stamps, first),
-            Place::Regular { first, step, .. } if !wanted.lives => {
+            Place::Regular { first, step, .. } if !wanted.visibilities => {
                 let up_to = |time: i64| match time < first {
                     true => 0,
                     false => (time.abs_diff(first) / step as u64).min(len as u64 - 1) as usize + 1,
@@ -125,7 +125,7 @@ impl Expander {
                 return Ok(Window { within, start });
             }
             Place::Paged(number) | Place::Regular { number, .. } => {
-                let (found, at) = self.page_with(number, pages, wanted.lives)?;
+                let (found, at) = self.page_with(number, pages, wanted.visibilities)?;
                 let page: &Page = page.insert(found);
                 let first = page.start_of(at, len).ok_or_else(|| malformed(pages.1.1))?;
                 (&page.times, &page.stamps, first)
@@ -135,9 +135,11 @@ impl Expander {
         let from = times.partition_point(|&it| it < time.first);
         let within = from..times.partition_point(|&it| it <= time.last).max(from);
         self.times.extend_from_slice(&times[within.clone()]);
-        if wanted.lives {
+        if wanted.visibilities {
             let stamps = stamps[first..][within.clone()].iter();
-            self.lives.extend(stamps.map(|&stamp| out.add_life(Life::starting(Stamp(stamp)))));
+            self.visibilities.extend(
+                stamps.map(|&stamp| out.add_visibility(Visibility::starting(Stamp(stamp)))),
+            );
         }
         Ok(Window { within, start })
     }
@@ -189,22 +191,24 @@ fn for_each_stretch(gaps: &[Gap], window: &Window, mut visit: impl FnMut(Range<u
     before
 }
 
-/// Gives the last rows of `out`, which are these `rows` of a run, the lives that its vector does not tell.
-fn correct_lives(
+/// Gives the last rows of `out`, which are these `rows` of a run, the visibilities that its vector does not tell.
+fn correct_visibilities(
     run: &Run,
     rows: Range<usize>,
     restamped: &[(u32, i64)],
     untils: Option<&[i64]>,
     out: &mut RowSet,
 ) {
-    let first = out.life.len() - rows.len();
+    let first = out.visibility.len() - rows.len();
     let own = restamped.iter().map(|&(row, stamp)| (row.wrapping_sub(run.row) as usize, stamp));
     for (row, stamp) in own.take_while(|&(row, _)| row < rows.end) {
         if row >= rows.start {
-            out.life[first + row - rows.start] = out.add_life(Life::starting(Stamp(stamp)));
+            out.visibility[first + row - rows.start] =
+                out.add_visibility(Visibility::starting(Stamp(stamp)));
         }
     }
     for (at, &until) in (first..).zip(untils.map_or(&[][..], |untils| &untils[rows])) {
-        out.life[at] = out.add_life(Life { until: Stamp(until), ..out.life_of(at) });
+        out.visibility[at] =
+            out.add_visibility(Visibility { until: Stamp(until), ..out.visibility_of(at) });
     }
 }

@@ -1,12 +1,12 @@
-//! Finding the rows of a block that marks hide, without looking at any other row.
+//! Finding the rows of a block that replacements hide, without looking at any other row.
 
 use trefoil_kernels::bitset::BitSet;
 
-use crate::marks::Marks;
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
+use crate::replacements::Replacements;
 use crate::rowset::RowSet;
 
-/// The marks that matter to one reader of a segment.
+/// The replacements that matter to one reader of a segment.
 pub struct Hidden {
     /// Their series and times, sorted.
     keys: Vec<(u32, i64)>,
@@ -14,9 +14,11 @@ pub struct Hidden {
 }
 
 impl Hidden {
-    pub fn new(marks: &Marks, sieve: &Sieve) -> Self {
-        let mut keys: Vec<(u32, i64)> =
-            marks.hiding(sieve).map(|mark| (mark.series, mark.time)).collect();
+    pub fn new(replacements: &Replacements, predicate: &Predicate) -> Self {
+        let mut keys: Vec<(u32, i64)> = replacements
+            .hiding(predicate)
+            .map(|replacement| (replacement.series, replacement.time))
+            .collect();
         keys.sort_unstable();
         keys.dedup();
         let bound = keys.last().map_or(0, |&(series, _)| series as usize + 1);

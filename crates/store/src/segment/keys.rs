@@ -1,4 +1,4 @@
-//! The keys and lives of a block's rows.
+//! The keys and visibilities of a block's rows.
 //!
 //! A block is a list of *runs*: rows of one series, with rising times. A run does not store its times.
 //! It names a [time vector](super::vectors) that has them all, and lists its *gaps*, where the vector
@@ -7,10 +7,10 @@
 //!
 //! ```text
 //! keys  = counts | pack of: series, vectors, gaps and replaced runs; the block's list of vectors
-//! lives = count | pack of: short vectors' stamps; rows with other stamps; when rows were replaced
+//! visibilities = count | pack of: short vectors' stamps; rows with other stamps; when rows were replaced
 //! ```
 //!
-//! The lives are decoded only for a merge, or for a snapshot that is older than the segment.
+//! The visibilities are decoded only for a merge, or for a snapshot that is older than the segment.
 
 use std::ops::Range;
 
@@ -62,7 +62,7 @@ pub struct VectorRef {
     pub place: Place,
 }
 
-/// The keys and lives of one block after another, in the same memory.
+/// The keys and visibilities of one block after another, in the same memory.
 #[derive(Default)]
 pub struct Keys {
     pub runs: Vec<Run>,
@@ -93,7 +93,7 @@ impl Keys {
         self.runs.last().map_or(0, |run| run.rows().end)
     }
 
-    /// Appends two sections: the keys, whose times are counted from `origin`, and the lives.
+    /// Appends two sections: the keys, whose times are counted from `origin`, and the visibilities.
     pub fn encode(&self, origin: i64, packer: &mut Packer, out: &mut Vec<u8>) {
         let Self { runs, gaps, vectors, .. } = self;
         // For each vector whose times the block gives: the first, and the steps from that.
@@ -282,8 +282,8 @@ impl Keys {
         (row == rows).then_some(())
     }
 
-    /// Fills in the lives, after the keys.
-    pub fn decode_lives(&mut self, bytes: &[u8]) -> Option<()> {
+    /// Fills in the visibilities, after the keys.
+    pub fn decode_visibilities(&mut self, bytes: &[u8]) -> Option<()> {
         let replaced = self.runs.iter().filter(|run| run.is_replaced).map(|run| run.len as usize);
         let (replaced, mut bytes) = (replaced.sum::<usize>(), Cursor(bytes));
         if bytes.0.is_empty() {

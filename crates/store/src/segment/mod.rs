@@ -6,7 +6,7 @@
 //! ```text
 //! header | blocks and pages of time vectors ... | list of blocks ... | tier ... | index
 //!
-//! block = keys of runs | lives | value column ...
+//! block = keys of runs | visibilities | value column ...
 //! tier  = rosters and pages of summaries ... | places of those
 //! ```
 //!

@@ -15,12 +15,12 @@ use super::keys::Keys;
 use super::reads::try_extend;
 use super::{Index, Segment, malformed, read_into};
 use crate::files::directory::unreadable;
-use crate::marks::Marked;
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
+use crate::replacements::WithReplacements;
 use crate::rowset::RowSet;
 
 /// Reads some blocks of one segment in turn. Every call must be to the same method, and pass the same
-/// segment, sieve and columns, since what it has learnt of marks and time vectors is kept.
+/// segment, predicate and columns, since what it has learnt of replacements and time vectors is kept.
 pub struct Reader {
     source: Source,
     /// Found at the first block that has wanted rows.
@@ -46,7 +46,7 @@ struct Source {
 #[derive(Clone, Copy)]
 pub struct Wanted {
     pub replaced: bool,
-    pub lives: bool,
+    pub visibilities: bool,
 }
 
 impl Reader {
@@ -67,52 +67,62 @@ impl Reader {
     }
 
     /// Appends the rows of the next block that pass, or says that there is no block left.
-    pub fn read(&mut self, of: &Marked<Segment>, sieve: &Sieve, out: &mut RowSet) -> Result<bool> {
+    pub fn read(
+        &mut self,
+        of: &WithReplacements<Segment>,
+        predicate: &Predicate,
+        out: &mut RowSet,
+    ) -> Result<bool> {
         let (index, start, first_run) = (&of.data.index, out.len(), out.long_runs.len());
         // A snapshot that is newer than the file sees all its live runs, and none of the others.
-        let lives = !of.data.is_summarised_at(sieve.stamp);
-        if !self.read_block(index, sieve, Wanted { replaced: lives, lives }, out)? {
+        let visibilities = !of.data.is_summarised_at(predicate.stamp);
+        if !self.read_block(
+            index,
+            predicate,
+            Wanted { replaced: visibilities, visibilities },
+            out,
+        )? {
             return Ok(false);
         }
         if out.len() == start {
             return Ok(true);
         }
-        let hidden = self.hidden.get_or_insert_with(|| Hidden::new(&of.marks, sieve));
+        let hidden = self.hidden.get_or_insert_with(|| Hidden::new(&of.replacements, predicate));
         let mut gone = hidden.among(out, first_run);
-        if lives {
-            gone.extend(not_live_at(sieve.stamp, out, start));
+        if visibilities {
+            gone.extend(not_live_at(predicate.stamp, out, start));
             gone.sort_unstable();
             gone.dedup();
-            out.life.clear();
-            out.lives.clear();
+            out.visibility.clear();
+            out.visibilities.clear();
         }
         if !gone.is_empty() {
             out.remove(&gone);
         }
-        of.marks.tombstones.remove_from(out, start, sieve.stamp);
+        of.replacements.tombstones.remove_from(out, start, predicate.stamp);
         Ok(true)
     }
 
-    /// Appends every row of the next block, without its life, or says that there is none left.
+    /// Appends every row of the next block, without its visibility, or says that there is none left.
     pub fn read_all(&mut self, index: &Index, out: &mut RowSet) -> Result<bool> {
-        self.read_block(index, &Sieve::ALL, Wanted { replaced: true, lives: false }, out)
+        self.read_block(index, &Predicate::ALL, Wanted { replaced: true, visibilities: false }, out)
     }
 
-    /// Appends the rows of the next block that have the sieve's times and series, with the lives
+    /// Appends the rows of the next block that have the predicate's times and series, with the visibilities
     /// that the file gives them, or says that there is no block left.
-    pub fn read_with_lives(
+    pub fn read_with_visibilities(
         &mut self,
         index: &Index,
-        sieve: &Sieve,
+        predicate: &Predicate,
         out: &mut RowSet,
     ) -> Result<bool> {
-        self.read_block(index, sieve, Wanted { replaced: true, lives: true }, out)
+        self.read_block(index, predicate, Wanted { replaced: true, visibilities: true }, out)
     }
 
     fn read_block(
         &mut self,
         index: &Index,
-        sieve: &Sieve,
+        predicate: &Predicate,
         wanted: Wanted,
         out: &mut RowSet,
     ) -> Result<bool> {
@@ -123,15 +133,19 @@ impl Reader {
         let mut bytes = Cursor(&source.windows[0].0[first_part.clone()]);
         let mut decode_keys = || {
             let known = (block.bounds.time.first, block.rows, index.series_bound);
-            keys.decode(bytes.section()?, known, |series| sieve.wants(series))?;
-            let lives = bytes.section()?;
-            if wanted.lives && !keys.runs.is_empty() { keys.decode_lives(lives) } else { Some(()) }
+            keys.decode(bytes.section()?, known, |series| predicate.wants(series))?;
+            let visibilities = bytes.section()?;
+            if wanted.visibilities && !keys.runs.is_empty() {
+                keys.decode_visibilities(visibilities)
+            } else {
+                Some(())
+            }
         };
         decode_keys().ok_or_else(|| malformed(&source.path))?;
         let after_keys = first_part.end - bytes.0.len()..first_part.end;
 
         let (file, pages) = ((&source.file, &*source.path), &source.lists.list(at).pages);
-        let picks = expander.expand((index, file, pages), keys, (sieve, wanted), out)?;
+        let picks = expander.expand((index, file, pages), keys, (predicate, wanted), out)?;
         if picks.is_empty() {
             return Ok(true);
         }
@@ -152,10 +166,14 @@ impl Reader {
     }
 }
 
-/// The rows from `start` on, which alone have lives, that a snapshot does not see.
+/// The rows from `start` on, which alone have visibilities, that a snapshot does not see.
 fn not_live_at(stamp: Stamp, rows: &RowSet, start: usize) -> impl Iterator<Item = usize> {
-    let lives = rows.life.iter().map(|&life| rows.lives[life as usize]);
-    (start..).zip(lives).filter(move |(_, life)| !life.covers(stamp)).map(|(row, _)| row)
+    let visibilities =
+        rows.visibility.iter().map(|&visibility| rows.visibilities[visibility as usize]);
+    (start..)
+        .zip(visibilities)
+        .filter(move |(_, visibility)| !visibility.covers(stamp))
+        .map(|(row, _)| row)
 }
 
 impl Source {

@@ -9,10 +9,10 @@ use super::page::{self, Page, Roster};
 use super::reads::read_each;
 use super::summary::Summary;
 use super::{Segment, Tier, malformed};
-use crate::cells::Cells;
 use crate::files::directory::unreadable;
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
 use crate::series::SelectedRanks;
+use crate::value_column::ValueColumn;
 
 /// The rows that one series has in one period, and their summary in each wanted column.
 pub struct Skimmed<'a> {
@@ -23,7 +23,7 @@ pub struct Skimmed<'a> {
 }
 
 impl Segment {
-    /// Whether its summaries are of the rows that were live at `stamp`, but for its marks.
+    /// Whether its summaries are of the rows that were live at `stamp`, but for its replacements.
     pub fn is_summarised_at(&self, stamp: Stamp) -> bool {
         stamp >= self.index.last_written.max(self.index.last_replaced)
     }
@@ -44,8 +44,8 @@ impl Segment {
         tier: Tier,
         rosters: &mut [usize],
         periods: Range<usize>,
-        sieve: &Sieve,
-        columns: &[Cells],
+        predicate: &Predicate,
+        columns: &[ValueColumn],
         mut visit: impl FnMut(Skimmed),
     ) -> Result<()> {
         let (index, path, places) = (&self.index, &*self.file.path, self.places(tier)?);
@@ -64,7 +64,7 @@ impl Segment {
         read_each(file, &extents, &mut Vec::from_iter(0..extents.len()), |at, bytes| {
             let (number, roster) = (rosters[at / each], &mut decoded[at / each]);
             let Some(period) = (at % each).checked_sub(1).map(|nth| periods.start + nth) else {
-                let wanted = sieve.series.as_ref();
+                let wanted = predicate.series.as_ref();
                 *roster = Some(page::decode_roster((index, tier), number, bytes, wanted)?);
                 return Some(());
             };

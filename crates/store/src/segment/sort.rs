@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use trefoil_model::Stamp;
 
-use crate::rowset::{Life, RowSet};
+use crate::rowset::{RowSet, Visibility};
 use crate::series::Ranking;
 
 /// The series that have rows in a segment, in its order.
@@ -81,12 +81,15 @@ impl Sorter {
             start = at.end;
             if is_replaced && !at.is_empty() {
                 // Those that one write replaced, or one write after another, make a run.
-                self.sort_pile(rows, at.clone(), |row| (rows.life_of(row).until, rows.times[row]));
-                let is_expired = |&row: &usize| rows.life_of(row).above(order.horizon).is_none();
+                self.sort_pile(rows, at.clone(), |row| {
+                    (rows.visibility_of(row).until, rows.times[row])
+                });
+                let is_expired =
+                    |&row: &usize| rows.visibility_of(row).above(order.horizon).is_none();
                 let all = self.rows[at.clone()].iter().map(|&row| row as usize);
                 self.expired.extend(all.take_while(is_expired).inspect(|_| at.start += 1));
             } else if !self.times[at.clone()].is_sorted() {
-                self.sort_pile(rows, at.clone(), |row| (Life::NEVER, rows.times[row]));
+                self.sort_pile(rows, at.clone(), |row| (Visibility::NEVER, rows.times[row]));
             }
             self.cut(SortedRun { rank, is_replaced, at, period: 0 }, order);
         }
@@ -98,10 +101,11 @@ impl Sorter {
 
     /// Deals the rows into piles, keeping their order, and leaves the end of each pile in `places`.
     fn deal(&mut self, rows: &RowSet, some: Range<u32>, ranks: &Ranks) {
-        let is_replaced: Vec<u8> = rows.lives.iter().map(|it| it.is_replaced().into()).collect();
-        let piles = rows.series.iter().zip(&rows.life).map(|(&id, &life)| {
+        let is_replaced: Vec<u8> =
+            rows.visibilities.iter().map(|it| it.is_replaced().into()).collect();
+        let piles = rows.series.iter().zip(&rows.visibility).map(|(&id, &visibility)| {
             2 * (ranks.of[id as usize] - some.start) as usize
-                + usize::from(is_replaced[life as usize])
+                + usize::from(is_replaced[visibility as usize])
         });
         self.places.clear();
         self.places.resize(2 * some.len(), 0);

@@ -1,4 +1,4 @@
-//! Reading rows as they are stored, replaced or not, with their lives: for merges and audits.
+//! Reading rows as they are stored, replaced or not, with their visibilities: for merges and audits.
 
 use std::fs::File;
 
@@ -6,40 +6,45 @@ use trefoil_model::Result;
 
 use super::{Reader, Segment, page, read_each};
 use crate::files::directory::unreadable;
-use crate::marks::{Absorber, Marked};
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
+use crate::replacements::{Absorber, WithReplacements};
 use crate::rowset::RowSet;
 
-/// The rows of a segment that have a sieve's times and series, in stored order. Their lives are as
+/// The rows of a segment that have a predicate's times and series, in stored order. Their visibilities are as
 /// they were known at its stamp.
 pub struct Stored<'a> {
     segment: &'a Segment,
-    sieve: &'a Sieve,
+    predicate: &'a Predicate,
     reader: Reader,
-    marks: Absorber<'a>,
+    replacements: Absorber<'a>,
 }
 
-impl Marked<Segment> {
+impl WithReplacements<Segment> {
     /// `blocks` must include all that have such rows.
     pub fn stored<'a>(
         &'a self,
-        sieve: &'a Sieve,
+        predicate: &'a Predicate,
         blocks: Vec<u32>,
         like: &RowSet,
     ) -> Result<Stored<'a>> {
         let segment = &*self.data;
         let reader = Reader::open(&segment.index, &segment.file.path, blocks, like)?;
-        Ok(Stored { segment, sieve, reader, marks: Absorber::new(&self.marks, sieve) })
+        Ok(Stored {
+            segment,
+            predicate,
+            reader,
+            replacements: Absorber::new(&self.replacements, predicate),
+        })
     }
 
-    /// Gives `visit` every row, a block at a time, with its life as it is known now.
+    /// Gives `visit` every row, a block at a time, with its visibility as it is known now.
     pub fn for_each_block(
         &self,
         rows: &mut RowSet,
         mut visit: impl FnMut(&RowSet) -> Result<()>,
     ) -> Result<()> {
-        let (sieve, blocks) = (Sieve::ALL, 0..self.data.index.blocks.len() as u32);
-        let mut stored = self.stored(&sieve, blocks.collect(), rows)?;
+        let (predicate, blocks) = (Predicate::ALL, 0..self.data.index.blocks.len() as u32);
+        let mut stored = self.stored(&predicate, blocks.collect(), rows)?;
         while stored.read(rows)? {
             visit(rows)?;
             rows.clear();
@@ -52,11 +57,14 @@ impl Stored<'_> {
     /// Appends those of the next block, or says that there is none left.
     pub fn read(&mut self, out: &mut RowSet) -> Result<bool> {
         let start = out.len();
-        if self.reader.read_with_lives(&self.segment.index, self.sieve, out)? {
-            self.marks.absorb(out, start);
+        if self.reader.read_with_visibilities(&self.segment.index, self.predicate, out)? {
+            self.replacements.absorb(out, start);
             return Ok(true);
         }
-        self.marks.finish().map(|()| false).map_err(|e| e.context(self.segment.file.path.display()))
+        self.replacements
+            .finish()
+            .map(|()| false)
+            .map_err(|e| e.context(self.segment.file.path.display()))
     }
 }
 

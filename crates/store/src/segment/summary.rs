@@ -19,7 +19,7 @@ use trefoil_kernels::scale::{Scale, float, ladder};
 use trefoil_kernels::varint::{Cursor, put_signed, put_unsigned, unzigzag, zigzag};
 use trefoil_model::ColumnType;
 
-use crate::cells::{Cells, is_float, key};
+use crate::value_column::{ValueColumn, is_float, key};
 
 /// A record's first byte if its summary is written out in full.
 const IN_FULL: u8 = u8::MAX;
@@ -59,7 +59,7 @@ impl Summary {
 
     /// Of those of some cells that are not null. A `splitter` says that all are doubles that suit it.
     #[inline]
-    pub fn of(cells: &Cells, rows: Range<usize>, splitter: Option<Splitter>) -> Self {
+    pub fn of(cells: &ValueColumn, rows: Range<usize>, splitter: Option<Splitter>) -> Self {
         let mut summary = Self::default();
         let Some(splitter) = splitter.filter(|_| rows.len() <= Splitter::MOST) else {
             rows.filter_map(|row| cells.number(row)).for_each(|bits| summary.add(cells.ty, bits));
@@ -189,7 +189,7 @@ mod tests {
         for _ in 0..2000 {
             let (scale, range) = (rng.random_range(-1060..1000), rng.random_range(1..36));
             let sign = *[0.0, 0.5].choose(&mut rng).unwrap();
-            let mut cells = Cells::of_type(ColumnType::Float64);
+            let mut cells = ValueColumn::of_type(ColumnType::Float64);
             cells.bits.extend((0..*[1, 10, Splitter::MOST].choose(&mut rng).unwrap()).map(|_| {
                 let magnitude =
                     2f64.powi(scale / 2) * 2f64.powi(scale / 2 + rng.random_range(0..range));

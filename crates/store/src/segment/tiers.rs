@@ -1,4 +1,4 @@
-//! A segment's summaries, of its series and of their [cohorts](crate::series::Grain).
+//! A segment's summaries, of its series and of their [cohorts](crate::series::SeriesGrouping).
 //!
 //! A *tier* is a summary of each of some ranks in each of some periods, kept in [pages](super::page).
 //! The first is that of the series. Where several series make a cohort there
@@ -14,7 +14,7 @@ use super::cached::Part;
 use super::census::Census;
 use super::page::PAGE_RANKS;
 use super::{Extent, Periods, Ranks};
-use crate::series::{Dictionary, Grain, Ranking};
+use crate::series::{Dictionary, Ranking, SeriesGrouping};
 
 /// The lengths of cohorts' periods in a segment, in microseconds. Each divides the next.
 pub const COHORT_PERIODS: [i64; 4] = [10_000_000, 60_000_000, 300_000_000, 3_600_000_000];
@@ -88,7 +88,8 @@ impl Muster {
         (types, lengths): (&[ColumnType], &[i64]),
     ) -> Option<Self> {
         let all = dictionary.read();
-        let leaders: Vec<u32> = series.iter().map(|&id| all.leader(Grain::Cohort, id)).collect();
+        let leaders: Vec<u32> =
+            series.iter().map(|&id| all.leader(SeriesGrouping::Cohort, id)).collect();
         drop(all);
         let mut leads = vec![false; ranking.len()];
         leaders.iter().for_each(|&leader| leads[leader as usize] = true);

@@ -27,10 +27,10 @@ use super::sort::{Order, Ranks, SortedRun, Sorter};
 use super::tiers::{Muster, Places, Tier};
 use super::vectors::{MAX_TIMES, MIN_PAGED, PageWriter};
 use super::{Bounds, Extent, Index, Periods, Reader, Segment};
-use crate::cells::Cells;
 use crate::files::directory::{Directory, Kind, StoredFile};
-use crate::rowset::{Life, RowSet, range_of};
+use crate::rowset::{RowSet, Visibility, range_of};
 use crate::series::Dictionary;
+use crate::value_column::ValueColumn;
 
 /// Where a block has several parts, those of so many blocks or bytes are written part by part. A scan
 /// of one column then reads long stretches that it wants all of.
@@ -70,7 +70,7 @@ pub struct Writer<'a> {
     /// The block at hand: its keys, the position there of each shared vector, and its values.
     keys: Keys,
     own_vectors: HashMap<u32, u32>,
-    values: Vec<Cells>,
+    values: Vec<ValueColumn>,
     packer: Packer,
     encoder: Encoder,
     /// The parts of the blocks that are yet to be written.
@@ -149,16 +149,19 @@ impl<'a> Writer<'a> {
     }
 
     fn find_vectors(&mut self, rows: &RowSet, sorter: &Sorter) -> Vec<Fit> {
-        let from =
-            |life: &Life| life.above(self.outline.horizon).map_or(Life::ALWAYS, |it| it.from);
-        let of_lives: Vec<i64> = rows.lives.iter().map(|life| from(life).0).collect();
-        let last = of_lives.iter().copied().max().map_or(Life::ALWAYS, Stamp);
+        let from = |visibility: &Visibility| {
+            visibility.above(self.outline.horizon).map_or(Visibility::ALWAYS, |it| it.from)
+        };
+        let of_visibilities: Vec<i64> =
+            rows.visibilities.iter().map(|visibility| from(visibility).0).collect();
+        let last = of_visibilities.iter().copied().max().map_or(Visibility::ALWAYS, Stamp);
         self.index.last_written = self.index.last_written.max(last);
 
         let gather = |run: &SortedRun, stamps: &mut Vec<i64>| {
-            let lives = sorter.rows[run.at.clone()].iter().map(|&row| rows.life[row as usize]);
+            let visibilities =
+                sorter.rows[run.at.clone()].iter().map(|&row| rows.visibility[row as usize]);
             stamps.clear();
-            stamps.extend(lives.map(|life| of_lives[life as usize]));
+            stamps.extend(visibilities.map(|visibility| of_visibilities[visibility as usize]));
         };
         let (mut fits, mut stamps) = (Vec::with_capacity(sorter.runs.len()), Vec::new());
         for run in &sorter.runs {
@@ -198,7 +201,7 @@ impl<'a> Writer<'a> {
     ) -> Result<()> {
         self.keys.clear();
         self.own_vectors.clear();
-        self.values.iter_mut().for_each(Cells::clear);
+        self.values.iter_mut().for_each(ValueColumn::clear);
         for (run, fit) in runs.iter().zip(fits) {
             let positions = sorter.rows[run.at.clone()].iter().map(|&row| row as usize);
             self.add_keys(run, fit);
@@ -206,7 +209,7 @@ impl<'a> Writer<'a> {
                 cells.extend(all, positions.clone());
             }
             if run.is_replaced {
-                self.keys.untils.extend(positions.map(|row| rows.life_of(row).until.0));
+                self.keys.untils.extend(positions.map(|row| rows.visibility_of(row).until.0));
             }
         }
         let values = Values::new(&self.values);
@@ -221,7 +224,7 @@ impl<'a> Writer<'a> {
         }
 
         let Self { index, keys, .. } = self;
-        let last = keys.untils.iter().copied().max().map_or(Life::ALWAYS, Stamp);
+        let last = keys.untils.iter().copied().max().map_or(Visibility::ALWAYS, Stamp);
         index.last_replaced = index.last_replaced.max(last);
         index.replaced_rows += keys.untils.len() as u64;
         index.rows += keys.rows() as u64;
@@ -383,8 +386,8 @@ pub(crate) fn empty_index(outline: &Outline, values: usize) -> Index {
         digest: Digest::default(),
         row_bytes: 0,
         replaced_rows: 0,
-        last_replaced: Life::ALWAYS,
-        last_written: Life::ALWAYS,
+        last_replaced: Visibility::ALWAYS,
+        last_written: Visibility::ALWAYS,
         series_bound: series.iter().max().map_or(0, |id| id + 1),
         blocks: Blocks::default(),
         series: Tier { number: 0, ranks: series.len() as u32, periods: outline.periods },

@@ -18,12 +18,12 @@ use super::stems::Stems;
 
 /// A way to take series together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Grain {
+pub enum SeriesGrouping {
     Stem,
     Cohort,
 }
 
-impl Grain {
+impl SeriesGrouping {
     /// Whether all the series of a set have the same value in this column, which is a tag.
     pub fn keeps(self, table: &Table, column: usize) -> bool {
         let leads = |order: &[usize]| {
@@ -49,7 +49,7 @@ pub struct Cohorts {
 
 impl Cohorts {
     pub fn new(table: &Table) -> Self {
-        let is_kept = |&tag: &usize| Grain::Cohort.keeps(table, table.tags[tag]);
+        let is_kept = |&tag: &usize| SeriesGrouping::Cohort.keeps(table, table.tags[tag]);
         let tags: Vec<usize> = (0..table.tags.len()).filter(is_kept).collect();
         let (by_codes, hasher, leaders) = Default::default();
         Self { tags: (tags.len() < table.tags.len()).then_some(tags), by_codes, hasher, leaders }

@@ -22,7 +22,7 @@ use arrow::array::{ArrayRef, DictionaryArray, Int64Array, StringViewArray, UInt3
 use arrow::compute::{cast, take};
 use arrow::error::ArrowError;
 use cohorts::Cohorts;
-pub use cohorts::Grain;
+pub use cohorts::SeriesGrouping;
 use foldhash::{HashMap, HashSet};
 pub use handle::{Handle, Reading};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -269,10 +269,10 @@ impl Series {
 
     /// The first series of the set that has this one.
     #[inline]
-    pub fn leader(&self, grain: Grain, id: u32) -> u32 {
-        match grain {
-            Grain::Stem => self.stems.leader(id),
-            Grain::Cohort => self.cohorts.leader(id),
+    pub fn leader(&self, series_grouping: SeriesGrouping, id: u32) -> u32 {
+        match series_grouping {
+            SeriesGrouping::Stem => self.stems.leader(id),
+            SeriesGrouping::Cohort => self.cohorts.leader(id),
         }
     }
 

@@ -18,7 +18,7 @@ use trefoil_resources::{Cache, Share};
 
 use super::{Dictionary, Selection, Series};
 use crate::View;
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
 use crate::read::scan::bug;
 use crate::version::Version;
 
@@ -171,9 +171,10 @@ impl Version {
     /// Fails with a test's own error, if it has one for a row that the rest of the filter selects.
     pub(crate) fn check_tests(self: &Arc<Self>, stamp: Stamp, filter: &Filter) -> Result<()> {
         let Some(failing) = Selection::failing(&self.dictionary, filter) else { return Ok(()) };
-        let sieve = Sieve { stamp, time: filter.time, series: Some(failing), ..Sieve::ALL };
+        let predicate =
+            Predicate { stamp, time: filter.time, series: Some(failing), ..Predicate::ALL };
         let all: Vec<usize> = self.table.tags.clone();
-        let morsels = View(self.clone()).morsels(sieve, &all)?;
+        let morsels = View(self.clone()).morsels(predicate, &all)?;
         let Some(rows) = morsels.into_iter().flatten().next().transpose()? else { return Ok(()) };
         for test in &filter.tests {
             let tags = test.columns().iter().map(|&column| self.dictionary.tag_at(column));

@@ -17,11 +17,11 @@ use trefoil_model::{
 use super::lookup::{Findings, look_up};
 use super::writers::{Verdict, Writers};
 use crate::View;
-use crate::buffer::Chunk;
-use crate::cells::Cells;
 use crate::changes::Touches;
-use crate::marks::{Mark, Marked};
-use crate::rowset::{Life, RowSet};
+use crate::memtable::Chunk;
+use crate::replacements::{Replacement, WithReplacements};
+use crate::rowset::{RowSet, Visibility};
+use crate::value_column::ValueColumn;
 use crate::version::Version;
 
 /// Joining copies both chunks, so those with more text than this are not small.
@@ -41,7 +41,7 @@ pub struct Write {
 /// What only applying needs to know.
 pub struct Applier {
     pub writers: Writers,
-    /// How many chunks at the start of the buffer are being flushed, and must stay as they are.
+    /// How many chunks at the start of the memtable are being flushed, and must stay as they are.
     pub frozen: usize,
     /// No row of each series is later than this.
     last_times: Vec<i64>,
@@ -52,7 +52,7 @@ pub struct Applier {
 pub struct Change {
     found: Findings,
     chunks: Vec<Chunk>,
-    /// Whether the first of `chunks` takes the place of the buffer's last.
+    /// Whether the first of `chunks` takes the place of the memtable's last.
     joined: bool,
     added: (u64, Digest),
     touches: Touches,
@@ -71,7 +71,7 @@ impl Applier {
         self.last_times = Vec::new();
     }
 
-    /// Makes ready for a write to a replica that was dormant, and so has nothing in its buffer.
+    /// Makes ready for a write to a replica that was dormant, and so has nothing in its memtable.
     pub fn wake(&mut self, version: &Version) {
         // The last time of each series is not saved. Any later time is as safe, and costs only
         // some lookups until the series has passed it. But one clock may be an hour ahead, so a
@@ -168,14 +168,16 @@ impl Applier {
 
     /// Joins a small write to the small chunk before it, so that a trickle makes few chunks.
     fn join_small(&self, version: &Version, change: &mut Change, block_rows: usize) -> Result<()> {
-        if let ([chunk], [.., last]) = (&mut change.chunks[..], &version.buffer[self.frozen..])
+        if let ([chunk], [.., last]) = (&mut change.chunks[..], &version.memtable[self.frozen..])
             && last.data.len() + chunk.len() <= block_rows / 4
             && last.data.text_bytes() + chunk.text_bytes() <= MAX_JOINED_TEXT
         {
             let mut last = last.clone();
-            let at = version.buffer.len() - 1;
-            if let Some((_, marks)) = change.found.chunk_marks.pop_if(|(marked, _)| *marked == at) {
-                last.add(marks);
+            let at = version.memtable.len() - 1;
+            if let Some((_, replacements)) =
+                change.found.chunk_replacements.pop_if(|(marked, _)| *marked == at)
+            {
+                last.add(replacements);
             }
             *chunk = last.joined(chunk)?;
             change.joined = true;
@@ -185,26 +187,26 @@ impl Applier {
 }
 
 impl Change {
-    /// About the memory of the marks that it makes.
-    pub fn mark_bytes(&self) -> u64 {
-        let all = self.found.chunk_marks.iter().chain(&self.found.segment_marks);
-        all.flat_map(|(_, marks)| marks).map(Mark::bytes).sum()
+    /// About the memory of the replacements that it makes.
+    pub fn replacement_bytes(&self) -> u64 {
+        let all = self.found.chunk_replacements.iter().chain(&self.found.segment_replacements);
+        all.flat_map(|(_, replacements)| replacements).map(Replacement::bytes).sum()
     }
 
     /// Makes the change, in the version that it was worked out from.
     pub fn commit(self, version: &mut Version, stamp: Stamp) {
         version.changes.record(version.applied.stamp, stamp, self.touches);
-        for (at, marks) in self.found.chunk_marks {
-            version.buffer[at].add(marks);
+        for (at, replacements) in self.found.chunk_replacements {
+            version.memtable[at].add(replacements);
         }
-        for (at, marks) in self.found.segment_marks {
-            Arc::make_mut(&mut version.segments)[at].add(marks);
+        for (at, replacements) in self.found.segment_replacements {
+            Arc::make_mut(&mut version.segments)[at].add(replacements);
         }
-        if let Some(last) = version.buffer.pop_if(|_| self.joined) {
+        if let Some(last) = version.memtable.pop_if(|_| self.joined) {
             version.buffer_bytes -= last.data.bytes();
         }
         version.buffer_bytes += self.chunks.iter().map(|chunk| chunk.bytes()).sum::<usize>();
-        version.buffer.extend(self.chunks.into_iter().map(Marked::new));
+        version.memtable.extend(self.chunks.into_iter().map(WithReplacements::new));
 
         let applied = &mut version.applied;
         applied.stamp = stamp;
@@ -256,7 +258,7 @@ fn look_up_all(
 ) -> Result<Findings> {
     let (all, mut set) =
         (Vec::from_iter(0..rows.len() as u32), row_set(&version.table, rows, series));
-    look_up(version, (&mut set, &rows.on_conflict), &all, Life::NEVER, most_text)
+    look_up(version, (&mut set, &rows.on_conflict), &all, Visibility::NEVER, most_text)
 }
 
 /// Whether a row that these change may keep a text, also in a column that was added after they were made.
@@ -270,7 +272,7 @@ fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
     // A column that is all null gets no cells, except for the first, whose nulls count in a digest.
     let kept = rows.values.iter().enumerate().filter(|&(at, array)| at == 0 || !is_all_null(array));
     let cells = kept.map(|(value, array)| {
-        let mut cells = Cells::new(table, value);
+        let mut cells = ValueColumn::new(table, value);
         cells.extend_from_arrow(array);
         cells
     });
@@ -304,7 +306,7 @@ fn into_blocks(rows: RowSet, dropped: &[bool], block_rows: usize) -> Vec<RowSet>
 
 /// Refuses a write that its node should never have logged, before it can do harm.
 pub fn check_order(last: Stamp, stamp: Stamp) -> Result<()> {
-    if stamp <= last || stamp == Life::NEVER {
+    if stamp <= last || stamp == Visibility::NEVER {
         let message = format!("a write stamped {stamp} follows one stamped {last}");
         return Err(ErrorKind::Internal.error(message));
     }

@@ -1,12 +1,12 @@
 //! Merging two rows of one key, by a write's [`OnConflict`].
 //!
-//! The later row is completed in place. So the buffer, the files, the summaries and the digests only ever
+//! The later row is completed in place. So the memtable, the files, the summaries and the digests only ever
 //! see whole rows.
 
 use trefoil_model::{ColumnType, OnConflict};
 
-use crate::cells::{Cells, find};
 use crate::rowset::RowSet;
+use crate::value_column::{ValueColumn, find};
 
 impl RowSet {
     /// Gives a row of a write what it keeps of an `earlier` one of the same write.
@@ -29,20 +29,21 @@ impl RowSet {
 
     /// The bytes of a stored row's texts that a row of a write does not assign.
     pub fn kept_text(&self, row: usize, (stored, old): (&Self, usize), rule: &OnConflict) -> usize {
-        let is_kept =
-            |theirs: &&Cells| theirs.ty == ColumnType::Text && self.keeps(row, (theirs, old), rule);
+        let is_kept = |theirs: &&ValueColumn| {
+            theirs.ty == ColumnType::Text && self.keeps(row, (theirs, old), rule)
+        };
         stored.values.iter().filter(is_kept).map(|theirs| theirs.text(old).len()).sum()
     }
 
     #[inline]
-    fn keeps(&self, row: usize, (theirs, old): (&Cells, usize), rule: &OnConflict) -> bool {
+    fn keeps(&self, row: usize, (theirs, old): (&ValueColumn, usize), rule: &OnConflict) -> bool {
         let is_null = find(&self.values, theirs.value).is_none_or(|own| own.is_null(row));
         rule.of(theirs.value).keeps(theirs.is_null(old), is_null)
     }
 
     /// Whether a cell has other bits than a stored one. The write is null in the columns that it lacks.
     #[inline]
-    fn differs(&self, row: usize, (theirs, old): (&Cells, usize)) -> bool {
+    fn differs(&self, row: usize, (theirs, old): (&ValueColumn, usize)) -> bool {
         match find(&self.values, theirs.value) {
             Some(own) => !own.same(row, theirs, old),
             None => !theirs.is_null(old),

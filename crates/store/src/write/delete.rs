@@ -11,9 +11,9 @@ use trefoil_model::{ColumnRole, Content, Deletion, ErrorKind, Result, Stamp, Wri
 
 use crate::View;
 use crate::changes::Touches;
-use crate::marks::Marked;
-use crate::predicate::Sieve;
-use crate::rowset::{Life, range_of};
+use crate::predicate::Predicate;
+use crate::replacements::WithReplacements;
+use crate::rowset::{Visibility, range_of};
 use crate::series::Selection;
 use crate::tombstone::Tombstone;
 use crate::version::Version;
@@ -40,7 +40,7 @@ impl View {
     ) -> Result<Content> {
         self.0.check_readable(stamp)?;
         let version = self.0.awake()?;
-        let content = version.content_of(&sieve_of(&version, rows, stamp)?, is_wanted);
+        let content = version.content_of(&predicate_of(&version, rows, stamp)?, is_wanted);
         content.inspect_err(|error| version.alarm.note(error))
     }
 
@@ -51,7 +51,7 @@ impl View {
             let index = &segment.data.index;
             let absorbed =
                 crate::compaction::policy::is_worth_dropping(index.replaced_rows, index.rows);
-            let last = segment.marks.tombstones.iter().last().map(|it| it.until);
+            let last = segment.replacements.tombstones.iter().last().map(|it| it.until);
             last.or(absorbed.then_some(index.last_replaced))
         });
         let last = deleted.max().filter(|&last| last > self.last_write().horizon())?;
@@ -59,14 +59,14 @@ impl View {
     }
 }
 
-fn sieve_of(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Sieve> {
+fn predicate_of(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Predicate> {
     let tag_of = |&column: &usize| match version.table.role(column) {
         ColumnRole::Tag(tag) => Ok(tag),
         _ => Err(ErrorKind::Internal.error("a deletion names a column that is not a tag")),
     };
     rows.tags.keys().try_for_each(|column| tag_of(column).map(drop))?;
     let listed = rows.listed.iter().map(tag_of).collect::<Result<Vec<usize>>>()?;
-    let mut sieve = Sieve::new(version, stamp, &rows.filter());
+    let mut predicate = Predicate::new(version, stamp, &rows.filter());
     if !listed.is_empty() {
         let all = version.dictionary.read();
         let is_listed = |&id: &u32| {
@@ -74,9 +74,9 @@ fn sieve_of(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Sieve> {
             rows.combinations.contains(&combination.collect::<Vec<_>>())
         };
         let every = || Selection::of(all.len(), (0..all.len() as u32).collect());
-        sieve.series = Some(sieve.series.unwrap_or_else(every).only(is_listed));
+        predicate.series = Some(predicate.series.unwrap_or_else(every).only(is_listed));
     }
-    Ok(sieve)
+    Ok(predicate)
 }
 
 /// What a [`Delete`] does to a replica.
@@ -87,18 +87,19 @@ impl Removal {
     /// Works it out, for a version that is awake. A failure leaves nothing to undo.
     pub fn of(version: &Version, delete: &Delete, stamp: Stamp) -> Result<Self> {
         let (counted_at, counted) = delete.counted;
-        let mut sieve = sieve_of(version, &delete.rows, Life::NEVER)?;
+        let mut predicate = predicate_of(version, &delete.rows, Visibility::NEVER)?;
         let segments = version.segments.iter().map(|segment| segment.time);
-        let held = segments.chain(version.buffer.iter().map(|chunk| chunk.time));
-        sieve.time = sieve.time.intersect(range_of(held.flat_map(|it| [it.first, it.last])));
-        if sieve.time.is_empty() {
+        let held = segments.chain(version.memtable.iter().map(|chunk| chunk.time));
+        predicate.time =
+            predicate.time.intersect(range_of(held.flat_map(|it| [it.first, it.last])));
+        if predicate.time.is_empty() {
             return Ok(Self(None));
         }
         let content = match version.check_readable(counted_at) {
-            Ok(()) => counted + version.change_since(counted_at, &sieve)?,
-            Err(_) => version.content_of(&sieve, || true)?,
+            Ok(()) => counted + version.change_since(counted_at, &predicate)?,
+            Err(_) => version.content_of(&predicate, || true)?,
         };
-        let tombstone = || Arc::new(Tombstone::new(stamp, &sieve, version.dictionary.len()));
+        let tombstone = || Arc::new(Tombstone::new(stamp, &predicate, version.dictionary.len()));
         Ok(Self((content.rows > 0).then(|| (tombstone(), content))))
     }
 
@@ -106,7 +107,7 @@ impl Removal {
     pub fn commit(self, version: &mut Version, stamp: Stamp) {
         let mut touches = Touches::default();
         if let Some((tombstone, content)) = self.0 {
-            lay(&tombstone, &mut version.buffer);
+            lay(&tombstone, &mut version.memtable);
             lay(&tombstone, &mut Arc::make_mut(&mut version.segments)[..]);
             tombstone.ends().into_iter().for_each(|series| touches.add_box(tombstone.time, series));
             version.applied.rows -= content.rows;
@@ -117,9 +118,9 @@ impl Removal {
     }
 }
 
-fn lay<T>(tombstone: &Arc<Tombstone>, holders: &mut [Marked<T>]) {
+fn lay<T>(tombstone: &Arc<Tombstone>, holders: &mut [WithReplacements<T>]) {
     for holder in holders.iter_mut().filter(|it| it.time.overlaps(tombstone.time)) {
-        let own = &mut holder.marks.tombstones;
+        let own = &mut holder.replacements.tombstones;
         *own = own.iter().chain([tombstone]).cloned().collect();
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! They are looked up together, by an ordinary scan of the chunks and blocks that could hold one. A
 //! suspect that would change nothing is dropped. Any other that is found takes the values that it
-//! [keeps](super::conflict), and leaves a mark on the old row.
+//! [keeps](super::conflict), and leaves a replacement on the old row.
 //! A source that sends hours again makes every row a suspect, so they are indexed
 //! by counting and not by hashing.
 
@@ -11,20 +11,20 @@ use std::ops::Range;
 use trefoil_exact::Digest;
 use trefoil_model::{OnConflict, Result, Stamp, TimeRange};
 
-use crate::cells::Cells;
-use crate::marks::Mark;
-use crate::predicate::Sieve;
-use crate::rowset::{Life, RowSet, runs};
+use crate::predicate::Predicate;
+use crate::replacements::Replacement;
+use crate::rowset::{RowSet, Visibility, runs};
 use crate::segment::Reader;
 use crate::series::Selection;
+use crate::value_column::ValueColumn;
 use crate::version::Version;
 
 /// What a write's suspects turn out to be.
 #[derive(Default)]
 pub struct Findings {
-    /// New marks, by position in the buffer and among the segments.
-    pub chunk_marks: Vec<(usize, Vec<Mark>)>,
-    pub segment_marks: Vec<(usize, Vec<Mark>)>,
+    /// New replacements, by position in the memtable and among the segments.
+    pub chunk_replacements: Vec<(usize, Vec<Replacement>)>,
+    pub segment_replacements: Vec<(usize, Vec<Replacement>)>,
     /// How many rows those are on, and their digest.
     pub removed: (u64, Digest),
     /// For each row of the write, whether it is there already or a later row has its key. Empty if
@@ -125,11 +125,11 @@ impl Index {
     }
 
     /// Passes every live row that has a suspect's key in `time`.
-    fn sieve(&self, time: TimeRange) -> Sieve {
+    fn predicate(&self, time: TimeRange) -> Predicate {
         let end = self.first + self.starts.len() as u32 - 1;
         let has_one = |&id: &u32| self.of_series(id).iter().any(|entry| time.contains(entry.0));
         let series = Selection::of(end as usize, (self.first..end).filter(has_one).collect());
-        Sieve { stamp: Life::NEVER, time, series: Some(series), ..Sieve::ALL }
+        Predicate { stamp: Visibility::NEVER, time, series: Some(series), ..Predicate::ALL }
     }
 }
 
@@ -144,7 +144,7 @@ struct Lookup<'a> {
 }
 
 /// Looks up the rows at the ascending positions `suspects`, of a write at `stamp`, and completes them by its
-/// `rule`. It gives up once they keep over `most_text` bytes of text. At [`Life::NEVER`] they are only compared.
+/// `rule`. It gives up once they keep over `most_text` bytes of text. At [`Visibility::NEVER`] they are only compared.
 pub fn look_up(
     version: &Version,
     (rows, rule): (&mut RowSet, &OnConflict),
@@ -164,22 +164,25 @@ pub fn look_up(
     }
     let findings = Findings { dropped, ..Findings::default() };
     let mut lookup = Lookup { version, rows, rule, most_text, stamp, index, findings };
-    lookup.search_buffer();
+    lookup.search_memtable();
     lookup.search_segments()?;
-    lookup.rows.values.iter_mut().for_each(Cells::trim_nulls);
+    lookup.rows.values.iter_mut().for_each(ValueColumn::trim_nulls);
     Ok(lookup.findings)
 }
 
 impl Lookup<'_> {
-    fn search_buffer(&mut self) {
-        let (mut found, mut sieve) = (RowSet::new(&self.version.table), None);
-        for (at, chunk) in self.version.buffer.iter().enumerate() {
+    fn search_memtable(&mut self) {
+        let (mut found, mut predicate) = (RowSet::new(&self.version.table), None);
+        for (at, chunk) in self.version.memtable.iter().enumerate() {
             let Some(time) = self.index.times_in(chunk.time) else { continue };
-            let sieve = sieve.get_or_insert_with(|| self.index.sieve(TimeRange::default()));
-            sieve.time = time;
-            chunk.read(sieve, &mut found);
-            let marks = self.compare(&mut found);
-            self.findings.chunk_marks.extend((!marks.is_empty()).then_some((at, marks)));
+            let predicate =
+                predicate.get_or_insert_with(|| self.index.predicate(TimeRange::default()));
+            predicate.time = time;
+            chunk.read(predicate, &mut found);
+            let replacements = self.compare(&mut found);
+            self.findings
+                .chunk_replacements
+                .extend((!replacements.is_empty()).then_some((at, replacements)));
         }
     }
 
@@ -188,27 +191,29 @@ impl Lookup<'_> {
         for (at, segment) in self.version.segments.iter().enumerate() {
             let index = &segment.data.index;
             let Some(time) = self.index.times_in(segment.time) else { continue };
-            let sieve = self.index.sieve(time);
-            let mut blocks = sieve.pruner(self.version).blocks_of(&segment.data);
+            let predicate = self.index.predicate(time);
+            let mut blocks = predicate.pruner(self.version).blocks_of(&segment.data);
             if blocks.is_empty() {
                 continue;
             }
             let lists = index.lists(&segment.data.file.path, &blocks)?;
             blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time).is_some());
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
-            let mut marks = Vec::new();
+            let mut replacements = Vec::new();
             while self.findings.kept_text <= self.most_text
-                && reader.read(segment, &sieve, &mut found)?
+                && reader.read(segment, &predicate, &mut found)?
             {
-                marks.extend(self.compare(&mut found));
+                replacements.extend(self.compare(&mut found));
             }
-            self.findings.segment_marks.extend((!marks.is_empty()).then_some((at, marks)));
+            self.findings
+                .segment_replacements
+                .extend((!replacements.is_empty()).then_some((at, replacements)));
         }
         Ok(())
     }
 
-    /// Holds stored rows against the write, clears them, and returns marks for those it replaces.
-    fn compare(&mut self, found: &mut RowSet) -> Vec<Mark> {
+    /// Holds stored rows against the write, clears them, and returns replacements for those it replaces.
+    fn compare(&mut self, found: &mut RowSet) -> Vec<Replacement> {
         let (findings, mut replaced) = (&mut self.findings, Vec::new());
         for run in found.runs() {
             // Both the run and its series' suspects are in order of time, and the last of a time wins.
@@ -226,7 +231,7 @@ impl Lookup<'_> {
                 }
                 if !self.rows.changes(new, stored, self.rule) {
                     findings.dropped[new] = true;
-                } else if self.stamp != Life::NEVER && findings.kept_text <= self.most_text {
+                } else if self.stamp != Visibility::NEVER && findings.kept_text <= self.most_text {
                     self.rows.keep_of_stored(new, stored, self.rule);
                     replaced.push(old);
                 }
@@ -235,12 +240,12 @@ impl Lookup<'_> {
         findings.removed.0 += replaced.len() as u64;
         findings.removed.1 += found.digest_of(&replaced, &self.version.dictionary);
         let until = self.stamp;
-        let mark = |old: usize| {
+        let replacement = |old: usize| {
             let values = found.values.iter().map(|cells| cells.number(old)).collect();
-            Mark { time: found.times[old], series: found.series[old], until, values }
+            Replacement { time: found.times[old], series: found.series[old], until, values }
         };
-        let marks = replaced.into_iter().map(mark).collect();
+        let replacements = replaced.into_iter().map(replacement).collect();
         found.clear();
-        marks
+        replacements
     }
 }

@@ -17,7 +17,7 @@ fn rows(series: Range<i64>, number: i64, text: &Cell) -> Vec<Row> {
     series.map(row).collect()
 }
 
-/// Runs `test` on a replica that has twice as many such rows, in its buffer and then in a segment.
+/// Runs `test` on a replica that has twice as many such rows, in its memtable and then in a segment.
 fn with_long_rows(test: impl Fn(&mut Model, &Replica)) {
     let columns = [("time", Timestamp), ("k", Int64), ("number", Int64), ("note", Text)];
     let text = Cell::Text("x".repeat(MAX_KEPT_TEXT_BYTES / MOST as usize));

@@ -275,7 +275,7 @@ fn long_texts_in_parts_follow_the_model_through_deletions_and_added_columns() {
                         replicas[at].doze();
                     }
                     4 => while replicas[at].merge().unwrap() {},
-                    5 => drop(replicas[at].absorb_marks().unwrap()),
+                    5 => drop(replicas[at].absorb_replacements().unwrap()),
                     6 => replicas[at] = reopen(at),
                     7 => {
                         let checkpoint = replicas[(at + 1) % 3].checkpoint().unwrap();

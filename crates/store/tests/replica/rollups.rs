@@ -159,7 +159,7 @@ fn a_day_is_read_from_the_longest_summaries_that_fit_its_buckets() {
     settle(&model, &other);
     assert_eq!(blocks(&model, &other.view(), &Filter::default(), 600), 144);
 
-    // A correction costs a look at the buffer. Of the least value, also the minutes and then one's rows.
+    // A correction costs a look at the memtable. Of the least value, also the minutes and then one's rows.
     model.write(1, &[reading(MIDNIGHT + 50, 0, 7.0)]);
     model.catch_up(&replica);
     assert_eq!(read(&model, 86_400), 2);

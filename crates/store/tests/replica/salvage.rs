@@ -10,7 +10,7 @@ use trefoil_store::{MANIFEST_NAME, Options, Replica};
 use crate::model::{Model, open, position, scan, stage};
 use crate::random::Random;
 
-/// Three replicas of a random history. The first is behind the others, and has a buffer.
+/// Three replicas of a random history. The first is behind the others, and has a memtable.
 struct Partition {
     model: Model,
     options: Options,

@@ -71,11 +71,12 @@ impl Elected {
     }
 
     /// A term that has begun above [`CEILING`], and has room for a second of stamps.
-    async fn reign(&self) -> Reign {
+    async fn leader_term(&self) -> LeaderTerm {
         self.apply(self.term, CEILING);
-        let reign = Reign::begin(&self.voter, &self.group, self.term).await.ok().unwrap();
+        let leader_term =
+            LeaderTerm::begin(&self.voter, &self.group, self.term).await.ok().unwrap();
         self.apply(self.term, CEILING.plus(Duration::from_secs(1)));
-        reign
+        leader_term
     }
 }
 
@@ -83,18 +84,19 @@ impl Elected {
 async fn a_new_leader_starts_above_ceilings_that_it_had_yet_to_apply() {
     let node = Elected::new().await;
     node.apply(Term(node.term.0 - 1), Stamp(1));
-    let mut beginning = std::pin::pin!(Reign::begin(&node.voter, &node.group, node.term).fuse());
+    let mut beginning =
+        std::pin::pin!(LeaderTerm::begin(&node.voter, &node.group, node.term).fuse());
     let too_early = beginning.as_mut().now_or_never();
     node.apply(node.term, CEILING);
-    let mut reign = match too_early {
-        Some(reign) => reign,
+    let mut leader_term = match too_early {
+        Some(leader_term) => leader_term,
         None => beginning.await,
     }
     .ok()
     .unwrap();
 
     node.apply(node.term, CEILING.plus(Duration::from_secs(1)));
-    assert!(reign.issue(1, Stamp(0)).await.ok().unwrap() > CEILING);
+    assert!(leader_term.issue(1, Stamp(0)).await.ok().unwrap() > CEILING);
 }
 
 #[tokio::test]
@@ -104,7 +106,7 @@ async fn the_entry_that_takes_stamps_over_a_gap_also_notes_the_gap() {
     node.apply(node.term, CEILING);
     let mut status = node.group.status();
     tokio::select! {
-        _ = Reign::begin(&node.voter, &node.group, node.term) => unreachable!("nothing is applied"),
+        _ = LeaderTerm::begin(&node.voter, &node.group, node.term) => unreachable!("nothing is applied"),
         _ = status.wait_for(|status| status.committed.0 > 1) => {}
     }
     let mut successor = node.voter.state.borrow().clone();
@@ -120,63 +122,69 @@ async fn a_new_leader_notes_a_lapse_before_its_first_stamp_even_if_it_has_restar
     let disk = Arc::new(Disk::open(dir.path()).unwrap());
     CatalogLapses::serve(disk, &mut Handlers::default()).add(lapse.clone()).await;
     let node = Elected::on(dir).await;
-    node.applying(Reign::begin(&node.voter, &node.group, node.term)).await.unwrap();
+    node.applying(LeaderTerm::begin(&node.voter, &node.group, node.term)).await.unwrap();
     assert!(node.voter.state.borrow().catalog.covers(&lapse));
 }
 
 #[tokio::test]
 async fn a_deposed_leader_issues_nothing_under_its_successors_ceiling() {
     let node = Elected::new().await;
-    let mut reign = node.reign().await;
-    assert!(reign.issue(1, CEILING).await.is_ok());
+    let mut leader_term = node.leader_term().await;
+    assert!(leader_term.issue(1, CEILING).await.is_ok());
 
     // The successor is issuing these very stamps.
     node.apply(Term(node.term.0 + 1), CEILING.plus(Duration::from_secs(3)));
-    assert!(reign.issue(1, CEILING.plus(Duration::from_secs(2))).await.is_err());
+    assert!(leader_term.issue(1, CEILING.plus(Duration::from_secs(2))).await.is_err());
 }
 
 #[tokio::test]
 async fn a_query_is_told_to_wait_for_the_last_write_of_a_batch() {
     let (node, partition) = (Elected::new().await, PartitionId(7));
-    let mut reign = node.reign().await;
+    let mut leader_term = node.leader_term().await;
     let writes = vec![(None, 2), (Some(partition), 3)];
-    let writes = Wish::Stamps(StampsWanted { reads: 7, known: Stamp(0), writes });
-    let first = reign.grant(writes, CEILING).await.ok().unwrap().first_write;
-    let read = Wish::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
-    let read = reign.grant(read, CEILING).await.ok().unwrap();
+    let writes = CatalogOp::Stamps(StampsWanted { reads: 7, known: Stamp(0), writes });
+    let first = leader_term.grant(writes, CEILING).await.ok().unwrap().first_write;
+    let read = CatalogOp::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
+    let read = leader_term.grant(read, CEILING).await.ok().unwrap();
 
-    let mut ledger = Ledger::default();
-    ledger.absorb(read.writes);
-    assert_eq!(ledger.threshold(partition, read.first_read), Threshold::Write(Stamp(first.0 + 4)));
+    let mut watermarks = WriteWatermarks::default();
+    watermarks.absorb(read.writes);
+    assert_eq!(
+        watermarks.threshold(partition, read.first_read),
+        Threshold::Write(Stamp(first.0 + 4))
+    );
 }
 
 #[tokio::test]
 async fn a_leader_whose_catalog_or_disk_is_older_than_its_asker_remembers_gives_no_stamp() {
     let node = Elected::new().await;
-    let mut reign = node.reign().await;
+    let mut leader_term = node.leader_term().await;
     *node.voter.group.lock() = Some(node.group.clone());
     let (requests, mut queue) = mpsc::channel::<Request>(1);
     tokio::spawn(async move {
-        while let Some(Request { wish, reply, .. }) = queue.recv().await {
-            let _ = reply.send(Ok(reign.grant(wish, CEILING).await.ok().unwrap()));
+        while let Some(Request { op, reply, .. }) = queue.recv().await {
+            let _ = reply.send(Ok(leader_term.grant(op, CEILING).await.ok().unwrap()));
         }
     });
     let oracle =
         Arc::new(Oracle { voter: node.voter.clone(), requests, opening: Default::default() });
     for (version, is_granted) in [(0, true), (1, false)] {
-        let wish = Wish::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
-        let petition = || Petition { version, wish: wish.clone() };
-        assert_eq!(oracle.clone().petition(petition()).await.is_ok(), is_granted);
-        assert_eq!(oracle.clone().on_trust(OnTrust(petition(), None)).await.is_ok(), is_granted);
+        let op = CatalogOp::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
+        let catalog_request = || CatalogRequest { version, op: op.clone() };
+        assert_eq!(oracle.clone().catalog_request(catalog_request()).await.is_ok(), is_granted);
+        assert_eq!(
+            oracle.clone().on_trust(OnTrust(catalog_request(), None)).await.is_ok(),
+            is_granted
+        );
     }
 
     let (me, asker) = (node.voter.peers.me, MemberId { node: NodeId(2), incarnation: 0 });
     for (batches_heard_of, is_granted) in [(0u64, true), (1000, false)] {
         let marks = ((0u64, 0u64), (1u64, batches_heard_of), [None::<()>; 3]);
         let recollection = postcard::to_stdvec(&(asker, me, marks)).unwrap();
-        let wish = Wish::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
+        let op = CatalogOp::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });
         let call = OnTrust(
-            Petition { version: 0, wish },
+            CatalogRequest { version: 0, op },
             Some(postcard::from_bytes(&recollection).unwrap()),
         );
         assert_eq!(oracle.clone().on_trust(call).await.is_ok(), is_granted);
@@ -190,12 +198,14 @@ async fn stamps_do_not_outrun_time_however_many_queries_or_leaders_there_are() {
         let (began, node) = (std::time::Instant::now(), Elected::new().await);
         let issuing = async {
             for _ in 0..leaders {
-                let mut reign = Reign::begin(&node.voter, &node.group, node.term).await.unwrap();
+                let mut leader_term =
+                    LeaderTerm::begin(&node.voter, &node.group, node.term).await.unwrap();
                 for _ in 0..batches {
-                    let wish = Wish::Stamps(StampsWanted { reads, ..StampsWanted::default() });
-                    let grant = reign.grant(wish, reign.timekeeper.running()).await.unwrap();
+                    let op = CatalogOp::Stamps(StampsWanted { reads, ..StampsWanted::default() });
+                    let response =
+                        leader_term.grant(op, leader_term.timekeeper.running()).await.unwrap();
                     let limit = Stamp(0).plus(began.elapsed() + Duration::from_secs(2));
-                    assert!(grant.first_write < limit);
+                    assert!(response.first_write < limit);
                 }
             }
         };

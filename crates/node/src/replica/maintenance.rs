@@ -11,17 +11,17 @@ use tokio::time::Instant;
 use trefoil_model::{ErrorKind, Fence, PartitionId, Result};
 
 use super::Replica;
-use super::host::{Host, Workshop};
-use super::leisure::SortOrder;
+use super::compaction_throttle::SortOrder;
+use super::local::{LocalReplicas, ReplicaContext};
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
 use crate::runtime::threads::{Pool, blocking};
 
-/// A buffer that is not full is flushed once writes have paused for this long...
+/// A memtable that is not full is flushed once writes have paused for this long...
 const FLUSH_WHEN_QUIET_FOR: Duration = Duration::from_secs(3);
 /// ...and otherwise this often. Until then, no layout helps to find its rows.
 const FLUSH_EVERY: Duration = Duration::from_secs(30);
-/// A buffer that took this long to fill has room for as long again, so its flush can give way to queries.
+/// A memtable that took this long to fill has room for as long again, so its flush can give way to queries.
 const UNHURRIED_FROM: Duration = Duration::from_secs(2);
 /// After so long without a flush, merging stops waiting for late rows, and the store goes dormant.
 const AT_REST_AFTER: Duration = Duration::from_secs(60);
@@ -39,42 +39,42 @@ impl Call for Tidy {
     const TIMEOUT: Duration = Duration::from_secs(3600);
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, Tidy(partitions)| async move {
-        let tidy = |(partition, fence)| tidy(host.clone(), partition, fence);
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, Tidy(partitions)| async move {
+        let tidy = |(partition, fence)| tidy(local.clone(), partition, fence);
         futures::stream::iter(partitions).map(tidy).buffer_unordered(8).try_collect().await
     });
 }
 
-async fn tidy(host: Arc<Host>, partition: PartitionId, fence: Fence) -> Result<()> {
+async fn tidy(local: Arc<LocalReplicas>, partition: PartitionId, fence: Fence) -> Result<()> {
     // A replica that is out of service has nothing to tidy.
-    let Ok(replica) = host.replica(partition).await else { return Ok(()) };
+    let Ok(replica) = local.replica(partition).await else { return Ok(()) };
     if replica.view(Some(fence), CATCH_UP_PATIENCE).await.is_err() {
         return Ok(());
     }
-    replica.flush(&host.workshop.flushes).await?;
+    replica.flush(&local.context.flushes).await?;
     replica.come_to_rest().await;
-    match replica.merge(&host.workshop, true).await {
-        Err(error) if error.kind == ErrorKind::Corrupt => replica.condemn(error),
+    match replica.merge(&local.context, true).await {
+        Err(error) if error.kind == ErrorKind::Corrupt => replica.quarantine(error),
         outcome => outcome?,
     }
     Ok(())
 }
 
 impl Replica {
-    pub(super) async fn keep_flushing(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+    pub(super) async fn keep_flushing(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
         let (mut progress, mut backoff) = (self.progress.subscribe(), Backoff::default());
         // Replicas that began together would otherwise flush together, and crowd out the queries.
         let phase = Instant::now() + FLUSH_EVERY.mul_f64(rand::random());
         loop {
             let flushed = self.store.stats().flushed;
-            // The first parts of a write fill the buffer, and do not move the position.
+            // The first parts of a write fill the memtable, and do not move the position.
             let has_rows = || self.store.buffer_bytes() > 0;
             let _ = progress.wait_for(|now| now.applied.index > flushed || has_rows()).await;
-            let _in_use = workshop.buffers.count_one();
+            let _in_use = context.memtables.count_one();
             let began = Instant::now();
             let turn = next_turn(phase, began);
-            while !workshop.buffers.wants_flush(&self.store)
+            while !context.memtables.wants_flush(&self.store)
                 && !self.awaits_flush.load(Ordering::Relaxed)
                 && !self.group.status().borrow().wants_release
                 && !self.group.status().borrow().is_overdue
@@ -86,16 +86,16 @@ impl Replica {
             let is_hurried = began.elapsed() < UNHURRIED_FROM
                 || self.awaits_flush.load(Ordering::Relaxed)
                 || self.group.status().borrow().wants_release;
-            let pool = if is_hurried { &workshop.flushes } else { &workshop.unhurried_flushes };
+            let pool = if is_hurried { &context.flushes } else { &context.unhurried_flushes };
             self.cope(self.flush(pool).await, &mut backoff).await?;
         }
     }
 
-    pub(super) async fn keep_merging(self: &Arc<Self>, workshop: &Workshop) -> Result<()> {
+    pub(super) async fn keep_merging(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
         let (mut flushes, mut backoff) = (self.flushes.subscribe(), Backoff::default());
         let mut is_at_rest = false;
         loop {
-            let outcome = self.merge(workshop, false).await;
+            let outcome = self.merge(context, false).await;
             if outcome.is_ok() {
                 tokio::select! {
                     _ = flushes.changed() => is_at_rest = false,
@@ -135,11 +135,11 @@ impl Replica {
 
     /// Merges until nothing is due, giving other replicas their turn between pieces.
     ///
-    /// It goes at the node's [leisure](super::leisure), unless somebody waits for it, it is cheap,
+    /// It is [throttled](super::compaction_throttle), unless somebody waits for it, it is cheap,
     /// or it is far behind.
-    async fn merge(self: &Arc<Self>, workshop: &Workshop, is_awaited: bool) -> Result<()> {
+    async fn merge(self: &Arc<Self>, context: &ReplicaContext, is_awaited: bool) -> Result<()> {
         let (mut flushes, due) = (self.flushes.subscribe(), Instant::now());
-        while self.store.wants_merge() && !self.is_condemned() {
+        while self.store.wants_merge() && !self.is_quarantined() {
             let is_urgent = || {
                 is_awaited
                     || self.store.wants_cheap_merge()
@@ -149,14 +149,14 @@ impl Replica {
             let _turn = tokio::select! {
                 biased;
                 _ = flushes.wait_for(|()| is_urgent() || is_copy()) => None,
-                turn = workshop.leisure.turn(due) => Some(turn),
+                turn = context.throttle.turn(due) => Some(turn),
             };
             let _turn_to_sort = match is_copy() && !is_urgent() {
-                true => workshop.leisure.turn_to_sort(self.sort_order()).await,
+                true => context.throttle.turn_to_sort(self.sort_order()).await,
                 false => None,
             };
             let replica = self.clone();
-            if !workshop.merges.run(move || replica.store.merge()).await? {
+            if !context.merges.run(move || replica.store.merge()).await? {
                 break;
             }
         }

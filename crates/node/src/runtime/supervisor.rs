@@ -11,18 +11,18 @@ use trefoil_model::{Error, ErrorKind, Result};
 
 /// Spawns vital tasks, and tells of the first one that fails.
 #[derive(Clone, Default)]
-pub(crate) struct Vitals(watch::Sender<Option<Error>>);
+pub(crate) struct Supervisor(watch::Sender<Option<Error>>);
 
-impl Vitals {
+impl Supervisor {
     pub fn spawn(
         &self,
         name: &'static str,
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
-        let vitals = self.clone();
+        let supervisor = self.clone();
         tokio::spawn(async move {
             if let Err(error) = failing_on_panic(task).await {
-                vitals.fail(error.context(name));
+                supervisor.fail(error.context(name));
             }
         });
     }

@@ -1,10 +1,10 @@
-//! Bounding the memory of all a node's buffers together.
+//! Bounding the memory of all a node's memtables together.
 //!
 //! The replicas that have something to flush share one budget equally. One that has used its share
 //! is flushed, and at twice its share it applies nothing more until that is done. One write may be
 //! far larger than a share, so only a few replicas at a time apply a large one or wait to flush it.
 //!
-//! Writers are held back while all of a partition's buffers are full, but some writes are under way by then.
+//! Writers are held back while all of a partition's memtables are full, but some writes are under way by then.
 //! A flush may hang, so a replica applies those too if a query waits for them, on the node's *overdraft*.
 //! And one that waits for its flush gives its turn to such a replica, if the overdraft can take its own rows.
 
@@ -15,16 +15,16 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use trefoil_resources::{Budget, Share, is_short};
 
-/// While the node is short of memory, the buffers make do with this fraction of their share.
+/// While the node is short of memory, the memtables make do with this fraction of their share.
 const WHEN_SHORT: usize = 4;
 
 /// A node has a turn at large writes for each so many bytes of its budget.
 const BUDGET_FOR_A_TURN: u64 = 1 << 30;
 
-/// The overdraft is half of the buffers' budget, and at most this.
+/// The overdraft is half of the memtables' budget, and at most this.
 const LARGEST_OVERDRAFT: u64 = 256 << 20;
 
-pub(super) struct Buffers {
+pub(super) struct Memtables {
     in_use: AtomicUsize,
     overdrawn: AtomicUsize,
     turns: Semaphore,
@@ -34,7 +34,7 @@ pub(super) struct Buffers {
     given: watch::Sender<()>,
 }
 
-impl Default for Buffers {
+impl Default for Memtables {
     fn default() -> Self {
         let turns = (Budget::current().total() / BUDGET_FOR_A_TURN).max(1) as usize;
         let (in_use, overdrawn, awaited, given) = Default::default();
@@ -42,25 +42,25 @@ impl Default for Buffers {
     }
 }
 
-/// Counts one buffer as in use, until it is dropped.
-pub(super) struct InUse<'a>(&'a Buffers);
+/// Counts one memtable as in use, until it is dropped.
+pub(super) struct InUse<'a>(&'a Memtables);
 
 /// Counts one replica as awaited, until it is dropped.
-struct Awaited<'a>(&'a Buffers);
+struct Awaited<'a>(&'a Memtables);
 
-/// What one buffer has taken since it became full.
+/// What one memtable has taken since it became full.
 pub(super) struct Overdraft<'a> {
-    buffers: &'a Buffers,
+    memtables: &'a Memtables,
     full_at: Option<usize>,
     bytes: usize,
 }
 
 impl Overdraft<'_> {
-    /// Notes the buffer's size if it is full, and says whether the node's overdraft has room for more.
+    /// Notes the memtable's size if it is full, and says whether the node's overdraft has room for more.
     pub fn has_room(&mut self, full_size: Option<usize>) -> bool {
         self.full_at = full_size.map(|size| self.full_at.map_or(size, |at| at.min(size)));
         let bytes = full_size.zip(self.full_at).map_or(0, |(size, at)| size - at);
-        let overdrawn = &self.buffers.overdrawn;
+        let overdrawn = &self.memtables.overdrawn;
         if bytes != self.bytes {
             overdrawn.fetch_add(bytes, Ordering::Relaxed);
             overdrawn.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Ordering::Relaxed);
@@ -68,11 +68,11 @@ impl Overdraft<'_> {
         overdrawn.load(Ordering::Relaxed) < overdraft_bytes()
     }
 
-    /// Counts all that a buffer has beyond being full, which its turn has covered so far. Says whether that fitted.
+    /// Counts all that a memtable has beyond being full, which its turn has covered so far. Says whether that fitted.
     pub fn take_over(&mut self, store: &trefoil_store::Replica) -> bool {
         let size = store.buffer_bytes();
-        let full_at = size.min(2 * self.buffers.share()).min(store.full_bytes());
-        let others = self.buffers.overdrawn.load(Ordering::Relaxed) - self.bytes;
+        let full_at = size.min(2 * self.memtables.share()).min(store.full_bytes());
+        let others = self.memtables.overdrawn.load(Ordering::Relaxed) - self.bytes;
         let fits = others + (size - full_at) < overdraft_bytes();
         if fits {
             self.full_at = Some(full_at);
@@ -92,12 +92,12 @@ impl Drop for Overdraft<'_> {
     }
 }
 
-impl Buffers {
+impl Memtables {
     pub fn overdraft(&self) -> Overdraft<'_> {
-        Overdraft { buffers: self, full_at: None, bytes: 0 }
+        Overdraft { memtables: self, full_at: None, bytes: 0 }
     }
 
-    /// Leave to apply a large write. It is kept for as long as that leaves the buffer full.
+    /// Leave to apply a large write. It is kept for as long as that leaves the memtable full.
     pub async fn turn(&self, is_awaited: impl Future<Output = ()>) -> SemaphorePermit<'_> {
         let mut turn = pin!(async {
             let turn = self.turns.acquire().await.expect("it is never closed");
@@ -159,8 +159,8 @@ mod tests {
 
     #[test]
     fn full_buffers_share_one_overdraft_and_give_it_back() {
-        let (buffers, all) = (Buffers::default(), LARGEST_OVERDRAFT as usize);
-        let (mut one, mut other) = (buffers.overdraft(), buffers.overdraft());
+        let (memtables, all) = (Memtables::default(), LARGEST_OVERDRAFT as usize);
+        let (mut one, mut other) = (memtables.overdraft(), memtables.overdraft());
         assert!(one.has_room(Some(all)) && other.has_room(Some(all)));
         assert!(!one.has_room(Some(2 * all)) && !other.has_room(Some(all)));
         assert!(one.has_room(None) && !other.has_room(Some(2 * all)));

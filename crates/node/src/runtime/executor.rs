@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 #[derive(Clone, Default)]
-pub(crate) struct Crew(Arc<Mutex<Board>>);
+pub(crate) struct Executor(Arc<Mutex<Board>>);
 
 #[derive(Default)]
 struct Board {
@@ -28,26 +28,26 @@ struct Board {
 }
 
 struct Task {
-    crew: Crew,
+    executor: Executor,
     future: Mutex<Option<BoxFuture<'static, ()>>>,
     /// The wakes that no finished poll began after. Whoever raises this from zero posts the task.
     wakes: AtomicUsize,
 }
 
-impl Crew {
+impl Executor {
     /// Its tasks use the timers and the blocking threads of `runtime`.
     pub fn start(name: &str, threads: usize, runtime: &Handle) -> io::Result<Self> {
-        let crew = Self::default();
+        let executor = Self::default();
         for _ in 0..threads {
-            let (crew, runtime) = (crew.clone(), runtime.clone());
+            let (executor, runtime) = (executor.clone(), runtime.clone());
             thread::Builder::new().name(name.into()).spawn(move || {
                 let _runtime = runtime.enter();
-                while let Some(task) = crew.next_task() {
+                while let Some(task) = executor.next_task() {
                     task.poll();
                 }
             })?;
         }
-        Ok(crew)
+        Ok(executor)
     }
 
     /// Runs a task, and shares its fate. If this is dropped, the task is too, once its poll has ended.
@@ -61,7 +61,7 @@ impl Crew {
         }
         let (task, outcome) = task.remote_handle();
         let future = Mutex::new(Some(task.boxed()));
-        Arc::new(Task { crew: self.clone(), future, wakes: AtomicUsize::new(0) }).wake();
+        Arc::new(Task { executor: self.clone(), future, wakes: AtomicUsize::new(0) }).wake();
         outcome.await
     }
 
@@ -98,7 +98,7 @@ impl Task {
         self.future.lock().take_if(|future| future.poll_unpin(context).is_ready());
         if self.wakes.fetch_sub(seen, SeqCst) > seen {
             // This thread is about to look for a task, so no other need be woken.
-            self.crew.0.lock().ready.push_back(self.clone());
+            self.executor.0.lock().ready.push_back(self.clone());
         }
     }
 }
@@ -106,7 +106,7 @@ impl Task {
 impl Wake for Task {
     fn wake(self: Arc<Self>) {
         if self.wakes.fetch_add(1, SeqCst) == 0 {
-            let mut board = self.crew.0.lock();
+            let mut board = self.executor.0.lock();
             board.ready.push_back(self.clone());
             let idle = board.idle.pop();
             drop(board);
@@ -115,7 +115,7 @@ impl Wake for Task {
     }
 }
 
-/// Does a job on a crew's thread, and then gives other tasks their turn.
+/// Does a job on an executor's thread, and then gives other tasks their turn.
 pub(crate) async fn in_place<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
     #[cfg(all(test, target_os = "linux"))]
     if crate::simulation::here().is_some() {
@@ -133,13 +133,13 @@ mod tests {
 
     use super::*;
 
-    fn crew(threads: usize) -> Crew {
-        Crew::start("test", threads, &Handle::current()).unwrap()
+    fn executor(threads: usize) -> Executor {
+        Executor::start("test", threads, &Handle::current()).unwrap()
     }
 
     #[tokio::test]
     async fn no_wake_is_lost_among_more_tasks_than_threads() {
-        let crew = crew(3);
+        let executor = executor(3);
         let pair = async |_| {
             let (sender, mut receiver) = mpsc::channel(1);
             let send = async move {
@@ -154,21 +154,21 @@ mod tests {
                 }
                 sum
             };
-            tokio::join!(crew.run(send), crew.run(add)).1
+            tokio::join!(executor.run(send), executor.run(add)).1
         };
         assert_eq!(join_all((0..8).map(pair)).await, [499_500; 8]);
     }
 
     #[tokio::test]
     async fn a_task_that_holds_its_thread_holds_up_no_other() {
-        let (crew, (sender, receiver)) = (crew(2), std::sync::mpsc::channel());
-        let stuck = crew.run(in_place(move || receiver.recv()));
-        assert_eq!(tokio::join!(stuck, crew.run(async move { sender.send(7) })).0, Ok(7));
+        let (executor, (sender, receiver)) = (executor(2), std::sync::mpsc::channel());
+        let stuck = executor.run(in_place(move || receiver.recv()));
+        assert_eq!(tokio::join!(stuck, executor.run(async move { sender.send(7) })).0, Ok(7));
     }
 
     #[tokio::test]
     async fn a_task_with_endless_work_takes_turns_and_ends_when_nobody_waits_for_it() {
-        let (crew, (held, dropped)) = (crew(1), oneshot::channel::<()>());
+        let (executor, (held, dropped)) = (executor(1), oneshot::channel::<()>());
         let endless = async move {
             let _held = held;
             loop {
@@ -177,8 +177,8 @@ mod tests {
         };
         tokio::select! {
             biased;
-            () = crew.run(endless) => unreachable!(),
-            () = crew.run(async {}) => {}
+            () = executor.run(endless) => unreachable!(),
+            () = executor.run(async {}) => {}
         }
         assert!(dropped.await.is_err());
     }

@@ -18,24 +18,26 @@ use trefoil_model::{
     Task,
 };
 
-use super::buffers::Buffers;
+use super::compaction_throttle::CompactionThrottle;
 use super::damage::{self, Finding};
 use super::eviction::Eviction;
 use super::lead::{self, Inbox};
-use super::leisure::Leisure;
+use super::memtables::Memtables;
 use super::pace::{Meter, Throttle};
 use super::spares::Spares;
-use super::{Progress, Replica, delay, lend, quorum, roster, strain, upkeep, weigh};
+use super::{
+    Progress, Replica, backpressure, checkpoint_source, delay, maintenance, quorum, roster, weigh,
+};
 use crate::Config;
 use crate::catalog::client::CatalogClient;
 use crate::disk::{Disk, remove_dir_if_present};
 use crate::membership::sole_voter::Inquiry;
 use crate::net::call::Handlers;
-use crate::net::leaders::Rebuff;
+use crate::net::leaders::LeaderError;
 use crate::net::peers::Peers;
-use crate::runtime::crew::Crew;
+use crate::runtime::executor::Executor;
+use crate::runtime::supervisor::{Supervisor, failing_on_panic};
 use crate::runtime::threads::{Pool, Threads, blocking};
-use crate::runtime::vital::{Vitals, failing_on_panic};
 
 const STARTING_AT_ONCE: usize = 16;
 /// After starting so many replicas it looks at the catalog again, so that a new window does not wait for
@@ -51,19 +53,19 @@ const COPIES_AT_ONCE: usize = 4;
 const START_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What all the replicas of a node share.
-pub(crate) struct Workshop {
+pub(crate) struct ReplicaContext {
     pub(super) peers: Arc<Peers>,
     pub disk: Arc<Disk>,
     pub(super) sizes: trefoil_store::Options,
-    pub(super) buffers: Buffers,
+    pub(super) memtables: Memtables,
     pub(super) claims: super::cardinality::Claims,
     pub(super) eviction: Arc<Eviction>,
-    applying: Crew,
+    applying: Executor,
     pub(super) flushes: Pool,
     /// Those that no write is waiting for, at a lower priority.
     pub(super) unhurried_flushes: Pool,
     pub(super) merges: Pool,
-    pub leisure: Leisure,
+    pub throttle: CompactionThrottle,
     /// Looking up writes that may be repeats.
     pub(super) comparisons: Pool,
     pub(super) copies: Semaphore,
@@ -80,7 +82,7 @@ pub(crate) struct Workshop {
     pub spares: Spares,
 }
 
-impl Workshop {
+impl ReplicaContext {
     pub fn new(
         peers: Arc<Peers>,
         disk: Arc<Disk>,
@@ -95,7 +97,7 @@ impl Workshop {
             peers,
             disk,
             sizes: trefoil_store::Options::default(),
-            buffers: Buffers::default(),
+            memtables: Memtables::default(),
             claims: Default::default(),
             eviction: Arc::default(),
             applying: threads.applying.clone(),
@@ -103,7 +105,7 @@ impl Workshop {
             flushes: Pool::new(&threads.flushing, slots),
             unhurried_flushes: Pool::new(&threads.background, slots),
             merges: Pool::new(&threads.background, slots),
-            leisure: Leisure::new(),
+            throttle: CompactionThrottle::new(),
             comparisons: Pool::new(&threads.background, slots.min(2)),
             copies: Semaphore::new(COPIES_AT_ONCE),
             sources: Mutex::default(),
@@ -117,7 +119,7 @@ impl Workshop {
         }
     }
 
-    /// With the sizes of blocks and buffers that the node was given, if any, and its grace time.
+    /// With the sizes of blocks and memtables that the node was given, if any, and its grace time.
     pub fn sized(mut self, config: &Config) -> Self {
         self.sizes.block_rows = config.block_rows.unwrap_or(self.sizes.block_rows);
         self.sizes.buffer_bytes = config.buffer_bytes.unwrap_or(self.sizes.buffer_bytes);
@@ -155,43 +157,50 @@ struct Posting {
     placement: Placement,
 }
 
-pub(crate) struct Host {
-    pub workshop: Workshop,
+pub(crate) struct LocalReplicas {
+    pub context: ReplicaContext,
     pub log: Arc<Log>,
     pub(super) catalog: Arc<CatalogClient>,
     inquiry: Arc<Inquiry>,
-    vitals: Vitals,
+    supervisor: Supervisor,
     /// The replicas that no longer belong here and are not removed, each with why.
     pub(super) kept: Mutex<BTreeMap<PartitionId, Problem>>,
     slots: watch::Sender<HashMap<PartitionId, Slot>>,
 }
 
-impl Host {
+impl LocalReplicas {
     pub fn start(
-        workshop: Workshop,
+        context: ReplicaContext,
         log: Arc<Log>,
         catalog: Arc<CatalogClient>,
         inquiry: Arc<Inquiry>,
         handlers: &mut Handlers,
-        vitals: &Vitals,
+        supervisor: &Supervisor,
     ) -> Arc<Self> {
         let (kept, slots) = Default::default();
-        let host =
-            Arc::new(Self { workshop, log, catalog, inquiry, vitals: vitals.clone(), kept, slots });
-        lead::serve(&host, handlers);
-        quorum::serve(&host, handlers);
-        roster::serve(&host, handlers);
-        weigh::serve(&host, handlers);
-        upkeep::serve(&host, handlers);
-        lend::serve(&host, handlers);
-        damage::serve(&host, handlers);
-        super::departure::serve(&host, handlers);
-        super::spares::serve(&host, handlers);
-        strain::serve(&host, handlers);
-        super::scrub::serve(&host, handlers);
-        vitals.spawn("reading the delay", delay::keep_reading(host.clone()));
-        vitals.spawn("hosting replicas", host.clone().keep_hosting());
-        host
+        let local = Arc::new(Self {
+            context,
+            log,
+            catalog,
+            inquiry,
+            supervisor: supervisor.clone(),
+            kept,
+            slots,
+        });
+        lead::serve(&local, handlers);
+        quorum::serve(&local, handlers);
+        roster::serve(&local, handlers);
+        weigh::serve(&local, handlers);
+        maintenance::serve(&local, handlers);
+        checkpoint_source::serve(&local, handlers);
+        damage::serve(&local, handlers);
+        super::departure::serve(&local, handlers);
+        super::spares::serve(&local, handlers);
+        backpressure::serve(&local, handlers);
+        super::scrub::serve(&local, handlers);
+        supervisor.spawn("reading the delay", delay::keep_reading(local.clone()));
+        supervisor.spawn("hosting replicas", local.clone().keep_hosting());
+        local
     }
 
     /// This node's replica of a partition.
@@ -208,7 +217,7 @@ impl Host {
         if let Some(conflict) = replica.conflict() {
             return Err(replica.unavailable(&format!("is not served: {}", conflict.message)));
         }
-        match replica.counts_for(self.workshop.peers.me) {
+        match replica.counts_for(self.context.peers.me) {
             true => Ok(replica),
             false => Err(replica.unavailable("is being rebuilt")),
         }
@@ -246,18 +255,18 @@ impl Host {
     }
 
     /// The same, for a request that is meant for the leader and has others to turn to.
-    pub(super) fn member_of(&self, partition: PartitionId) -> Result<Arc<Replica>, Rebuff> {
+    pub(super) fn member_of(&self, partition: PartitionId) -> Result<Arc<Replica>, LeaderError> {
         let slots = self.slots.borrow();
         let replica = slots.get(&partition).and_then(|slot| slot.replica.clone().ok());
         replica.ok_or_else(|| {
             self.catalog.hurry();
-            Rebuff::NotLeader(None)
+            LeaderError::NotLeader(None)
         })
     }
 
     /// How long a replica has been behind its own log.
     pub fn lag(&self, partition: PartitionId) -> Duration {
-        let lag = |replica: Arc<Replica>| replica.arrears.lock().lag(std::time::Instant::now());
+        let lag = |replica: Arc<Replica>| replica.apply_lag.lock().lag(std::time::Instant::now());
         self.member_of(partition).map_or(Duration::ZERO, lag)
     }
 
@@ -280,7 +289,7 @@ impl Host {
                     .push(replica.id);
             }
         }
-        let node = self.workshop.peers.me.node;
+        let node = self.context.peers.me.node;
         let describe = |(problem, ids): (Problem, Vec<PartitionId>)| {
             let (first, others) = (ids[0], ids.len() - 1);
             let others = if others > 0 { format!(" and {others} more") } else { String::new() };
@@ -371,7 +380,7 @@ impl Host {
                     false => postings.push(posting),
                 }
             }
-            let hosted = futures::stream::iter(postings).map(|posting| self.clone().host(posting));
+            let hosted = futures::stream::iter(postings).map(|posting| self.clone().local(posting));
             let failed = hosted.buffer_unordered(STARTING_AT_ONCE).collect::<Vec<_>>().await;
             awaiting_retry.extend(failed.into_iter().flatten());
             if !due.is_empty() {
@@ -379,7 +388,7 @@ impl Host {
                 continue;
             }
 
-            let spares = &self.workshop.spares;
+            let spares = &self.context.spares;
             has_strays |=
                 !spares.is_empty() && spares.give_up_unwanted(&catalog, self.log.has_room().await);
             let mut must_retry = !awaiting_retry.is_empty() || !spares.is_empty();
@@ -433,13 +442,13 @@ impl Host {
         left_at: &BTreeMap<PartitionId, u64>,
     ) -> Result<(BTreeSet<PartitionId>, bool)> {
         // A disk that has been written off is about to be set aside whole, and may have the only copies.
-        if !latest.is_current(self.workshop.peers.me) {
+        if !latest.is_current(self.context.peers.me) {
             return Ok((BTreeSet::new(), true));
         }
         let (placed, kept) = (self.placed_here(latest), self.placed_here(saved));
-        let mut strays = BTreeSet::from_iter(self.workshop.disk.stored_partitions()?);
+        let mut strays = BTreeSet::from_iter(self.context.disk.stored_partitions()?);
         strays.extend(self.slots.borrow().keys());
-        strays.retain(|id| !placed.contains(id) && !self.workshop.spares.has(*id));
+        strays.retain(|id| !placed.contains(id) && !self.context.spares.has(*id));
         let all = strays.len();
         strays.retain(|id| !kept.contains(id) && !left_at.contains_key(id));
         let are_others = strays.len() < all;
@@ -447,7 +456,7 @@ impl Host {
     }
 
     fn placement_in(&self, partition: &Partition) -> Option<Placement> {
-        partition.placements().find(|it| it.member == self.workshop.peers.me).copied()
+        partition.placements().find(|it| it.member == self.context.peers.me).copied()
     }
 
     fn posting(&self, catalog: &Catalog, key: PartitionKey) -> Option<Posting> {
@@ -481,7 +490,7 @@ impl Host {
     }
 
     /// Starts a replica, or tells the one that is running what has changed. Returns its key if it failed to start.
-    async fn host(self: Arc<Self>, posting: Posting) -> Option<PartitionKey> {
+    async fn local(self: Arc<Self>, posting: Posting) -> Option<PartitionKey> {
         let Partition { id, revision, .. } = *posting.partition;
         let (key, layout) = (posting.partition.key(), posting.placement.layout);
         let known = |slot: &Slot| (slot.replica.is_ok(), slot.revision, slot.failures);
@@ -497,7 +506,7 @@ impl Host {
             Some((false, _, failures)) => failures,
             None => 0,
         };
-        self.workshop.spares.take(id);
+        self.context.spares.take(id);
         let stop = CancellationToken::new();
         let replica = self.open(posting, failures >= PATIENT_OPENINGS, &stop).await;
         if let (Err(error), 0) = (&replica, failures) {
@@ -517,14 +526,12 @@ impl Host {
         stop: &CancellationToken,
     ) -> Result<Arc<Replica>> {
         let Posting { partition, table, placement } = posting;
-        self.catalog.copy.save_up_to(&self.workshop.disk, partition.id).await?;
-        let dir = self.workshop.disk.replicas().join(partition.id.to_string());
+        self.catalog.copy.save_up_to(&self.context.disk, partition.id).await?;
+        let dir = self.context.disk.replicas().join(partition.id.to_string());
         let layout = table.layouts[placement.layout].clone();
-        let owner = trefoil_store::Owner {
-            cluster: self.workshop.peers.cluster.0,
-            partition: partition.id,
-        };
-        let sizes = trefoil_store::Options { owner, ..self.workshop.sizes.clone() };
+        let owner =
+            trefoil_store::Owner { cluster: self.context.peers.cluster.0, partition: partition.id };
+        let sizes = trefoil_store::Options { owner, ..self.context.sizes.clone() };
         // There may be thousands of sealed ones, and a restart must not read all their files.
         use trefoil_store::Replica as Store;
         let open = if partition.seal().is_some() { Store::open_on_trust } else { Store::open };
@@ -565,7 +572,7 @@ impl Host {
             progress: watch::Sender::new(Progress { applied, ..Progress::default() }),
             inbox,
             own_fences: Default::default(),
-            arrears: Default::default(),
+            apply_lag: Default::default(),
             is_resting: Default::default(),
             flushes: watch::Sender::default(),
             marked: Default::default(),
@@ -574,13 +581,13 @@ impl Host {
             awaits_flush: Default::default(),
             overdue: Default::default(),
             lacks_room: Default::default(),
-            peer_strains: Default::default(),
+            peer_backpressure: Default::default(),
             backlogs: Default::default(),
             meter: Meter::start(Task::Sorting, 0, 0).into(),
             copy_rank: Default::default(),
             finding: Default::default(),
             saving_finding: Default::default(),
-            condemned: Default::default(),
+            quarantined: Default::default(),
             poisoned: Default::default(),
             suspicion: Default::default(),
             is_disputed: Default::default(),
@@ -589,13 +596,13 @@ impl Host {
         replica.group.prefer(Some(replica.partition.lock().preferred_leader));
         replica.meter_sorting();
         replica.take_stock(finding, failure);
-        self.workshop.eviction.register(&replica);
+        self.context.eviction.register(&replica);
 
-        let (host, running, stop) = (self.clone(), replica.clone(), stop.clone());
-        self.vitals.spawn("a replica", async move {
-            let store = host.workshop.applying.run(host.clone().keep_storing(running.clone()));
-            let leading = running.keep_leading(requests, &host.catalog, &host.workshop.peers);
-            let auditing = running.keep_clearing_suspicion(&host.workshop);
+        let (local, running, stop) = (self.clone(), replica.clone(), stop.clone());
+        self.supervisor.spawn("a replica", async move {
+            let store = local.context.applying.run(local.clone().keep_storing(running.clone()));
+            let leading = running.keep_leading(requests, &local.catalog, &local.context.peers);
+            let auditing = running.keep_clearing_suspicion(&local.context);
             let all =
                 async { tokio::join!(store, leading, auditing, running.keep_dropping_marks()) };
             let key = running.partition.lock().key();
@@ -603,7 +610,7 @@ impl Host {
                 biased;
                 _ = stop.run_until_cancelled(all) => Ok(()),
                 fatal = running.keep_starting_over() => fatal,
-                Err(stale) = Box::pin(host.inquiry.release_partition(&running.group, key)) => Err(stale),
+                Err(stale) = Box::pin(local.inquiry.release_partition(&running.group, key)) => Err(stale),
             }
         });
         Ok(replica)
@@ -615,14 +622,14 @@ impl Host {
             // Every replica meets the same entry, and again at each start. If a panic ended the node,
             // one entry could take all the tables of three nodes with it.
             let outcome = tokio::try_join!(
-                failing_on_panic(replica.keep_applying(&self.workshop)),
-                failing_on_panic(replica.keep_flushing(&self.workshop)),
-                failing_on_panic(replica.keep_merging(&self.workshop)),
+                failing_on_panic(replica.keep_applying(&self.context)),
+                failing_on_panic(replica.keep_flushing(&self.context)),
+                failing_on_panic(replica.keep_merging(&self.context)),
             );
             let Err(error) = outcome else { return };
             replica.fail(&error);
             if error.kind == ErrorKind::UnknownFormat {
-                self.vitals.fail(error);
+                self.supervisor.fail(error);
             }
         };
         tokio::join!(store, replica.keep_readmitting());
@@ -649,7 +656,7 @@ impl Host {
                 replica.wind_up().await;
             }
             let Some(removals) = removals else { return (id, Ok(())) };
-            let dir = self.workshop.disk.replicas().join(id.to_string());
+            let dir = self.context.disk.replicas().join(id.to_string());
             let removal = async {
                 let turn = removals.acquire().await;
                 if self.has_forked(id).await? {
@@ -660,7 +667,7 @@ impl Host {
                 crate::simulation::note_removal(id, &self.catalog.copy.get());
                 self.log.remove(id).await?;
                 match spare {
-                    Some(spare) => self.workshop.spares.keep(id, spare),
+                    Some(spare) => self.context.spares.keep(id, spare),
                     None => blocking(move || remove_dir_if_present(&dir)).await?,
                 }
                 Ok(())

@@ -5,7 +5,7 @@
 //! order, so a replica that has applied that write has all the others. Nobody need ask the
 //! partition's leader, which may even be dead.
 //!
-//! A ledger only gives upper bounds. It forgets by raising its *floor*, which stands for every
+//! A watermark table only gives upper bounds. It forgets by raising its *floor*, which stands for every
 //! partition that it does not name, and a new leader starts with its floor at the old ceiling.
 
 use std::collections::{BTreeMap, HashMap};
@@ -18,24 +18,24 @@ const PARTITIONS: usize = 1024;
 
 /// For each partition, a stamp that none of its writes is above.
 #[derive(Debug, Default)]
-pub struct Ledger {
+pub struct WriteWatermarks {
     floor: Stamp,
     by_partition: HashMap<PartitionId, Stamp>,
     /// The same, oldest first. No two partitions are ever given one stamp.
     by_stamp: BTreeMap<Stamp, PartitionId>,
 }
 
-/// What a ledger has noted since some stamp.
+/// What a watermark table has noted since some stamp.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Excerpt {
+pub struct WatermarkDelta {
     floor: Stamp,
     /// Newest first. Each id and stamp is given by its difference from the one before, which takes
     /// about a third of the bytes.
     writes: Vec<(i64, i64)>,
 }
 
-impl Ledger {
-    /// A ledger that knows only that no write is stamped above `floor`.
+impl WriteWatermarks {
+    /// A watermark table that knows only that no write is stamped above `floor`.
     pub fn above(floor: Stamp) -> Self {
         Self { floor, ..Self::default() }
     }
@@ -63,28 +63,28 @@ impl Ledger {
         }
     }
 
-    /// What a ledger that covers the stamps up to `known` lacks of this one.
-    pub fn since(&self, known: Stamp) -> Excerpt {
+    /// What a watermark table that covers the stamps up to `known` lacks of this one.
+    pub fn since(&self, known: Stamp) -> WatermarkDelta {
         let later = self.by_stamp.iter().rev().take_while(|&(&stamp, _)| stamp > known);
         let mut before = (0i64, 0i64);
         let difference = |(stamp, id): (&Stamp, &PartitionId)| {
             let (last_id, last_stamp) = std::mem::replace(&mut before, (id.0 as i64, stamp.0));
             (before.0.wrapping_sub(last_id), before.1.wrapping_sub(last_stamp))
         };
-        Excerpt { floor: self.floor, writes: later.map(difference).collect() }
+        WatermarkDelta { floor: self.floor, writes: later.map(difference).collect() }
     }
 
-    /// Takes in an excerpt, which must begin no later than this ledger ends.
-    pub fn absorb(&mut self, excerpt: Excerpt) {
-        self.floor = self.floor.max(excerpt.floor);
+    /// Takes in a delta, which must begin no later than this watermark table ends.
+    pub fn absorb(&mut self, delta: WatermarkDelta) {
+        self.floor = self.floor.max(delta.floor);
         let (mut id, mut stamp) = (0i64, 0i64);
-        for (to_id, to_stamp) in excerpt.writes {
+        for (to_id, to_stamp) in delta.writes {
             (id, stamp) = (id.wrapping_add(to_id), stamp.wrapping_add(to_stamp));
             self.note(PartitionId(id as u64), Stamp(stamp));
         }
     }
 
-    /// How far a replica must be to answer at `stamp`, which this ledger must cover.
+    /// How far a replica must be to answer at `stamp`, which this watermark table must cover.
     pub fn threshold(&self, partition: PartitionId, stamp: Stamp) -> Threshold {
         match self.by_partition.get(&partition) {
             Some(&last) if last > self.floor => Threshold::Write(last.min(stamp)),
@@ -99,9 +99,9 @@ mod tests {
 
     #[test]
     fn a_replica_must_reach_the_last_write_or_else_the_floor_and_never_more_than_the_query() {
-        let mut ledger = Ledger::above(Stamp(10));
+        let mut watermarks = WriteWatermarks::above(Stamp(10));
         for (partition, stamp) in [(1, 12), (1, 15), (1, 13), (2, 7)] {
-            ledger.note(PartitionId(partition), Stamp(stamp));
+            watermarks.note(PartitionId(partition), Stamp(stamp));
         }
         for (partition, query, threshold) in [
             (1, 20, Threshold::Write(Stamp(15))),
@@ -110,45 +110,46 @@ mod tests {
             (3, 20, Threshold::Stamp(Stamp(10))),
             (3, 5, Threshold::Stamp(Stamp(5))),
         ] {
-            assert_eq!(ledger.threshold(PartitionId(partition), Stamp(query)), threshold);
+            assert_eq!(watermarks.threshold(PartitionId(partition), Stamp(query)), threshold);
         }
     }
 
     #[test]
     fn each_partition_of_a_batch_is_noted_at_the_last_of_its_stamps() {
-        let mut ledger = Ledger::default();
-        ledger.note_writes(
+        let mut watermarks = WriteWatermarks::default();
+        watermarks.note_writes(
             Stamp(10),
             &[(Some(PartitionId(1)), 3), (None, 1), (Some(PartitionId(2)), 2)],
         );
-        let thresholds = [1, 2].map(|id| ledger.threshold(PartitionId(id), Stamp(99)));
+        let thresholds = [1, 2].map(|id| watermarks.threshold(PartitionId(id), Stamp(99)));
         assert_eq!(thresholds, [Stamp(12), Stamp(15)].map(Threshold::Write));
     }
 
     #[test]
     fn a_reply_takes_about_four_bytes_for_each_partition_that_was_written() {
-        let (mut ledger, now) = (Ledger::default(), 1_800_000_000_000_000);
+        let (mut watermarks, now) = (WriteWatermarks::default(), 1_800_000_000_000_000);
         for nth in 0..1000 {
-            ledger.note(PartitionId(30_000 + nth * 389 % 1000), Stamp(now + 500 * nth as i64));
+            watermarks.note(PartitionId(30_000 + nth * 389 % 1000), Stamp(now + 500 * nth as i64));
         }
-        assert!(postcard::to_stdvec(&ledger.since(Stamp(0))).unwrap().len() < 4100);
+        assert!(postcard::to_stdvec(&watermarks.since(Stamp(0))).unwrap().len() < 4100);
     }
 
     #[test]
     fn a_copy_bounds_every_write_through_overflows_and_changes_of_leader() {
-        let (mut leader, mut copy, mut known) = (Ledger::default(), Ledger::default(), Stamp(0));
+        let (mut leader, mut copy, mut known) =
+            (WriteWatermarks::default(), WriteWatermarks::default(), Stamp(0));
         let mut last_writes = HashMap::new();
         for stamp in (1..20_000).map(Stamp) {
             let partition = PartitionId((stamp.0 as u64).pow(2) % 2999);
             leader.note(partition, stamp);
             last_writes.insert(partition, stamp);
             if stamp.0 % 7000 == 0 {
-                leader = Ledger::above(stamp);
+                leader = WriteWatermarks::above(stamp);
             }
             if stamp.0 % 1500 == 0 || stamp.0 % 1500 == 100 {
-                let excerpt = leader.since(std::mem::replace(&mut known, stamp));
-                assert!(excerpt.writes.len() <= PARTITIONS);
-                copy.absorb(excerpt);
+                let delta = leader.since(std::mem::replace(&mut known, stamp));
+                assert!(delta.writes.len() <= PARTITIONS);
+                copy.absorb(delta);
                 assert_eq!(copy.threshold(partition, stamp), Threshold::Write(stamp));
                 for (&partition, &last) in &last_writes {
                     let threshold = copy.threshold(partition, stamp);

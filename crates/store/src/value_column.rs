@@ -28,7 +28,7 @@ pub fn key(ty: ColumnType, bits: u64) -> i64 {
 /// A cell is 64 bits: an integer or a boolean sign-extended, a float's own bits, or the offset and
 /// length of some text. A null is zero. Floats are never handled as floats, so no NaN changes.
 #[derive(Clone, Debug)]
-pub struct Cells {
+pub struct ValueColumn {
     /// Which of [`Table::values`] this is.
     pub value: usize,
     pub ty: ColumnType,
@@ -38,7 +38,7 @@ pub struct Cells {
     text: Vec<u8>,
 }
 
-impl Cells {
+impl ValueColumn {
     pub fn new(table: &Table, value: usize) -> Self {
         let ty = table.columns[table.values[value]].ty;
         Self { value, ty, bits: Vec::new(), nulls: Vec::new(), text: Vec::new() }
@@ -255,7 +255,7 @@ impl Cells {
 
 /// One of a table's values among some of them, which are in its order.
 #[inline]
-pub fn find(some: &[Cells], value: usize) -> Option<&Cells> {
+pub fn find(some: &[ValueColumn], value: usize) -> Option<&ValueColumn> {
     let search = || some.binary_search_by_key(&value, |it| it.value).ok().map(|at| &some[at]);
     some.get(value).filter(|cells| cells.value == value).or_else(search)
 }

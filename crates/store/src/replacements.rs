@@ -1,8 +1,8 @@
 //! Notes that rows which cannot be changed have been replaced.
 //!
-//! A mark names its row by key, not by position. That is enough, because a chunk or a segment holds
+//! A replacement names its row by key, not by position. That is enough, because a chunk or a segment holds
 //! at most one row of a key that was live when it was made. It is also what lets a flush or a merge
-//! run while writes go on: the marks made meanwhile move to its output as they are.
+//! run while writes go on: the replacements made meanwhile move to its output as they are.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,15 +11,15 @@ use serde::{Deserialize, Serialize};
 use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
-use crate::buffer::Chunk;
-use crate::predicate::Sieve;
-use crate::rowset::{Life, RowSet};
+use crate::memtable::Chunk;
+use crate::predicate::Predicate;
+use crate::rowset::{RowSet, Visibility};
 use crate::segment::Segment;
 use crate::tombstone::Tombstones;
 
 /// The row of this time and series was replaced at this stamp.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Replacement {
     pub time: i64,
     pub series: u32,
     pub until: Stamp,
@@ -27,7 +27,7 @@ pub struct Mark {
     pub values: Numbers,
 }
 
-impl Mark {
+impl Replacement {
     /// One of the row's numbers. It has none in a column that was added later.
     pub fn number(&self, value: usize) -> Option<u64> {
         self.values.get(value)
@@ -72,12 +72,12 @@ impl Numbers {
 
 static ALL_BYTES: AtomicU64 = AtomicU64::new(0);
 
-/// About the memory of the marks of all this process's replicas.
-pub fn all_mark_bytes() -> u64 {
+/// About the memory of the replacements of all this process's replicas.
+pub fn all_replacement_bytes() -> u64 {
     ALL_BYTES.load(Relaxed)
 }
 
-/// One replica's part of [`all_mark_bytes`].
+/// One replica's part of [`all_replacement_bytes`].
 #[derive(Default)]
 pub struct Gauge(AtomicU64);
 
@@ -97,42 +97,43 @@ impl Drop for Gauge {
     }
 }
 
-/// The marks on one chunk or segment, sorted, and its tombstones. Cheap to clone.
+/// The replacements on one chunk or segment, sorted, and its tombstones. Cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Marks {
-    rows: Arc<[Mark]>,
+pub struct Replacements {
+    rows: Arc<[Replacement]>,
     /// Many segments share each, so a manifest keeps them apart.
     #[serde(skip)]
     pub tombstones: Tombstones,
 }
 
-impl FromIterator<Mark> for Marks {
-    fn from_iter<I: IntoIterator<Item = Mark>>(marks: I) -> Self {
-        let mut marks: Vec<Mark> = marks.into_iter().collect();
-        marks.sort();
-        Self { rows: marks.into(), tombstones: Tombstones::default() }
+impl FromIterator<Replacement> for Replacements {
+    fn from_iter<I: IntoIterator<Item = Replacement>>(replacements: I) -> Self {
+        let mut replacements: Vec<Replacement> = replacements.into_iter().collect();
+        replacements.sort();
+        Self { rows: replacements.into(), tombstones: Tombstones::default() }
     }
 }
 
-impl Marks {
+impl Replacements {
     pub fn with(self, tombstones: Tombstones) -> Self {
         Self { tombstones, ..self }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Mark> {
+    pub fn iter(&self) -> impl Iterator<Item = &Replacement> {
         self.rows.iter()
     }
 
-    /// The marks that had been made by `stamp`.
-    pub fn as_of(&self, stamp: Stamp) -> impl Iterator<Item = &Mark> {
-        self.iter().filter(move |mark| mark.until <= stamp)
+    /// The replacements that had been made by `stamp`.
+    pub fn as_of(&self, stamp: Stamp) -> impl Iterator<Item = &Replacement> {
+        self.iter().filter(move |replacement| replacement.until <= stamp)
     }
 
     /// When the row with this key was replaced, if it is marked.
     #[inline]
     pub fn until(&self, time: i64, series: u32) -> Option<Stamp> {
-        let found =
-            self.rows.binary_search_by_key(&(time, series), |mark| (mark.time, mark.series));
+        let found = self.rows.binary_search_by_key(&(time, series), |replacement| {
+            (replacement.time, replacement.series)
+        });
         found.ok().map(|at| self.rows[at].until)
     }
 
@@ -142,22 +143,25 @@ impl Marks {
         self.until(time, series).is_some_and(|until| until <= stamp)
     }
 
-    /// The marks on rows in `time`.
-    pub fn within(&self, time: TimeRange) -> &[Mark] {
-        let later = &self.rows[self.rows.partition_point(|mark| mark.time < time.first)..];
-        &later[..later.partition_point(|mark| mark.time <= time.last)]
+    /// The replacements on rows in `time`.
+    pub fn within(&self, time: TimeRange) -> &[Replacement] {
+        let later =
+            &self.rows[self.rows.partition_point(|replacement| replacement.time < time.first)..];
+        &later[..later.partition_point(|replacement| replacement.time <= time.last)]
     }
 
-    /// The marks that hide a row which `sieve` would otherwise pass.
-    pub fn hiding<'a>(&'a self, sieve: &'a Sieve) -> impl Iterator<Item = &'a Mark> {
-        let in_time = self.within(sieve.time).iter();
-        in_time.filter(|mark| mark.until <= sieve.stamp && sieve.wants(mark.series))
+    /// The replacements that hide a row which `predicate` would otherwise pass.
+    pub fn hiding<'a>(&'a self, predicate: &'a Predicate) -> impl Iterator<Item = &'a Replacement> {
+        let in_time = self.within(predicate.time).iter();
+        in_time.filter(|replacement| {
+            replacement.until <= predicate.stamp && predicate.wants(replacement.series)
+        })
     }
 }
 
-/// Writes the marks that hide rows from a sieve into the lives of those rows, as they are read.
+/// Writes the replacements that hide rows from a predicate into the visibilities of those rows, as they are read.
 pub struct Absorber<'a> {
-    marks: &'a Marks,
+    replacements: &'a Replacements,
     stamp: Stamp,
     series: Option<BitSet>,
     expected: usize,
@@ -165,37 +169,39 @@ pub struct Absorber<'a> {
 }
 
 impl<'a> Absorber<'a> {
-    pub fn new(marks: &'a Marks, sieve: &Sieve) -> Self {
-        let (series, expected) = (series_of(marks.hiding(sieve)), marks.hiding(sieve).count());
-        Self { marks, stamp: sieve.stamp, series, expected, found: 0 }
+    pub fn new(replacements: &'a Replacements, predicate: &Predicate) -> Self {
+        let (series, expected) =
+            (series_of(replacements.hiding(predicate)), replacements.hiding(predicate).count());
+        Self { replacements, stamp: predicate.stamp, series, expected, found: 0 }
     }
 
     /// Takes those of `rows` from `start` on.
     pub fn absorb(&mut self, rows: &mut RowSet, start: usize) {
         // A row that has both was replaced first, since a write finds no row that has been deleted.
-        self.absorb_marks(rows, start);
-        self.marks.tombstones.end_lives_in(rows, start, self.stamp);
+        self.absorb_replacements(rows, start);
+        self.replacements.tombstones.end_visibilities_in(rows, start, self.stamp);
     }
 
-    fn absorb_marks(&mut self, rows: &mut RowSet, start: usize) {
+    fn absorb_replacements(&mut self, rows: &mut RowSet, start: usize) {
         let Some(marked) = &self.series else { return };
         let mut found = Vec::new();
         for (row, &id) in (start..).zip(&rows.series[start..]) {
             if marked.contains(id)
-                && let Some(until) = self.marks.until(rows.times[row], id)
+                && let Some(until) = self.replacements.until(rows.times[row], id)
                 && until <= self.stamp
-                && !rows.life_of(row).is_replaced()
+                && !rows.visibility_of(row).is_replaced()
             {
                 found.push((row, until));
             }
         }
         self.found += found.len();
         for (row, until) in found {
-            rows.life[row] = rows.add_life(Life { until, ..rows.life_of(row) });
+            rows.visibility[row] =
+                rows.add_visibility(Visibility { until, ..rows.visibility_of(row) });
         }
     }
 
-    /// Checks that each mark had one row.
+    /// Checks that each replacement had one row.
     pub fn finish(&self) -> Result<()> {
         let Self { expected, found, .. } = self;
         if found == expected {
@@ -205,41 +211,46 @@ impl<'a> Absorber<'a> {
     }
 }
 
-/// The series that have any of these marks, unless there are none.
-pub fn series_of<'a>(marks: impl Iterator<Item = &'a Mark>) -> Option<BitSet> {
-    let series: Vec<u32> = marks.map(|mark| mark.series).collect();
+/// The series that have any of these replacements, unless there are none.
+pub fn series_of<'a>(replacements: impl Iterator<Item = &'a Replacement>) -> Option<BitSet> {
+    let series: Vec<u32> = replacements.map(|replacement| replacement.series).collect();
     Some(BitSet::of(*series.iter().max()? as usize + 1, series))
 }
 
-/// A chunk or a segment, with the marks that it had at one log position.
-pub struct Marked<T> {
+/// A chunk or a segment, with the replacements that it had at one log position.
+pub struct WithReplacements<T> {
     pub data: Arc<T>,
-    pub marks: Marks,
+    pub replacements: Replacements,
     /// That of its rows. Every query looks at hundreds of these, and should not miss the cache for each.
     pub time: TimeRange,
 }
 
-impl Marked<Chunk> {
+impl WithReplacements<Chunk> {
     pub fn new(chunk: Chunk) -> Self {
-        Self { time: chunk.time, data: Arc::new(chunk), marks: Marks::default() }
+        Self { time: chunk.time, data: Arc::new(chunk), replacements: Replacements::default() }
     }
 }
 
-impl Marked<Segment> {
-    pub fn with(data: Arc<Segment>, marks: Marks) -> Self {
-        Self { time: data.index.time, data, marks }
+impl WithReplacements<Segment> {
+    pub fn with(data: Arc<Segment>, replacements: Replacements) -> Self {
+        Self { time: data.index.time, data, replacements }
     }
 }
 
-impl<T> Marked<T> {
-    pub fn add(&mut self, marks: impl IntoIterator<Item = Mark>) {
-        self.marks.rows = Marks::from_iter(self.marks.iter().cloned().chain(marks)).rows;
+impl<T> WithReplacements<T> {
+    pub fn add(&mut self, replacements: impl IntoIterator<Item = Replacement>) {
+        self.replacements.rows =
+            Replacements::from_iter(self.replacements.iter().cloned().chain(replacements)).rows;
     }
 }
 
-impl<T> Clone for Marked<T> {
+impl<T> Clone for WithReplacements<T> {
     fn clone(&self) -> Self {
-        Self { data: Arc::clone(&self.data), marks: self.marks.clone(), time: self.time }
+        Self {
+            data: Arc::clone(&self.data),
+            replacements: self.replacements.clone(),
+            time: self.time,
+        }
     }
 }
 

@@ -1,10 +1,10 @@
-//! Holding writers back when the stores cannot keep up with them.
+//! Backpressure: holds writers back when the stores cannot keep up with them.
 //!
 //! The log takes a write long before any store has sorted it. So a leader that is being written to
 //! asks its peers, now and then, how their stores are doing, and goes at the pace of a majority: one
 //! slow or full node does not hold the others up.
 //!
-//! While no replica's buffer has room, a write waits. It could be saved, but no query could then be answered.
+//! While no replica's memtable has room, a write waits. It could be saved, but no query could then be answered.
 //!
 //! It also waits while a majority has a long [backlog](super::backlog) to apply. Large writes and small ones
 //! have one each, so that a backfill does not stop the live writes beside it.
@@ -25,7 +25,7 @@ use trefoil_model::{Error, ErrorKind, PartitionId, Parts, ReplicaState, Result, 
 
 use super::Replica;
 use super::backlog::Backlog;
-use super::host::Host;
+use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
 
@@ -36,7 +36,7 @@ const LONGEST_DELAY: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// How long a write waits before it is refused: long enough for the peers to be asked again.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// The same while all buffers are full or a majority is far behind, since a large flush takes seconds.
+/// The same while all memtables are full or a majority is far behind, since a large flush takes seconds.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
 /// The rate of writes while a replica is far behind, which is about a million readings a second, and how long a burst above it may be.
 const CATCH_UP_BYTES_A_SECOND: f64 = 4e6;
@@ -52,7 +52,7 @@ const SMALL_BACKLOG: usize = 512 << 20;
 
 /// How far behind a store is. The greater is the worse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Strain {
+struct Backpressure {
     is_out_of_room: bool,
     merge_backlog: u64,
     /// Whether it is half way to having more unsaved log than it may keep.
@@ -91,9 +91,9 @@ impl Backlogs {
 
 /// What a leader last heard from its peers.
 #[derive(Default)]
-pub(super) struct PeerStrains {
+pub(super) struct PeerBackpressure {
     asked: Option<Instant>,
-    answers: Vec<Strain>,
+    answers: Vec<Backpressure>,
     /// Whether one of those that answered is far behind, but not for want of room.
     has_straggler: bool,
     /// When the writes that have been admitted since then will have had their time.
@@ -102,7 +102,7 @@ pub(super) struct PeerStrains {
     slowest: Option<(Stamp, Instant)>,
 }
 
-impl PeerStrains {
+impl PeerBackpressure {
     /// Notes the last write of the slowest store, and says whether that has changed of late.
     fn is_slowest_moving(&mut self, last_write: Stamp, now: Instant) -> bool {
         self.slowest.take_if(|it| it.0 != last_write);
@@ -122,11 +122,11 @@ impl PeerStrains {
 }
 
 #[derive(Serialize, Deserialize)]
-struct AskStrain(PartitionId);
+struct AskBackpressure(PartitionId);
 
-impl Call for AskStrain {
+impl Call for AskBackpressure {
     /// Nothing from a store that is out of service.
-    type Reply = Option<Strain>;
+    type Reply = Option<Backpressure>;
     const NAME: &'static str = "strain";
     const TIMEOUT: Duration = ASK_EVERY;
 }
@@ -137,8 +137,10 @@ pub(crate) fn stores_are_catching_up() -> Error {
     ErrorKind::Overloaded.error("most replicas of the partition are still applying earlier writes")
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    handlers.serve(host, |host, AskStrain(id)| async move { host.member_of(id).ok()?.strain() });
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, AskBackpressure(id)| async move {
+        local.member_of(id).ok()?.backpressure()
+    });
 }
 
 impl Replica {
@@ -156,18 +158,19 @@ impl Replica {
         loop {
             progress.mark_unchanged();
             let (replicas, heard) =
-                (self.partition.lock().replicas.len(), self.peer_strains(peers));
-            let own = self.strain();
+                (self.partition.lock().replicas.len(), self.peer_backpressure(peers));
+            let own = self.backpressure();
             let reached = reached_by_majority(heard.iter().chain(&own), replicas);
             least_reached = least_reached.into_iter().chain(reached).min();
             let with_room = heard.iter().chain(&own).filter(|it| !it.is_out_of_room);
             let has_straggler = with_room.map(|it| it.last_write).min().is_some_and(|slowest| {
-                let is_moving = self.peer_strains.lock().is_slowest_moving(slowest, Instant::now());
+                let is_moving =
+                    self.peer_backpressure.lock().is_slowest_moving(slowest, Instant::now());
                 is_moving && is_far_behind(slowest)
             });
             let gives_way = has_straggler && started.elapsed() < catch_up_delay(decoded);
             let pace = |delay: Duration| {
-                let for_straggler = self.peer_strains.lock().pace(bytes, Instant::now());
+                let for_straggler = self.peer_backpressure.lock().pace(bytes, Instant::now());
                 delay.max(for_straggler.min(LONGEST_DELAY.saturating_sub(started.elapsed())))
             };
             let are_all_full =
@@ -205,8 +208,8 @@ impl Replica {
         let (started, mut first) = (Instant::now(), None);
         loop {
             let (replicas, heard) =
-                (self.partition.lock().replicas.len(), self.peer_strains(peers));
-            let reached = reached_by_majority(heard.iter().chain(&self.strain()), replicas);
+                (self.partition.lock().replicas.len(), self.peer_backpressure(peers));
+            let reached = reached_by_majority(heard.iter().chain(&self.backpressure()), replicas);
             let is_far_behind =
                 |&stamp: &Stamp| self.backlogs.lock().large.is_too_long_after(stamp);
             let Some(reached) = reached.filter(is_far_behind) else { return false };
@@ -223,7 +226,7 @@ impl Replica {
         let setback = self.progress.borrow().setback.clone();
         let Some(ReplicaState::Failed(why)) = setback else { return Ok(()) };
         self.ask_peers(peers).await;
-        let is_alone = self.peer_strains.lock().answers.is_empty();
+        let is_alone = self.peer_backpressure.lock().answers.is_empty();
         match is_alone {
             true => {
                 Err(self.unavailable(&format!("has failed, and no other is in service: {why}")))
@@ -232,14 +235,14 @@ impl Replica {
         }
     }
 
-    /// Whether applying has stopped, because the buffer is full and cannot be flushed.
+    /// Whether applying has stopped, because the memtable is full and cannot be flushed.
     pub(super) fn is_out_of_room(&self) -> bool {
         self.lacks_room.load(Ordering::Relaxed) && self.awaits_flush.load(Ordering::Relaxed)
     }
 
-    fn strain(&self) -> Option<Strain> {
+    fn backpressure(&self) -> Option<Backpressure> {
         let is_in_service = self.progress.borrow().setback.is_none();
-        is_in_service.then(|| Strain {
+        is_in_service.then(|| Backpressure {
             is_out_of_room: self.is_out_of_room(),
             merge_backlog: self.store.merge_backlog(),
             is_far_behind: self.group.status().borrow().wants_release,
@@ -249,26 +252,30 @@ impl Replica {
         })
     }
 
-    /// Whether a peer's store was in service when it last answered, and had room in its buffer.
+    /// Whether a peer's store was in service when it last answered, and had room in its memtable.
     pub(super) fn has_peer_with_room(&self) -> bool {
-        self.peer_strains.lock().answers.iter().any(|it| !it.awaits_flush)
+        self.peer_backpressure.lock().answers.iter().any(|it| !it.awaits_flush)
     }
 
     /// Whether one that had room had also applied more than this replica has.
     pub(super) fn has_peer_ahead(&self) -> bool {
         let own = self.store.view().last_write();
-        self.peer_strains.lock().answers.iter().any(|it| !it.awaits_flush && it.last_write > own)
+        self.peer_backpressure
+            .lock()
+            .answers
+            .iter()
+            .any(|it| !it.awaits_flush && it.last_write > own)
     }
 
     /// The least room for series that a peer last had.
     pub(super) fn peers_room_for_series(&self) -> Option<u64> {
-        self.peer_strains.lock().answers.iter().map(|it| it.room_for_series).min()
+        self.peer_backpressure.lock().answers.iter().map(|it| it.room_for_series).min()
     }
 
     /// The latest answers. Nobody waits for new ones.
-    fn peer_strains(self: &Arc<Self>, peers: &Arc<Peers>) -> Vec<Strain> {
-        let (mut known, backlogs) = (self.peer_strains.lock(), self.backlogs.lock());
-        let seems_behind = |it: &Strain| backlogs.large.is_too_long_after(it.last_write);
+    fn peer_backpressure(self: &Arc<Self>, peers: &Arc<Peers>) -> Vec<Backpressure> {
+        let (mut known, backlogs) = (self.peer_backpressure.lock(), self.backlogs.lock());
+        let seems_behind = |it: &Backpressure| backlogs.large.is_too_long_after(it.last_write);
         let is_urgent =
             self.awaits_flush.load(Ordering::Relaxed) || known.answers.iter().any(seems_behind);
         let every = if is_urgent { ASK_EVERY / 10 } else { ASK_EVERY };
@@ -282,28 +289,28 @@ impl Replica {
 
     /// Replaces the answers with new ones.
     pub(super) async fn ask_peers(&self, peers: &Arc<Peers>) {
-        let (partition, ask) = (self.partition.lock().clone(), AskStrain(self.id));
+        let (partition, ask) = (self.partition.lock().clone(), AskBackpressure(self.id));
         let others: Vec<_> = partition.nodes().filter(|&node| node != peers.me.node).collect();
         let answers = join_all(others.iter().map(|&node| peers.call(node, &ask))).await;
         let heard =
             others.into_iter().zip(answers).filter_map(|(node, it)| Some((node, it.ok()??)));
         let (lagging, mut known) =
-            (self.group.status().borrow().lagging.clone(), self.peer_strains.lock());
+            (self.group.status().borrow().lagging.clone(), self.peer_backpressure.lock());
         (known.answers, known.has_straggler) = (Vec::new(), false);
-        for (node, strain) in heard {
-            let is_behind = strain.is_far_behind || lagging.iter().any(|it| it.node == node);
-            known.has_straggler |= is_behind && !strain.is_out_of_room;
-            known.answers.push(strain);
+        for (node, backpressure) in heard {
+            let is_behind = backpressure.is_far_behind || lagging.iter().any(|it| it.node == node);
+            known.has_straggler |= is_behind && !backpressure.is_out_of_room;
+            known.answers.push(backpressure);
         }
     }
 }
 
 /// The last write of the store that sets the pace. One that is slow never does, unless no other is in service.
 fn reached_by_majority<'a>(
-    strains: impl Iterator<Item = &'a Strain>,
+    backpressures: impl Iterator<Item = &'a Backpressure>,
     replicas: usize,
 ) -> Option<Stamp> {
-    let mut stamps = Vec::from_iter(strains.map(|it| it.last_write));
+    let mut stamps = Vec::from_iter(backpressures.map(|it| it.last_write));
     stamps.sort_by(|one, other| other.cmp(one));
     stamps.get((replicas / 2).min(stamps.len().saturating_sub(2))).copied()
 }
@@ -316,13 +323,14 @@ fn catch_up_delay(bytes: usize) -> Duration {
 
 /// How long to delay a write, or how to refuse it. A store that has not answered is no help.
 fn delay(
-    leader: Option<Strain>,
-    mut strains: Vec<Strain>,
+    leader: Option<Backpressure>,
+    mut backpressures: Vec<Backpressure>,
     replicas: usize,
 ) -> Result<Duration, ErrorKind> {
-    strains.extend(leader);
-    strains.sort();
-    let majority = strains.get(replicas / 2).or(strains.last()).copied().unwrap_or_default();
+    backpressures.extend(leader);
+    backpressures.sort();
+    let majority =
+        backpressures.get(replicas / 2).or(backpressures.last()).copied().unwrap_or_default();
     // A leader admits only a little more than its own store has applied.
     if majority.is_out_of_room || leader.is_some_and(|leader| leader.is_out_of_room) {
         return Err(ErrorKind::DiskFull);
@@ -342,7 +350,7 @@ mod tests {
     fn a_straggler_slows_a_bulk_load_and_not_live_writes() {
         let waits = |has_straggler, bytes, millis_apart: u64| {
             let (mut known, start) =
-                (PeerStrains { has_straggler, ..Default::default() }, Instant::now());
+                (PeerBackpressure { has_straggler, ..Default::default() }, Instant::now());
             let at = |write| start + Duration::from_millis(write * millis_apart);
             Vec::from_iter((0..5).map(|write| known.pace(bytes, at(write)).as_millis()))
         };
@@ -355,7 +363,7 @@ mod tests {
     #[test]
     fn a_write_gives_a_straggler_a_second_at_most_and_one_that_is_stuck_nothing() {
         assert_eq!(catch_up_delay(8 << 30), Duration::from_secs(1));
-        let (mut known, start) = (PeerStrains::default(), Instant::now());
+        let (mut known, start) = (PeerBackpressure::default(), Instant::now());
         let is_moving = [(1, 0), (1, 2), (1, 4), (1, 60), (2, 61)].map(|(stamp, seconds)| {
             known.is_slowest_moving(Stamp(stamp), start + Duration::from_secs(seconds))
         });
@@ -372,17 +380,19 @@ mod tests {
             ("only one is in service", &[1], Some(1)),
             ("none is", &[], None),
         ] {
-            let strain = |&stamp: &i64| Strain { last_write: Stamp(stamp), ..Strain::default() };
-            let strains = Vec::from_iter(stamps.iter().map(strain));
-            assert_eq!(reached_by_majority(strains.iter(), 3), expected.map(Stamp), "{case}");
+            let backpressure =
+                |&stamp: &i64| Backpressure { last_write: Stamp(stamp), ..Backpressure::default() };
+            let backpressures = Vec::from_iter(stamps.iter().map(backpressure));
+            assert_eq!(reached_by_majority(backpressures.iter(), 3), expected.map(Stamp), "{case}");
         }
     }
 
     #[test]
     fn writers_go_at_the_pace_of_a_majority() {
         use ErrorKind::{DiskFull, Overloaded};
-        let behind = |merge_backlog| Strain { merge_backlog, ..Strain::default() };
-        let (fine, full) = (behind(0), Strain { is_out_of_room: true, ..Strain::default() });
+        let behind = |merge_backlog| Backpressure { merge_backlog, ..Backpressure::default() };
+        let (fine, full) =
+            (behind(0), Backpressure { is_out_of_room: true, ..Backpressure::default() });
         for (case, leader, peers, expected) in [
             ("all keep up", Some(fine), vec![behind(64), behind(64)], Ok(0)),
             ("one is far behind", Some(behind(999)), vec![fine, fine], Ok(0)),

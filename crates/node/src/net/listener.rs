@@ -1,4 +1,4 @@
-//! The peer port: checks each connection's certificate, hears its greeting, and hands it to whoever serves its lane.
+//! The peer port: checks each connection's certificate, hears its handshake, and hands it to whoever serves its traffic class.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -22,18 +22,18 @@ use trefoil_model::Protocol;
 use trefoil_wire::Service;
 
 use super::call::Handlers;
-use super::lane::{self, Affiliation, Ends, Greeting, Lane};
+use super::connection::{self, Affiliation, Ends, Handshake, TrafficClass};
 use super::packets::Inbox;
 use super::peers::{Peers, Ping};
 
-const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CALLERS: usize = 8;
 const BACKLOG: usize = 256;
 
 /// Open from a node's first moment, because the founder of a cluster must hear that the other nodes
-/// have none. Lanes wait until the node is ready for them.
+/// have none. Connections wait until the node is ready for them.
 #[derive(Default)]
-pub(crate) struct Door {
+pub(crate) struct PeerListener {
     tls: Option<Arc<Tls>>,
     cluster: OnceLock<ClusterId>,
     disk: u128,
@@ -41,11 +41,11 @@ pub(crate) struct Door {
     is_founding: bool,
     /// The addresses of members who came for this node before it had a cluster, or that its catalog lacks.
     callers: Mutex<BTreeSet<String>>,
-    lanes: watch::Sender<Option<Arc<Lanes>>>,
+    services: watch::Sender<Option<Arc<Services>>>,
 }
 
-/// Who serves each lane.
-struct Lanes {
+/// Who serves each traffic class.
+struct Services {
     peers: Arc<Peers>,
     calls: Arc<Handlers>,
     packets: Arc<Inbox>,
@@ -54,7 +54,7 @@ struct Lanes {
     stages: mpsc::Sender<Stream>,
 }
 
-impl Door {
+impl PeerListener {
     /// Starts answering on `listener`, for a node that already belongs to `cluster` or to none.
     pub fn open(
         listener: std::net::TcpListener,
@@ -63,14 +63,14 @@ impl Door {
         cluster: Option<ClusterId>,
         is_founding: bool,
     ) -> io::Result<Arc<Self>> {
-        let door = Arc::new(Self { tls, disk, is_founding, ..Self::default() });
+        let peer_listener = Arc::new(Self { tls, disk, is_founding, ..Self::default() });
         if let Some(cluster) = cluster {
-            door.belong_to(cluster);
+            peer_listener.belong_to(cluster);
         }
         // Clients must not keep peers out.
         let limits = Limits { all_connections: usize::MAX, ..Limits::default() };
-        tokio::spawn(door.clone().keep_accepting(Listener::new(listener, limits)?));
-        Ok(door)
+        tokio::spawn(peer_listener.clone().keep_accepting(Listener::new(listener, limits)?));
+        Ok(peer_listener)
     }
 
     fn note_caller(&self, address: &str) {
@@ -100,90 +100,96 @@ impl Door {
         peers.drive_analysts_on(engine.analysts_runtime());
         let stages = serve_on(engine.analysts_runtime(), engine.stage_routes());
         let packets = Arc::new(Inbox(log));
-        let lanes = Lanes { peers, calls, packets, engine, panel_threads, stages };
-        self.lanes.send_replace(Some(Arc::new(lanes)));
+        let services = Services { peers, calls, packets, engine, panel_threads, stages };
+        self.services.send_replace(Some(Arc::new(services)));
     }
 
     async fn keep_accepting(self: Arc<Self>, listener: Listener) {
         loop {
             let (socket, slot) = listener.accept().await;
-            let (door, caller) = (self.clone(), slot.address);
+            let (peer_listener, caller) = (self.clone(), slot.address);
             tokio::spawn(async move {
-                let greeted =
-                    tokio::time::timeout(GREETING_TIMEOUT, door.greet(socket, slot)).await;
+                let shaken = tokio::time::timeout(
+                    HANDSHAKE_TIMEOUT,
+                    peer_listener.shake_hands(socket, slot),
+                )
+                .await;
                 // Other errors only mean that the caller has gone, as one does that probes the port.
-                if let Ok(Err(error)) = greeted
+                if let Ok(Err(error)) = shaken
                     && matches!(error.kind(), io::ErrorKind::Other | io::ErrorKind::InvalidData)
                 {
-                    door.note_refusal(caller, &error);
+                    peer_listener.note_refusal(caller, &error);
                 }
             });
         }
     }
 
     fn note_refusal(&self, caller: SocketAddr, error: &io::Error) {
-        match &*self.lanes.borrow() {
-            Some(lanes) => {
+        match &*self.services.borrow() {
+            Some(services) => {
                 let why = format!("turned away from the peer port: {error}");
-                lanes.engine.audit().failed_login(None, caller, Protocol::Peer, &why);
+                services.engine.audit().failed_login(None, caller, Protocol::Peer, &why);
             }
             None => tracing::warn!("turned {caller} away from the peer port: {error}"),
         }
     }
 
-    async fn greet(&self, socket: TcpStream, slot: Slot) -> io::Result<()> {
+    async fn shake_hands(&self, socket: TcpStream, slot: Slot) -> io::Result<()> {
         let mut stream = match &self.tls {
             Some(tls) => tls.accept(socket, Protocol::Peer).await?.0,
             None => socket.into(),
         };
-        let greeting = match lane::hear(&mut stream).await {
+        let handshake = match connection::hear(&mut stream).await {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => {
                 // A caller that asks for our cluster finds the same from our versions, and says so.
-                lane::say(&mut stream, &()).await?;
+                connection::say(&mut stream, &()).await?;
                 return Err(io::Error::other(error));
             }
-            greeting => greeting?,
+            handshake => handshake?,
         };
         // Only strangers are limited.
         drop(slot);
-        let Greeting::Open { cluster, lane, ends } = greeting else {
+        let Handshake::Open { cluster, traffic_class, ends } = handshake else {
             let (cluster, is_founding) = (self.cluster.get().copied(), self.is_founding);
             let affiliation = Affiliation { cluster, disk: self.disk, is_founding };
-            return lane::say(&mut stream, &affiliation).await;
+            return connection::say(&mut stream, &affiliation).await;
         };
         if self.cluster.get().is_none() {
             let Some(Ends { address, .. }) = &ends else { return Ok(()) };
             self.note_caller(address);
         }
-        let mut ready = self.lanes.subscribe();
-        let lanes = ready.wait_for(Option::is_some).await.map_err(io::Error::other)?.clone();
-        let lanes = lanes.expect("it was waited for");
+        let mut ready = self.services.subscribe();
+        let services = ready.wait_for(Option::is_some).await.map_err(io::Error::other)?.clone();
+        let services = services.expect("it was waited for");
         if self.cluster.get() != Some(&cluster) {
             return Err(io::Error::other("it belongs to another cluster"));
         }
         if let Some(Ends { from, to, epoch, ref address }) = ends {
-            if (to, epoch) != (lanes.peers.me, lanes.peers.epoch()) {
+            if (to, epoch) != (services.peers.me, services.peers.epoch()) {
                 // It is looking for whoever had this address before, or one of us missed a recovery.
                 return Ok(());
             }
-            if lanes.peers.address_of(from.node).is_none() {
+            if services.peers.address_of(from.node).is_none() {
                 self.note_caller(address);
             }
-            lanes.peers.heard_from(from.node);
+            services.peers.heard_from(from.node);
         }
         let control = Handle::current();
-        let (runtime, service): (_, Arc<dyn Service>) = match lane {
-            Lane::Control | Lane::Stamps | Lane::Bulk | Lane::Echoes => {
-                (&control, lanes.calls.clone())
+        let (runtime, service): (_, Arc<dyn Service>) = match traffic_class {
+            TrafficClass::Control
+            | TrafficClass::Stamps
+            | TrafficClass::Bulk
+            | TrafficClass::Echoes => (&control, services.calls.clone()),
+            TrafficClass::Heartbeats | TrafficClass::Entries => {
+                (services.packets.0.runtime().unwrap_or(&control), services.packets.clone())
             }
-            Lane::Heartbeats | Lane::Entries => {
-                (lanes.packets.0.runtime().unwrap_or(&control), lanes.packets.clone())
+            TrafficClass::Panels => (&services.panel_threads, services.engine.leaf_service()),
+            TrafficClass::Analysts => {
+                (services.engine.analysts_runtime(), services.engine.leaf_service())
             }
-            Lane::Panels => (&lanes.panel_threads, lanes.engine.leaf_service()),
-            Lane::Analysts => (lanes.engine.analysts_runtime(), lanes.engine.leaf_service()),
-            Lane::Stages => {
-                stream.move_to(lanes.engine.analysts_runtime())?;
-                return lanes
+            TrafficClass::Stages => {
+                stream.move_to(services.engine.analysts_runtime())?;
+                return services
                     .stages
                     .send(stream)
                     .await
@@ -193,13 +199,13 @@ impl Door {
         stream.move_to(runtime)?;
         runtime.clone().spawn(async move {
             let end = trefoil_wire::serve(stream.split().into(), service).await;
-            tracing::debug!("a peer's connection for {lane:?} has ended: {end}");
+            tracing::debug!("a peer's connection for {traffic_class:?} has ended: {end}");
             // A process that dies closes its connections, and that is far sooner known than its silence.
-            if let (Lane::Heartbeats, Some(Ends { from: peer, .. })) = (lane, ends)
-                && !lanes.peers.is_suspect(peer.node)
-                && lanes.peers.call(peer.node, &Ping).await.is_err()
+            if let (TrafficClass::Heartbeats, Some(Ends { from: peer, .. })) = (traffic_class, ends)
+                && !services.peers.is_suspect(peer.node)
+                && services.peers.call(peer.node, &Ping).await.is_err()
             {
-                lanes.packets.0.note_gone(peer);
+                services.packets.0.note_gone(peer);
             }
         });
         Ok(())
@@ -211,9 +217,9 @@ fn serve_on(runtime: &Handle, routes: Routes) -> mpsc::Sender<Stream> {
     let (sender, connections) = mpsc::channel(BACKLOG);
     let incoming = ReceiverStream::new(connections).map(Ok::<_, io::Error>);
     let server = Server::builder()
-        .initial_stream_window_size(lane::STREAM_WINDOW)
-        .initial_connection_window_size(lane::CONNECTION_WINDOW)
-        .max_frame_size(lane::FRAME_SIZE)
+        .initial_stream_window_size(connection::STREAM_WINDOW)
+        .initial_connection_window_size(connection::CONNECTION_WINDOW)
+        .max_frame_size(connection::FRAME_SIZE)
         // Cancelling is routine between peers, and must not be mistaken for an attack.
         .http2_max_pending_accept_reset_streams(Some(1 << 16))
         .http2_keepalive_interval(Some(Duration::from_secs(10)));

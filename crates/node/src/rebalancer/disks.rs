@@ -1,4 +1,4 @@
-//! What the [steward](crate::steward) knows of the nodes' disks.
+//! What the [rebalancer](crate::rebalancer) knows of the nodes' disks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

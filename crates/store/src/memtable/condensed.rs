@@ -1,4 +1,4 @@
-//! A chunk, with a summary for each [set of series](crate::series::Grain) in place of its rows.
+//! A chunk, with a summary for each [set of series](crate::series::SeriesGrouping) in place of its rows.
 //!
 //! Every panel that ends now reads the latest chunks, and a fleet-wide one picks a row here and there
 //! out of all of them. The first to come condenses a chunk, and the others read a few dozen times less.
@@ -9,9 +9,9 @@ use foldhash::HashMap;
 use trefoil_model::ColumnType;
 
 use super::{Chunk, Instant, Keys, add_stretches, for_each_member};
-use crate::predicate::Sieve;
+use crate::predicate::Predicate;
 use crate::segment::Summary;
-use crate::series::{Dictionary, Grain};
+use crate::series::{Dictionary, SeriesGrouping};
 
 /// A summary takes as much memory as this many values, so must stand for no fewer.
 pub const MIN_ROWS: usize = 8;
@@ -28,13 +28,17 @@ pub struct Condensed {
 
 impl Condensed {
     /// Nothing, if there would be too many sets.
-    pub(super) fn of(chunk: &Chunk, grain: Grain, dictionary: &Dictionary) -> Option<Self> {
+    pub(super) fn of(
+        chunk: &Chunk,
+        series_grouping: SeriesGrouping,
+        dictionary: &Dictionary,
+    ) -> Option<Self> {
         let (mut keys, mut rows) = (Keys::default(), Vec::new());
         let (series, mut numbering) = (dictionary.read(), Numbering::default());
         let mut sets = Vec::with_capacity(chunk.len());
         for (instant, _, stretches) in chunk.keys.instants() {
             for &(first, len) in stretches {
-                let set = |id| rows.len() + numbering.number(series.leader(grain, id));
+                let set = |id| rows.len() + numbering.number(series.leader(series_grouping, id));
                 sets.extend((first..first + len).map(set));
             }
             let leaders = std::mem::take(&mut numbering).leaders;
@@ -51,7 +55,7 @@ impl Condensed {
         sets.iter().for_each(|&set| rows[set] += 1);
         let mut summaries = Vec::new();
         let numbers = chunk.values.iter().filter(|cells| cells.ty != ColumnType::Text);
-        for cells in numbers.filter(|_| grain == Grain::Cohort) {
+        for cells in numbers.filter(|_| series_grouping == SeriesGrouping::Cohort) {
             summaries.resize(cells.value, Vec::new());
             let of_sets = summaries.push_mut(vec![Summary::default(); rows.len()]);
             for (row, &set) in sets.iter().enumerate() {
@@ -62,10 +66,10 @@ impl Condensed {
     }
 
     /// Gives `visit` the time, the leader and the position of each set whose leader passes.
-    pub fn for_each(&self, sieve: &Sieve, mut visit: impl FnMut(i64, u32, usize)) {
-        for (instant, sets, stretches) in self.keys.instants().filter(|it| it.0.passes(sieve)) {
+    pub fn for_each(&self, predicate: &Predicate, mut visit: impl FnMut(i64, u32, usize)) {
+        for (instant, sets, stretches) in self.keys.instants().filter(|it| it.0.passes(predicate)) {
             let visit = |set, leader| visit(instant.time, leader, set);
-            for_each_member(sets.start, stretches, sieve.series.as_ref(), visit);
+            for_each_member(sets.start, stretches, predicate.series.as_ref(), visit);
         }
     }
 

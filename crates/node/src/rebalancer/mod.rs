@@ -1,8 +1,8 @@
 //! Seeing repairs through, on whichever node leads the catalog.
 //!
-//! The steward watches which nodes answer and how full they are, asks [`plan_repairs`] what to begin, and
+//! The rebalancer watches which nodes answer and how full they are, asks [`plan_repairs`] what to begin, and
 //! takes each move that the catalog shows one stage further. It keeps nothing that a successor would need,
-//! and two stewards at once do no harm: every step and every roster names the revision that it was made for.
+//! and two rebalancers at once do no harm: every step and every roster names the revision that it was made for.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use self::stuck::{Headway, Stuck};
 use crate::catalog::client::CatalogClient;
 use crate::catalog::voter::Voter;
 use crate::findings::{Findings, keep_judging_zones};
-use crate::net::leaders::{Electorate, Leaders};
+use crate::net::leaders::{GroupMembers, Leaders};
 use crate::queries::GetLossCosts;
 use crate::replica::audit::{AuditAt, DigestAt};
 use crate::replica::lead::Mark;
@@ -37,7 +37,7 @@ const RETURN_TAKES: Duration = Duration::from_secs(5);
 const COSTS_LIFE: Duration = Duration::from_secs(60);
 const COSTS_SAMPLE: usize = 32;
 
-pub(crate) struct Steward {
+pub(crate) struct Rebalancer {
     pub voter: Arc<Voter>,
     pub catalog: Arc<CatalogClient>,
     pub leaders: Arc<Leaders>,
@@ -45,7 +45,7 @@ pub(crate) struct Steward {
     pub findings: Arc<Mutex<Findings>>,
 }
 
-impl Steward {
+impl Rebalancer {
     pub async fn run(self) -> Result<()> {
         let (me, mut catalog) = (self.leaders.peers.me, self.catalog.copy.watch());
         loop {
@@ -239,7 +239,7 @@ async fn agrees_with_a_replica(
     partition: &Partition,
     new: NodeId,
 ) -> Result<bool> {
-    let mark = leaders.ask(&Electorate::from(partition), &Mark(partition.id)).await;
+    let mark = leaders.ask(&GroupMembers::from(partition), &Mark(partition.id)).await;
     let (id, index) = (partition.id, mark.map_err(|unconfirmed| unconfirmed.error)?);
     let (audit, digest) = (AuditAt { partition: id, index }, DigestAt { partition: id, index });
     let others = partition.nodes().filter(|&node| node != new);
@@ -294,7 +294,10 @@ async fn steer(
     let voters = members.filter(|member| !learners.contains(member)).collect();
     let roster = Roster { revision: partition.revision, voters, learners };
     let call = Steer { partition: partition.id, roster };
-    leaders.ask(&Electorate::from(partition), &call).await.map_err(|unconfirmed| unconfirmed.error)
+    leaders
+        .ask(&GroupMembers::from(partition), &call)
+        .await
+        .map_err(|unconfirmed| unconfirmed.error)
 }
 
 #[cfg(test)]

@@ -14,18 +14,18 @@ pub use condensed::MIN_ROWS as CONDENSATION;
 use trefoil_exact::Digest;
 use trefoil_model::{Result, Stamp, TimeRange};
 
-use crate::cells::{Cells, find};
-use crate::marks::{Absorber, Marked, series_of};
-use crate::predicate::Sieve;
-use crate::rowset::{Life, RowSet, range_of, runs};
-use crate::series::{Dictionary, Grain, Selection};
+use crate::predicate::Predicate;
+use crate::replacements::{Absorber, WithReplacements, series_of};
+use crate::rowset::{RowSet, Visibility, range_of, runs};
+use crate::series::{Dictionary, Selection, SeriesGrouping};
+use crate::value_column::{ValueColumn, find};
 
 /// The most rows in a stretch: the bits of a mask.
 const MAX_STRETCH: usize = 64;
 /// The series that a stretch writes at a time, however few it has.
 const STRIDE: usize = 16;
 
-/// The buffer's block: at most a block's worth of rows, from one write or a few small ones.
+/// The memtable's block: at most a block's worth of rows, from one write or a few small ones.
 pub struct Chunk {
     pub time: TimeRange,
     /// The digest of all the rows, replaced or not.
@@ -37,7 +37,7 @@ pub struct Chunk {
     series: [u32; 2],
     keys: Keys,
     /// It may lack those that are null in all its rows.
-    values: Vec<Cells>,
+    values: Vec<ValueColumn>,
     rows: usize,
     /// By each grain, once a query has wanted that.
     condensed: [OnceLock<Option<Condensed>>; 2],
@@ -52,19 +52,19 @@ struct Keys {
 /// Rows of consecutive series within an instant: the first series, and how many.
 type Stretch = (u32, u32);
 
-/// Consecutive rows of one time and life.
+/// Consecutive rows of one time and visibility.
 #[derive(Clone)]
 struct Instant {
     time: i64,
-    life: Life,
+    visibility: Visibility,
     /// Where its rows and its stretches end.
     rows_end: u32,
     stretches_end: u32,
 }
 
 impl Instant {
-    fn passes(&self, sieve: &Sieve) -> bool {
-        sieve.time.contains(self.time) && self.life.covers(sieve.stamp)
+    fn passes(&self, predicate: &Predicate) -> bool {
+        predicate.time.contains(self.time) && self.visibility.covers(predicate.stamp)
     }
 }
 
@@ -84,23 +84,28 @@ impl Chunk {
     pub fn new(rows: RowSet, stamp: Stamp, dictionary: &Dictionary) -> Self {
         let (digest, shared_codes) =
             (rows.digest(dictionary), dictionary.read().shared_codes(&rows.series));
-        let runs = runs(&rows.times).map(|run| (run.len(), Life::starting(stamp))).collect();
+        let runs = runs(&rows.times).map(|run| (run.len(), Visibility::starting(stamp))).collect();
         Self::of(rows, runs, digest, shared_codes)
     }
 
-    /// `runs` are the length and life of each instant.
+    /// `runs` are the length and visibility of each instant.
     fn of(
         rows: RowSet,
-        runs: Vec<(usize, Life)>,
+        runs: Vec<(usize, Visibility)>,
         digest: Digest,
         shared_codes: Vec<Option<u32>>,
     ) -> Self {
         let (mut stretches, mut end) = (Vec::new(), 0);
-        let instant = |(len, life): (usize, Life)| {
+        let instant = |(len, visibility): (usize, Visibility)| {
             add_stretches(&rows.series[end..end + len], &mut stretches);
             let time = rows.times[end];
             end += len;
-            Instant { time, life, rows_end: end as u32, stretches_end: stretches.len() as u32 }
+            Instant {
+                time,
+                visibility,
+                rows_end: end as u32,
+                stretches_end: stretches.len() as u32,
+            }
         };
         let instants: Vec<Instant> = runs.into_iter().map(instant).collect();
         let time = range_of(instants.iter().map(|instant| instant.time));
@@ -132,7 +137,7 @@ impl Chunk {
     }
 
     pub fn text_bytes(&self) -> usize {
-        self.values.iter().map(Cells::text_bytes).sum()
+        self.values.iter().map(ValueColumn::text_bytes).sum()
     }
 
     /// The time of each instant, and how many rows it has.
@@ -184,17 +189,17 @@ impl Chunk {
         }
     }
 
-    /// Appends the rows that have the sieve's times and series, with the lives that they had when
+    /// Appends the rows that have the predicate's times and series, with the visibilities that they had when
     /// the chunk was made.
-    fn read_with_lives(&self, sieve: &Sieve, out: &mut RowSet) {
-        let in_time = |instant: &Instant| sieve.time.contains(instant.time);
-        self.select(sieve.series.as_ref(), in_time, out, |instant, out| {
-            let life = out.add_life(instant.life);
-            out.life.resize(out.len(), life);
+    fn read_with_visibilities(&self, predicate: &Predicate, out: &mut RowSet) {
+        let in_time = |instant: &Instant| predicate.time.contains(instant.time);
+        self.select(predicate.series.as_ref(), in_time, out, |instant, out| {
+            let visibility = out.add_visibility(instant.visibility);
+            out.visibility.resize(out.len(), visibility);
         });
     }
 
-    /// Appends one whole instant, without its life.
+    /// Appends one whole instant, without its visibility.
     fn copy(&self, time: i64, rows: Range<usize>, stretches: &[Stretch], out: &mut RowSet) {
         let mut end = out.len();
         out.series.resize(end + rows.len() + STRIDE, 0);
@@ -251,11 +256,11 @@ fn add_stretches(series: &[u32], stretches: &mut Vec<Stretch>) {
     }
 }
 
-impl Marked<Chunk> {
+impl WithReplacements<Chunk> {
     /// Whether any row might pass.
-    pub fn may_match(&self, sieve: &Sieve) -> bool {
-        self.time.overlaps(sieve.time)
-            && sieve.series.as_ref().is_none_or(|series| {
+    pub fn may_match(&self, predicate: &Predicate) -> bool {
+        self.time.overlaps(predicate.time)
+            && predicate.series.as_ref().is_none_or(|series| {
                 series.admits(&self.data.shared_codes) && series.any_in(self.data.series)
             })
     }
@@ -263,48 +268,56 @@ impl Marked<Chunk> {
     /// One chunk with the rows of this one and of the next.
     pub fn joined(&self, next: &Chunk) -> Result<Chunk> {
         let own = &self.data;
-        let mut values = Vec::from_iter(own.values.iter().chain(&next.values).map(Cells::emptied));
+        let mut values =
+            Vec::from_iter(own.values.iter().chain(&next.values).map(ValueColumn::emptied));
         values.sort_by_key(|cells| cells.value);
         values.dedup_by_key(|cells| cells.value);
         let mut rows = RowSet::of(values);
         rows.reserve(own.rows + next.rows);
-        self.read_stored(&Sieve::ALL, &mut rows)?;
-        next.read_with_lives(&Sieve::ALL, &mut rows);
+        self.read_stored(&Predicate::ALL, &mut rows)?;
+        next.read_with_visibilities(&Predicate::ALL, &mut rows);
         let codes = own.shared_codes.iter().zip(&next.shared_codes);
         let shared_codes = codes.map(|(&own, &next)| own.filter(|_| own == next)).collect();
-        let runs = rows.instants().map(|run| (run.len(), rows.life_of(run.start))).collect();
+        let runs = rows.instants().map(|run| (run.len(), rows.visibility_of(run.start))).collect();
         Ok(Chunk::of(rows, runs, own.digest + next.digest, shared_codes))
     }
 
-    /// Appends the rows that have the sieve's times and series, replaced or not, with their lives
+    /// Appends the rows that have the predicate's times and series, replaced or not, with their visibilities
     /// as they were known at its stamp.
-    pub fn read_stored(&self, sieve: &Sieve, out: &mut RowSet) -> Result<()> {
-        let (start, mut marks) = (out.len(), Absorber::new(&self.marks, sieve));
-        self.data.read_with_lives(sieve, out);
-        marks.absorb(out, start);
-        marks.finish()
+    pub fn read_stored(&self, predicate: &Predicate, out: &mut RowSet) -> Result<()> {
+        let (start, mut replacements) = (out.len(), Absorber::new(&self.replacements, predicate));
+        self.data.read_with_visibilities(predicate, out);
+        replacements.absorb(out, start);
+        replacements.finish()
     }
 
     /// What stands for the rows that pass, if that is much smaller and none of them is marked.
-    pub fn condensed(&self, grain: Grain, of: &Dictionary, sieve: &Sieve) -> Option<&Condensed> {
-        let condense = || Condensed::of(&self.data, grain, of);
-        let condensed = self.data.condensed[grain as usize].get_or_init(condense).as_ref();
-        let is_deleted = self.marks.tombstones.iter().any(|it| it.hides_from(sieve, self.time));
-        condensed.filter(|_| !is_deleted && self.marks.hiding(sieve).next().is_none())
+    pub fn condensed(
+        &self,
+        series_grouping: SeriesGrouping,
+        of: &Dictionary,
+        predicate: &Predicate,
+    ) -> Option<&Condensed> {
+        let condense = || Condensed::of(&self.data, series_grouping, of);
+        let condensed =
+            self.data.condensed[series_grouping as usize].get_or_init(condense).as_ref();
+        let is_deleted =
+            self.replacements.tombstones.iter().any(|it| it.hides_from(predicate, self.time));
+        condensed.filter(|_| !is_deleted && self.replacements.hiding(predicate).next().is_none())
     }
 
     /// Appends the rows that pass.
-    pub fn read(&self, sieve: &Sieve, out: &mut RowSet) {
+    pub fn read(&self, predicate: &Predicate, out: &mut RowSet) {
         let start = out.len();
-        self.data.select(sieve.series.as_ref(), |it| it.passes(sieve), out, |_, _| {});
-        if let Some(marked) = series_of(self.marks.hiding(sieve)) {
+        self.data.select(predicate.series.as_ref(), |it| it.passes(predicate), out, |_, _| {});
+        if let Some(marked) = series_of(self.replacements.hiding(predicate)) {
             let is_hidden = |&row: &usize| {
                 marked.contains(out.series[row])
-                    && self.marks.hide(out.times[row], out.series[row], sieve.stamp)
+                    && self.replacements.hide(out.times[row], out.series[row], predicate.stamp)
             };
             let hidden: Vec<usize> = (start..out.len()).filter(is_hidden).collect();
             out.remove(&hidden);
         }
-        self.marks.tombstones.remove_from(out, start, sieve.stamp);
+        self.replacements.tombstones.remove_from(out, start, predicate.stamp);
     }
 }

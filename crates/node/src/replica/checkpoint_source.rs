@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, LogIndex, PartitionId, Result};
 use trefoil_store::Checkpoint;
 
-use super::host::Host;
+use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
+use crate::net::connection::TrafficClass;
 use crate::runtime::threads::blocking;
 
-/// Files stay pinned for this long after the borrower was last heard from.
-pub(super) const LOAN_LAPSES_AFTER: Duration = Duration::from_secs(20);
+/// Files stay pinned for this long after the copying peer was last heard from.
+pub(super) const LEASE_LAPSES_AFTER: Duration = Duration::from_secs(20);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What the disk is asked for at a time, after it has failed to read a whole chunk.
@@ -27,7 +27,7 @@ const SECTOR_BYTES: usize = 4096;
 
 /// Asks for a checkpoint.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Borrow {
+pub(super) struct LeaseCheckpoint {
     pub partition: PartitionId,
     pub wanted: Wanted,
 }
@@ -40,17 +40,17 @@ pub(super) enum Wanted {
     Damaged,
 }
 
-impl Call for Borrow {
-    /// The loan's id, and the length of each file.
+impl Call for LeaseCheckpoint {
+    /// The lease's id, and the length of each file.
     type Reply = Result<(u64, HashMap<String, u64>)>;
     const NAME: &'static str = "borrow-checkpoint";
     const TIMEOUT: Duration = Duration::from_secs(120);
 }
 
-/// Reads part of a borrowed file: at least one byte, and at most `bytes`.
+/// Reads part of a leased file: at least one byte, and at most `bytes`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Fetch {
-    pub loan: u64,
+    pub lease: u64,
     pub name: String,
     pub offset: u64,
     pub bytes: u64,
@@ -59,11 +59,11 @@ pub(super) struct Fetch {
 impl Call for Fetch {
     type Reply = Result<Bytes>;
     const NAME: &'static str = "fetch-checkpoint";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(120);
 }
 
-/// Keeps a loan from lapsing.
+/// Keeps a lease from lapsing.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Renew(pub u64);
 
@@ -72,7 +72,7 @@ impl Call for Renew {
     const NAME: &'static str = "renew-checkpoint";
 }
 
-struct Loan {
+struct CheckpointLease {
     paths: HashMap<String, PathBuf>,
     renewed: Instant,
     is_damaged: bool,
@@ -80,26 +80,29 @@ struct Loan {
 }
 
 /// The checkpoints that peers are copying from this node.
-struct Lender {
-    host: Arc<Host>,
-    loans: Mutex<HashMap<u64, Loan>>,
+struct CheckpointSource {
+    local: Arc<LocalReplicas>,
+    leases: Mutex<HashMap<u64, CheckpointLease>>,
 }
 
-pub(super) fn serve(host: &Arc<Host>, handlers: &mut Handlers) {
-    let lender = Arc::new(Lender { host: host.clone(), loans: Mutex::default() });
-    handlers.serve(&lender, Lender::lend);
-    handlers.serve(&lender, Lender::fetch);
-    handlers.serve(&lender, |lender, Renew(loan)| async move {
-        lender.loans.lock().entry(loan).and_modify(|loan| loan.renewed = Instant::now());
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    let source = Arc::new(CheckpointSource { local: local.clone(), leases: Mutex::default() });
+    handlers.serve(&source, CheckpointSource::grant_lease);
+    handlers.serve(&source, CheckpointSource::fetch);
+    handlers.serve(&source, |source, Renew(lease)| async move {
+        source.leases.lock().entry(lease).and_modify(|lease| lease.renewed = Instant::now());
     });
 }
 
-impl Lender {
-    async fn lend(self: Arc<Self>, borrow: Borrow) -> Result<(u64, HashMap<String, u64>)> {
-        let replica = self.host.replica(borrow.partition).await?;
+impl CheckpointSource {
+    async fn grant_lease(
+        self: Arc<Self>,
+        borrow: LeaseCheckpoint,
+    ) -> Result<(u64, HashMap<String, u64>)> {
+        let replica = self.local.replica(borrow.partition).await?;
         let is_damaged = match borrow.wanted {
-            // The borrower would wait for one that is only unavailable.
-            Wanted::AtLeast(_) if replica.is_condemned() => {
+            // The copying peer would wait for one that is only unavailable.
+            Wanted::AtLeast(_) if replica.is_quarantined() => {
                 return Err(ErrorKind::Corrupt.error("its replica is being repaired too"));
             }
             Wanted::AtLeast(index) => {
@@ -120,29 +123,31 @@ impl Lender {
             let lengths: Result<_> = checkpoint.files().into_iter().map(sized).collect();
             Ok((lengths.inspect_err(|_| replica.suspicion.notify_one())?, checkpoint))
         };
-        let (lengths, checkpoint) = self.host.workshop.flushes.run(pin).await?;
+        let (lengths, checkpoint) = self.local.context.flushes.run(pin).await?;
         let (id, paths) = (rand::random(), checkpoint.files().into_iter().collect());
-        self.loans
-            .lock()
-            .insert(id, Loan { paths, renewed: Instant::now(), is_damaged, _pin: checkpoint });
+        self.leases.lock().insert(
+            id,
+            CheckpointLease { paths, renewed: Instant::now(), is_damaged, _pin: checkpoint },
+        );
         tokio::spawn(self.reclaim(id));
         Ok((id, lengths))
     }
 
-    async fn reclaim(self: Arc<Self>, loan: u64) {
-        while self.loans.lock()[&loan].renewed.elapsed() < LOAN_LAPSES_AFTER {
-            tokio::time::sleep(LOAN_LAPSES_AFTER / 4).await;
+    async fn reclaim(self: Arc<Self>, lease: u64) {
+        while self.leases.lock()[&lease].renewed.elapsed() < LEASE_LAPSES_AFTER {
+            tokio::time::sleep(LEASE_LAPSES_AFTER / 4).await;
         }
-        let lapsed = self.loans.lock().remove(&loan);
+        let lapsed = self.leases.lock().remove(&lease);
         blocking(|| drop(lapsed)).await;
     }
 
-    async fn fetch(self: Arc<Self>, Fetch { loan, name, offset, bytes }: Fetch) -> Result<Bytes> {
-        let find = |loan: &Loan| Some((loan.paths.get(&name)?.clone(), loan.is_damaged));
-        let found = self.loans.lock().get(&loan).and_then(find);
+    async fn fetch(self: Arc<Self>, Fetch { lease, name, offset, bytes }: Fetch) -> Result<Bytes> {
+        let find =
+            |lease: &CheckpointLease| Some((lease.paths.get(&name)?.clone(), lease.is_damaged));
+        let found = self.leases.lock().get(&lease).and_then(find);
         let (path, is_damaged) =
             found.ok_or_else(|| ErrorKind::Unavailable.error("the file is not on loan"))?;
-        let throttle = &self.host.workshop.sending;
+        let throttle = &self.local.context.sending;
         let bytes = bytes.min(throttle.chunk_bytes());
         throttle.take(bytes).await;
         blocking(move || {

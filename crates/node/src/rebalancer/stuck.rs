@@ -1,6 +1,6 @@
 //! Noticing the nodes on which moves get nowhere, although they answer.
 //!
-//! A node may be full, mute or behind with the catalog. The steward does not ask which. It goes by whether
+//! A node may be full, mute or behind with the catalog. The rebalancer does not ask which. It goes by whether
 //! the new replica has come further than ever before, since a copy that keeps failing keeps starting over.
 //! A sound copy may pause or fall back too, to install its files or to change its sender, and for longer
 //! the larger it is. So it is also given as much time again as it took to come so far.

@@ -1,4 +1,4 @@
-//! Spreading out the merges that are in no hurry.
+//! Rate-limits background compaction.
 //!
 //! All busy partitions fall due at the same moment, on every node, and have minutes to spare. So a node
 //! merges one at a time and, if it is being queried, rests after each for several times as long as it took.
@@ -23,7 +23,7 @@ pub(super) type SortOrder = (Reverse<i64>, u8);
 const REST_PER_WORK: u32 = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(240);
 
-pub(crate) struct Leisure {
+pub(crate) struct CompactionThrottle {
     /// When the rest after the last merge ends. Whoever holds it has the turn.
     rested: Mutex<Instant>,
     sorting: PriorityLock<SortOrder>,
@@ -37,7 +37,7 @@ pub(super) struct Turn<'a> {
     began: Instant,
 }
 
-impl Leisure {
+impl CompactionThrottle {
     pub fn new() -> Self {
         let (sorting, was_queried) = (PriorityLock::new(), Default::default());
         Self { rested: Instant::now().into(), sorting, was_queried }
@@ -86,11 +86,11 @@ mod tests {
 
     #[test]
     fn copies_are_sorted_one_at_a_time_only_while_there_are_queries() {
-        let leisure = Leisure::new();
-        let turn = || futures::FutureExt::now_or_never(leisure.turn_to_sort(SortOrder::default()));
+        let throttle = CompactionThrottle::new();
+        let turn = || futures::FutureExt::now_or_never(throttle.turn_to_sort(SortOrder::default()));
         let unqueried = [turn(), turn()];
         assert!(unqueried.iter().all(Option::is_some));
-        leisure.note_query();
+        throttle.note_query();
         let (first, second) = (turn(), turn());
         assert!(first.is_some() && second.is_none());
     }

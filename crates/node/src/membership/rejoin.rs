@@ -132,7 +132,7 @@ pub(crate) fn add_seeds(disk: &Disk, seeds: Vec<String>) -> Result<()> {
 }
 
 /// If the disk is retired, gets the node a new name and an empty disk, and says so.
-pub(crate) async fn renew_if_retired(config: &Config, disk: &Disk) -> Result<bool> {
+pub(crate) async fn rejoin_if_retired(config: &Config, disk: &Disk) -> Result<bool> {
     let Some(Retirement { why, next_disk_id, mut peers, successor, .. }) = disk.load(FILE)? else {
         return Ok(false);
     };

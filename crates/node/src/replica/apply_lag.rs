@@ -9,7 +9,7 @@ use trefoil_model::LogIndex;
 
 /// Nothing, while all that is committed has been applied.
 #[derive(Default)]
-pub(super) struct Arrears(Option<Debt>);
+pub(super) struct ApplyLag(Option<Debt>);
 
 #[derive(Clone, Copy)]
 struct Debt {
@@ -20,7 +20,7 @@ struct Debt {
     since: Instant,
 }
 
-impl Arrears {
+impl ApplyLag {
     /// To be called between any two batches of entries.
     pub fn note(&mut self, applied: LogIndex, committed: LogIndex, now: Instant) {
         self.0 = match self.0 {
@@ -49,12 +49,12 @@ mod tests {
             ("always a batch behind", &[(1, 2), (2, 3), (3, 4), (4, 5)], 1),
             ("a slow batch, and those that came meanwhile", &[(1, 2), (1, 3), (1, 4), (2, 5)], 3),
         ] {
-            let (mut arrears, mut now) = (Arrears::default(), Instant::now());
+            let (mut apply_lag, mut now) = (ApplyLag::default(), Instant::now());
             for &(applied, committed) in each_second {
                 now += Duration::from_secs(1);
-                arrears.note(LogIndex(applied), LogIndex(committed), now);
+                apply_lag.note(LogIndex(applied), LogIndex(committed), now);
             }
-            assert_eq!(arrears.lag(now).as_secs(), lag, "{case}");
+            assert_eq!(apply_lag.lag(now).as_secs(), lag, "{case}");
         }
     }
 }

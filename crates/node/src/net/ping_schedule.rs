@@ -26,7 +26,7 @@ pub(super) struct Signs {
 }
 
 /// One peer's beats so far.
-pub(super) struct Vigil {
+pub(super) struct PingSchedule {
     /// Peers take turns, so that a node which watches a thousand does not ping them all at once.
     turn: u32,
     since_used: u32,
@@ -36,7 +36,7 @@ pub(super) struct Vigil {
     streak: u32,
 }
 
-impl Vigil {
+impl PingSchedule {
     pub fn new(turn: u32) -> Self {
         Self { turn, since_used: 0, since_watched: u32::MAX, since_reply: u32::MAX, streak: 0 }
     }
@@ -75,10 +75,10 @@ mod tests {
             (false, ".r.r.rr....", "..........."),
             (false, ".rrr.......", "....pp....."),
         ] {
-            let mut vigil = Vigil::new(0);
+            let mut ping_schedule = PingSchedule::new(0);
             let beat = |(beat, reply)| {
                 let signs = Signs { was_used: true, was_watched, has_replied: reply == 'r' };
-                if vigil.note(beat, signs) { 'p' } else { '.' }
+                if ping_schedule.note(beat, signs) { 'p' } else { '.' }
             };
             assert_eq!((0..).zip(replies.chars()).map(beat).collect::<String>(), pings);
         }

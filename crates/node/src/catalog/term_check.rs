@@ -4,7 +4,7 @@
 //! have had the votes of a majority. So it is enough that a majority of the voters, each at some
 //! moment after that, has seen no later term, and it does not matter who asks them. The asker does,
 //! while it asks the leader, and it asks only as many as it needs: the leader is one, and it may be
-//! one itself. A stamp that lacks its witnesses is thrown away, and the leader is asked to confirm.
+//! one itself. A stamp that fails this *term check* is thrown away, and the leader is asked to confirm.
 //!
 //! A machine that is resumed from a snapshot may still lead in the latest term. The log's packets would give it away,
 //! so these calls carry what those do: each witness's memory of the asker, and the asker's of the leader.
@@ -19,22 +19,22 @@ use trefoil_log::{Recollection, Status};
 use trefoil_model::{MemberId, NodeId, Term};
 
 use super::copy::Update;
-use super::oracle::{Grant, Petition};
+use super::oracle::{CatalogRequest, CatalogResponse};
 use super::voter::{Seat, Voter};
 use crate::net::call::{Call, Handlers};
-use crate::net::lane::Lane;
-use crate::net::leaders::{Leaders, Rebuff};
+use crate::net::connection::TrafficClass;
+use crate::net::leaders::{LeaderError, Leaders};
 
-/// How much later than the leader a witness may answer.
+/// How much later than the leader another voter may answer.
 const PATIENCE: Duration = Duration::from_millis(10);
 
-/// A petition for stamps, which the leader answers without confirming that it leads, unless the asker's
+/// A request for stamps, which the leader answers without confirming that it leads, unless the asker's
 /// recollection gives it away.
 #[derive(Serialize, Deserialize)]
-pub(super) struct OnTrust(pub Petition, pub Option<Recollection>);
+pub(super) struct OnTrust(pub CatalogRequest, pub Option<Recollection>);
 
 impl Call for OnTrust {
-    type Reply = Result<(Claim, Grant, Update), Rebuff>;
+    type Reply = Result<(Claim, CatalogResponse, Update), LeaderError>;
     const NAME: &'static str = "on-trust";
     const TIMEOUT: Duration = Duration::from_secs(1);
 }
@@ -48,10 +48,10 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    fn is_borne_out_by(&self, testimony: &[(MemberId, Term)]) -> bool {
+    fn is_borne_out_by(&self, voters_terms: &[(MemberId, Term)]) -> bool {
         let confirms = |&&voter: &&MemberId| {
             voter == self.leader
-                || testimony.iter().any(|&(by, term)| by == voter && term <= self.term)
+                || voters_terms.iter().any(|&(by, term)| by == voter && term <= self.term)
         };
         self.voters.iter().filter(confirms).count() > self.voters.len() / 2
     }
@@ -59,16 +59,16 @@ impl Claim {
 
 /// Asks a voter of the catalog for the latest term that it has seen, and what it remembers of this member.
 #[derive(Serialize, Deserialize)]
-struct Testify(MemberId);
+struct GetTerm(MemberId);
 
-impl Call for Testify {
+impl Call for GetTerm {
     /// Nothing, if it may have forgotten a term, or no leader's packets have been reaching it.
     type Reply = Option<(Recollection, Term)>;
     const NAME: &'static str = "testify";
 }
 
 pub(super) fn serve(voter: &Arc<Voter>, handlers: &mut Handlers) {
-    handlers.serve(voter, |voter, Testify(asker)| async move {
+    handlers.serve(voter, |voter, GetTerm(asker)| async move {
         let group = voter.group()?;
         let term = {
             let status = group.status();
@@ -85,17 +85,17 @@ pub(crate) fn latest_term(status: &Status) -> Option<Term> {
 }
 
 /// One task's way to stamps.
-pub(super) struct Witnesses {
+pub(super) struct TermCheck {
     leaders: Arc<Leaders>,
     seat: Seat,
-    lane: Lane,
+    traffic_class: TrafficClass,
     /// Where among the voters it begins to look. It moves on whenever they have let it down.
     turn: usize,
 }
 
-impl Witnesses {
-    pub fn new(leaders: Arc<Leaders>, seat: Seat, lane: Lane) -> Self {
-        Self { turn: leaders.peers.me.node.0 as usize, leaders, seat, lane }
+impl TermCheck {
+    pub fn new(leaders: Arc<Leaders>, seat: Seat, traffic_class: TrafficClass) -> Self {
+        Self { turn: leaders.peers.me.node.0 as usize, leaders, seat, traffic_class }
     }
 
     /// Asks once, of the node that is thought to be the `leader`.
@@ -103,35 +103,38 @@ impl Witnesses {
         &mut self,
         catalog: &Catalog,
         leader: NodeId,
-        petition: Petition,
-    ) -> Option<(Grant, Update)> {
-        let (peers, lane) = (&self.leaders.peers, self.lane);
+        catalog_request: CatalogRequest,
+    ) -> Option<(CatalogResponse, Update)> {
+        let (peers, traffic_class) = (&self.leaders.peers, self.traffic_class);
         let voters: Vec<_> = catalog.voters.iter().map(|voter| voter.node).collect();
         let chosen = choose(&voters, leader, peers.me.node, self.turn, |it| peers.is_suspect(it));
 
-        let (group, question) = (self.seat.lock().clone(), Testify(peers.me));
+        let (group, question) = (self.seat.lock().clone(), GetTerm(peers.me));
         let known = group.as_ref().zip(catalog.nodes.get(&leader));
-        let petition = OnTrust(petition, known.map(|(group, leader)| group.recall(leader.member)));
-        let testimony = join_all(chosen.map(|node| peers.call_on(lane, node, &question)));
-        let mut testimony = std::pin::pin!(futures::future::maybe_done(testimony));
+        let catalog_request =
+            OnTrust(catalog_request, known.map(|(group, leader)| group.recall(leader.member)));
+        let voters_terms =
+            join_all(chosen.map(|node| peers.call_on(traffic_class, node, &question)));
+        let mut voters_terms = std::pin::pin!(futures::future::maybe_done(voters_terms));
         let hearing = async {
-            testimony.as_mut().await;
+            voters_terms.as_mut().await;
             std::future::pending().await
         };
-        let (claim, grant, update) = tokio::select! {
+        let (claim, response, update) = tokio::select! {
             biased;
-            reply = peers.call_on(lane, leader, &petition) => reply.ok()?.ok()?,
+            reply = peers.call_on(traffic_class, leader, &catalog_request) => reply.ok()?.ok()?,
             never = hearing => never,
         };
-        let _ = tokio::time::timeout(PATIENCE, testimony.as_mut()).await;
-        let testimony = testimony.take_output().into_iter().flatten().flatten().flatten();
+        let _ = tokio::time::timeout(PATIENCE, voters_terms.as_mut()).await;
+        let voters_terms = voters_terms.take_output().into_iter().flatten().flatten().flatten();
         let is_damning =
             |it: &Recollection| group.as_ref().is_some_and(|own| own.is_given_away_by(it));
-        let terms = testimony.map(|(said, term)| (!is_damning(&said)).then_some((said.by, term)));
+        let terms =
+            voters_terms.map(|(said, term)| (!is_damning(&said)).then_some((said.by, term)));
         let is_confirmed =
             terms.collect::<Option<Vec<_>>>().is_some_and(|terms| claim.is_borne_out_by(&terms));
         self.turn += usize::from(!is_confirmed);
-        is_confirmed.then_some((grant, update))
+        is_confirmed.then_some((response, update))
     }
 }
 
@@ -160,7 +163,7 @@ mod tests {
     #[test]
     fn a_claim_needs_a_majority_of_its_own_voters_who_have_seen_no_later_term() {
         let reborn = MemberId { incarnation: 1, ..member(3) };
-        for (leader, testimony, holds) in [
+        for (leader, voters_terms, holds) in [
             (1, vec![(member(2), 7), (member(3), 6)], true),
             (1, vec![(member(2), 7), (member(3), 8)], false),
             (1, vec![(member(2), 7), (member(2), 7), (member(1), 7)], false),
@@ -169,8 +172,9 @@ mod tests {
         ] {
             let voters = (1..=5).map(member).collect();
             let claim = Claim { leader: member(leader), term: Term(7), voters };
-            let testimony: Vec<_> = testimony.into_iter().map(|(by, t)| (by, Term(t))).collect();
-            assert_eq!(claim.is_borne_out_by(&testimony), holds, "{testimony:?}");
+            let voters_terms: Vec<_> =
+                voters_terms.into_iter().map(|(by, t)| (by, Term(t))).collect();
+            assert_eq!(claim.is_borne_out_by(&voters_terms), holds, "{voters_terms:?}");
         }
     }
 

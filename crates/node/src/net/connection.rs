@@ -33,7 +33,7 @@ pub(crate) const FRAME_SIZE: u32 = 1 << 20;
 
 /// What a connection carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Lane {
+pub(crate) enum TrafficClass {
     /// Small calls that someone is waiting for: stamps, fences, pings.
     Control,
     /// The same, when it is the query threads that wait.
@@ -54,7 +54,7 @@ pub(crate) enum Lane {
     Echoes,
 }
 
-impl Lane {
+impl TrafficClass {
     pub const COUNT: usize = Self::Echoes as usize + 1;
 
     /// Whether its replies may be rows or files, which [wait their turn](trefoil_wire::Inflow).
@@ -69,25 +69,25 @@ impl Lane {
 
 /// The first thing said on a connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Greeting {
+pub(crate) enum Handshake {
     /// Asks for the node's cluster, if it has one yet. The connection carries nothing else.
     WhichCluster,
-    /// Opens a lane. A caller that goes by an address alone cannot say who the two ends are.
-    Open { cluster: ClusterId, lane: Lane, ends: Option<Ends> },
+    /// Opens a connection. A caller that goes by an address alone cannot say who the two ends are.
+    Open { cluster: ClusterId, traffic_class: TrafficClass, ends: Option<Ends> },
 }
 
-/// The members that a lane is between.
+/// The members that a connection is between.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ends {
     pub from: MemberId,
     /// The caller's peer address.
     pub address: String,
     pub to: MemberId,
-    /// The id of the caller's epoch. No lane is opened between two epochs.
+    /// The id of the caller's epoch. No connection is opened between two epochs.
     pub epoch: u64,
 }
 
-/// The answer to [`Greeting::WhichCluster`].
+/// The answer to [`Handshake::WhichCluster`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Affiliation {
     /// The id that its cluster was founded with.
@@ -98,11 +98,11 @@ pub(crate) struct Affiliation {
     pub is_founding: bool,
 }
 
-/// Connects to a peer and greets it. With `tls`, each first proves to the other that it is a node.
+/// Connects to a peer and sends the handshake. With `tls`, each first proves to the other that it is a node.
 pub(crate) async fn dial(
     address: &str,
     tls: Option<&Arc<Tls>>,
-    greeting: Greeting,
+    handshake: Handshake,
 ) -> io::Result<Stream> {
     let connecting = first_to_end(|| TcpStream::connect(address));
     let socket = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
@@ -114,7 +114,7 @@ pub(crate) async fn dial(
             stream.map_err(|error| io::Error::new(error.kind(), format!("TLS failed: {error}")))?
         }
     };
-    say(&mut stream, &greeting).await?;
+    say(&mut stream, &handshake).await?;
     Ok(stream)
 }
 
@@ -132,17 +132,17 @@ async fn first_to_end<F: Future>(connect: impl Fn() -> F) -> F::Output {
     }
 }
 
-/// Calls over a lane. It dials when first used, and again after a failure.
+/// Calls over a connection. It dials when first used, and again after a failure.
 pub(crate) fn caller(
     runtime: &Handle,
     address: &str,
     tls: Option<Arc<Tls>>,
-    greeting: impl Fn() -> Greeting + Send + Sync + 'static,
+    handshake: impl Fn() -> Handshake + Send + Sync + 'static,
 ) -> Caller {
     let address = address.to_owned();
     Caller::new(runtime.clone(), PROBE_AFTER, move || {
-        let (address, tls, greeting) = (address.clone(), tls.clone(), greeting());
-        async move { dial(&address, tls.as_ref(), greeting).await.map(|stream| stream.split().into()) }
+        let (address, tls, handshake) = (address.clone(), tls.clone(), handshake());
+        async move { dial(&address, tls.as_ref(), handshake).await.map(|stream| stream.split().into()) }
     })
 }
 
@@ -150,12 +150,12 @@ pub(crate) fn caller(
 pub(crate) fn channel(
     address: &str,
     tls: Option<Arc<Tls>>,
-    greeting: impl Fn() -> Greeting + Send + 'static,
+    handshake: impl Fn() -> Handshake + Send + 'static,
 ) -> Channel {
     let address = address.to_owned();
     let connector = tower::service_fn(move |_| {
-        let (address, tls, greeting) = (address.clone(), tls.clone(), greeting());
-        async move { dial(&address, tls.as_ref(), greeting).await.map(TokioIo::new) }
+        let (address, tls, handshake) = (address.clone(), tls.clone(), handshake());
+        async move { dial(&address, tls.as_ref(), handshake).await.map(TokioIo::new) }
     });
     Endpoint::from_static("http://peer")
         .initial_stream_window_size(STREAM_WINDOW)
@@ -166,7 +166,7 @@ pub(crate) fn channel(
         .connect_with_connector_lazy(connector)
 }
 
-/// Sends one short message, outside any lane. The versions that this node can speak go before it, in
+/// Sends one short message, outside any connection. The versions that this node can speak go before it, in
 /// two bytes whose place no release may change.
 pub(crate) async fn say(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).map_err(io::Error::other)?;

@@ -2,7 +2,7 @@
 //!
 //! A few times a second, one task takes a stamp and fences the partitions that are not sealed. It
 //! also waits until the fences are committed, since replicas could otherwise pass them only after an
-//! election. While any leader is missing a round cannot end, and the last cut stays. All this runs
+//! election. While any leader is missing a round cannot end, and the last stale snapshot stays. All this runs
 //! only while some connection may want it.
 
 use std::collections::HashMap;
@@ -13,7 +13,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use trefoil_catalog::Partition;
-use trefoil_cluster::{Cut, CutLease, Snapshot};
+use trefoil_cluster::{Snapshot, StaleReadLease, StaleSnapshot};
 use trefoil_model::{Fence, PartitionId, Result, Stamp};
 
 use super::fence::fence_all;
@@ -22,41 +22,41 @@ use crate::net::leaders::Leaders;
 use crate::replica::lead::Firmness;
 
 const PAUSE: Duration = Duration::from_millis(200);
-/// Cuts go on for this long after the last lease, since a pool may set the variable for each query.
+/// Stale snapshots go on for this long after the last lease, since a pool may set the variable for each query.
 const LINGER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(crate) struct Cuts {
-    latest: Mutex<Option<Arc<FencedCut>>>,
+pub(crate) struct StaleSnapshots {
+    latest: Mutex<Option<Arc<FencedSnapshot>>>,
     /// Each lease is a clone of this.
     leases: Arc<()>,
     leased: Notify,
 }
 
-pub(crate) struct FencedCut {
-    pub cut: Cut,
+pub(crate) struct FencedSnapshot {
+    pub stale: StaleSnapshot,
     /// One for each partition that the snapshot sees.
     fences: HashMap<PartitionId, Fence>,
 }
 
-impl FencedCut {
+impl FencedSnapshot {
     /// A fence is good for every stamp that was issued before it was placed.
     pub fn fence_for(&self, partition: &Partition, stamp: Stamp) -> Option<Fence> {
-        self.fences.get(&partition.id).copied().filter(|_| stamp <= self.cut.snapshot.stamp)
+        self.fences.get(&partition.id).copied().filter(|_| stamp <= self.stale.snapshot.stamp)
     }
 }
 
-impl Cuts {
-    pub fn latest(&self) -> Option<Arc<FencedCut>> {
+impl StaleSnapshots {
+    pub fn latest(&self) -> Option<Arc<FencedSnapshot>> {
         self.latest.lock().clone()
     }
 
-    pub fn lease(&self) -> CutLease {
+    pub fn lease(&self) -> StaleReadLease {
         self.leased.notify_one();
         self.leases.clone()
     }
 
-    pub async fn keep_cutting(
+    pub async fn keep_refreshing(
         self: Arc<Self>,
         client: Arc<CatalogClient>,
         leaders: Arc<Leaders>,
@@ -65,8 +65,8 @@ impl Cuts {
             self.leased.notified().await;
             let mut wanted = Instant::now();
             while wanted.elapsed() < LINGER {
-                match cut(&client, &leaders).await {
-                    Ok(cut) => *self.latest.lock() = Some(cut.into()),
+                match take(&client, &leaders).await {
+                    Ok(stale) => *self.latest.lock() = Some(stale.into()),
                     Err(error) => tracing::debug!("cannot take a cut for stale reads: {error}"),
                 }
                 tokio::time::sleep(PAUSE).await;
@@ -79,7 +79,7 @@ impl Cuts {
     }
 }
 
-async fn cut(client: &CatalogClient, leaders: &Leaders) -> Result<FencedCut> {
+async fn take(client: &CatalogClient, leaders: &Leaders) -> Result<FencedSnapshot> {
     let asked = Instant::now();
     let stamp = client.stamp().await?;
     let catalog = client.copy.get();
@@ -89,6 +89,6 @@ async fn cut(client: &CatalogClient, leaders: &Leaders) -> Result<FencedCut> {
     }
     let fences = fence_all(leaders, &partitions, Firmness::Committed).await;
     let fences = partitions.iter().zip(fences).map(|(partition, fence)| Ok((partition.id, fence?)));
-    let cut = Cut { snapshot: Snapshot { stamp, catalog }, asked };
-    Ok(FencedCut { cut, fences: fences.collect::<Result<_>>()? })
+    let stale = StaleSnapshot { snapshot: Snapshot { stamp, catalog }, asked };
+    Ok(FencedSnapshot { stale, fences: fences.collect::<Result<_>>()? })
 }

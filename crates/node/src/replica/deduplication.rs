@@ -1,4 +1,4 @@
-//! Keeping what a source sends again out of the log.
+//! Keeps rows that a source sends again out of the log.
 //!
 //! A replica applies one entry at a time, and looks up every old row. So a source that sends hours
 //! again would keep all three busy, and queries would wait for the fresh rows behind it. Instead the
@@ -17,7 +17,7 @@ use trefoil_model::{Parts, Result, Rows};
 use trefoil_store::View;
 
 use super::Replica;
-use super::host::Workshop;
+use super::local::ReplicaContext;
 
 /// Fewer rows than this are applied too soon to matter, and newer ones are seldom repeats.
 const LEAST_ROWS: usize = 4096;
@@ -25,7 +25,7 @@ const LEAST_AGE: Duration = Duration::from_secs(60);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Whether rows that are written at `now` are worth looking up before they are logged.
-pub(crate) fn may_be_repeats(rows: &Rows, now: i64) -> bool {
+pub(crate) fn may_be_duplicates(rows: &Rows, now: i64) -> bool {
     let old = now - LEAST_AGE.as_micros() as i64;
     rows.len() >= LEAST_ROWS && rows.times.last().is_some_and(|&time| time < old)
 }
@@ -37,7 +37,7 @@ impl Replica {
     }
 
     /// No rows, if these would change nothing. Otherwise, or if that cannot be told, the same rows.
-    pub(super) async fn unless_held(&self, rows: Parts, workshop: &Workshop) -> Parts {
+    pub(super) async fn unless_held(&self, rows: Parts, context: &ReplicaContext) -> Parts {
         let Some(view) = self.up_to_date_view().await else { return rows };
         let sent = rows.clone();
         let compare = move || -> Result<Option<Parts>> {
@@ -51,6 +51,6 @@ impl Replica {
             }
             Ok(none)
         };
-        workshop.comparisons.run(compare).await.ok().flatten().unwrap_or(rows)
+        context.comparisons.run(compare).await.ok().flatten().unwrap_or(rows)
     }
 }
