@@ -11,34 +11,44 @@ Why things are as they are, with what was tried and what failed.
 - [Drivers' batches, and large answers](batches-and-large-answers.md)
 - [A driver that is not the bottleneck, and scenarios that can be compared](benchmark-driver.md)
 - [Binding the structure of a query ourselves](binder.md)
+- [Chaining the log, and keeping what is given up](chained-log.md)
 - [Checking the answers that were timed](checking-answers.md)
 - [Checking the promises](checking-the-promises.md)
 - [Setting up ClickHouse and DuckDB](clickhouse-and-duckdb.md)
 - [The doors: PostgreSQL, Flight SQL, and one way to write](client-protocols.md)
 - [Cohorts: making a cold replica cheap](cohorts.md)
 - [Measuring what the layouts are worth](cold-reads.md)
+- [How many nodes share a partition](copysets.md)
 - [Where a warm panel's CPU goes](cost-of-a-panel.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Decimal literals are numerics](decimal-literals.md)
 - [Deleting rows, and adding columns](deleting.md)
 - [The differential test](differential-test.md)
+- [Ending the snapshots that a power cut or a restore may have changed](ending-snapshots.md)
 - [Exact sums](exact-sums.md)
 - [Replacing a leader in a third of a second](failover.md)
 - [The fault test](fault-tests.md)
 - [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
 - [The first and last rows](first-and-last-rows.md)
+- [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Generic plans, and running the small side first](generic-plans.md)
 - [Ninety days: rollups, and replicas that go dormant](history.md)
+- [Imports that guess nothing, and migrating](imports-that-guess-nothing.md)
 - [Every aggregate is incremental](incremental-aggregates.md)
 - [Ingest](ingest.md)
 - [Keeping a client's SQL away from the node](isolation.md)
+- [Names have 63 bytes](long-names.md)
 - [When can the next node go?](losing-a-node.md)
 - [One budget for memory](memory-budget.md)
 - [A node's memory](memory.md)
 - [Merging](merging.md)
 - [Metrics, slow queries and the console](monitoring.md)
+- [Naming a cluster, and saying what a restore is for](naming-a-cluster.md)
 - [A disk that goes back in time](old-disks.md)
+- [A voter that stays silent loses its vote](overdue-voters.md)
+- [Changing only the columns that a write names](partial-rows.md)
 - [Partitioning](partitioning.md)
 - [Between nodes](peers.md)
 - [Answering queries of pg_catalog](pg-catalog.md)
@@ -51,6 +61,7 @@ Why things are as they are, with what was tried and what failed.
 - [Rebuilding](rebuilding.md)
 - [Proving that a stopped disk is current](receipts.md)
 - [Recovery epochs](recovery-epochs.md)
+- [Bad lines in line protocol](refused-lines.md)
 - [Replacing rows](replacing-rows.md)
 - [The limit on replicas](replica-limit.md)
 - [What a small fresh query pays besides planning and scanning](round-trips.md)
@@ -65,29 +76,35 @@ Why things are as they are, with what was tried and what failed.
 - [Summaries, tiles and the search backwards](shortcuts.md)
 - [Simulating whole nodes](simulation.md)
 - [Snapshots](snapshots.md)
+- [Splitting `query`, and what made it slow to build](splitting-query.md)
 - [Stalls after losing a leader](stalls.md)
 - [Taking the catalog's leader off the path of each request](stamp-proxies.md)
+- [One survey at every start](surveys.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [The tail on small machines](tails.md)
+- [What Trefoil promises, and whether it does](the-numbered-promises.md)
 - [Ties](ties.md)
+- [One snapshot for a transaction, and a drop that waits for its commit](transactions.md)
 - [Rolling upgrades](upgrades.md)
 - [Panels that cannot be tuned to](varied-panels.md)
 - [Wrong clocks, and the trash](wrong-clocks.md)
+- [Losing a zone](zones.md)
 
 ## Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed and which test shows it. Where it has no paragraph on a review, nobody but its author
-has recorded an attempt to break the fix. The bugs that are still open are in the [README](../docs/known-issues.md).
+has recorded an attempt to break the fix. The bugs that are still open are the [known issues](../docs/known-issues.md).
 
 - [The word `password` hid a query from admins](bug-a-word-hid-a-query.md)
 - [Columns that were added after a write made it larger](bug-added-columns-grew-buffered-rows.md)
 - [Aggregates changed or misordered numerics, intervals and arrays](bug-aggregates-of-equal-values.md)
 - [A Flight message of 700 bytes aborted a node](bug-arrows-lengths-were-trusted.md)
 - [A backup's files had their names before they were durable](bug-backup-files-were-named-before-they-were-durable.md)
+- [A backup went to another store, and `--keep` deleted another cluster's](bug-backup-went-to-another-store.md)
 - [Backups and restores took away the way back from an upgrade](bug-backups-took-away-the-way-back-from-an-upgrade.md)
 - [A log with a bad sector needed an operator](bug-bad-sector-needs-an-operator.md)
 - [A binary array parameter lost its lower bound](bug-binary-array-lost-its-bounds.md)
-- [date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
+- [Date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
 - [A cached plan took the position in an ORDER BY for a constant](bug-cached-plan-lost-a-position.md)
 - [A cached plan failed where a full plan did not](bug-cached-plan-met-a-needless-error.md)
 - [Queries from cached plans escaped the limits that workers keep](bug-cached-plans-escaped-the-limits.md)
@@ -108,6 +125,7 @@ has recorded an attempt to break the fix. The bugs that are still open are in th
 - [Decimals stopped rounding as a `numeric`](bug-decimals-lose-their-rounding.md)
 - [A DELETE that spanned a recovery ruined its partition](bug-delete-spans-a-recovery.md)
 - [The demo's second question could go to the wrong layout](bug-demo-met-a-tie.md)
+- [A disk that was displaced while it joined was turned down for good](bug-disk-displaced-while-it-joined.md)
 - [A disk that went back with its mark, and two bad disks, lost saved rows in silence](bug-disk-goes-back-with-its-mark.md)
 - [DISTINCT was dropped above a grouped join](bug-distinct-dropped.md)
 - [After a recovery on a drained node, no new window could be opened](bug-drained-survivor-opens-no-window.md)
