@@ -81,8 +81,8 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
     let history = Phase::new(&std::mem::take(&mut *writes.lock()), &usage);
 
     let (since, asked) = (first_second * SECOND, 0.into());
-    let mixer =
-        (setup.panels == Panels::Mixed).then(|| Mixer::new(fleet.clone(), setup.seed).into());
+    let mixer = (setup.panels == Panels::Mixed)
+        .then(|| Mixer::new(fleet.clone(), setup.seed, clock::micros(setup.history)).into());
     let conductor = Conductor {
         setup: &setup,
         cluster: &cluster,

@@ -179,7 +179,8 @@ mod tests {
         let world = World::uneven();
         let (fleet, mut rows) = (Arc::new(Fleet::new(5, 12, 4).unwrap()), world.acknowledged());
         rows.sort_by_key(|row| (row.1, row.2, row.0));
-        let (grammar, mixer) = (Grammar::new(fleet.clone(), 5, 0), Mixer::new(fleet.clone(), 5));
+        let (grammar, mixer) =
+            (Grammar::new(fleet.clone(), 5, 0), Mixer::new(fleet.clone(), 5, 90 * SECOND));
         let panels =
             (0..40).flat_map(|number| mixer.replace(number, &mut grammar.page(number, NOW)));
         let studies = (0..44).filter_map(|number| mixer.study(number, NOW - 90 * SECOND..NOW).ok());

@@ -24,12 +24,16 @@ pub struct Mixer {
     fleet: Arc<Fleet>,
     chance: Chance,
     popularity: Popularity,
+    /// In seconds. An earlier period from before the history would cost nothing.
+    longest_shift: i64,
 }
 
 impl Mixer {
-    pub fn new(fleet: Arc<Fleet>, seed: u64) -> Self {
+    /// For a table that begins with so much history.
+    pub fn new(fleet: Arc<Fleet>, seed: u64, history: Micros) -> Self {
+        let longest_shift = (history / 2 / MINUTE).max(1) * 60;
         let popularity = Popularity::new(&fleet, seed);
-        Self { fleet, chance: Chance::new(seed).named("mixed"), popularity }
+        Self { fleet, chance: Chance::new(seed).named("mixed"), popularity, longest_shift }
     }
 
     /// Takes two panels off a dashboard's page, and returns those that it has instead. They have its scope and
@@ -106,7 +110,7 @@ impl Author<'_> {
             }
             Kind::Overlay => {
                 let shift = self.dice.pick(&[length(range) / SECOND, 300, 3_600, 86_400]);
-                Shape::Overlay { buckets, level, shift }
+                Shape::Overlay { buckets, level, shift: shift.min(self.mixer.longest_shift) }
             }
             Kind::Totals => {
                 if self.dice.happens(0.6) {
@@ -124,22 +128,22 @@ impl Author<'_> {
                 let (zone, decimals) = (self.dice.pick(&ZONES), self.dice.pick(&[0, 1, 2]));
                 Shape::Calendar { period, zone, by: line, level, decimals }
             }
-            _ => match self.dice.below(5) {
+            Kind::Joins => match self.dice.below(3) {
                 0 => Shape::Lookup { by, level },
                 1 => Shape::EveryBucket { seconds: buckets.0, level },
-                2 => {
+                _ => {
                     let [a, b] = [1, 5].map(|rarity| self.high_reading(sensors[0], rarity));
                     Shape::Bands { limits: [a.min(b), a.max(b)] }
                 }
-                3 => {
-                    sensors = several;
-                    Shape::Union { buckets, level }
-                }
-                _ => {
-                    sensors = several[..2].to_vec();
-                    Shape::Pair { by, level }
-                }
             },
+            _ if self.dice.happens(0.7) => {
+                sensors = several;
+                Shape::Union { buckets, level }
+            }
+            _ => {
+                sensors = several[..2].to_vec();
+                Shape::Pair { by, level }
+            }
         };
         let category = Category { kind, is_fleet_wide: self.scope.is_none() };
         let (spelling, is_sampled) = (self.dice.below(6), self.dice.happens(SHARE_SAMPLED));
@@ -249,7 +253,8 @@ mod tests {
     #[test]
     fn a_third_of_the_panels_are_replaced_by_all_kinds_and_a_refresh_asks_the_same() {
         let fleet = Arc::new(Fleet::new(3, 100, 10).unwrap());
-        let (grammar, mixer) = (Grammar::new(fleet.clone(), 3, 0), Mixer::new(fleet.clone(), 3));
+        let (grammar, mixer) =
+            (Grammar::new(fleet.clone(), 3, 0), Mixer::new(fleet.clone(), 3, HOUR));
         let (mut left, mut drawn) = (0, vec![]);
         for number in 0..200 {
             let [first, second] = [NOW, NOW + REFRESH].map(|due| {
@@ -267,7 +272,7 @@ mod tests {
 
     #[test]
     fn the_usual_studies_all_keep_their_turn() {
-        let mixer = Mixer::new(Arc::new(Fleet::new(3, 100, 10).unwrap()), 3);
+        let mixer = Mixer::new(Arc::new(Fleet::new(3, 100, 10).unwrap()), 3, HOUR);
         let usual = (0..22).filter_map(|number| mixer.study(number, NOW - HOUR..NOW).err());
         assert!(usual.eq(0..12));
     }

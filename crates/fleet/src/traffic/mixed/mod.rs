@@ -20,6 +20,7 @@ pub enum Kind {
     Totals,
     Calendar,
     Joins,
+    Unions,
     DailyPeaks,
     Quantiles,
     Extract,
@@ -118,7 +119,7 @@ pub enum Period {
 }
 
 impl Kind {
-    pub const PANELS: [Self; 7] = [
+    pub const PANELS: [Self; 8] = [
         Self::Events,
         Self::Latest,
         Self::Beyond,
@@ -126,6 +127,7 @@ impl Kind {
         Self::Totals,
         Self::Calendar,
         Self::Joins,
+        Self::Unions,
     ];
 
     pub const STUDIES: [Self; 5] =
@@ -142,6 +144,7 @@ impl Category {
             Kind::Totals => "fleet_totals",
             Kind::Calendar => "fleet_calendar",
             Kind::Joins => "fleet_joins",
+            Kind::Unions => "fleet_unions",
             Kind::DailyPeaks => "daily_peaks",
             Kind::Quantiles => "quantiles",
             Kind::Extract => "extract",
