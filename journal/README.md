@@ -20,6 +20,7 @@ Why things are as they are, with what was tried and what failed.
 - [Measuring what the layouts are worth](cold-reads.md)
 - [How many nodes share a partition](copysets.md)
 - [Where a warm panel's CPU goes](cost-of-a-panel.md)
+- [What naming clusters and chaining logs cost](cost-of-naming-and-chaining.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Decimal literals are numerics](decimal-literals.md)
 - [Deleting rows, and adding columns](deleting.md)
