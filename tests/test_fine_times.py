@@ -1,4 +1,4 @@
-"""By no way in does rounding to microseconds merge two rows in silence."""
+"""Each way in refuses a row that rounding would merge with one that the node remembers."""
 
 import itertools
 

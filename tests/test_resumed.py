@@ -25,7 +25,7 @@ def save_rows_that_only_node_2_keeps(cluster):
 
 
 def start_with_a_clock_that_has_lost(seconds, node, cluster):
-    namespace = ["unshare", "--map-root-user", "--time", f"--monotonic=-{seconds}"]
+    namespace = ["unshare", "--map-root-user", "--time", f"--monotonic={-seconds}"]
     command = [*namespace, BINARY, "node", "--config", node.dir / "config.toml"]
     with open(node.dir / "log", "a") as log, open(os.devnull) as nothing:
         streams = {"stdin": nothing, "stdout": log, "stderr": log}
