@@ -1,11 +1,16 @@
 """Bugs that are still open, in restarts and on bad links. Each test fails until its bug is fixed."""
 
+import time
+
 import psycopg
 import pytest
 
 from harness.relays import Relays
+from harness.waiting import eventually
 from test_long_answers import ROWS, fetch_through_restarts
-from test_mending import LARGE_WRITE, another_leader, fill
+from test_mending import LARGE_WRITE, another_leader, fill, until_whole
+
+SMALL_WRITE = "INSERT INTO t SELECT '2026-01-01', 'tag' || n, n FROM generate_series(1, 24) AS g(n)"
 
 
 class Interrupted(Exception):
@@ -13,7 +18,7 @@ class Interrupted(Exception):
 
 
 class Stalled(Exception):
-    """A write found no leader for five seconds, although two nodes were sound."""
+    """A write was held up for seconds, although two nodes were sound."""
 
 
 @pytest.mark.xfail(strict=True, raises=Interrupted, reason="another run would give other rows")
@@ -43,3 +48,21 @@ def test_writes_go_round_a_leader_whose_connections_keep_being_reset(unstarted):
                     raise
                 raise Stalled from error
             relays.reset.clear()
+
+
+@pytest.mark.xfail(strict=True, raises=Stalled, reason="most of its messages are prompt, so it is replaced late")
+def test_writes_go_round_a_leader_whose_links_lose_one_packet_in_five(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        fill(cluster, shards=12)
+        for _ in range(40):
+            until_whole(cluster.node(1))
+            leader = cluster.catalog_leader().number
+            asked = next(node for node in cluster.nodes if node.number != leader)
+            relays.lossy.add(leader)
+            for _ in range(20):
+                began = time.monotonic()
+                eventually(lambda: asked.sql(SMALL_WRITE))
+                if time.monotonic() - began > 2:
+                    raise Stalled
+            relays.lossy.clear()

@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import random
 import re
 import socket
 import threading
@@ -19,6 +20,14 @@ def host_of(node):
 
 def _in_background(work, *arguments):
     threading.Thread(target=work, args=arguments, daemon=True).start()
+
+
+def _time_to_resend():
+    """What a message waits if one packet in five is lost. TCP sends it again after 0.2 s, and doubles that each time."""
+    losses = 0
+    while random.random() < 0.2:
+        losses += 1
+    return 0.2 * (2**losses - 1)
 
 
 class Relays:
@@ -40,6 +49,8 @@ class Relays:
         self.cut = set()
         #: The same, at their next large message in either direction.
         self.reset = set()
+        #: Nodes whose links behave as if they lost one packet in five.
+        self.lossy = set()
         self._listeners = []
 
     def __enter__(self):
@@ -108,5 +119,6 @@ class Relays:
                     is_stalled = True
                     self.has_starved.add(sender)
                 if not is_stalled:
-                    line.put((time.monotonic() + self.delays.get((sender, to), 0), data))
+                    wait = _time_to_resend() if self.lossy.intersection(ends) else 0
+                    line.put((time.monotonic() + self.delays.get((sender, to), 0) + wait, data))
         line.put(None)
