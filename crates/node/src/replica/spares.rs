@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Catalog, PartitionKey};
-use trefoil_model::{LogIndex, LogPosition, NodeId, PartitionId, Result, Stamp};
+use trefoil_catalog::{Catalog, PartitionKey, REPLICAS};
+use trefoil_model::{LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp};
 use trefoil_store::View;
 
 use super::Replica;
@@ -110,15 +110,24 @@ impl LocalReplicas {
     pub(super) async fn spare_of(&self, replica: Arc<Replica>, layout: usize) -> Option<Spare> {
         let (peers, catalog) = (&self.context.peers, self.catalog.copy.get());
         let last_seen = replica.partition.lock().clone();
+        let partition = catalog.partition(last_seen.key())?;
+        let newest = partition.replicas.last()?.member;
         let was_away = last_seen.incoming.is_none()
             && replica.counts_for(peers.me)
-            && replica.group.status().borrow().voters.contains(&peers.me);
+            && !has_handed_over(&replica.group.status().borrow().voters, peers.me, newest);
         (was_away && !catalog.nodes.get(&peers.me.node)?.draining).then_some(())?;
-        let successors = Vec::from_iter(catalog.partition(last_seen.key())?.nodes());
+        let successors = Vec::from_iter(partition.nodes());
         replica.position_of_equal_peer(peers, successors, LogIndex(0)).await?;
         self.context.flushes.run(move || replica.store.flush()).await.ok()?;
         Some((last_seen.key(), layout))
     }
+}
+
+/// Whether the `voters` that a replica last knew show its vote going to a `successor`.
+///
+/// One that returns just before its group drops it hears only that it lost its vote for being overdue.
+fn has_handed_over(voters: &[MemberId], me: MemberId, successor: MemberId) -> bool {
+    !voters.contains(&me) && (voters.len() >= REPLICAS || voters.contains(&successor))
 }
 
 impl Replica {
@@ -140,5 +149,20 @@ impl Replica {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_was_demoted_while_away_has_not_handed_over() {
+        let [me, successor, a, b] =
+            [1, 2, 3, 4].map(|node| MemberId { node: NodeId(node), incarnation: 0 });
+        assert!(!has_handed_over(&[me, a, b], me, successor));
+        assert!(!has_handed_over(&[a, b], me, successor));
+        assert!(has_handed_over(&[a, b, successor], me, successor));
+        assert!(has_handed_over(&[a, successor], me, successor));
     }
 }
