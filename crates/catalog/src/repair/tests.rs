@@ -142,6 +142,46 @@ fn a_node_that_returns_too_late_gets_its_share_back_with_hardly_a_needless_move(
     assert!(moves * 10 <= needed * 11, "{moves} moves, where {needed} were needed");
 }
 
+/// The widest gap between two of these nodes, in the replicas of one layout in one window.
+fn widest_gap_in_a_window(story: &Story, nodes: &[u32]) -> usize {
+    let windows = story.catalog.tables[&TableId(1)].windows.values();
+    let gaps = windows.flat_map(|window| {
+        (0..3).map(move |layout| {
+            let held = nodes.iter().map(|&node| {
+                let replicas = window.partitions.iter().flat_map(|it| &it.replicas);
+                replicas.filter(|it| (it.member.node.0, it.layout) == (node, layout)).count()
+            });
+            held.clone().max().unwrap() - held.min().unwrap()
+        })
+    });
+    gaps.max().unwrap()
+}
+
+#[test]
+fn each_window_keeps_each_layout_even_while_a_node_is_lost_and_returns() {
+    for (nodes, shards) in [(3, 4), (6, 12), (6, 64), (18, 64)] {
+        for zones in [["-"; 3], ["a", "b", "c"]] {
+            let zone = |node: u32| zones[node as usize % 3];
+            let (all, case) = (Vec::from_iter(1..=nodes), (nodes, shards, zones));
+            let mut story = Story::in_zones(&Vec::from_iter((1..=nodes).map(zone)).join(" "));
+            (0..6).for_each(|_| story.open_window(shards));
+            assert_eq!(story.repair(), 0, "{case:?}");
+            assert!(widest_gap_in_a_window(&story, &all) <= 1, "{case:?}");
+
+            story.stop(1, true);
+            story.repair();
+            let heirs = Vec::from_iter((2..=nodes).filter(|&it| nodes == 3 || zone(it) == zone(1)));
+            assert!(widest_gap_in_a_window(&story, &heirs) <= 1, "{case:?}");
+
+            story.health = Health::default();
+            story.repair();
+            // With exact quotas, the one move that is left may be to a node that has that partition.
+            let most = if shards % nodes == 0 { 2 } else { 1 };
+            assert!(widest_gap_in_a_window(&story, &all) <= most, "{case:?}");
+        }
+    }
+}
+
 #[test]
 fn a_single_node_gains_its_other_two_layouts_when_others_join() {
     let mut story = Story::with(1, 4);
