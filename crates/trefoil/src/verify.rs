@@ -86,7 +86,7 @@ pub async fn run(Options { table, from, until, client: options }: Options) -> Re
     } else if faults.is_empty() && failing.is_some() {
         say!("{}\n", table_listing(&findings));
     } else if findings.is_empty() {
-        say!("{} there are no replicas to compare yet", style("ok:").green().bold());
+        say!("{} there are no replicas to compare", style("ok:").green().bold());
     } else if faults.is_empty() {
         say!("{}\n", table_listing(&findings));
         say!(
