@@ -49,6 +49,17 @@ Three voters in three zones are safer than five of which one zone has three. So 
 Layouts are even within each window, and bytes and leads over all windows. Over all windows, layouts are only a preference: after a node of seven had been lost and
 brought back, with four shards and twenty windows, nodes had 8 to 14 replicas of a layout, where the old planner kept them within two. A move for that alone would undo one made for bytes.
 
+The table has the widest gap between two nodes in the replicas of one layout, over 30 windows and without zones, under the old planner and then this one.
+Within one window the two are equal, also with three zones: at most 1, or 2 after a return to six nodes with 12 shards.
+
+| nodes, shards | a node's share | as placed | one node lost | and back |
+| --- | --- | --- | --- | --- |
+| 3, 4 | 40 | 1, 1 | 0, 0 | 0, 0 |
+| 6, 12 | 60 | 0, 0 | 0, 3 | 2, 2 |
+| 6, 64 | 320 | 1, 2 | 0, 6 | 0, 2 |
+| 18, 64 | 107 | 1, 3 | 1, 4 | 1, 8 |
+| 6, 4 | 20 | 1, 2 | 0, 4 | 0, 7 |
+
 ## Under load
 
     cargo xtask faults --nodes 6 --faults lose-zone,lose-zone-nearly-full
