@@ -213,6 +213,8 @@ def test_a_zone_that_returns_after_its_rebuild_copies_only_what_has_changed(in_z
     [lost], others = split(cluster, "c")
     lost.kill()
     until_held_by(cluster, others)
+    # Until its groups have dropped it, it would get the next write from the log, and copy nothing.
+    wait_until(lambda: all(r.voter for r in cluster.replicas()), "the new replicas vote")
     rows[0] = rows[0]._replace(value=-1.0)
     eventually(lambda: readings.insert(cluster, rows[:1]))
     cluster.sql("CHECKPOINT")

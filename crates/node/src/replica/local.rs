@@ -647,7 +647,7 @@ impl LocalReplicas {
         self.slots.send_modify(|slots| slot = slots.remove(&id));
         slot.iter().for_each(|slot| slot.stop.cancel());
         async move {
-            let mut spare = None;
+            let mut spare = self.context.spares.pending.lock().remove(&id);
             if let Some(Slot { replica: Ok(replica), layout, .. }) = slot {
                 if let Some(removals) = removals {
                     let _turn = removals.acquire().await;
@@ -674,6 +674,7 @@ impl LocalReplicas {
             };
             let outcome = removal.await;
             if outcome.is_err() {
+                self.context.spares.pending.lock().extend(spare.map(|spare| (id, spare)));
                 sleep(RETRY_AFTER).await;
             }
             (id, outcome)

@@ -59,6 +59,8 @@ pub(super) type Spare = (PartitionKey, usize);
 #[derive(Default)]
 pub(crate) struct Spares {
     kept: Mutex<BTreeMap<PartitionId, Spare>>,
+    /// Those whose logs have yet to be removed, which may take several attempts.
+    pub(super) pending: Mutex<BTreeMap<PartitionId, Spare>>,
     /// When one was last kept, or a move was last seen under way.
     last_hope: Mutex<Option<Instant>>,
     pub(super) grace: Duration,
@@ -84,6 +86,7 @@ impl Spares {
 
     /// Notes that the folder belongs to a replica again.
     pub(super) fn take(&self, id: PartitionId) {
+        self.pending.lock().remove(&id);
         if self.kept.lock().remove(&id).is_some() {
             trefoil_resources::metrics::REPLICAS_KEPT.inc();
         }
@@ -112,8 +115,7 @@ impl LocalReplicas {
         let last_seen = replica.partition.lock().clone();
         let partition = catalog.partition(last_seen.key())?;
         let newest = partition.replicas.last()?.member;
-        let was_away = last_seen.incoming.is_none()
-            && replica.counts_for(peers.me)
+        let was_away = replica.counts_for(peers.me)
             && !has_handed_over(&replica.group.status().borrow().voters, peers.me, newest);
         (was_away && !catalog.nodes.get(&peers.me.node)?.draining).then_some(())?;
         let successors = Vec::from_iter(partition.nodes());
@@ -127,7 +129,7 @@ impl LocalReplicas {
 ///
 /// One that returns just before its group drops it hears only that it lost its vote for being overdue.
 fn has_handed_over(voters: &[MemberId], me: MemberId, successor: MemberId) -> bool {
-    !voters.contains(&me) && (voters.len() >= REPLICAS || voters.contains(&successor))
+    voters.contains(&successor) || !voters.contains(&me) && voters.len() >= REPLICAS
 }
 
 impl Replica {
@@ -162,6 +164,7 @@ mod tests {
             [1, 2, 3, 4].map(|node| MemberId { node: NodeId(node), incarnation: 0 });
         assert!(!has_handed_over(&[me, a, b], me, successor));
         assert!(!has_handed_over(&[a, b], me, successor));
+        assert!(has_handed_over(&[me, a, b, successor], me, successor));
         assert!(has_handed_over(&[a, b, successor], me, successor));
         assert!(has_handed_over(&[a, successor], me, successor));
     }
