@@ -380,7 +380,7 @@ impl LocalReplicas {
                     false => postings.push(posting),
                 }
             }
-            let hosted = futures::stream::iter(postings).map(|posting| self.clone().local(posting));
+            let hosted = futures::stream::iter(postings).map(|posting| self.clone().host(posting));
             let failed = hosted.buffer_unordered(STARTING_AT_ONCE).collect::<Vec<_>>().await;
             awaiting_retry.extend(failed.into_iter().flatten());
             if !due.is_empty() {
@@ -490,7 +490,7 @@ impl LocalReplicas {
     }
 
     /// Starts a replica, or tells the one that is running what has changed. Returns its key if it failed to start.
-    async fn local(self: Arc<Self>, posting: Posting) -> Option<PartitionKey> {
+    async fn host(self: Arc<Self>, posting: Posting) -> Option<PartitionKey> {
         let Partition { id, revision, .. } = *posting.partition;
         let (key, layout) = (posting.partition.key(), posting.placement.layout);
         let known = |slot: &Slot| (slot.replica.is_ok(), slot.revision, slot.failures);
