@@ -87,3 +87,9 @@ have been emptied. The steward lets such a move end with two voters.
 It happened once, in the trial at 72%, and its log was lost. **The cause was not found.** The old program was run through 64 rounds of disks that shrank
 to between 0 and 8 MiB of room under writes and repairs, with a `wal_size` of 1 and of 16 MiB. Logs found their disks full 260 times, and no process ended, panicked or started over. Nor did one end in two more runs of that trial.
 By reading, a full disk makes a node wait or start over in the same process. Those disks were in memory, so the kernel may have killed it for want of that.
+
+## Spares that were deleted unopened
+
+In 4 of 90 runs on a busy host, a returning node copied all its replicas again. Each time it had heard of the latest catalog before it had started
+them, and only a running replica can become a spare. A node with over 256 replicas would have met this nearly always, since it looks at the
+catalog again after each 256. It now starts all those of its saved catalog first, and 150 of 150 runs kept their files.

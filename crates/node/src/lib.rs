@@ -286,6 +286,7 @@ async fn start_services(
     supervisor: &Supervisor,
 ) -> Result<(ClusterHandle, Arc<Handlers>)> {
     let suspension = recovery::prepare(&node_context).await?;
+    let saved = node_context.copy.get();
     let NodeContext { disk, copy, peers, log } = node_context;
     tracing::info!("this is node {} of cluster {}", peers.me.node, peers.cluster_id());
     if suspension.is_none() {
@@ -324,6 +325,7 @@ async fn start_services(
     let context =
         ReplicaContext::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
     let local = LocalReplicas::start(
+        saved,
         context,
         log.clone(),
         catalog.clone(),

@@ -169,7 +169,9 @@ pub(crate) struct LocalReplicas {
 }
 
 impl LocalReplicas {
+    /// `saved` is the catalog that the disk had, before anything was heard from a peer.
     pub fn start(
+        saved: Arc<Catalog>,
         context: ReplicaContext,
         log: Arc<Log>,
         catalog: Arc<CatalogClient>,
@@ -199,7 +201,7 @@ impl LocalReplicas {
         backpressure::serve(&local, handlers);
         super::scrub::serve(&local, handlers);
         supervisor.spawn("reading the delay", delay::keep_reading(local.clone()));
-        supervisor.spawn("hosting replicas", local.clone().keep_hosting());
+        supervisor.spawn("hosting replicas", local.clone().keep_hosting(saved));
         local
     }
 
@@ -341,9 +343,13 @@ impl LocalReplicas {
     /// A node may hold tens of thousands of replicas, so this looks only at what has changed.
     ///
     /// A replica stops only when its last user lets go, so that is waited for on the side.
-    async fn keep_hosting(self: Arc<Self>) -> Result<()> {
+    ///
+    /// Those of the `saved` catalog are started even if they have left since, for only then can they become spares.
+    async fn keep_hosting(self: Arc<Self>, saved: Arc<Catalog>) -> Result<()> {
         let (mut latest, mut settled) = (self.catalog.copy.watch(), self.catalog.copy.settled());
-        let (mut catalog, mut due) = (Arc::<Catalog>::default(), BTreeSet::new());
+        let is_here = |partition: &&Arc<Partition>| self.placement_in(partition).is_some();
+        let mut due = BTreeSet::from_iter(saved.partitions().filter(is_here).map(|it| it.key()));
+        let (mut catalog, mut at_start) = (saved.clone(), Some(saved));
         let removals = Semaphore::new(REMOVALS_AT_ONCE);
         let (mut stops, mut stopping) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut awaiting_stop, mut awaiting_retry) = (BTreeSet::new(), BTreeSet::new());
@@ -351,7 +357,6 @@ impl LocalReplicas {
         let mut left_at = BTreeMap::new();
         loop {
             let before = std::mem::replace(&mut catalog, latest.borrow_and_update().clone());
-            let is_here = |partition: &&Arc<Partition>| self.placement_in(partition).is_some();
             due.extend(
                 catalog.partitions_changed_since(&before).filter(is_here).map(|it| it.key()),
             );
@@ -369,7 +374,9 @@ impl LocalReplicas {
             // The newest first, since those are the ones that take writes.
             let keys = std::iter::from_fn(|| due.pop_last()).take(HOSTED_IN_A_ROUND);
             let mut postings = Vec::new();
-            for posting in keys.filter_map(|key| self.posting(&catalog, key)) {
+            let posting =
+                |key| self.posting(&catalog, key).or_else(|| self.posting(at_start.as_ref()?, key));
+            for posting in keys.filter_map(posting) {
                 let id = posting.partition.id;
                 if self.runs_in_another_layout(&posting) {
                     stopping.insert(id);
@@ -387,6 +394,7 @@ impl LocalReplicas {
                 tokio::task::yield_now().await;
                 continue;
             }
+            at_start = None;
 
             let spares = &self.context.spares;
             has_strays |=
