@@ -11,6 +11,7 @@ Why things are as they are, with what was tried and what failed.
 - [Drivers' batches, and large answers](batches-and-large-answers.md)
 - [A driver that is not the bottleneck, and scenarios that can be compared](benchmark-driver.md)
 - [Binding the structure of a query ourselves](binder.md)
+- [The times of the build and of CI](build-and-ci-times.md)
 - [Chaining the log, and keeping what is given up](chained-log.md)
 - [Checking the answers that were timed](checking-answers.md)
 - [Checking the promises](checking-the-promises.md)

@@ -135,3 +135,12 @@ After that, 1,701 new seeds of the plain storms, 1,701 of the operator's and 1,7
 From seed 200,000, these ran 6,500 seeds each: the plain storms and the recoveries. The operator's storms and the errors that pass ran 6,000 each. The aim of 10,000 was not reached. Three seeds failed.
 Seed 201110 of the operator's was [a bug](bug-safe-while-a-join-was-on-its-way.md). Seeds 202002 and 204640 of the recoveries were [errors of their checks](bug-restore-loses-rows-that-copies-hold.md), and tracing the second
 led to [another bug](bug-write-succeeded-across-a-recovery.md).
+
+## New seeds after the survey, the chain and demotion
+
+On aff1c63, seeds 910000 to 919999 passed in each of the log's seven storms that take a range. Each of the node's nine ran 250 seeds from 810000, and four
+of them 500. At one to two CPU-seconds a seed, 10,000 of each have not been run. Two seeds failed:
+
+- **810402**, in three storms. Node 3 was demoted, and 60 ms later node 1 was wiped, so the catalog had lost one of its two voters. That is
+  [the price of demotion](overdue-voters.md), and needs `trefoil recover --lost`, which the simulated operator did not bring about.
+- **810124**, of writes in parts across recoveries. A snapshot's id was lower after a second forced recovery than before it. It has not been traced.
