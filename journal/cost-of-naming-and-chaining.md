@@ -47,6 +47,52 @@ two versions may not lose the same replicas.
 
 **Both versions miss one bar in every run:** after the loss, some class has 10 s with a p99 of over three times its target.
 
+## The whole fleet
+
+```sh
+A="--profile wide --seed 48113 --history 4m --warmup 20s --duration 20s --timeout 5s --check-time 2s"
+scripts/bench.sh $A --panels varied --panel-rate 400 --scenario burst
+scripts/bench.sh $A
+```
+
+The history is far shorter than most windows, which flatters both versions.
+
+| | 9b22ba1 | 479ba9d |
+| --- | --- | --- |
+| wrong answers | 0, 0, 0 | 0, 0, 0 |
+| varied panels missed, at 400 a second | 43%, 23%, 30% | 32%, 28%, 26% |
+| the same at 1,200 a second | 69%, 66%, 67% | 68%, 67%, 68% |
+| the same at 400 again | 24%, 18%, 19% | 24%, 21%, 20% |
+| varied: writes' p99 at 1,200 panels a second, ms | 199, 149, 217 | 213, 162, 235 |
+| varied: fullest node's peak, GiB | 4.64, 5.46, 4.92 | 5.09, 5.04, 6.05 |
+| fixed panels at 1,200 a second: missed | 0, 0, 0 | 0, 0, 0 |
+| fixed: p50, ms | 10.2, 10.4, 10.8 | 11.1, 11.2, 9.0 |
+| fixed: p99, ms | 99.7, 98.5, 110.6 | 103.8, 114.5, 83.3 |
+| fixed: studies' p95, ms | 752, 820, 945 | 848, 877, 565 |
+| fixed: writes' p99, ms | 52.3, 45.9, 61.2 | 48.8, 53.3, 41.5 |
+| fixed: cores, with ingest | 20.4, 20.4, 20.9 | 21.1, 21.3, 19.5 |
+| fixed: fullest node's peak, GiB | 3.96, 3.77, 4.05 | 3.52, 4.02, 3.87 |
+| loading history for varied, millions of rows a second | 25.1, 33.4, 29.7 | 30.5, 31.2, 29.9 |
+| the same for fixed | 33.3, 30.7, 31.2 | 30.2, 31.5, 33.3 |
+
+Of the answers, 4 to 5% of the varied and 26 to 28% of the fixed were checked, as were the totals of all rows. The replicas agreed every time. We did not keep the CPU time of loading.
+
+**The fleet stands where it stood:** both versions carry the fixed panels, and neither carries 400 varied ones a second. The fixed panels' p50 is 7% higher in the median and their
+cores 3%, both just above the old range, but the new version also had the best run of the six. Under varied panels the driver could not get the nodes' CPU time in 17 of the 18 stages.
+
+## Import
+
+One CSV file of 10 million rows and 367 MB, with a time, two tags and a value: 10,000 series for 1,000 seconds. Each version's own program imported it into a new cluster of three nodes,
+in a table of 8 shards. The count and the sum were right every time.
+
+| | 9b22ba1 | 479ba9d |
+| --- | --- | --- |
+| wall time, s | 3.40, 3.25, 2.86 | **4.87, 5.01, 4.72** |
+| the client's CPU-seconds | 1.30, 1.28, 1.22 | **5.13, 5.28, 4.97** |
+
+**This is a clear cost: an import takes half as long again,** at 2.1 million rows a second in place of 3.1. The new client converts the values itself, and keeps about one core busy throughout.
+That core is probably the limit, so converting on several threads is the first thing to try. We took no profile.
+
 ## The build
 
 `cargo build --release` from nothing, with the packages already fetched, once each:
