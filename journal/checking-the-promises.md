@@ -344,3 +344,52 @@ The 27 direct tests of the fourth check were repeated, and all met their asserti
 - The faults of the known issues that lose rows, beyond the record's forms of them. After two bad disks the cluster refused, so not all of its rows could be read back.
 - The record had no run without faults. It had each of the nine faults behind former bugs only once.
 - Stalls on a quiet machine, real power cuts, separate machines, zones and large tables.
+
+## A seventh check
+
+Someone else again, who wrote none of the code, repeated the record once the nodes named their cluster, surveyed their peers at every start, and demoted silent voters.
+**In these 44 runs, with 239 faults, 111,698 saved writes and 238,552 checked answers, no saved write was found lost, no answer was wrong, and no node died.**
+The nodes' folders were on tmpfs, so that their marks counted. The load was mostly between 100 and 360 on 32 cores, and reached 640. The last commit had all of that round's fixes.
+
+| commit | faults | nodes | seeds | runs | number | writes saved | answers | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b6c96b9 | none | 3 | 1080 | 2 | 0 | 620 | 2,131 | |
+| b6c96b9 | the mix | 3, 5, 7 | 1083 to 1087 | 3 | 46 | 11,149 | 19,863 | 2, 4, 5 |
+| b6c96b9 | restores, forced recoveries, damage, a wrong clock | 5 | 1085 | 1 | 7 | 3,595 | 8,037 | |
+| b6c96b9 | the nine faults behind bugs of 860ddf4 | 3, 4, 5 | 1083 to 1085 | 9 | 9 | 10,433 | 20,086 | 1, 3, 4 |
+| b6c96b9 | power cuts, old disks, an overdue node, a zone, an emptied founder | 3, 5, 6 | 1080 to 1095 | 5 | 37 | 15,681 | 32,601 | |
+| aff1c63 | some of each | 3, 5, 7 | 1083, 1103 to 1117 | 9 | 74 | 32,935 | 76,803 | 3, and the known stall under resets |
+| aae54ae | the mix | 3, 5, 7 | 1123 to 1127 | 3 | 45 | 15,587 | 28,786 | 2, 4 |
+| aae54ae | restores, forced recoveries, damage, a wrong clock | 5 | 1125 | 1 | 4 | 4,512 | 8,240 | |
+| aae54ae | the nine faults | 3, 4, 5 | 1123 to 1125 | 9 | 9 | 12,418 | 31,449 | 3 |
+| aae54ae | power cuts, a restore, an overdue node, a zone, an emptied founder | 3, 6 | 1123, 1126 | 2 | 8 | 4,768 | 10,556 | |
+
+Four short runs of b6c96b9 recorded too little to count by themselves. Their faults came again on later commits.
+The 26 cases of former bugs about failing disks and access hold on b6c96b9. Two of them first failed with their marks on a disk, where marks do not count, and held on tmpfs.
+
+### The checker had to change
+
+As it was, it could not set up a restore or grow a lone node. It also took every column that a write had left alone for a breach of P18, and every power cut for one of P27 and P42.
+It now works out each row column by column. A pin may be refused, and stamps may leap, only between the moment when a second node loses its mark and the cluster's next being ready, or in a recovery.
+After a power cut a pin must be refused. `now()` says how far stamps have leapt, so the old bound holds on. For 8 of 40 leaps no `now()` was recorded, and their first stamp stood in for it.
+Runs of their own added clients for bad lines, `DO NOTHING` and cluster ids.
+
+It caught all 46 planted lies, of which 14 are new. Records from the busiest minutes had no place for some of them. On the last release it reports P13, as it should.
+
+### What it found
+
+1. **A leader that woke from a pause demoted a live node, and four partitions stopped for good** (P47). It had been frozen for longer than `grace`, and counted that as its peer's silence. It also still took the third node
+   as answering, whose old disk had been retired meanwhile. That left two voters, one of them gone. A group now [falls to two voters](overdue-voters.md) only once the other has answered a new question.
+   It is a race: the same seed passed twice more without the fix, so its passing with the fix shows little. A node's own pause still counts as its peers' silence.
+2. **A node whose links lose one packet in five stalls the others** (P54). The fifth check saw this once, and could not tell the system from the load. So that fault was made 16 times on seven nodes, beside the last release.
+   Writes stalled for over 2 s eight times, and for up to 7.6 s. On the last release it was ten times, and 9.0 s. In seven of the eight the node led the catalog, and the stall ended soon after another took over. It is a known issue now.
+3. **Survivors that are rebooted within `grace` wait for a lost node** (P47), as the guarantees say.
+4. **Four stops by SIGTERM took 5.0 to 7.1 s** (P61), at a load of over 200. This is put down to the host: `kill -9` took 5.3 s in the same minutes, and dying nodes were seen to wait for their threads of low priority to be scheduled.
+5. **A long answer ran into its client's deadline of 25 s** after a rolling restart (P53). It had had 0.2 s of CPU time, at the analysts' low priority, and `verify` took 14 s beside it. This is put down to the host too.
+
+### What was not checked
+
+- Clones, a replacement that meets its original, forks and what is set aside, a machine resumed with its memory, and repairs that lack room.
+- The other cases of former bugs, the direct tests and the project's fault test.
+- After two bad disks the cluster refused, so not all of its rows could be read back.
+- Stalls on a quiet machine, fsync, real power cuts, separate machines and large tables.
