@@ -2,7 +2,6 @@
 
 import json
 import os
-import time
 from collections import Counter
 from pathlib import Path
 
@@ -100,18 +99,6 @@ def until_any_zone_can_go(cluster):
     wait_until(is_safe, "any zone can be lost")
 
 
-def until_nothing_moves(cluster):
-    """A zone that is lost just as a move ends is a known issue, which has a test of its own."""
-    since = {}
-
-    def has_rested():
-        seats = cluster.sql("SELECT node FROM system.nodes WHERE catalog_voter")
-        places = frozenset([*seats, *((r.partition, r.node, r.state, r.voter) for r in cluster.replicas())])
-        return time.monotonic() - since.setdefault(places, time.monotonic()) > 3
-
-    wait_until(has_rested, "no move has been planned for three rounds")
-
-
 def test_each_zone_can_be_lost_in_turn_although_they_were_started_one_at_a_time(in_zones):
     cluster = in_zones("a/1 a/1 a/2 b/1 b/2 c", grace="2s")
     cluster.sql(readings.create(shards=6))
@@ -119,7 +106,6 @@ def test_each_zone_can_be_lost_in_turn_although_they_were_started_one_at_a_time(
         load.advance()
         for zone in "cab":
             until_any_zone_can_go(cluster)
-            until_nothing_moves(cluster)
             lost, others = split(cluster, zone)
             cluster.kill(lost)
             load.advance(through=others)
