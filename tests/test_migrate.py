@@ -100,15 +100,19 @@ def test_a_run_that_is_killed_is_resumed_and_one_outlives_a_nodes_crash(source, 
     start = datetime(2026, 1, 1, tzinfo=UTC)
     write(source, "t", ((start + max(0, k % 100 - 80) * DAY, k, "x" * 1000) for k in range(25_000)))
 
-    def begin():
-        before = cluster.value("SELECT count(*) FROM t")
+    def days():
+        return cluster.value("SELECT count(DISTINCT time) FROM t")
+
+    def begin(more_days):
+        wanted = days() + more_days
         flags = ["--from", source.url, "--url", cluster.node(2).url, "--jobs", 1]
         cluster.processes.append(running := command.spawn("migrate", *flags, output=tmp_path / "output"))
-        wait_until(lambda: running.poll() == 0 or cluster.value("SELECT count(*) FROM t") > before, "rows arrive")
+        wait_until(lambda: running.poll() == 0 or days() >= wanted, "rows arrive")
         return running
 
-    begin().kill()
-    running = begin()
+    begin(1).kill()
+    # The killed run's last batch may yet bring one day, so only a second shows that this run has connected.
+    running = begin(2)
     cluster.node(2).kill()
     cluster.node(2).start()
     assert running.wait(3 * PATIENCE) == 0, (tmp_path / "output").read_text()
