@@ -32,17 +32,6 @@ def test_two_writes_in_one_microsecond_are_both_kept_or_one_is_refused(
         raise StillBroken(f"{found} is left of {saved}")
 
 
-@known_issue("outside BEGIN, a pipeline's DROP TABLE does not wait for its end")
-def test_a_pipeline_that_fails_drops_no_table(shared_cluster):
-    with shared_cluster.connect() as connection:
-        connection.execute("CREATE TABLE kept (time timestamptz PRIMARY KEY)")
-        with pytest.raises(psycopg.errors.DivisionByZero), connection.pipeline():
-            connection.execute("DROP TABLE kept")
-            connection.execute("SELECT 1 / 0")
-    if ("kept",) not in shared_cluster.sql("SHOW TABLES"):
-        raise StillBroken("the table is gone")
-
-
 @known_issue("the next line is sought after the next quote, since a text may have line breaks")
 def test_an_open_quote_in_line_protocol_costs_only_its_own_line(shared_cluster):
     shared_cluster.sql("CREATE TABLE notes (time timestamptz PRIMARY KEY, n int, note text)")

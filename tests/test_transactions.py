@@ -229,3 +229,38 @@ def test_an_admin_who_has_lost_the_role_commits_no_drop(node, connection, table)
             brief.execute("COMMIT")
     wait_until(lambda: tables_like(node, table) == [table], "the new table is dropped")
     assert keys(connection, table) == [1]
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE", "TRUNCATE"])
+def test_a_pipeline_that_fails_empties_no_table(node, table, statement):
+    with node.connect() as connection:
+        before = keys(connection, table)
+        with pytest.raises(errors.DivisionByZero), connection.pipeline():
+            connection.execute(f"{statement} {table}")
+            connection.execute("SELECT 1 / 0")
+        with pytest.raises(errors.DivisionByZero):
+            connection.execute(f"{statement} {table}; SELECT 1 / 0")
+        assert before and keys(connection, table) == before
+
+
+def test_a_pipeline_that_succeeds_truncates_and_drops(node, other, table):
+    with node.connect() as connection:
+        with connection.pipeline():
+            connection.execute(f"TRUNCATE {table}")
+            connection.execute(insert(table, 7))
+        assert other.sql(f"SELECT k FROM {table}") == [(7,)]
+        with connection.pipeline():
+            connection.execute(f"TRUNCATE {table}")
+            connection.execute("SELECT 1")
+        assert not other.sql(f"SELECT k FROM {table}")
+        with connection.pipeline():
+            connection.execute(f"DROP TABLE {table}")
+            connection.execute("SELECT 1")
+        assert not tables_like(other, table)
+
+
+def test_a_pipeline_that_fails_owns_up_to_a_deletion_that_was_seen(node, table):
+    with node.connect() as connection:
+        with pytest.raises(errors.DivisionByZero, match="stay deleted"), connection.pipeline():
+            connection.execute(f"TRUNCATE {table}")
+            connection.execute(f"SELECT 1 / count(*) FROM {table}")

@@ -1,4 +1,4 @@
-//! `DROP TABLE` inside a transaction, which waits for its `COMMIT`, or for the end of a message of several statements.
+//! `DROP TABLE` inside a transaction, which waits for its `COMMIT`, or for the end of its message or pipeline.
 //!
 //! Until then the table is only hidden from that connection, so no rollback, hang-up or crash can cost
 //! it. If the transaction makes a new table of the same name, that gets another name for the time being:
@@ -81,17 +81,6 @@ impl Drop for Drops {
 }
 
 impl Session {
-    /// Begins a message of several statements. Its drops wait for [`Self::end_message`], and a failure gives them up.
-    pub fn begin_message(&mut self) {
-        self.is_in_message = true;
-    }
-
-    /// Ends a message whose statements have all succeeded.
-    pub async fn end_message(&mut self) -> Result<()> {
-        self.is_in_message = false;
-        self.commit_implicit_drops().await
-    }
-
     /// Makes the changes that wait for the end of their message.
     pub(super) async fn commit_implicit_drops(&mut self) -> Result<()> {
         let Some(open) = self.implicit.as_mut().filter(|it| !it.drops.changes.is_empty()) else {

@@ -8,6 +8,7 @@ mod backup;
 mod delete;
 mod drops;
 mod isolation;
+mod message;
 mod parameters;
 mod rights;
 mod search_path;
@@ -257,13 +258,17 @@ impl Session {
 
     /// Records that a statement has failed or was stopped, and returns the error for the client.
     pub fn fail(&mut self, error: Error) -> Error {
+        let mut error = self.progress.lock().account_for(error);
+        if let Some(implicit) = &self.implicit {
+            implicit.deletions.own_up(&mut error);
+        }
         if let Some(transaction) = &mut self.transaction {
             transaction.failed = true;
         }
         self.is_in_message = false;
         self.end_implicit(false);
         self.batch.take_if(|batch| !self.batches_inserts || batch.is_empty());
-        self.progress.lock().account_for(error)
+        error
     }
 
     /// Checks the syntax of a message's queries, since no statement of a message may run if a later
@@ -353,6 +358,7 @@ impl Session {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
         self.check_search_path(&statement.0)?;
+        self.truncate_before(statement).await?;
         self.variables.settings.recency.note_arrival(arrived);
         self.has_queried |= statement.query().is_some();
         if self.is_isolated() {
@@ -425,6 +431,9 @@ impl Session {
                 return self.command(&statement.0, parameters, types).await;
             }
             Access::Write => {
+                if let Some(outcome) = self.put_off(statement).await? {
+                    return Ok(outcome);
+                }
                 let written = self.command(&statement.0, parameters, types).await;
                 return written.map_err(recency::for_unpinned);
             }
@@ -579,7 +588,10 @@ impl Session {
                 Outcome::Rows(recovered(&engine.cluster().recover(lost, emptied).await?))
             }
             Command::Delete(delete) => {
-                self.delete(delete, coerce(parameters, types, &self.variables.settings)?).await?
+                let parameters = coerce(parameters, types, &self.variables.settings)?;
+                let outcome = self.delete(delete, parameters).await?;
+                self.note_deletion(&outcome);
+                outcome
             }
             Command::Backup(request) => Outcome::Rows(self.run_backup(request).await?),
             Command::ShowBackupProgress(job) => {

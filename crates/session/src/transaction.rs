@@ -15,6 +15,7 @@ use trefoil_sql::variables::Variables;
 use super::Session;
 use super::drops::Drops;
 use super::isolation::HeldSnapshot;
+use super::message::Deletions;
 
 const MAX_SAVEPOINTS: usize = 1000;
 
@@ -27,6 +28,7 @@ pub(super) struct Transaction {
     pub modes: Modes,
     pub held: HeldSnapshot,
     pub drops: Drops,
+    pub deletions: Deletions,
     /// Whether it has tried to change anything that giving up its `drops` does not undo.
     pub has_gone_further: bool,
     /// How many cursors the connection had declared before it.
@@ -68,6 +70,7 @@ impl Transaction {
             modes: variables.defaults,
             held: HeldSnapshot::default(),
             drops: Drops::new(engine.cluster().clone()),
+            deletions: Deletions::default(),
             has_gone_further: false,
             cursors: *cursors,
             failed: false,

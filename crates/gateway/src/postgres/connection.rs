@@ -93,7 +93,8 @@ impl<'a> Connection<'a> {
             let tag = frame.as_ref().map_or(b'H', |frame| frame.tag);
             let outcome = match (tag, frame) {
                 (b'X', _) => return Ok(()),
-                (b'S' | b'H', _) => supervise(self.save_batch(), registration.cancelled()).await,
+                (b'S', _) => supervise(self.end_message(), registration.cancelled()).await,
+                (b'H', _) => supervise(self.save_batch(), registration.cancelled()).await,
                 // The rest of a COPY that has already failed.
                 (b'd' | b'c' | b'f', _) => continue,
                 (_, Some(frame)) if !skipping => {
@@ -173,6 +174,9 @@ impl<'a> Connection<'a> {
             }
             Request::Describe(subject) => self.describe(subject)?,
             Request::Execute { portal, limit } => {
+                if !self.inbox.sync_is_next() {
+                    self.session.begin_message();
+                }
                 let time_out = self.session.time_out();
                 supervise(self.execute(portal, limit), time_out).await?;
             }
@@ -202,9 +206,14 @@ impl<'a> Connection<'a> {
             let time_out = self.session.time_out();
             supervise(self.run_simply(&statement), time_out).await?;
         }
+        self.end_message().await
+    }
+
+    /// Does what waits for the end of a message or a pipeline.
+    async fn end_message(&mut self) -> Result<()> {
         self.save_batch().await?;
         let time_out = self.session.time_out();
-        supervise(self.session.end_message(), time_out).await
+        supervise(supervise(self.session.end_message(), self.inbox.hung_up()), time_out).await
     }
 
     async fn run_simply(&mut self, statement: &Statement) -> Result<()> {

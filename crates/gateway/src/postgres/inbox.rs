@@ -62,6 +62,11 @@ impl Inbox {
         self.last_arrival
     }
 
+    /// Whether the frame after the last one has arrived, and ends a pipeline.
+    pub fn sync_is_next(&self) -> bool {
+        self.unwanted == 0 && self.buffer.first() == Some(&b'S')
+    }
+
     /// The next frame. After an error there is none, and every later call fails too.
     pub async fn next(&mut self) -> Result<Frame> {
         self.kept = 0;
