@@ -150,6 +150,24 @@ def test_of_many_bad_lines_the_first_are_named_and_none_leaves_a_trace(node):
     assert node.sql("SELECT k, n, a, b FROM mixed ORDER BY n") == [("x", n, n, None) for n in range(300)]
 
 
+def test_an_open_quote_in_line_protocol_costs_only_its_own_line(node):
+    node.sql("CREATE TABLE notes (time timestamptz PRIMARY KEY, n int, note text)")
+    lines = ['notes n=1i,note="open 1000', "notes n=2i 2000", 'notes n=3i,note="shut" 3000', "notes n=4i 4000"]
+    status, error = refusal(node, lines)
+    assert (status, error["saved"], [it["line"] for it in error["lines"]]) == (422, 3, [1])
+    assert node.sql("SELECT n, note FROM notes ORDER BY n") == [(2, None), (3, "shut"), (4, None)]
+
+
+def test_points_between_stray_quotes_are_refused_and_a_clients_text_keeps_its_line_breaks(node):
+    node.sql("CREATE TABLE logs (time timestamptz PRIMARY KEY, n int, note text)")
+    text = 'said "stop"\r\nWARN code=7 C:\\\nINFO code=0'
+    lines = ['logs n=1i,note="open 1000', "logs n=2i 2000", 'logs n=3i,note=shut" 3000']
+    status, error = refusal(node, [*lines, Point("logs").field("n", 4).field("note", text).time(4000)])
+    assert (status, error["refused"], [it["line"] for it in error["lines"]]) == (422, 3, [1, 2, 3])
+    assert "from line 1 to line 3" in error["message"]
+    assert node.sql("SELECT n, note FROM logs") == [(4, text)]
+
+
 def test_a_point_that_only_rounding_would_merge_with_an_earlier_one_is_refused(node):
     node.sql("CREATE TABLE fine (time timestamptz, k text, a float8, b float8, PRIMARY KEY (time, k))")
     lines = ["k=x a=1 1000100", "k=y a=2 1000200", "k=x a=3 1000200", "k=x b=4 1000100", "k=x a=5 999900", "k=x a=6 1000900"]

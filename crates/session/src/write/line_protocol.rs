@@ -8,6 +8,7 @@
 //! into a table's columns as the fields of a `COPY` do.
 
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_sql::literal::{self, excerpt};
@@ -92,6 +93,8 @@ pub(super) struct Parser<'a> {
     pub line: usize,
     /// The line that `rest` begins in, and so the one in which that point ended. A quoted field may go on over several.
     pub last_line: usize,
+    /// The lines of the last text that may as well be points. Each of them is refused.
+    doubted: RangeInclusive<usize>,
 }
 
 /// What is left of one point's text.
@@ -104,21 +107,38 @@ const MAX_PAIRS: usize = 4096;
 
 impl<'a> Parser<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes, line: 1, last_line: 1 }
+        Self { rest: bytes, line: 1, last_line: 1, doubted: 0..=0 }
     }
 
     /// Reads the next point into `point`, or says that there is none. After an error it goes on with the next.
-    pub fn next(&mut self, point: &mut Point<'a>) -> Result<bool> {
+    pub fn next(
+        &mut self,
+        point: &mut Point<'a>,
+        is_table: &impl Fn(&str) -> bool,
+    ) -> Result<bool> {
         self.skip_blanks_and_comments();
         if self.rest.is_empty() {
             return Ok(false);
         }
-        let (text, breaks) = first_point(self.rest);
-        (self.line, self.last_line) = (self.last_line, self.last_line + breaks);
-        self.rest = &self.rest[text.len()..];
-        let rest =
-            str::from_utf8(text).map_err(|_| ErrorKind::BadData.error("it is not valid UTF-8"))?;
-        Line { rest }.read(point).map(|()| true)
+        self.line = self.last_line;
+        if !self.doubted.contains(&self.line) {
+            let Extent { text, breaks, may_be_points } = first_point(self.rest, is_table);
+            if !may_be_points {
+                (self.rest, self.last_line) = (&self.rest[text.len()..], self.line + breaks);
+                let not_text = |_| ErrorKind::BadData.error("it is not valid UTF-8");
+                let rest = str::from_utf8(text).map_err(not_text)?;
+                return Line { rest }.read(point).map(|()| true);
+            }
+            self.doubted = self.line..=self.line + breaks;
+        }
+        self.rest = &self.rest[first_line(self.rest).len()..];
+        let (first, last) = self.doubted.clone().into_inner();
+        let message = format!(
+            "the quotes from line {first} to line {last} may be stray ones, since what is between them reads as points"
+        );
+        Err(ErrorKind::InvalidText.error(message).with_hint(
+            "Close each quote on its line. If it is one text, send it with INSERT or COPY.",
+        ))
     }
 
     fn skip_blanks_and_comments(&mut self) {
@@ -138,29 +158,91 @@ impl<'a> Parser<'a> {
     }
 }
 
-/// The text up to the first line break outside a field's quotes, and how many are inside them. It is found without
-/// parsing, so that the lines of a bad point's text are never taken for points.
-fn first_point(text: &[u8]) -> (&[u8], usize) {
-    match memchr::memchr2(b'\n', b'"', text) {
-        None => return (text, 0),
-        Some(end) if text[end] == b'\n' => return (&text[..end], 0),
-        Some(_) => {}
+/// How far a point goes.
+struct Extent<'a> {
+    /// Up to the first line break outside a field's quotes.
+    text: &'a [u8],
+    /// How many are inside them.
+    breaks: usize,
+    may_be_points: bool,
+}
+
+/// It is found without parsing, so that the lines of a bad point's text are never taken for points.
+///
+/// Client libraries leave the line breaks of a text as they are, but escape its quotes. So the first bare quote ends
+/// any text of theirs, and a quote that cannot end a field shows that the text was left open.
+fn first_point<'a>(text: &'a [u8], is_table: &impl Fn(&str) -> bool) -> Extent<'a> {
+    let end = memchr::memchr2(b'\n', b'"', text).unwrap_or(text.len());
+    if text.get(end) != Some(&b'"') {
+        return Extent { text: &text[..end], breaks: 0, may_be_points: false };
     }
-    let (mut at, mut is_in_fields) = (0, false);
+    let (mut at, mut is_in_fields, mut breaks, mut may_be_points) = (0, false, 0, false);
     loop {
         at += match &text[at..] {
-            [] | [b'\n', ..] => {
-                return (&text[..at], memchr::memchr_iter(b'\n', &text[..at]).count());
-            }
+            [] | [b'\n', ..] => return Extent { text: &text[..at], breaks, may_be_points },
             [b'\\', b',' | b'=' | b' ', ..] => 2,
-            // A quote that is never closed spoils only its own line.
-            [b'=', b'"', quoted @ ..] if is_in_fields => 2 + quoted_length(quoted).unwrap_or(0),
+            [b'=', b'"', quoted @ ..] if is_in_fields => {
+                let (inside, after) = quoted.split_at(quoted_length(quoted).unwrap_or(0));
+                match memchr::memchr(b'\n', inside) {
+                    None => 2 + inside.len(),
+                    Some(first) if can_follow_a_field(first_line(after)) => {
+                        breaks += memchr::memchr_iter(b'\n', inside).count();
+                        may_be_points |=
+                            reads_as_points(&inside[first..inside.len() - 1], after, is_table);
+                        2 + inside.len()
+                    }
+                    // A quote that is left open spoils only its own line.
+                    Some(first) => {
+                        return Extent { text: &text[..at + 2 + first], breaks, may_be_points };
+                    }
+                }
+            }
             [byte, ..] => {
                 is_in_fields |= *byte == b' ';
                 1
             }
         };
     }
+}
+
+fn first_line(text: &[u8]) -> &[u8] {
+    &text[..memchr::memchr(b'\n', text).unwrap_or(text.len())]
+}
+
+/// Whether the rest of a line is another field, a time or nothing. It need not be a good one.
+fn can_follow_a_field(rest: &[u8]) -> bool {
+    let quote = memchr::memchr(b'"', rest);
+    match rest {
+        [b',', ..] => {
+            // A name may have quotes in it, but a text that began at the last quote has ended at this one.
+            let equals = memchr::memchr(b'=', rest);
+            let ends_a_text =
+                |at: usize| matches!(rest.get(at + 1), None | Some(b',' | b' ' | b'\r'));
+            equals.is_some_and(|equals| !quote.is_some_and(|at| at < equals && ends_a_text(at)))
+        }
+        [] | [b' ' | b'\r', ..] => quote.is_none(),
+        _ => false,
+    }
+}
+
+/// Whether the later lines of a text, up to its closing quote, are also what a quote that is left open and a stray
+/// one in a later point's fields would make. No reading of those is safe: as a text they would hide points, and as
+/// points they would let whoever wrote the text write rows.
+fn reads_as_points(lines: &[u8], after: &[u8], is_table: &impl Fn(&str) -> bool) -> bool {
+    let lines = String::from_utf8_lossy(lines);
+    let (mut lines, mut point) = (lines.rsplit('\n').map(str::trim_start), Point::default());
+    let last = lines.clone().next().unwrap_or_default();
+    // No point goes on after its time, so a quote there with more behind it is not stray.
+    let is_whole = !first_line(after).trim_ascii().is_empty()
+        && Line { rest: last }.read(&mut point).is_ok()
+        && point.timestamp.is_some();
+    let begins_a_point = |rest| {
+        let mut line = Line { rest };
+        line.read_series(&mut point).is_ok()
+            && line.key(&point).is_ok()
+            && is_table(&point.measurement)
+    };
+    !last.is_empty() && !is_whole && lines.any(begins_a_point)
 }
 
 /// Up to the closing quote, which is included.
@@ -176,7 +258,8 @@ fn quoted_length(text: &[u8]) -> Option<usize> {
 }
 
 impl<'a> Line<'a> {
-    fn read(mut self, point: &mut Point<'a>) -> Result<()> {
+    /// Reads up to the first field.
+    fn read_series(&mut self, point: &mut Point<'a>) -> Result<()> {
         point.pairs.clear();
         point.measurement = self.name(b", ", "a measurement")?;
         while self.eat(',') {
@@ -184,9 +267,11 @@ impl<'a> Line<'a> {
             point.pairs.push((key, Value::Text(self.name(b", ", "the tag's value")?)));
         }
         point.tags = point.pairs.len();
-        if !self.skip_spaces() {
-            return Err(self.expected("a space and then a field"));
-        }
+        if self.skip_spaces() { Ok(()) } else { Err(self.expected("a space and then a field")) }
+    }
+
+    fn read(mut self, point: &mut Point<'a>) -> Result<()> {
+        self.read_series(point)?;
         while point.pairs.len() == point.tags || self.eat(',') {
             let key = self.key(point)?;
             point.pairs.push((key, self.field_value()?));
@@ -315,11 +400,15 @@ mod tests {
 
     use super::*;
 
+    fn is_table(name: &str) -> bool {
+        name == "m"
+    }
+
     /// Each point with its line, or else the line of the first error.
     fn parse(text: &str) -> Result<Vec<(usize, Point<'_>)>, usize> {
         let (mut parser, mut points) = (Parser::new(text.as_bytes()), Vec::new());
         let mut point = Point::default();
-        while parser.next(&mut point).map_err(|_| parser.line)? {
+        while parser.next(&mut point, &is_table).map_err(|_| parser.line)? {
             points.push((parser.line, std::mem::take(&mut point)));
         }
         Ok(points)
@@ -328,7 +417,7 @@ mod tests {
     /// The line of each point, good or bad.
     fn lines(text: &[u8]) -> Vec<Result<usize, usize>> {
         let (mut parser, mut point) = (Parser::new(text), Point::default());
-        let next = || match parser.next(&mut point) {
+        let next = || match parser.next(&mut point, &is_table) {
             Ok(has_one) => has_one.then_some(Ok(parser.line)),
             Err(_) => Some(Err(parser.line)),
         };
@@ -393,12 +482,64 @@ mod tests {
     }
 
     #[test]
+    fn a_quote_that_is_left_open_costs_only_its_own_line() {
+        for next in ["shut", "", " a", " 1", ",a", ",a b", "\\\"", "a\",t=\"b", ",a\",t=\"b"] {
+            let text = format!("m s=\"open 1\nm f=2 2\nm s=\"{next}\" 3\nm f=4");
+            assert_eq!(lines(text.as_bytes()), [Err(1), Ok(2), Ok(3), Ok(4)], "{next}");
+        }
+        assert_eq!(lines(b"m s=\"a\nb\",t=\"open\nm s=\"shut\""), [Err(1), Ok(3)]);
+        assert_eq!(lines(b"m s=\"open\nm s=\"open\nm s=\"a\nb\""), [Err(1), Err(2), Ok(3)]);
+    }
+
+    #[test]
+    fn lines_between_two_stray_quotes_are_neither_a_text_nor_points() {
+        for stray in
+            ["m s=a\" 3", "m,k=x s=a b\",f=1", "m f=1\"", "m f=1 3\"", "other s=a\"", "# 5\""]
+        {
+            let text = format!("m s=\"open 1\nm f=2 2\n\n{stray}\nm f=5");
+            let found = lines(text.as_bytes());
+            assert_eq!(
+                (&found[..2], found.last()),
+                (&[Err(1), Err(2)][..], Some(&Ok(5))),
+                "{stray}"
+            );
+            assert_eq!(found.contains(&Err(4)), !stray.starts_with('#'));
+        }
+        assert_eq!(lines(b"m s=\"open 1\nm s=a\" 2\nm f=3"), [Err(1), Err(2), Ok(3)]);
+    }
+
+    #[test]
+    fn a_text_may_have_line_breaks() {
+        for text in ["a\nb", "a\r\n", "\nINFO msg=hello\nWARN x=1", "a\nm f=1\n", "a\nm x"] {
+            for after in ["", " 1", " 1\r", ",a\"b=1", ",t=\"x\" 1"] {
+                let line = format!("m s=\"{text}\"{after}");
+                let [(1, point)] = &parse(&line).unwrap()[..] else { panic!("{line}") };
+                assert_eq!(point.pairs[0].1, Value::Text(text.into()));
+            }
+        }
+        assert_eq!(lines(b"m s=\"a\nm f=1 1\" 2"), [Ok(1)]);
+    }
+
+    #[test]
     fn a_comment_does_not_hide_the_lines_after_it_that_end_in_cr() {
         assert_eq!(parse("# a\rm f=1\rm f=2\r"), Err(1));
         assert!(matches!(parse("# a\r\n# b\r\nm f=1\r\n").unwrap()[..], [(3, _)]));
     }
 
     proptest! {
+        #[test]
+        fn a_text_that_a_client_has_escaped_never_becomes_points(
+            text in "(m|m f=1|m s=| 1|[ ,=\"\\\\\n\r#]){0,12}",
+            before in "(f=nan,)?",
+            after in "(,f=nan|,t=\"x\")?( 1)?",
+        ) {
+            let escaped = text.replace('\\', "\\\\").replace('"', "\\\"");
+            let found = lines(format!("m {before}s=\"{escaped}\"{after}\nm f=1").as_bytes());
+            let last = text.matches('\n').count() + 2;
+            prop_assert_eq!(found.last(), Some(&Ok(last)));
+            prop_assert!(found.iter().flatten().all(|&line| line == 1 || line == last));
+        }
+
         #[test]
         fn no_text_makes_it_panic(text in "[mé1 ,=\"\\\\\n\r#it.-]{0,40}") {
             lines(text.as_bytes());
@@ -411,7 +552,7 @@ mod tests {
             ["# c\nm\\ 1,a=b\\,c,d=é x=1.5e3,y=-2i,z=3u,s=\"q\\\"\n\",t=true -7\r\n\nm v=f"];
         trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
             let (mut parser, mut point) = (Parser::new(bytes), Point::default());
-            while parser.next(&mut point)? {}
+            while parser.next(&mut point, &is_table)? {}
             Result::<()>::Ok(())
         });
     }

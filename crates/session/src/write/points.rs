@@ -17,7 +17,9 @@ use trefoil_sql::off_the_reactor;
 use super::builder::{Field, RowsBuilder, in_column, null_key};
 use super::collisions::{self, Trace, collision_with};
 use super::line_protocol::{Parser, Point, Precision, Value};
-use super::{BATCH_BYTES, Load, Numbering, Refusals, most_text_in_a_row, too_much_text};
+use super::{
+    BATCH_BYTES, Load, Numbering, Refusals, find_table, most_text_in_a_row, too_much_text,
+};
 use crate::Session;
 
 /// Memory is reserved for this many lines at a time.
@@ -122,7 +124,8 @@ impl Request<'_> {
     fn read_some(&mut self) -> Result<bool> {
         let mut point = Point::default();
         for _ in 0..LINES_AT_ONCE {
-            let outcome = match self.parser.next(&mut point) {
+            let is_table = |name: &str| find_table(&self.snapshot, name).is_ok();
+            let outcome = match self.parser.next(&mut point, &is_table) {
                 Ok(false) => return Ok(false),
                 Ok(true) => match self.target_of(&point) {
                     Ok(at) => self.targets[at].push(&point, self.precision, self.parser.line),
