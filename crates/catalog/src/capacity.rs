@@ -75,6 +75,9 @@ impl TableEntry {
 
     fn claim_with(&self, more: u64) -> u64 {
         let table = &self.table;
+        if table.view().is_some() {
+            return 0;
+        }
         let window = table.time_window.as_micros();
         let kept = table.retention.map_or(1, |retention| retention.as_micros().div_ceil(window));
         let windows = kept.min(u32::MAX.into()) as u64 + SPARE_WINDOWS;

@@ -115,6 +115,8 @@ pub enum Change {
         /// Drawn at random. It decides how far the snapshots' ids leap.
         random: u64,
     },
+    /// Changes tables, views and schemas.
+    Redefine(Vec<crate::Redefinition>),
 }
 
 /// A node that asks to be in the cluster.
@@ -168,6 +170,9 @@ impl Catalog {
             }
             Change::AlterTable(table, changes) => {
                 self.if_it_fits(|catalog| catalog.alter_table(stamp, *table, changes))?;
+            }
+            Change::Redefine(changes) => {
+                self.if_it_fits(|catalog| catalog.redefine(stamp, changes))?;
             }
             Change::SkipStamps(ceiling) => self.time.note_skipped(*ceiling, stamp),
             Change::ResumeStamps(_) => {}
@@ -341,6 +346,7 @@ impl Catalog {
             trash: Default::default(),
             restoring: None,
             columns_added: Vec::new(),
+            former_declarations: Vec::new(),
         };
         Ok(Arc::make_mut(self.tables.entry(entry.id).or_insert(entry.into())))
     }
@@ -348,11 +354,7 @@ impl Catalog {
     fn alter_table(&mut self, stamp: Stamp, table: TableId, changes: &TableChanges) -> Result<()> {
         let entry = self.table_mut(table)?;
         let table = entry.table.altered(changes)?;
-        let entry = Arc::make_mut(entry);
-        entry
-            .columns_added
-            .extend(table.columns[entry.table.columns.len()..].iter().map(|_| stamp));
-        entry.table = table.into();
+        Arc::make_mut(entry).redefine(stamp, table);
         self.restore_unexpired(stamp);
         Ok(())
     }

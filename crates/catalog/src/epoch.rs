@@ -143,6 +143,7 @@ impl Catalog {
             expected_nodes: _,
             partitions_placed: _,
             users: _,
+            schemas: _,
             audit: _,
             capacities: _,
             format: _,

@@ -16,6 +16,7 @@ mod fork;
 mod placement;
 mod proxies;
 mod redundancy;
+mod redefinition;
 mod reinstate;
 mod removal;
 mod repair;
@@ -28,7 +29,6 @@ mod stamps;
 mod state;
 mod time;
 mod trash;
-mod uncommitted;
 mod users;
 mod watermarks;
 
@@ -58,7 +58,7 @@ pub use state::{
 };
 pub use time::{Clocks, Correction, TimeSetting, Timekeeping};
 pub use trash::{Trash, TrashItem, TrashKey};
-pub use uncommitted::Uncommitted;
+pub use redefinition::{Redefinition, was_lost};
 pub use users::{MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};
 
 pub use crate::watermarks::{WatermarkDelta, WriteWatermarks};

@@ -137,6 +137,10 @@ impl Change {
                 change: UserChange::Alter(names, _) | UserChange::Drop { names, .. },
                 ..
             } => Subjects::all(names.iter().map(Subjects::user)),
+            Self::Redefine(changes) => {
+                let of = |it: &crate::Redefinition| Subjects::table(it.table().map_or(0, |id| id.0));
+                Subjects::all(changes.iter().map(of))
+            }
             Self::SetTime(_) => Subjects::TIME,
             Self::Together(changes) => Subjects::all(changes.iter().map(Self::subjects)),
             _ => Subjects::default(),

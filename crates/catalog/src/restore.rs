@@ -13,7 +13,7 @@ use trefoil_model::{Client, ErrorKind, Result, Secret, Stamp, Table};
 
 use crate::{Catalog, TableEntry, User};
 
-/// How long the tables of a restore are kept after it was last heard from.
+/// How long unseen tables are kept after their restore, or their connection, was last heard from.
 pub const RESTORE_LEASE: Duration = Duration::from_secs(600);
 
 /// One step of a restore. Each is harmless the second time.

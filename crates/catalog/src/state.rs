@@ -1,6 +1,6 @@
 //! The catalog's contents, and the questions that can be asked of them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,9 @@ pub struct Catalog {
     pub nodes_version: u64,
     /// The version of the formats that every node writes. Zero stands for the oldest that they know.
     pub format: u8,
+    /// The schemas that users have made.
+    #[serde(default, deserialize_with = "since_15")]
+    pub schemas: Arc<BTreeSet<String>>,
 }
 
 /// A node of the cluster.
@@ -115,10 +118,13 @@ pub struct TableEntry {
     pub windows: BTreeMap<i64, Arc<Window>>,
     /// Those that have expired, and what older snapshots must know of restorations.
     pub trash: Trash,
-    /// While it is being restored from a backup, when that is taken to have stopped.
+    /// While it is [unseen](crate::RESTORE_LEASE), when whoever made it is taken to have gone.
     pub restoring: Option<Stamp>,
     /// The stamp at which each of its last so many columns was added.
     pub columns_added: Vec<Stamp>,
+    /// The declarations that it has lately had, oldest first, each with the stamp at which it was replaced.
+    #[serde(default, deserialize_with = "since_15")]
+    pub former_declarations: Vec<(Stamp, Arc<trefoil_model::Declaration>)>,
 }
 
 /// The partitions of one table for one span of time.

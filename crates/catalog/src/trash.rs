@@ -83,6 +83,12 @@ impl TrashItem {
 }
 
 impl Trash {
+    /// A table that is renamed counts as absent for no time.
+    pub(crate) fn note_former_name(&mut self, until: Stamp, name: &str) {
+        self.table_absences.retain(|(absence, _)| until.horizon() < absence.end);
+        self.table_absences.push((until..until, name.into()));
+    }
+
     /// Whatever the grace period, snapshots from before `trashed` must stay readable.
     fn kept_until(&self, trashed: Stamp, grace: Duration) -> Stamp {
         let since = self.skipped.iter().filter(|leap| trashed <= leap.start);
@@ -179,7 +185,7 @@ impl Catalog {
     }
 }
 
-pub(crate) fn renamed(table: &Table, name: &str) -> Arc<Table> {
+fn renamed(table: &Table, name: &str) -> Arc<Table> {
     Arc::new(Table { name: name.into(), ..table.clone() })
 }
 
@@ -200,10 +206,13 @@ impl TableEntry {
 
     /// Its definition, with the name and the columns that a snapshot at `stamp` sees.
     pub fn table_as_of(&self, stamp: Stamp) -> Arc<Table> {
-        let table = match self.columns_added.iter().rev().take_while(|&&at| at > stamp).count() {
+        let mut table = match self.columns_added.iter().rev().take_while(|&&at| at > stamp).count() {
             0 => self.table.clone(),
             later => self.table.without_last_columns(later).into(),
         };
+        if let Some((_, former)) = self.former_declarations.iter().find(|it| stamp < it.0) {
+            Arc::make_mut(&mut table).declaration = former.clone();
+        }
         match self.name_at(stamp).filter(|name| *name != table.name) {
             Some(name) => renamed(&table, name),
             None => table,

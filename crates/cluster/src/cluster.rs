@@ -28,7 +28,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// The same, as it looks to a transaction that has made these changes.
-    pub fn with_uncommitted(mut self, changes: &[trefoil_catalog::Uncommitted]) -> Self {
+    pub fn with_uncommitted(mut self, changes: &[trefoil_catalog::Redefinition]) -> Self {
         if !changes.is_empty() {
             self.catalog = self.catalog.with_uncommitted(changes, self.stamp).into();
         }

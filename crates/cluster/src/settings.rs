@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::Uncommitted;
+use trefoil_catalog::Redefinition;
 use trefoil_model::{Client, Conventions, InventoryItem, SnapshotId};
 use trefoil_router::Policy;
 
@@ -40,8 +40,8 @@ pub struct Settings {
     pub variables: Vec<(String, String)>,
     /// The connection's prepared statements and cursors, if the query may ask for them.
     pub inventory: Vec<InventoryItem>,
-    /// What its transaction has done to tables so far.
-    pub uncommitted: Vec<Uncommitted>,
+    /// Its temporary tables, and what its transaction has done to definitions so far.
+    pub uncommitted: Vec<Redefinition>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
 }

@@ -23,12 +23,12 @@ pub enum DateOrder {
     Ymd,
 }
 
-/// One of SQL's schemas.
+/// One of the schemas that every cluster has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Namespace {
     /// `pg_catalog`.
     PgCatalog,
-    /// `public`, which has all of the users' tables.
+    /// `public`, which is where users' tables go by default.
     Public,
     /// `information_schema`.
     InformationSchema,
@@ -37,10 +37,11 @@ pub enum Namespace {
 }
 
 impl Namespace {
+    const ALL: [Self; 4] = [Self::PgCatalog, Self::Public, Self::InformationSchema, Self::System];
+
     /// The one with this name, if there is one.
     pub fn named(name: &str) -> Option<Self> {
-        let all = [Self::PgCatalog, Self::Public, Self::InformationSchema, Self::System];
-        all.into_iter().find(|it| it.name() == name)
+        Self::ALL.into_iter().find(|it| it.name() == name)
     }
 
     /// Its name in SQL.
@@ -54,59 +55,80 @@ impl Namespace {
     }
 }
 
-/// Where a table is looked for when its name has no schema. It lists each schema at most once.
+/// The most schemas that a path can list.
+const MAX_SCHEMAS: usize = 8;
+
+/// Where a table is looked for when its name has no schema. It is part of each cached plan's key, so it holds only
+/// the hashes of the schemas' names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SearchPath([Option<Namespace>; 4]);
+pub struct SearchPath {
+    /// Each is there once, and zeros follow the last.
+    schemas: [u64; MAX_SCHEMAS],
+    /// Whether the connection has temporary tables, which come before all others.
+    pub has_temporary: bool,
+}
+
+fn hash(schema: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(crate::cut_name(schema).as_bytes()) | 1
+}
 
 impl Default for SearchPath {
     fn default() -> Self {
-        Self::from_iter([Namespace::Public])
-    }
-}
-
-impl FromIterator<Namespace> for SearchPath {
-    fn from_iter<I: IntoIterator<Item = Namespace>>(schemas: I) -> Self {
-        let mut path = Self([None; 4]);
-        for schema in schemas {
-            let place = path.listed().take_while(|&it| it != schema).count();
-            path.0[place] = Some(schema);
-        }
-        path
+        Self::of(["public"]).expect("it is short")
     }
 }
 
 impl SearchPath {
-    /// The schemas that it names, in their order.
-    pub fn listed(self) -> impl Iterator<Item = Namespace> {
-        self.0.into_iter().flatten()
+    /// The path of these schemas, which need not exist, unless they are too many.
+    pub fn of<'a>(schemas: impl IntoIterator<Item = &'a str>) -> Option<Self> {
+        let mut path = Self { schemas: [0; MAX_SCHEMAS], has_temporary: false };
+        for schema in schemas.into_iter().map(hash) {
+            *path.schemas.iter_mut().find(|it| [0, schema].contains(it))? = schema;
+        }
+        Some(path)
     }
 
-    /// Those that are searched: `pg_catalog` comes first, unless it has been given another place.
-    pub fn searched(self) -> impl Iterator<Item = Namespace> {
-        let implied = Some(Namespace::PgCatalog).filter(|it| !self.0.contains(&Some(*it)));
-        implied.into_iter().chain(self.listed())
+    /// The schemas that it names and that exist, in their order, given those that users have `made`.
+    pub fn listed<'a>(self, made: impl Iterator<Item = &'a str> + Clone) -> Vec<&'a str> {
+        let all = Namespace::ALL.into_iter().map(Namespace::name).map(|it| it as &'a str);
+        let named = |wanted| all.clone().chain(made.clone()).find(|it| hash(it) == wanted);
+        self.schemas.into_iter().take_while(|&it| it != 0).filter_map(named).collect()
     }
 
-    /// Where a new table would go, which is what `current_schema()` gives.
-    pub fn current(self) -> Option<Namespace> {
-        self.listed().next()
+    /// Those that are searched: `pg_catalog` comes before the listed ones, unless it is one of them.
+    pub fn searched<'a>(self, made: impl Iterator<Item = &'a str> + Clone) -> Vec<&'a str> {
+        let (listed, catalog) = (self.listed(made), Namespace::PgCatalog.name());
+        let implied = Some(catalog).filter(|it| !listed.contains(it));
+        let temporary = self.has_temporary.then_some(crate::TEMPORARY);
+        temporary.into_iter().chain(implied).chain(listed).collect()
+    }
+
+    /// Whether it names a schema that not every cluster has.
+    pub fn depends_on_catalog(self) -> bool {
+        self.schemas.into_iter().any(|it| it != 0 && !Namespace::ALL.iter().any(|own| hash(own.name()) == it))
+    }
+
+    /// Whether a table could come to hide one of this schema from it.
+    pub fn may_hide(self, schema: &str) -> bool {
+        let is_fixed = |it: &u64| {
+            Namespace::ALL.iter().any(|&own| own != Namespace::Public && hash(own.name()) == *it)
+        };
+        let first = self.schemas.into_iter().find(|it| !is_fixed(it));
+        schema != crate::TEMPORARY && (self.has_temporary || first != Some(hash(schema)))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Namespace::*;
     use super::*;
 
     #[test]
     fn the_catalog_is_searched_first_unless_it_is_listed() {
-        let searched =
-            |listed: &[_]| Vec::from_iter(SearchPath::from_iter(listed.to_vec()).searched());
-        assert_eq!(searched(&[]), [PgCatalog]);
-        assert_eq!(
-            searched(&[System, Public, System, Public, System]),
-            [PgCatalog, System, Public]
-        );
-        assert_eq!(searched(&[Public, PgCatalog]), [Public, PgCatalog]);
+        let searched = |listed: &str| {
+            SearchPath::of(listed.split(' ')).unwrap().searched(["work"].into_iter()).join(" ")
+        };
+        assert_eq!(searched("none"), "pg_catalog");
+        assert_eq!(searched("system work system public work"), "pg_catalog system work public");
+        assert_eq!(searched("public pg_catalog"), "public pg_catalog");
     }
 }

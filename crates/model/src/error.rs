@@ -169,6 +169,20 @@ pub enum ErrorKind {
     IdleSession,
     /// No such database.
     UndefinedDatabase,
+    /// No such schema.
+    UndefinedSchema,
+    /// A schema has this name already.
+    DuplicateSchema,
+    /// A view needs what was to be dropped, or a schema still has tables.
+    DependentObjects,
+    /// A view was taken for a table, or a table for a view.
+    WrongObjectType,
+    /// A text is longer than its column allows.
+    TextTooLong,
+    /// A row has the key of another, in a table that does not replace rows.
+    DuplicateKey,
+    /// Another has written the same rows meanwhile, and nothing was changed.
+    Conflict,
 }
 
 impl ErrorKind {
@@ -236,6 +250,13 @@ impl ErrorKind {
             Self::IdleTransaction => "25P03",
             Self::IdleSession => "57P05",
             Self::UndefinedDatabase => "3D000",
+            Self::UndefinedSchema => "3F000",
+            Self::DuplicateSchema => "42P06",
+            Self::DependentObjects => "2BP01",
+            Self::WrongObjectType => "42809",
+            Self::TextTooLong => "22001",
+            Self::DuplicateKey => "23505",
+            Self::Conflict => "40001",
             Self::UndefinedSavepoint => "3B001",
             Self::UndefinedStatement => "26000",
             Self::DuplicateStatement => "42P05",

@@ -6,7 +6,9 @@ mod columns;
 mod content;
 mod conventions;
 mod cost;
+mod declaration;
 mod deletion;
+mod edit;
 mod error;
 mod filter;
 pub mod format;
@@ -27,7 +29,11 @@ mod user;
 pub use content::Content;
 pub use conventions::{Conventions, DateOrder, Namespace, SearchPath};
 pub use cost::Cost;
+pub use declaration::{
+    Declaration, Declared, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name,
+};
 pub use deletion::Deletion;
+pub use edit::{ColumnEdit, Edit};
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange, ValueRange};
 pub use grouping::{

@@ -6,16 +6,17 @@ use std::time::Duration;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
 
+use crate::format::since_15;
 use crate::stamp::micros;
-use crate::{Error, ErrorKind, Result, ShardKey, Tag, TimeRange, check_name, find_named};
+use crate::{Declaration, TableKind, Error, ErrorKind, Result, ShardKey, Tag, TimeRange, check_name, find_named};
 
 pub(crate) const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;
 const MAX_LAYOUTS: usize = 3;
 const MIN_GRAIN: Duration = Duration::from_millis(1);
 const MIN_WINDOW: Duration = Duration::from_secs(1);
-const MAX_WINDOW: Duration = Duration::from_secs(3660 * 86_400);
-/// How far ahead of the present a row may be.
+pub(crate) const MAX_WINDOW: Duration = Duration::from_secs(3660 * 86_400);
+/// How far ahead of the present a row may be, unless its table says otherwise.
 const MAX_LEAD: Duration = Duration::from_secs(3600);
 /// How long what is dropped or expires waits in the trash, unless its table says otherwise.
 const TRASH_RETENTION: Duration = Duration::from_secs(86_400);
@@ -134,6 +135,10 @@ pub struct TableDefinition {
     pub retention: Option<Duration>,
     /// How long the table or a window of it waits in the trash; up to a day by default.
     pub trash_retention: Option<Duration>,
+    /// How far ahead of the present a row may be; an hour by default.
+    pub max_ahead: Option<Duration>,
+    /// What SQL says of it besides.
+    pub declaration: Declaration,
 }
 
 /// The options that an `ALTER TABLE` sets. Those that are `None` stay as they are.
@@ -149,14 +154,17 @@ pub struct TableChanges {
     pub trash_retention: Option<Option<Duration>>,
     /// Value columns to add. One that the table has already is passed over, so that a retry is harmless.
     pub added_columns: Vec<Column>,
+    /// How far ahead of the present a row may be, or that this is the default.
+    #[serde(default, deserialize_with = "since_15")]
+    pub max_ahead: Option<Option<Duration>>,
 }
 
 /// A checked table definition. Columns are referred to by their position in `columns`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
-    /// The table's name.
+    /// The table's name, after that of its schema unless that is `public`.
     pub name: String,
-    /// Its columns, as declared.
+    /// Its columns, as they are stored.
     pub columns: Vec<Column>,
     /// The time column.
     pub time: usize,
@@ -179,6 +187,12 @@ pub struct Table {
     pub retention: Option<Duration>,
     /// How long the table or a window of it waits in the trash, if not the default.
     pub trash_retention: Option<Duration>,
+    /// How far ahead of the present a row may be, if not an hour.
+    #[serde(default, deserialize_with = "since_15")]
+    pub max_ahead: Option<Duration>,
+    /// What SQL says of it besides. Replicas take no notice of that.
+    #[serde(default, deserialize_with = "since_15")]
+    pub declaration: Arc<Declaration>,
 }
 
 /// Times are divided by it, so it is checked even when it comes from a peer or a file.
@@ -240,7 +254,10 @@ impl Table {
             time_window,
             retention: checked_retention(definition.retention)?,
             trash_retention: definition.trash_retention,
+            max_ahead: checked_lead(definition.max_ahead)?,
+            declaration: definition.declaration.clone().into(),
         };
+        table.check_declared_names()?;
         Ok(Self { split_by: table.split_columns(&definition.split_by)?, ..table })
     }
 
@@ -249,11 +266,17 @@ impl Table {
         let split_by = changes.split_by.as_ref().map(|names| self.split_columns(names));
         let mut wider = self.clone();
         changes.added_columns.iter().try_for_each(|column| wider.add_column(column))?;
+        wider.check_declared_names()?;
+        let is_of_time = changes.retention.or(changes.max_ahead).flatten().is_some();
+        if is_of_time && self.declaration.kind != TableKind::Readings {
+            return Err(crate::declaration::needs_a_time());
+        }
         Ok(Self {
             split_by: split_by.transpose()?.unwrap_or_else(|| self.split_by.clone()),
             shards: checked_shards(changes.shards.unwrap_or(self.shards))?,
             retention: checked_retention(changes.retention.unwrap_or(self.retention))?,
             trash_retention: changes.trash_retention.unwrap_or(self.trash_retention),
+            max_ahead: checked_lead(changes.max_ahead.unwrap_or(self.max_ahead))?,
             ..wider
         })
     }
@@ -282,8 +305,8 @@ impl Table {
     /// The name that SQL knows its primary key by.
     pub fn key_name(&self) -> String {
         const SUFFIX: &str = "_pkey";
-        [&self.name[..self.name.floor_char_boundary(crate::NAME_BYTES - SUFFIX.len())], SUFFIX]
-            .concat()
+        let name = self.own_name();
+        [&name[..name.floor_char_boundary(crate::NAME_BYTES - SUFFIX.len())], SUFFIX].concat()
     }
 
     /// The position of the column with this name.
@@ -311,7 +334,7 @@ impl Table {
     /// The times that a row may have if it is written at the time `now`.
     pub fn accepted_times(&self, now: i64) -> TimeRange {
         let oldest = |retention| now.saturating_sub(micros(retention)).max(DAWN);
-        let last = now.saturating_add(micros(MAX_LEAD));
+        let last = now.saturating_add(micros(self.max_ahead.unwrap_or(MAX_LEAD)));
         TimeRange { first: self.retention.map_or(DAWN, oldest), last }
     }
 
@@ -351,11 +374,18 @@ fn checked_retention(retention: Option<Duration>) -> Result<Option<Duration>> {
     Ok(retention)
 }
 
+fn checked_lead(lead: Option<Duration>) -> Result<Option<Duration>> {
+    if lead.is_some_and(|lead| lead > 10 * MAX_WINDOW) {
+        return Err(ErrorKind::InvalidParameter.error("max_ahead must be at most a hundred years"));
+    }
+    Ok(lead)
+}
+
 fn invalid(message: String) -> Error {
     ErrorKind::InvalidTableDefinition.error(message)
 }
 
-fn first_repeat<T: PartialEq>(items: impl IntoIterator<Item = T>) -> Option<T> {
+pub(crate) fn first_repeat<T: PartialEq>(items: impl IntoIterator<Item = T>) -> Option<T> {
     let mut seen = Vec::new();
     for item in items {
         if seen.contains(&item) {

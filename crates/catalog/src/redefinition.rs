@@ -1,0 +1,280 @@
+//! Changes to tables, views and schemas, of which any number are made at one stamp.
+//!
+//! A transaction keeps its changes in a list until it commits, and sees the catalog as if they had been made. A
+//! table that it creates needs partitions before that. So it exists at once, but [unseen](crate::RESTORE_LEASE), like one
+//! that is being restored. A temporary table is one that stays so.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{
+    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId, TableKind,
+    cut_name, full_name,
+};
+
+use crate::{Catalog, TableEntry};
+
+/// Every node holds them all.
+const MAX_SCHEMAS: usize = 10_000;
+
+/// One such change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Redefinition {
+    /// Shows a table that was unseen.
+    Show {
+        /// The table.
+        table: TableId,
+        /// The schema that it goes into.
+        schema: String,
+        /// Its name there.
+        name: String,
+    },
+    /// Moves a table to the trash.
+    Drop(TableId),
+    /// Changes a table's definition.
+    Edit(TableId, Edit),
+    /// Creates a schema, unless it exists.
+    CreateSchema(String),
+    /// Removes a schema that is empty.
+    DropSchema(String),
+}
+
+impl Redefinition {
+    /// The table that it changes.
+    pub fn table(&self) -> Option<TableId> {
+        match self {
+            Self::Show { table, .. } | Self::Drop(table) | Self::Edit(table, _) => Some(*table),
+            Self::CreateSchema(_) | Self::DropSchema(_) => None,
+        }
+    }
+}
+
+impl Catalog {
+    /// The catalog as it looks, at `stamp`, to the connection that has made these changes. They prevail over what
+    /// others have done since, although that may fail their commit.
+    pub fn with_uncommitted(&self, changes: &[Redefinition], stamp: Stamp) -> Self {
+        let mut seen = self.clone();
+        for change in changes {
+            if let Redefinition::Show { table, schema, name }
+            | Redefinition::Edit(table, Edit::Move(schema, name)) = change
+            {
+                let name = full_name(schema, name);
+                seen.tables.retain(|id, it| id == table || it.name_at(stamp) != Some(&name));
+            }
+            let _ = seen.make_one(stamp, change);
+        }
+        seen
+    }
+
+    /// The schemas that users have made. One comes back with any table of it that is restored.
+    pub fn schemas_at(&self, stamp: Stamp) -> BTreeSet<&str> {
+        let of_tables = self.tables_at(stamp).map(|it| it.table.schema());
+        let of_tables = of_tables.filter(|&it| it != "public" && it != TEMPORARY);
+        self.schemas.iter().map(String::as_str).chain(of_tables).collect()
+    }
+
+    /// The table that a client means by a name in a schema, at `stamp`.
+    pub fn table_in(&self, schema: &str, name: &str, stamp: Stamp) -> Option<&Arc<TableEntry>> {
+        let found = match schema {
+            "public" => self.table_meant(name, stamp),
+            _ => self.table_at(&full_name(cut_name(schema), cut_name(name)), stamp),
+        };
+        found.filter(|entry| entry.table_as_of(stamp).schema() == cut_name(schema))
+    }
+
+    /// The views that name a table.
+    pub fn views_of(&self, name: &str, stamp: Stamp) -> impl Iterator<Item = &Arc<TableEntry>> {
+        self.tables_at(stamp).filter(move |entry| entry.table.reads(name))
+    }
+
+    /// Makes the changes in turn. After an error, only some have been made.
+    pub fn redefine(&mut self, stamp: Stamp, changes: &[Redefinition]) -> Result<()> {
+        let is_drop = |it: &Redefinition| matches!(it, Redefinition::Drop(_));
+        // Views may be dropped together with what they read, in any order.
+        for run in changes.chunk_by(|one, next| is_drop(one) && is_drop(next)) {
+            let ids = run.iter().filter(|it| is_drop(it)).filter_map(Redefinition::table);
+            let live = ids.filter_map(|id| self.tables.get(&id).filter(|it| it.dropped.is_none()));
+            let dropped = Vec::from_iter(live.map(|entry| entry.table.clone()));
+            for change in run {
+                self.check_can_make(stamp, change)?;
+                self.make_one(stamp, change)?;
+            }
+            for table in dropped {
+                if let Some(view) = self.views_of(&table.name, stamp).next() {
+                    let what = format!("{} \"{}\"", table.noun(), table.name);
+                    return Err(is_needed(&what, &view.table));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_can_make(&self, stamp: Stamp, change: &Redefinition) -> Result<()> {
+        let table = |id| self.tables.get(id).map(|it| &it.table).ok_or_else(was_lost);
+        let check_sources = |view: Option<&trefoil_model::View>| {
+            let mut sources = view.iter().flat_map(|it| &it.sources);
+            match sources.find(|it| self.table_at(&it.table, stamp).is_none()) {
+                Some(gone) => Err(ErrorKind::UndefinedTable
+                    .error(format!("table \"{}\" was dropped or renamed meanwhile", gone.table))),
+                None => Ok(()),
+            }
+        };
+        match change {
+            Redefinition::Show { table: id, .. } => check_sources(table(id)?.view()),
+            Redefinition::Edit(_, Edit::Query(view, _)) => check_sources(Some(view)),
+            Redefinition::Edit(id, Edit::Column(at, ColumnEdit::Drop)) => {
+                let table = table(id)?;
+                let mut views = self.views_of(&table.name, stamp);
+                let user = views.find(|it| may_use(&it.table, &table.name, *at));
+                user.map_or(Ok(()), |view| Err(is_needed("the column", &view.table)))
+            }
+            Redefinition::DropSchema(name) => {
+                let table = self.tables_at(stamp).find(|it| it.table.schema() == name);
+                table.map_or(Ok(()), |it| Err(is_needed(&format!("schema \"{name}\""), &it.table)))
+            }
+            Redefinition::CreateSchema(_) if self.schemas.len() >= MAX_SCHEMAS => {
+                Err(ErrorKind::TooLarge.error(format!("there are {MAX_SCHEMAS} schemas already")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn make_one(&mut self, stamp: Stamp, change: &Redefinition) -> Result<()> {
+        match change {
+            Redefinition::Show { table, schema, name } => {
+                self.check_name_is_free(&full_name(schema, name), stamp)?;
+                let entry = Arc::make_mut(self.tables.get_mut(table).ok_or_else(was_lost)?);
+                entry.table = entry.table.moved(schema, name).into();
+                (entry.created, entry.restoring) = (stamp, None);
+            }
+            Redefinition::Drop(table) => {
+                if let Some(entry) = self.tables.get_mut(table) {
+                    let dropped = &mut Arc::make_mut(entry).dropped;
+                    *dropped = Some(dropped.map_or(stamp, |earlier| earlier.min(stamp)));
+                }
+            }
+            Redefinition::Edit(table, edit) => self.edit(stamp, *table, edit)?,
+            Redefinition::CreateSchema(name) => {
+                Arc::make_mut(&mut self.schemas).insert(name.clone());
+            }
+            Redefinition::DropSchema(name) => _ = Arc::make_mut(&mut self.schemas).remove(name),
+        }
+        Ok(())
+    }
+
+    fn edit(&mut self, stamp: Stamp, id: TableId, edit: &Edit) -> Result<()> {
+        let entry = self.tables.get(&id).filter(|it| it.dropped.is_none());
+        let before = entry.ok_or_else(crate::table_was_dropped)?.table.clone();
+        let after = before.edited(edit)?;
+        if let Edit::Move(..) = edit {
+            self.check_name_is_free(&after.name, stamp)?;
+            for id in Vec::from_iter(self.views_of(&before.name, stamp).map(|it| it.id)) {
+                let entry = Arc::make_mut(self.table_mut(id)?);
+                entry.redefine(stamp, following(&entry.table, &before.name, &after.name));
+            }
+        }
+        Arc::make_mut(self.table_mut(id)?).redefine(stamp, after);
+        self.restore_unexpired(stamp);
+        Ok(())
+    }
+}
+
+impl TableEntry {
+    /// Gives it another definition, and keeps what earlier snapshots need of the last one.
+    pub(crate) fn redefine(&mut self, stamp: Stamp, table: Table) {
+        let before = std::mem::replace(&mut self.table, table.into());
+        self.columns_added.extend(self.table.columns[before.columns.len()..].iter().map(|_| stamp));
+        if before.name != self.table.name {
+            self.trash.note_former_name(stamp, &before.name);
+        }
+        self.former_declarations.retain(|(until, _)| stamp.horizon() < *until);
+        if before.declaration != self.table.declaration {
+            self.former_declarations.push((stamp, before.declaration.clone()));
+        }
+    }
+}
+
+/// A view, once a table that it reads has been renamed.
+fn following(view: &Table, old: &str, new: &str) -> Table {
+    let mut view = view.clone();
+    if let TableKind::View(query) = &mut Arc::make_mut(&mut view.declaration).kind {
+        query.sources.iter_mut().filter(|it| it.table == old).for_each(|it| it.table = new.into());
+    }
+    view
+}
+
+fn may_use(view: &Table, table: &str, column: usize) -> bool {
+    let mut sources = view.view().into_iter().flat_map(|it| &it.sources);
+    sources.any(|it| it.table == table && it.columns.iter().any(|(at, _)| *at == column))
+}
+
+fn is_needed(what: &str, by: &Table) -> Error {
+    ErrorKind::DependentObjects
+        .error(format!("cannot drop {what} because {} \"{}\" depends on it", by.noun(), by.name))
+        .with_hint("Add CASCADE to drop that too.")
+}
+
+/// What is said of an unseen table that the catalog has given up.
+pub fn was_lost() -> Error {
+    ErrorKind::UndefinedTable
+        .error("a temporary table, or one that the transaction made, has been lost")
+        .with_hint("A forced recovery, or ten minutes without the catalog, ends such tables.")
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::{Declared, SqlType, TableDefinition, View, ViewSource};
+
+    use super::*;
+    use crate::example::{TABLE, at, catalog_with_windows};
+    use crate::{Change, RestoreStep};
+
+    const VIEW: TableId = TableId(2);
+
+    /// It has a view of its table, which is unseen, and the change that shows that.
+    fn with_a_view() -> (Catalog, Redefinition) {
+        let source = ViewSource { written: (None, "t".into()), table: "t".into(), columns: vec![] };
+        let (text, zone, date_order) = Default::default();
+        let view = View { text, sources: vec![source], zone, date_order };
+        let definition = TableDefinition { name: "unseen".into(), ..Default::default() };
+        let definition = definition.with_view(view, vec![Declared::new("n", SqlType::named("int4"))]);
+        let begin = RestoreStep::Begin(vec![Table::new(definition).unwrap().into()]);
+        let mut catalog = catalog_with_windows(0);
+        catalog.apply(at(1), &Change::Restore(7, begin)).unwrap();
+        (catalog, Redefinition::Show { table: VIEW, schema: "public".into(), name: "v".into() })
+    }
+
+    #[test]
+    fn a_view_follows_its_table_and_earlier_snapshots_see_neither_change() {
+        let (mut catalog, show) = with_a_view();
+        let rename = Redefinition::Edit(TABLE, Edit::Move("work".into(), "u".into()));
+        catalog.apply(at(2), &Change::Redefine(vec![show])).unwrap();
+        catalog.apply(at(3), &Change::Redefine(vec![rename])).unwrap();
+        for (second, schema, name) in [(2, "public", "t"), (3, "work", "u")] {
+            assert_eq!(catalog.table_in(schema, name, at(second)).map(|it| it.id), Some(TABLE));
+            assert!(catalog.tables[&VIEW].table_as_of(at(second)).reads(&full_name(schema, name)));
+        }
+        assert!(catalog.table_in("public", "work.u", at(3)).is_none());
+    }
+
+    #[test]
+    fn a_table_is_dropped_only_with_its_views() {
+        let (mut catalog, show) = with_a_view();
+        let before = catalog.clone();
+        let mut changes = vec![show, Redefinition::Drop(TABLE)];
+        let refusal = catalog.apply(at(2), &Change::Redefine(changes.clone())).unwrap_err();
+        assert_eq!((refusal.kind, &catalog), (ErrorKind::DependentObjects, &before));
+        changes.push(Redefinition::Drop(VIEW));
+        catalog.apply(at(2), &Change::Redefine(changes)).unwrap();
+        assert_eq!(catalog.tables_at(at(2)).count(), 0);
+    }
+
+    #[test]
+    fn a_transaction_sees_its_own_table_although_another_has_taken_the_name() {
+        let (catalog, _) = with_a_view();
+        let show = [Redefinition::Show { table: VIEW, schema: "public".into(), name: "t".into() }];
+        assert_eq!(catalog.with_uncommitted(&show, at(2)).table_at("t", at(2)).unwrap().id, VIEW);
+        assert!(catalog.clone().apply(at(2), &Change::Redefine(show.into())).is_err());
+    }
+}
