@@ -43,6 +43,15 @@ table of 2 MiB. That misses a collision whose points go through two nodes, span 
 `INSERT`, `COPY` and Flight round times too, and at first still merged such rows. They share the check. Their rows come in parts, which are encoded before the last arrives, so each row leaves
 24 bytes, with a 64-bit hash for its series. That begins only once a time has been rounded: pandas sends whole seconds as nanoseconds, and should not pay for it. The cost was not measured.
 
+### The replicas judge
+
+The memory of last points lost values in each of the cases that it missed, and `trefoil import` was not checked at all. So we took the option that we had first turned down: a rounded row may not
+change a stored value. A correction is still possible, at the stored time, and an error is better than a silent loss. The table of last points is gone.
+
+- Each rounded row carries its number into the log, so that the verdict can name it after any split or cut. A write without rounded rows is one byte longer, and waits for no verdict.
+- SQL's writes are all or nothing in a partition, so all their parts are checked before the first is applied. Line protocol skips just the rows that collide. The verdict counts them and names a hundred.
+- Keeping the nanoseconds in a hidden column would tell corrections from collisions, but would cost every such row ten bits for ever. We did not build it.
+
 ## Not done
 
 InfluxDB makes tables and columns as they appear. Here such a line is refused and named.

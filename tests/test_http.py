@@ -157,7 +157,7 @@ def test_a_point_that_only_rounding_would_merge_with_an_earlier_one_is_refused(n
     assert (status, [it["line"] for it in error["lines"]]) == (422, [3, 5])
     assert "line 3: it has the tags of line 1" in error["message"]
     status, error = refusal(node, ["fine,k=x a=7 1000901", "fine,k=y a=2 1000200"])
-    assert (status, error["saved"]) == (422, 1) and "line 1: it has the tags of a point of an earlier request" in error["message"]
+    assert (status, error["saved"]) == (422, 1) and "line 1: its time rounds to that of a stored row" in error["message"]
     assert node.sql("SELECT k, a, b FROM fine ORDER BY time, k") == [("x", 1, 4), ("y", 2, None), ("x", 6, None)]
 
 

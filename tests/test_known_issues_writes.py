@@ -1,35 +1,11 @@
 """Rows and tables that are known to be merged, dropped or left out. See docs/known-issues.md."""
 
-import contextlib
-
 import psycopg
 import pytest
 
 from test_http import post
 from test_known_issues_disks import StillBroken, known_issue
 from test_migrate import migrate
-
-
-@known_issue("a node knows the nanoseconds only of each series' last row through itself")
-@pytest.mark.parametrize(
-    ("table", "writes"),
-    [
-        ("through_two_nodes", [(1, 100), (2, 200)]),
-        ("out_of_order", [(1, 100), (1, 5100), (1, 200)]),
-    ],
-)
-def test_two_writes_in_one_microsecond_are_both_kept_or_one_is_refused(
-    shared_cluster, table, writes
-):
-    shared_cluster.sql(f"CREATE TABLE {table} (time timestamptz PRIMARY KEY, n int)")
-    saved = []
-    for node, nanos in writes:
-        insert = f"INSERT INTO {table} VALUES ('2026-10-07 00:00:00.{nanos:09}Z', {nanos})"
-        with contextlib.suppress(psycopg.errors.DataException):
-            shared_cluster.node(node).sql(insert)
-            saved.append((nanos,))
-    if (found := shared_cluster.sql(f"SELECT n FROM {table} ORDER BY n")) != sorted(saved):
-        raise StillBroken(f"{found} is left of {saved}")
 
 
 @known_issue("outside BEGIN, a pipeline's DROP TABLE does not wait for its end")

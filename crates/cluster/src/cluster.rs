@@ -9,8 +9,8 @@ use futures::stream::BoxStream;
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
-    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, SnapshotId,
-    Stamp, Table, TableId, Threshold,
+    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved,
+    SnapshotId, Stamp, Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
@@ -160,17 +160,16 @@ pub trait Cluster: Send + Sync + 'static {
     /// Sets the cluster's time to what most of the catalog's voters' clocks say, on an operator's word.
     fn accept_clocks(&self) -> BoxFuture<'_, Result<()>>;
 
-    /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one. Returns their number,
-    /// less those that [`Nothing`](trefoil_model::OnConflict::Nothing) passed over.
+    /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one.
     ///
-    /// `Ok` means that a majority holds every row durably. `OutcomeUnknown` means that some may be
+    /// `Ok` means that a majority holds every [`Saved`] row durably. `OutcomeUnknown` means that some may be
     /// saved. Any other error means that none is. Dropping the future stops only what has yet to be sent.
     fn write<'a>(
         &'a self,
         snapshot: &'a Snapshot,
         table: TableId,
         rows: Gathered,
-    ) -> BoxFuture<'a, Result<usize>>;
+    ) -> BoxFuture<'a, Result<Saved>>;
 
     /// Counts the rows that a deletion would remove at a fresh snapshot. It changes nothing.
     fn count_to_delete<'a>(

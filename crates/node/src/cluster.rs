@@ -15,8 +15,8 @@ use trefoil_cluster::{
     StaleReadLease, StaleSnapshot,
 };
 use trefoil_model::{
-    Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, SnapshotId, Stamp,
-    Table, TableId, Threshold, format,
+    Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved, SnapshotId,
+    Stamp, Table, TableId, Threshold, format,
 };
 use trefoil_resources::metrics;
 use trefoil_router::Class;
@@ -183,7 +183,7 @@ impl Cluster for ClusterHandle {
         snapshot: &'a Snapshot,
         table: TableId,
         rows: Gathered,
-    ) -> BoxFuture<'a, Result<usize>> {
+    ) -> BoxFuture<'a, Result<Saved>> {
         Box::pin(async move {
             let abandoned = tokio_util::sync::CancellationToken::new();
             let _waiting = abandoned.clone().drop_guard();
@@ -320,11 +320,12 @@ fn as_missing(error: Error) -> Error {
 }
 
 /// A write of so many rows, which adds itself to the metrics when it ends.
-async fn counted(write: impl Future<Output = Result<usize>>) -> Result<usize> {
+async fn counted(write: impl Future<Output = Result<Saved>>) -> Result<Saved> {
     let (began, outcome) = (std::time::Instant::now(), write.await);
     let name = match &outcome {
-        Ok(rows) => {
-            metrics::ROWS_WRITTEN.inc_by(*rows as u64);
+        Ok(Saved { rows: 0, collisions }) if collisions.count > 0 => "refused",
+        Ok(saved) => {
+            metrics::ROWS_WRITTEN.inc_by(saved.rows as u64);
             metrics::WRITE_WAIT.observe(began.elapsed().as_secs_f64());
             "saved"
         }

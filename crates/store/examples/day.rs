@@ -111,6 +111,7 @@ fn write(report: i64, turbines: u32) -> Write {
         tags,
         values: vec![values],
         on_conflict: Default::default(),
+        rounded: Default::default(),
     };
     Write { id, stamp: Stamp(time + 1), rows }
 }

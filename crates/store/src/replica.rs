@@ -274,7 +274,8 @@ impl Replica {
     }
 
     /// Must come before the first part of a write that has several. Says whether they are to be applied. If one would
-    /// keep [too much text](Verdict::TooMuchText), the entry has been applied instead, as one that changes nothing.
+    /// keep [too much text](Verdict::TooMuchText) or [collide](Verdict::Collided), the entry has been applied instead,
+    /// as one that changes nothing.
     pub fn admit_parts(
         &self,
         position: LogPosition,
@@ -287,26 +288,27 @@ impl Replica {
         let table = Arc::clone(&version.table);
         let is_text = |value: &usize| table.columns[table.values[*value]].ty == ColumnType::Text;
         let texts = Vec::from_iter((0..table.values.len()).filter(is_text));
-        if texts.is_empty() || !applier.writers.admit(id) {
+        if !applier.writers.admit(id) {
             return Ok(true);
         }
+        let mut may_keep_text = !texts.is_empty();
         for part in parts {
+            if !may_keep_text && !part.may_be_refused_for_collisions() {
+                continue;
+            }
             // Applying it will tell what is wrong.
             let Ok(rows) = part.decode() else { break };
             // All parts have the same rule.
-            if rows.on_conflict == OnConflict::Nothing
-                || texts.iter().all(|&value| rows.on_conflict.of(value) == Assignment::New)
-            {
-                break;
-            }
+            may_keep_text = rows.on_conflict != OnConflict::Nothing
+                && texts.iter().any(|&value| rows.on_conflict.of(value) != Assignment::New);
             self.prepare_for(&rows, &mut version, &mut applier)?;
-            if applier.keeps_too_much_text(&version, &rows)? {
+            if let Some(refusal) = applier.refusal_of_part(&version, &rows)? {
                 check_order(version.applied.stamp, last)?;
                 let mut current = self.current.write();
                 let version = Arc::make_mut(&mut current);
                 Change::default().commit(version, last);
                 version.applied.position = position;
-                applier.writers.note(id, Verdict::TooMuchText);
+                applier.writers.note(id, refusal);
                 applier.writers.record(id);
                 return Ok(false);
             }
@@ -366,12 +368,14 @@ impl Replica {
 
         let mut current = self.current.write();
         let version = Arc::make_mut(&mut current);
-        if let Some((write, change)) = write.zip(change) {
+        if let Some((write, mut change)) = write.zip(change) {
             if let bytes @ 1.. = change.replacement_bytes() {
                 self.replacement_bytes.set(self.replacement_bytes() + bytes);
                 self.replacements_made.fetch_add(bytes, Ordering::Relaxed);
             }
-            change.verdict.inspect(|&verdict| applier.writers.note(write.id, verdict));
+            if let Some(verdict) = change.verdict.take() {
+                applier.writers.note(write.id, verdict);
+            }
             change.commit(version, write.stamp);
         }
         if let Some(last) = ends_at {

@@ -78,10 +78,13 @@ fn put_bytes(bytes: Option<&[u8]>, out: &mut Vec<u8>) {
     out.extend(bytes.unwrap_or_default());
 }
 
-/// Appends a row's time.
-pub fn put_time(time: Option<i64>, out: &mut Vec<u8>) {
-    let bytes = time.map(|it| it.saturating_sub(EPOCH_MICROS).to_be_bytes());
-    put_bytes(bytes.as_ref().map(|it| &it[..]), out);
+/// Appends a row's time, with any nanoseconds that were rounded off it.
+pub fn put_time(time: Option<i64>, nanoseconds: i16, out: &mut Vec<u8>) {
+    let Some(time) = time else { return put_bytes(None, out) };
+    let mut bytes = [0; 10];
+    bytes[..8].copy_from_slice(&time.saturating_sub(EPOCH_MICROS).to_be_bytes());
+    bytes[8..].copy_from_slice(&nanoseconds.to_be_bytes());
+    put_bytes(Some(&bytes[..if nanoseconds == 0 { 8 } else { 10 }]), out);
 }
 
 /// Appends any other field, from an array of a table's column.

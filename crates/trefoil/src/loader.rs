@@ -42,7 +42,11 @@ pub struct BadRow {
 impl BadRow {
     /// The row that the cluster's error names, if it names one.
     pub fn of(error: &anyhow::Error) -> Option<Self> {
-        let text = format!("{error:#}").replace("; 0 rows were saved", "");
+        let text = format!("{error:#}");
+        let text = match text.split_once("; 0 rows were saved for certain") {
+            Some((fault, _)) => format!("{fault}; some other rows of its batch were saved"),
+            None => text.replace("; 0 rows were saved", ""),
+        };
         let rest = text.strip_prefix("line ")?;
         let (line, fault) = rest.split_at(rest.find([',', ':'])?);
         Some(Self { row: line.parse::<usize>().ok()?.checked_sub(1)?, fault: fault.into() })
@@ -68,7 +72,12 @@ impl Loader {
             let may_pass = error.code().is_none_or(|code| {
                 ["57P01", "57P03", "53000", "53200", "40003"].contains(&code.code())
             });
-            if !may_pass || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT
+            // A row can be refused although other partitions have saved theirs.
+            let names_a_row =
+                error.as_db_error().is_some_and(|it| it.message().starts_with("line "));
+            if !may_pass
+                || names_a_row
+                || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT
             {
                 return Err(explain(error));
             }

@@ -5,7 +5,7 @@
 //! only its type. Those of a large part may be [`coded`], and the others are an Arrow IPC stream. All but the narrow
 //! doubles go through LZ4. A hash covers the whole way, network included.
 //!
-//! What they do to rows that exist comes last. Format 12 ends before that.
+//! What they do to rows that exist comes last, and then which were [`Rounded`], if any was. Format 12 ends before that.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -20,7 +20,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Nulls, OnConflict, Rows, TagColumn, arrow_failure, coded, is_all_null, narrow, steps};
+use super::{
+    Nulls, OnConflict, Rounded, Rows, TagColumn, arrow_failure, coded, is_all_null, narrow, steps,
+};
 use crate::{Column, ColumnType, Error, ErrorKind, Result, decode_untrusted};
 
 /// A smaller part is short enough as it is, and live writes are spared the hashing.
@@ -103,7 +105,12 @@ impl Rows {
             put(&mut plain, &tag.dictionary);
             steps::put(&mut plain, &tag.codes);
         }
-        let bytes = encode_exactly(&(pack(plain), others, forms, &self.on_conflict));
+        let rounded = (!self.rounded.is_empty()).then(|| {
+            let mut numbers = Vec::new();
+            steps::put(&mut numbers, &self.rounded.numbers);
+            (self.rounded.skips_collisions, pack(numbers))
+        });
+        let bytes = encode_exactly(&(pack(plain), others, forms, &self.on_conflict, rounded));
         Ok(EncodedRows { hash: xxh3_64(&bytes), decoded_bytes, bytes })
     }
 }
@@ -122,6 +129,11 @@ impl EncodedRows {
     /// Fails if the bytes are not the ones that were encoded.
     pub fn check(&self) -> Result<()> {
         if xxh3_64(&self.bytes) == self.hash { Ok(()) } else { Err(damaged("wrong checksum")) }
+    }
+
+    /// Whether a collision among them has their write refused whole. It decodes no row.
+    pub fn may_be_refused_for_collisions(&self) -> bool {
+        matches!(take_sections(&self.bytes), Some((.., Some((false, _)))))
     }
 
     /// The rows again, bit for bit.
@@ -164,9 +176,17 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     Some(part)
 }
 
-fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
-    let (keys, others, forms) = take::<(_, _, Vec<_>)>(&mut bytes)?;
-    let on_conflict = if bytes.is_empty() { OnConflict::Replace } else { take(&mut bytes)? };
+/// The keys, the stream, the forms, the rule, and what was rounded.
+type Sections<'a> = (&'a [u8], &'a [u8], Vec<Form<&'a [u8]>>, OnConflict, Option<(bool, &'a [u8])>);
+
+fn take_sections(mut bytes: &[u8]) -> Option<Sections<'_>> {
+    let (keys, others, forms) = take(&mut bytes)?;
+    let (rule, rounded) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
+    Some((keys, others, forms, rule, rounded))
+}
+
+fn take_rows(bytes: &[u8]) -> Option<Rows> {
+    let (keys, others, forms, on_conflict, rounded) = take_sections(bytes)?;
     let plain = unpack(keys)?;
     let bytes = &mut &plain[..];
     let (len, tags): (u32, usize) = take(bytes)?;
@@ -190,7 +210,10 @@ fn take_rows(mut bytes: &[u8]) -> Option<Rows> {
         Form::Null(ty) => Some(nulls.of(&ty.arrow())),
     };
     let values = forms.into_iter().map(array).collect::<Option<_>>()?;
-    Some(Rows { times, tags, values, on_conflict })
+    let rounded = rounded.map_or(Some(Rounded::default()), |(skips_collisions, numbers)| {
+        Some(Rounded { numbers: steps::take(&mut &unpack(numbers)?[..], len)?, skips_collisions })
+    })?;
+    Some(Rows { times, tags, values, on_conflict, rounded })
 }
 
 fn encode_values(values: Vec<&ArrayRef>) -> arrow::error::Result<Vec<u8>> {
@@ -232,12 +255,14 @@ mod tests {
     fn rows_of_format_12_replace_whole_rows_and_later_ones_say_what_they_do() {
         let values = vec![Nulls::new(1).of(&ColumnType::Text.arrow())];
         let on_conflict = OnConflict::Update([Assignment::Old].into());
-        let rows = Rows { times: vec![5], tags: Vec::new(), values, on_conflict };
+        let rounded = Rounded { numbers: vec![7], skips_collisions: true };
+        let rows = Rows { times: vec![5], tags: Vec::new(), values, on_conflict, rounded };
         let bytes = rows.encode().unwrap().bytes;
         assert_eq!(take_rows(&bytes).as_ref(), Some(&rows));
 
         let of_12: (Bytes, Bytes, Vec<Form<Bytes>>) = take(&mut &bytes[..]).unwrap();
-        let replacing = Rows { on_conflict: OnConflict::Replace, ..rows };
+        let replacing =
+            Rows { on_conflict: OnConflict::Replace, rounded: Rounded::default(), ..rows };
         assert_eq!(take_rows(&encode_exactly(&of_12)), Some(replacing));
     }
 
@@ -249,7 +274,14 @@ mod tests {
         let nulls = Nulls::new(3).of(doubles.data_type());
         let valid = [vec![doubles.clone()], vec![doubles, nulls, texts]].map(|values| {
             let on_conflict = OnConflict::Update([Assignment::NewUnlessNull].into());
-            let rows = Rows { times: vec![5, 6, 9], tags: vec![tag.clone()], values, on_conflict };
+            let rounded = Rounded { numbers: vec![1, 0, 3], skips_collisions: false };
+            let rows = Rows {
+                times: vec![5, 6, 9],
+                tags: vec![tag.clone()],
+                values,
+                on_conflict,
+                rounded,
+            };
             rows.encode().unwrap().bytes
         });
         trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {

@@ -46,6 +46,7 @@ impl Rows {
             tags: tags.into_iter().map(|coder| coder.column).collect(),
             values: table.values.iter().map(value).collect::<Result<_>>()?,
             on_conflict: OnConflict::Replace,
+            rounded: Default::default(),
         })
     }
 }

@@ -9,6 +9,7 @@ mod encode;
 mod import;
 mod narrow;
 mod parts;
+mod rounded;
 mod size;
 mod split;
 mod steps;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub use conflict::{Assignment, MAX_KEPT_TEXT_BYTES, OnConflict};
 pub use encode::{EncodedRows, decode_sharing};
 pub use parts::{Gathered, MAX_ENCODED_BYTES, Parts, too_large_for_the_log};
+pub use rounded::{Collisions, Rounded, Saved};
 pub use size::{DISTINCT_TAG_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, PART_BYTES, row_too_large};
 
 /// The value of a tag. Text orders by its bytes.
@@ -82,6 +84,8 @@ pub struct Rows {
     pub values: Vec<ArrayRef>,
     /// What each does to an earlier row with its key.
     pub on_conflict: OnConflict,
+    /// Which of them had their times rounded.
+    pub rounded: Rounded,
 }
 
 impl Rows {

@@ -172,6 +172,7 @@ mod tests {
             tags: vec![tag],
             values,
             on_conflict: Default::default(),
+            rounded: Default::default(),
         }
     }
 

@@ -85,6 +85,7 @@ impl Rows {
     pub fn select(&self, rows: Vec<u32>) -> Self {
         let times = rows.iter().map(|&row| self.times[row as usize]).collect();
         let tags = self.tags.iter().map(|tag| tag.take(&rows)).collect();
+        let rounded = self.rounded.select(&rows);
         let (mut nulls, rows) = (Nulls::new(rows.len()), UInt32Array::from(rows));
         let value = |array: &ArrayRef| -> ArrayRef {
             if is_all_null(array) {
@@ -98,7 +99,7 @@ impl Rows {
             }
         };
         let values = self.values.iter().map(value).collect();
-        Self { times, tags, values, on_conflict: self.on_conflict.clone() }
+        Self { times, tags, values, on_conflict: self.on_conflict.clone(), rounded }
     }
 }
 

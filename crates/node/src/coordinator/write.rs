@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
 use trefoil_model::{
     Attempt, EncodedRows, Error, ErrorKind, Gathered, MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES,
-    OnConflict, PART_BYTES, Parts, Result, Rows, Stamp, TableId, TimeRange, WriteId,
+    OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Stamp, TableId, TimeRange, WriteId,
     too_large_for_the_log,
 };
 use trefoil_resources::Share;
@@ -60,14 +60,14 @@ impl Writer {
     }
 
     /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, no write is sent,
-    /// be it again or for the first time. Returns their number, less those that [`OnConflict::Nothing`] passed over.
+    /// be it again or for the first time.
     pub async fn write(
         self: Arc<Self>,
         stamp: Stamp,
         table: TableId,
         mut rows: Gathered,
         abandoned: CancellationToken,
-    ) -> Result<usize> {
+    ) -> Result<Saved> {
         let _room = rows.room.take();
         let entry = self.table(table)?;
         let windows = rows.windows(&entry.table);
@@ -83,9 +83,7 @@ impl Writer {
         };
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
-        let outcomes = self.save_all(writes, most, attempt, &abandoned).await;
-        let count = outcomes.iter().flatten().sum();
-        outcome_of_statement(outcomes, total, "saved").map(|()| count)
+        outcome_of_writes(self.save_all(writes, most, attempt, &abandoned).await, total)
     }
 
     /// Has `most` bytes on their way at a time, or one write.
@@ -95,7 +93,7 @@ impl Writer {
         most: usize,
         attempt: Option<Attempt>,
         abandoned: &CancellationToken,
-    ) -> Vec<Result<usize, Unconfirmed>> {
+    ) -> Vec<Result<Saved, Unconfirmed>> {
         let in_flight = &Semaphore::new(most);
         let save = |write: Write| async move {
             let _room = in_flight.acquire_many(write.rows.size().min(most) as u32).await;
@@ -112,10 +110,10 @@ impl Writer {
 
     /// The last step of a statement, given each partition's rows and the last recovery before it confirmed them.
     /// While one partition kept the statement waiting, a recovery may have given up what another had done.
-    pub fn still_done(
+    pub fn still_done<T>(
         &self,
-        outcomes: Vec<Result<(usize, Stamp), Unconfirmed>>,
-    ) -> Vec<Result<usize, Unconfirmed>> {
+        outcomes: Vec<Result<(T, Stamp), Unconfirmed>>,
+    ) -> Vec<Result<T, Unconfirmed>> {
         let recovered = self.last_recovery();
         let still_saved = |(count, recovered_then)| match recovered_then == recovered {
             true => Ok(count),
@@ -177,21 +175,29 @@ impl Writer {
         }
     }
 
-    /// Returns the number of rows saved, and the stamp of the last forced recovery before that.
+    /// Returns what was saved, and the stamp of the last forced recovery before that.
     async fn save(
         self: Arc<Self>,
         mut write: Write,
         attempt: Option<Attempt>,
         abandoned: &CancellationToken,
-    ) -> Result<(usize, Stamp), Unconfirmed> {
+    ) -> Result<(Saved, Stamp), Unconfirmed> {
         let (partition, group_members) =
             (write.partition.id, GroupMembers::from(&*write.partition));
-        let (added, recovered) = loop {
+        let (saved, recovered) = loop {
             let own = self.in_flight.lock().begin();
             let outcome = self.save_as(own, &write, attempt, &group_members, abandoned).await;
             self.in_flight.lock().settle(own);
             match outcome? {
-                (Verdict::Applied { added }, recovered) => break (added as usize, recovered),
+                (Verdict::Applied { added }, recovered) => {
+                    let rows = if write.counts_new_rows { added as usize } else { write.count };
+                    break (Saved { rows, ..Saved::default() }, recovered);
+                }
+                (Verdict::Collided(collisions), recovered) => {
+                    let rows =
+                        if write.skips_collisions { write.count - collisions.count } else { 0 };
+                    break (Saved { rows, collisions }, recovered);
+                }
                 (Verdict::Superseded, _) => {
                     return Err(Unconfirmed { maybe_done: true, error: attempt_is_stale() });
                 }
@@ -206,7 +212,7 @@ impl Writer {
             while let Ok(true) = self.leaders.ask(&group_members, &AwaitApplying(partition)).await {
             }
         }
-        Ok((if write.counts_new_rows { added } else { write.count }, recovered))
+        Ok((saved, recovered))
     }
 
     /// Has a write logged under one id, and finds out what came of it, if that can be in doubt.
@@ -222,7 +228,7 @@ impl Writer {
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let (is_attempt, rows) = (attempt.is_some(), rows.clone());
-        let wants_verdict = is_attempt || write.counts_new_rows || write.may_keep_text;
+        let wants_verdict = is_attempt || write.counts_new_rows || write.may_be_refused;
         let save = Save {
             partition: partition.id,
             id,
@@ -330,14 +336,25 @@ struct Write {
     values: usize,
     /// Whether only the rows that are new count.
     counts_new_rows: bool,
-    may_keep_text: bool,
+    /// Whether rows may collide, or keep too much text.
+    may_be_refused: bool,
+    skips_collisions: bool,
 }
 
 impl Write {
     fn empty(partition: Arc<Partition>) -> Self {
-        let (count, rows, may_be_duplicates, values, counts_new_rows, may_keep_text) =
-            Default::default();
-        Self { partition, count, rows, may_be_duplicates, values, counts_new_rows, may_keep_text }
+        let (count, rows, may_be_duplicates, values) = Default::default();
+        let (counts_new_rows, may_be_refused, skips_collisions) = Default::default();
+        Self {
+            partition,
+            count,
+            rows,
+            may_be_duplicates,
+            values,
+            counts_new_rows,
+            may_be_refused,
+            skips_collisions,
+        }
     }
 }
 
@@ -361,7 +378,8 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.rows.push(part)?;
             write.count += rows.len();
             write.may_be_duplicates |= may_be_duplicates(&rows, now);
-            write.may_keep_text |= rows.may_keep_text();
+            write.may_be_refused |= rows.may_keep_text() || !rows.rounded.is_empty();
+            write.skips_collisions |= rows.rounded.skips_collisions;
             write.values = rows.values.len();
             write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
         }
@@ -373,6 +391,17 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
     }
     rows.last.map_or(Ok(()), |rows| deal(rows, None))?;
     Ok(writes.into_values().collect())
+}
+
+fn outcome_of_writes(writes: Vec<Result<Saved, Unconfirmed>>, rows: usize) -> Result<Saved> {
+    let mut all = Saved::default();
+    let mut add = |saved: Saved| {
+        all.rows += saved.rows;
+        all.collisions.merge(saved.collisions);
+        saved.rows
+    };
+    let counts = writes.into_iter().map(|write| write.map(&mut add)).collect();
+    outcome_of_statement(counts, rows, "saved").map(|()| all)
 }
 
 /// A statement is refused only if none of its writes can have been saved.
@@ -567,7 +596,7 @@ mod tests {
         let waiting = CancellationToken::new();
         let saving = writer.save_all(some_writes(3), 1, None, &waiting);
         let outcomes = tokio::time::timeout(Duration::from_secs(60), saving).await;
-        let outcome = outcome_of_statement(outcomes.expect("a turn was kept"), 3, "saved");
+        let outcome = outcome_of_writes(outcomes.expect("a turn was kept"), 3);
         assert_eq!((outcome.unwrap_err().kind, *leader.calls.borrow()), (ErrorKind::DiskFull, 3));
         assert!(writer.in_flight.lock().waiting.is_empty());
     }
@@ -588,7 +617,7 @@ mod tests {
             let waiting = CancellationToken::new();
             let saving = writer.save_all(some_writes(2), 1, None, &waiting);
             let (outcomes, ()) = tokio::join!(saving, recover);
-            let outcome = outcome_of_statement(outcomes, 2, "saved");
+            let outcome = outcome_of_writes(outcomes, 2);
             assert_eq!(outcome.err().map(|error| error.kind), expected);
         }
     }

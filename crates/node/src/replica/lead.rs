@@ -69,7 +69,7 @@ pub(crate) struct Save {
 }
 
 /// Where a write was logged.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Logged {
     pub index: LogIndex,
     /// How many values the table had by then.

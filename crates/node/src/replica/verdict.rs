@@ -1,7 +1,8 @@
 //! Finding out what came of a write.
 //!
 //! Most writes are done once they are logged. But only applying tells how many rows `DO NOTHING` added, whether a
-//! later [attempt](trefoil_model::Attempt) came first, and whether rows keep too much text. The [`Verdict`] is a
+//! later [attempt](trefoil_model::Attempt) came first, and whether rows collide or keep too much text.
+//! The [`Verdict`] is a
 //! function of the log, and is kept with the memory of retries. So any replica can give it, after any restart or copy.
 
 use std::sync::Arc;

@@ -23,8 +23,8 @@ use trefoil_cluster::{
 };
 use trefoil_model::{
     Client, Column, ColumnType, Error, ErrorKind, Gathered, LogIndex, LogPosition, NodeId,
-    PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, SnapshotId, Stamp, Table,
-    TableDefinition, TableId, Term, Threshold, WriteId,
+    PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Saved, SnapshotId, Stamp,
+    Table, TableDefinition, TableId, Term, Threshold, WriteId,
 };
 use trefoil_query::{Engine, WorkerCommand};
 use trefoil_router::Class;
@@ -239,7 +239,7 @@ impl Cluster for Node {
         _: &'a Snapshot,
         id: TableId,
         rows: Gathered,
-    ) -> BoxFuture<'a, Result<usize>> {
+    ) -> BoxFuture<'a, Result<Saved>> {
         Box::pin(async move {
             assert!(rows.earlier.is_empty(), "these tests write little");
             let (count, rows) = (rows.rows(), rows.last.unwrap());
@@ -282,7 +282,7 @@ impl Cluster for Node {
                     replica.apply(LogPosition { index, term: Term(1) }, Some(&write))?;
                 }
             }
-            Ok(count)
+            Ok(Saved { rows: count, ..Saved::default() })
         })
     }
 

@@ -320,7 +320,10 @@ impl RowsBuilder {
     #[inline]
     pub fn repeat(&mut self, position: usize) {
         match self.targets[position].1 {
-            ColumnRole::Time => self.times.push(self.times[self.times.len() - 1]),
+            ColumnRole::Time => {
+                self.rounded_off.repeat(self.times.len());
+                self.times.push(self.times[self.times.len() - 1]);
+            }
             ColumnRole::Tag(tag) => {
                 let codes = &mut self.tags[tag].column.codes;
                 codes.push(codes[codes.len() - 1]);
@@ -362,7 +365,10 @@ impl RowsBuilder {
         }
     }
 
-    fn push_time(&mut self, field: Field) -> Result<()> {
+    fn push_time(&mut self, mut field: Field) -> Result<()> {
+        if let Field::Binary(bytes) = &mut field {
+            *bytes = self.rounded_off.note_binary(self.times.len(), bytes);
+        }
         let text = if let Field::Text(text) = field { text } else { &[] };
         let time = match self.times.last() {
             Some(&above) if !text.is_empty() && text == self.time_above => {
@@ -394,6 +400,7 @@ impl RowsBuilder {
             tags: tags.into_iter().map(|tag| tag.column).collect(),
             times,
             on_conflict: Default::default(),
+            rounded: Default::default(),
         }
     }
 }

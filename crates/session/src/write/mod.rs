@@ -38,12 +38,12 @@ pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 use parking_lot::Mutex;
 pub use refusals::Refusals;
-pub use rounding::nanoseconds_in;
+pub use rounding::{RoundedOff, nanoseconds_in};
 use trefoil_catalog::Uncommitted;
 use trefoil_cluster::{Cluster, Recency, Snapshot, find_table, require};
 use trefoil_model::{
-    Attempt, Client, Error, ErrorKind, Gathered, MAX_PART_BYTES, OnConflict, PART_BYTES, Result,
-    Role, Rows, Table, TableId,
+    Attempt, Client, Collisions, Error, ErrorKind, Gathered, MAX_PART_BYTES, OnConflict,
+    PART_BYTES, Result, Role, Rows, Saved, Table, TableId,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
@@ -51,7 +51,6 @@ use trefoil_sql::statement::Target;
 
 use self::builder::RowsBuilder;
 use self::collisions::Trace;
-use self::rounding::RoundedOff;
 use super::Session;
 
 /// Input beyond this many bytes is saved in batches of this size.
@@ -155,8 +154,10 @@ pub(super) struct Load {
     oldest: Option<(i64, usize)>,
     /// Of the rows that it is given next.
     rounded_off: RoundedOff,
-    /// Of the rows that are held, from the first part on in which a time was rounded.
+    /// Of the rows that are held, if a time among them was rounded.
     traces: Vec<Trace>,
+    /// The rows that were left out for stored ones, if it goes on without those.
+    collisions: Option<Collisions>,
     saved: usize,
     /// How many of those `DO NOTHING` has passed over.
     skipped: usize,
@@ -188,6 +189,7 @@ impl Load {
             oldest: None,
             rounded_off: RoundedOff::default(),
             traces: Vec::new(),
+            collisions: None,
             saved,
             skipped: 0,
             progress,
@@ -263,7 +265,7 @@ impl Load {
         {
             return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
         }
-        self.trace(rows);
+        self.trace(rows)?;
         let own = self.held.earlier.size() + size_of_val(&self.traces[..]);
         self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
@@ -276,30 +278,41 @@ impl Load {
         builder.take()
     }
 
-    /// Keeps the traces of the next rows, unless all times so far were whole microseconds.
-    fn trace(&mut self, rows: &Rows) {
+    /// Marks those of the next rows that were rounded. Keeps the traces of all, unless none so far was.
+    fn trace(&mut self, rows: &mut Rows) -> Result<()> {
         let (rounded_off, first) = (std::mem::take(&mut self.rounded_off), self.held.rows());
         if rounded_off.is_nothing() && self.traces.is_empty() {
-            return;
+            return Ok(());
         }
-        off_the_reactor(rows.len(), || {
-            let trace = collisions::tracer(self.id, rows);
-            self.traces
-                .extend((0..rows.len()).map(|row| trace(row, first + row, rounded_off.of(row))));
-        });
+        let number = |row| if rounded_off.of(row) == 0 { 0 } else { (first + row + 1) as u32 };
+        rows.rounded.numbers = (0..rows.len()).map(number).collect();
+        let untraced = if self.traces.is_empty() { &self.held.earlier[..] } else { &[] };
+        off_the_reactor(first + rows.len() - self.traces.len(), || {
+            let mut add = |rows: &Rows, rounded_off: &RoundedOff| {
+                let (trace, first) = (collisions::tracer(rows), self.traces.len());
+                let traces =
+                    (0..rows.len()).map(|row| trace(row, first + row, rounded_off.of(row)));
+                self.traces.extend(traces);
+            };
+            for part in untraced {
+                add(&part.decode()?, &RoundedOff::default());
+            }
+            add(rows, &rounded_off);
+            Ok(())
+        })
     }
 
-    /// Refuses the batch if rounding would merge one of its rows with another. Otherwise returns its traces.
-    fn check_collisions(&mut self) -> Result<Vec<Trace>> {
-        let (mut traces, mut first) = (std::mem::take(&mut self.traces), None);
+    /// Refuses the batch if rounding would merge one of its rows with another.
+    fn check_collisions(&mut self) -> Result<()> {
+        let (traces, mut first) = (std::mem::take(&mut self.traces), None);
         off_the_reactor(traces.len(), || {
-            collisions::sift(&mut traces, |row, other| {
+            collisions::find(traces, |row, other| {
                 first = first.into_iter().chain([(row, other)]).min()
             });
         });
-        let Some((row, other)) = first else { return Ok(traces) };
-        let other = other.map(|it| self.numbering.place(self.saved + it));
-        Err(self.numbering.locate(collisions::collision_with(other), self.saved + row))
+        let Some((row, other)) = first else { return Ok(()) };
+        let error = collisions::collision_with(&self.numbering.place(self.saved + other));
+        Err(self.numbering.locate(error, self.saved + row))
     }
 
     /// Keeps rows until the last of their batch have come.
@@ -335,13 +348,12 @@ impl Load {
             self.keep_fresh().await?;
             self.check_times(&[time], row)?;
         }
-        let traces = self.check_collisions()?;
+        self.check_collisions()?;
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
         let rows = std::mem::take(&mut self.held);
         if rows.rows() > 0 {
             self.write(rows).await?;
         }
-        off_the_reactor(traces.len(), || traces.into_iter().for_each(Trace::remember));
         Ok(())
     }
 
@@ -358,16 +370,20 @@ impl Load {
         self.record(count);
         let written = self.cluster.write(&self.snapshot, self.id, rows).await;
         self.recency.note_write();
-        match &written {
-            Ok(counted) => {
-                self.saved += count;
-                self.skipped += count - counted;
-            }
-            Err(error) if error.kind == ErrorKind::OutcomeUnknown => return written.map(drop),
-            Err(_) => {}
+        let Saved { rows, collisions } = written.inspect_err(|error| {
+            self.record(if error.kind == ErrorKind::OutcomeUnknown { count } else { 0 });
+        })?;
+        if let (None, Some(&number)) = (&self.collisions, collisions.first.first()) {
+            // Only the partitions that found one have refused their rows.
+            self.record(if rows > 0 { count } else { 0 });
+            let row = self.saved + number as usize - 1;
+            return Err(self.numbering.locate(collisions::collision_with_stored(), row));
         }
+        self.saved += count - collisions.count;
+        self.skipped += count - collisions.count - rows;
+        self.collisions.iter_mut().for_each(|all| all.merge(collisions.clone()));
         self.record(0);
-        written.map(drop)
+        Ok(())
     }
 
     /// Saves the last batch, and returns the number of rows in all of them that were not passed over.

@@ -8,14 +8,15 @@ use std::fmt::Write;
 
 use trefoil_cluster::{Snapshot, recency};
 use trefoil_model::{
-    Assignment, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Result, Rows, Table,
+    Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Result, Rounded, Rows,
+    Table,
 };
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 
 use super::builder::{Field, RowsBuilder, in_column, null_key};
-use super::collisions::{self, Trace, collision_with};
+use super::collisions::{self, collision_with, collision_with_stored};
 use super::line_protocol::{Parser, Point, Precision, Value};
 use super::{BATCH_BYTES, Load, Numbering, Refusals, most_text_in_a_row, too_much_text};
 use crate::Session;
@@ -91,14 +92,17 @@ impl Session {
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
         let Request { targets, mut refusals, .. } = request;
         for mut target in targets {
-            let (rows, traces) =
-                off_the_reactor(text.len() / 8, || target.take(precision, &mut refusals));
+            let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals));
             let mut load = target.load;
             (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
             std::mem::swap(&mut load.memory, &mut memory);
             load.save_keeping_memory(rows).await.map_err(worth_resending)?;
-            traces.into_iter().for_each(Trace::remember);
+            let Collisions { count, first } = load.collisions.take().unwrap_or_default();
+            refusals.refused += count - first.len();
+            for line in first.into_iter().map(|line| line as usize) {
+                refusals.add(line, || at_line(collision_with_stored(), line));
+            }
             (refusals.saved, memory) = (load.saved, load.memory);
         }
         self.progress.lock().unfinished = None;
@@ -159,6 +163,7 @@ impl Target {
         // The protocol has no null, so a null here is a field that was left out.
         let given = load.table.values.iter().map(|_| Assignment::NewUnlessNull);
         load.on_conflict = OnConflict::Update(given.collect());
+        load.collisions = Some(Collisions::default());
         let all = Vec::from_iter(0..load.table.columns.len());
         let rows = RowsBuilder::new(load.table.clone(), &all, load.style);
         let (filled, most_text) = (vec![false; all.len()], most_text_in_a_row());
@@ -185,22 +190,22 @@ impl Target {
     }
 
     /// Takes the rows of the good lines.
-    fn take(&mut self, precision: Precision, refusals: &mut Refusals) -> (Rows, Vec<Trace>) {
-        let (rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
-        let mut traces = Vec::new();
-        if precision == Precision::Nanoseconds {
-            let trace = collisions::tracer(self.load.id, &rows);
-            traces.extend(good_rows(&origins).map(|row| trace(row, row, origins[row].nanoseconds)));
+    fn take(&mut self, refusals: &mut Refusals) -> Rows {
+        let (mut rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
+        if origins.iter().any(|origin| origin.nanoseconds != 0) {
+            let numbers = origins.iter().map(|it| if it.nanoseconds == 0 { 0 } else { it.line });
+            rows.rounded = Rounded { numbers: numbers.collect(), skips_collisions: true };
+            let trace = collisions::tracer(&rows);
+            let traces = good_rows(&origins).map(|row| trace(row, row, origins[row].nanoseconds));
+            collisions::find(traces.collect(), |row, other| {
+                origins[row].is_refused = true;
+                let (line, other) = (origins[row].line as usize, origins[other].line);
+                refusals.add(line, || at_line(collision_with(&format!("line {other}")), line));
+            });
         }
-        collisions::sift(&mut traces, |row, other| {
-            origins[row].is_refused = true;
-            let other = || other.map(|it| format!("line {}", origins[it].line));
-            let line = origins[row].line as usize;
-            refusals.add(line, || at_line(collision_with(other()), line));
-        });
         match origins.iter().any(|origin| origin.is_refused) {
-            true => (rows.select(good_rows(&origins).map(|row| row as u32).collect()), traces),
-            false => (rows, traces),
+            true => rows.select(good_rows(&origins).map(|row| row as u32).collect()),
+            false => rows,
         }
     }
 

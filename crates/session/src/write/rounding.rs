@@ -17,13 +17,14 @@ pub fn nanoseconds_in(text: &[u8]) -> Option<i64> {
 
 /// The nanoseconds of some rows, up to the last that has any. So whole microseconds take no room.
 #[derive(Default)]
-pub(super) struct RoundedOff(Vec<i16>);
+pub struct RoundedOff(Vec<i16>);
 
 impl RoundedOff {
-    pub fn is_nothing(&self) -> bool {
+    pub(super) fn is_nothing(&self) -> bool {
         self.0.is_empty()
     }
 
+    /// What was rounded off a row's time.
     pub fn of(&self, row: usize) -> i16 {
         self.0.get(row).copied().unwrap_or(0)
     }
@@ -31,22 +32,40 @@ impl RoundedOff {
     /// Only the fractions of their seconds count, since a zone may have moved the rest.
     fn note(&mut self, row: usize, nanos: i64, micros: i64) {
         let ahead = nanos % SECOND - micros % (SECOND / 1000) * 1000;
-        let rest = (ahead + SECOND / 2).rem_euclid(SECOND) - SECOND / 2;
+        self.push(row, ((ahead + SECOND / 2).rem_euclid(SECOND) - SECOND / 2) as i16);
+    }
+
+    fn push(&mut self, row: usize, rest: i16) {
         if rest != 0 {
             self.0.resize(row, 0);
-            self.0.push(rest as i16);
+            self.0.push(rest);
+        }
+    }
+
+    /// For the next row. Its time in the binary format may be followed by two bytes of nanoseconds, as
+    /// `trefoil import` sends it. Returns the time alone.
+    #[inline]
+    pub(super) fn note_binary<'a>(&mut self, row: usize, field: &'a [u8]) -> &'a [u8] {
+        match field.split_last_chunk() {
+            Some((time, &rest))
+                if time.len() == 8 && i16::from_be_bytes(rest).unsigned_abs() < 1000 =>
+            {
+                self.push(row, i16::from_be_bytes(rest));
+                time
+            }
+            _ => field,
         }
     }
 
     /// For the next row, which has the time of the one above.
-    pub fn repeat(&mut self, row: usize) {
+    pub(super) fn repeat(&mut self, row: usize) {
         if self.0.len() == row {
             self.0.extend(self.0.last().copied());
         }
     }
 
     /// For the next row, whose `text` was read as `time`.
-    pub fn note_text(&mut self, row: usize, text: &[u8], time: i64) {
+    pub(super) fn note_text(&mut self, row: usize, text: &[u8], time: i64) {
         if let Some(nanos) = nanoseconds_in(text) {
             self.note(row, nanos, time);
         }

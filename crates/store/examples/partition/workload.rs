@@ -108,6 +108,7 @@ fn rows(fleet: &Fleet, at: usize, outbox: &mut Outbox, now: i64) -> Rows {
         tags,
         values: vec![Arc::new(Float64Array::from(sent.values))],
         on_conflict,
+        rounded: Default::default(),
     }
 }
 

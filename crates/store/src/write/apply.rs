@@ -4,14 +4,16 @@
 //! rest are *suspects*, and are [looked up](super::lookup).
 //!
 //! A short row may change one that has any amount of text, all of which is then copied. So a write is refused
-//! if one of its parts would keep over [`MAX_KEPT_TEXT_BYTES`]. That depends on the log alone.
+//! if one of its parts would keep over [`MAX_KEPT_TEXT_BYTES`]. That depends on the log alone. So does whether
+//! its [rounded](trefoil_model::Rounded) rows collide with stored ones.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
 use trefoil_model::{
-    ColumnType, EncodedRows, ErrorKind, MAX_KEPT_TEXT_BYTES, OnConflict, Result, Rows, Stamp,
-    Table, WriteId, is_all_null,
+    Collisions, ColumnType, EncodedRows, ErrorKind, MAX_KEPT_TEXT_BYTES, OnConflict, Result, Rows,
+    Stamp, Table, WriteId, is_all_null,
 };
 
 use super::lookup::{Findings, look_up};
@@ -91,7 +93,7 @@ impl Applier {
     }
 
     /// Works out what `write` changes. A failure leaves nothing to undo. Unless it `is_whole`, it is a part,
-    /// and [`Self::keeps_too_much_text`] has passed it.
+    /// and [`Self::refusal_of_part`] has passed it.
     pub fn resolve(
         &mut self,
         version: &Version,
@@ -106,16 +108,27 @@ impl Applier {
             return Ok(change);
         }
 
+        let (mut sent, others) = (&write.rows, OnceCell::new());
+        if (is_whole || sent.rounded.skips_collisions)
+            && let Some((colliding, verdict)) = self.collisions(version, sent)?
+        {
+            change.verdict = Some(verdict);
+            if !sent.rounded.skips_collisions {
+                return Ok(change);
+            }
+            let rest = (0..sent.len() as u32).filter(|row| colliding.binary_search(row).is_err());
+            sent = others.get_or_init(|| sent.select(rest.collect()));
+        }
+
         let refused = || Change { verdict: Some(Verdict::TooMuchText), ..Change::default() };
-        let is_limited = is_whole && may_keep_text(&version.table, &write.rows);
-        let series = match is_limited.then(|| version.dictionary.find(&write.rows)) {
+        let is_limited = is_whole && may_keep_text(&version.table, sent);
+        let series = match is_limited.then(|| version.dictionary.find(sent)) {
             Some(Some(known)) => known,
             // A write that is refused must add no series.
-            Some(None) if self.keeps_too_much_text(version, &write.rows)? => return Ok(refused()),
-            _ => version.dictionary.intern(&write.rows),
+            Some(None) if self.keeps_too_much_text(version, sent)? => return Ok(refused()),
+            _ => version.dictionary.intern(sent),
         };
-        let (mut rows, rule) =
-            (row_set(&version.table, &write.rows, series), &write.rows.on_conflict);
+        let (mut rows, rule) = (row_set(&version.table, sent, series), &sent.on_conflict);
 
         let suspects = self.suspects(&rows, version.dictionary.len());
         let most_text = if is_limited { MAX_KEPT_TEXT_BYTES } else { usize::MAX };
@@ -137,18 +150,49 @@ impl Applier {
         Ok(change)
     }
 
-    /// Whether these rows would keep more text than one part may. Changes nothing.
-    pub fn keeps_too_much_text(&self, version: &Version, rows: &Rows) -> Result<bool> {
+    /// Why a write that has this among its parts must change nothing, if so. Changes nothing itself.
+    pub fn refusal_of_part(&self, version: &Version, rows: &Rows) -> Result<Option<Verdict>> {
         check_shape(&version.table, rows)?;
+        if !rows.rounded.skips_collisions
+            && let Some((_, verdict)) = self.collisions(version, rows)?
+        {
+            return Ok(Some(verdict));
+        }
+        let keeps =
+            may_keep_text(&version.table, rows) && self.keeps_too_much_text(version, rows)?;
+        Ok(keeps.then_some(Verdict::TooMuchText))
+    }
+
+    /// Whether these rows would keep more text than one part may.
+    fn keeps_too_much_text(&self, version: &Version, rows: &Rows) -> Result<bool> {
+        let (picked, series) = self.that_may_exist(version, rows).unzip();
+        let found = look_up_all(version, &rows.select(picked), series, MAX_KEPT_TEXT_BYTES)?;
+        Ok(found.kept_text > MAX_KEPT_TEXT_BYTES)
+    }
+
+    /// The positions, ascending, of the rounded rows that would change a stored value, if there are any.
+    fn collisions(&self, version: &Version, rows: &Rows) -> Result<Option<(Vec<u32>, Verdict)>> {
+        if rows.rounded.is_empty() {
+            return Ok(None);
+        }
+        let number = |&row: &u32| rows.rounded.numbers[row as usize];
+        let (picked, series): (Vec<_>, _) =
+            self.that_may_exist(version, rows).filter(|(row, _)| number(row) != 0).unzip();
+        let found = look_up_all(version, &rows.select(picked.clone()), series, usize::MAX)?;
+        let mut colliding = Vec::from_iter(found.overwriting.iter().map(|&at| picked[at as usize]));
+        colliding.sort_unstable();
+        let verdict = Verdict::Collided(Collisions::of(colliding.iter().map(number).collect()));
+        Ok((!colliding.is_empty()).then_some((colliding, verdict)))
+    }
+
+    /// The position and the series of each row whose key may be stored.
+    fn that_may_exist(&self, version: &Version, rows: &Rows) -> impl Iterator<Item = (u32, u32)> {
         let may_exist = |row: u32, id: &u32| {
             self.last_times.get(*id as usize).is_some_and(|&last| rows.times[row as usize] <= last)
         };
-        let (picked, series): (Vec<u32>, Vec<u32>) = (0..)
+        (0..)
             .zip(version.dictionary.find_each(rows))
-            .filter_map(|(row, id)| Some((row, id.filter(|id| may_exist(row, id))?)))
-            .unzip();
-        let found = look_up_all(version, &rows.select(picked), series, MAX_KEPT_TEXT_BYTES)?;
-        Ok(found.kept_text > MAX_KEPT_TEXT_BYTES)
+            .filter_map(move |(row, id)| Some((row, id.filter(|id| may_exist(row, id))?)))
     }
 
     /// The rows that are not the latest of their series so far.
@@ -324,7 +368,7 @@ fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
         && rows.values.iter().zip(&table.values).all(|(array, &column)| {
             array.len() == rows.len() && *array.data_type() == table.columns[column].ty.arrow()
         });
-    if tags_fit && values_fit {
+    if tags_fit && values_fit && [0, rows.len()].contains(&rows.rounded.numbers.len()) {
         return Ok(());
     }
     Err(ErrorKind::Internal.error(format!("a write does not fit table \"{}\"", table.name)))

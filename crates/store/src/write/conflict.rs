@@ -27,6 +27,12 @@ impl RowSet {
             .any(|theirs| self.differs(row, (theirs, old)) && !self.keeps(row, (theirs, old), rule))
     }
 
+    /// Whether it changes a value that is not null.
+    pub fn overwrites(&self, row: usize, (stored, old): (&Self, usize), rule: &OnConflict) -> bool {
+        let mut held = stored.values.iter().filter(|theirs| !theirs.is_null(old));
+        held.any(|theirs| self.differs(row, (theirs, old)) && !self.keeps(row, (theirs, old), rule))
+    }
+
     /// The bytes of a stored row's texts that a row of a write does not assign.
     pub fn kept_text(&self, row: usize, (stored, old): (&Self, usize), rule: &OnConflict) -> usize {
         let is_kept = |theirs: &&ValueColumn| {

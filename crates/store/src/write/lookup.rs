@@ -32,6 +32,8 @@ pub struct Findings {
     pub dropped: Vec<bool>,
     /// The bytes of text that the rows which were found keep. Counted only if there is a limit.
     pub kept_text: usize,
+    /// The rows of each key for which the write changes a value that is not null. Listed only if they are only compared.
+    pub overwriting: Vec<u32>,
 }
 
 /// The suspects by key.
@@ -231,7 +233,12 @@ impl Lookup<'_> {
                 }
                 if !self.rows.changes(new, stored, self.rule) {
                     findings.dropped[new] = true;
-                } else if self.stamp != Visibility::NEVER && findings.kept_text <= self.most_text {
+                } else if self.stamp == Visibility::NEVER {
+                    if self.rows.overwrites(new, stored, self.rule) {
+                        let of_key = suspects[..at].iter().rev().take_while(|it| it.0 == time);
+                        findings.overwriting.extend(of_key.map(|it| it.1));
+                    }
+                } else if findings.kept_text <= self.most_text {
                     self.rows.keep_of_stored(new, stored, self.rule);
                     replaced.push(old);
                 }

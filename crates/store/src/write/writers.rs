@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::WriteId;
 use trefoil_model::format::since_15;
+use trefoil_model::{Collisions, WriteId};
 
 /// What came of a write. Every replica gives the same, however often the write was logged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// It took effect.
     Applied {
@@ -18,6 +18,9 @@ pub enum Verdict {
     TooMuchText,
     /// Its writer has moved on. Whether it took effect before that is forgotten, and it takes none after.
     Superseded,
+    /// Some rounded rows would have changed values. It changed nothing, unless it
+    /// [skips](trefoil_model::Rounded::skips_collisions) those.
+    Collided(Collisions),
 }
 
 /// What is remembered of every gateway that ever wrote to the partition. It is a function of the
@@ -57,7 +60,8 @@ impl Writers {
         let verdicts = &mut self.0.entry(id.writer).or_default().verdicts;
         match (verdicts.get_mut(&id.sequence), verdict) {
             (Some(Verdict::Applied { added }), Verdict::Applied { added: more }) => *added += more,
-            _ => _ = verdicts.insert(id.sequence, verdict),
+            (Some(Verdict::Collided(found)), Verdict::Collided(more)) => found.merge(more),
+            (_, verdict) => _ = verdicts.insert(id.sequence, verdict),
         }
     }
 
@@ -67,7 +71,7 @@ impl Writers {
         if id.sequence < writer.floor {
             return Some(Verdict::Superseded);
         }
-        let noted = writer.verdicts.get(&id.sequence).copied();
+        let noted = writer.verdicts.get(&id.sequence).cloned();
         writer
             .applied
             .contains(&id.sequence)

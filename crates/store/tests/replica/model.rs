@@ -328,7 +328,13 @@ fn merged(old: &Row, new: &Row, first: usize, on_conflict: &OnConflict) -> Row {
 }
 
 fn to_rows(table: &Table, rows: &[Row], on_conflict: OnConflict) -> Rows {
-    let mut out = Rows { times: Vec::new(), tags: Vec::new(), values: Vec::new(), on_conflict };
+    let mut out = Rows {
+        times: Vec::new(),
+        tags: Vec::new(),
+        values: Vec::new(),
+        on_conflict,
+        rounded: Default::default(),
+    };
     for (column, Column { ty, .. }) in table.columns.iter().enumerate() {
         let cells = rows.iter().map(|row| &row[column]);
         match table.role(column) {

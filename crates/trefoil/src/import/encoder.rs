@@ -83,6 +83,7 @@ impl Encoder {
     /// Adds some rows, each of which has a place in its file.
     pub fn push(&mut self, read: &[ArrayRef], places: &[u64]) -> Result<()> {
         let (mut arrays, mut times) = (Vec::new(), vec![None; places.len()]);
+        let mut rounded_off = trefoil_session::RoundedOff::default();
         for (array, Column { name, ty, .. }) in read.iter().zip(&self.file.columns) {
             let bad_row = |(row, error): (usize, Error)| {
                 let place = format!("{} {}, column \"{name}\"", self.file.unit, places[row]);
@@ -92,6 +93,9 @@ impl Encoder {
             let plain = plain(array, *ty).map_err(bad_row)?;
             if *ty == ColumnType::Timestamp {
                 times = self.times.read(&plain).map_err(bad_row)?;
+                let read = Vec::from_iter(times.iter().map(|it| it.unwrap_or_default()[0]));
+                let sent = if plain.data_type().is_string() { &plain } else { array };
+                rounded_off.note_array(0, sent, &read);
                 arrays.push(None);
             } else {
                 arrays.push(Some(convert(&plain, *ty).map_err(bad_row)?));
@@ -121,7 +125,7 @@ impl Encoder {
             for array in &arrays {
                 match array {
                     Some(array) => put_field(array.as_ref(), row, rows),
-                    None => put_time(time, rows),
+                    None => put_time(time, rounded_off.of(row), rows),
                 }
             }
             self.file.places.push(place);

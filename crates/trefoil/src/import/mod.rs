@@ -121,7 +121,13 @@ pub async fn run(Options { table, files, format, csv, times, client }: Options) 
 /// Turns the row of a batch that the server names into a place in the file.
 fn locate(error: anyhow::Error, batch: &Batch) -> anyhow::Error {
     let located = BadRow::of(&error).and_then(|BadRow { row, fault }| {
-        Some(anyhow!("{} {}{fault}", batch.unit, batch.places.get(row)?))
+        let place = |row: usize| Some(format!("{} {}", batch.unit, batch.places.get(row)?));
+        let other = fault.split_once("the tags of line ").and_then(|(before, rest)| {
+            let (line, after) = rest.split_once(',')?;
+            let other = place(line.parse::<usize>().ok()?.checked_sub(1)?)?;
+            Some(format!("{before}the tags of {other},{after}"))
+        });
+        Some(anyhow!("{}{}", place(row)?, other.unwrap_or(fault)))
     });
     located.unwrap_or(error)
 }
