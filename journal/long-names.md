@@ -18,9 +18,16 @@ The planner now knows which of the catalog's columns are names, which replaces i
 
 Running the catalog's tests of names a second time, beside a table, found that the planner's `greatest` compared a text before it cut it.
 
+## Arrays of names
+
+In a query that also read another table, `array_agg` of the catalog's names gave texts, so `'...' = ANY(array_agg(relname))` was false for a literal of over 63 bytes.
+Refusing all such arrays would have been one line, but tools gather names so. The binder now labels the array, as it does a name. The label follows it through columns and subqueries,
+and `ANY`, `unnest` and a subscript hand it on to the elements. Any use that could lose it, such as `UNION`, `coalesce` or `||`, gets `0A000`. `percentile_disc` of names had lost the label too.
+The same test found that the catalog's own evaluator took such an array for texts in `@>`, `||`, `max` and the `array_` functions. It now keeps the type there.
+`test_a_literal_is_cut_beside_a_gathered_array_of_names` holds each form against PostgreSQL.
+
 ## What is left
 
-In a query that also reads another table, an array of the catalog's names has texts, so a literal beside it is not cut.
 A name of over 255 bytes is still refused, where PostgreSQL cuts it.
 
 `tests/test_names.py` restores a backup of format 12 that has such names.

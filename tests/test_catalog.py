@@ -131,6 +131,45 @@ def test_a_text_is_cut_where_it_becomes_a_name(connection, oracle, rest):
         both_give("n = ANY ($1)", [f"{{{long}}}"], [oid])
 
 
+GATHERED = {
+    "aggregate": "SELECT array_agg(n) AS a FROM names",
+    "window": "SELECT array_agg(n) OVER () AS a FROM names",
+    "subquery": "SELECT ARRAY(SELECT n FROM names) AS a",
+    "correlated": "SELECT ARRAY(SELECT n FROM names WHERE n = o.n) AS a FROM names o",
+    "scalar": "SELECT (SELECT (array_agg(DISTINCT n)) FROM names) AS a",
+    "grouped": "SELECT a FROM (SELECT array_agg(n) AS a FROM names) q GROUP BY a",
+    "greatest": "SELECT max(a) AS a FROM (SELECT array_agg(n) AS a FROM names) q",
+}
+FOLLOWED = """a; @ = ANY (a); @ <> ALL (a); @::text = ANY (a); a[1] = @; cardinality(a); array_length(a, 1); array_to_string(a, ',') = @;
+    (SELECT u = @ FROM unnest(a) u); (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n) = @ FROM names)"""
+OR_REFUSED = """a = ARRAY[@]::name[]; a = '{#}'; a @> '{#}'; a && '{#}'; array_position(a, @); array_remove(a, @); a || '{#}'; @ = ANY (a || a);
+    array_append(a, @::text); array_prepend(@::text, a); array_prepend(@, a); @ = ANY (a::text[]); @ = ANY (a[1:1]);
+    @ = ANY (coalesce(a, '{}')); @ = ANY (CASE WHEN true THEN a END); @ = ANY (nullif(a, '{}')); @ = ANY (greatest(a, a)); a IN ('{#}', '{}');
+    (SELECT count(*) FROM (SELECT a FROM gathered UNION SELECT '{#}') q); (SELECT @ = ANY (v) FROM (VALUES (a)) q (v)); '{#}' IN (SELECT a FROM gathered);
+    @ = ANY (lag(a, 1, '{#}') OVER ()); @ = ANY (first_value(a) OVER ()); (SELECT @ = ANY (a) FROM gathered JOIN gathered o USING (a))"""
+
+
+@pytest.mark.parametrize("array", GATHERED)
+@pytest.mark.parametrize("rest", ["", "WHERE NOT EXISTS (SELECT FROM readings WHERE false)"], ids=["alone", "beside a table"])
+def test_a_literal_is_cut_beside_a_gathered_array_of_names(connection, oracle, array, rest):
+    names, long = "SELECT repeat('x', 63)::name AS n FROM pg_namespace LIMIT 1", "x" * 70
+    for uses in (FOLLOWED, OR_REFUSED):
+        for use in uses.split(";"):
+            value = use.replace("@>", "\0").replace("@", "'#'").replace("#", long).replace("\0", "@>")
+            sql = f"WITH names AS ({names}), gathered AS ({GATHERED[array]}) SELECT {value} FROM gathered {rest}"
+            ours, theirs = (it.pgconn.exec_(sql.encode()) for it in (connection, oracle))
+            if uses is FOLLOWED or ours.error_field(psycopg.pq.DiagnosticField.SQLSTATE) != b"0A000":
+                assert ours.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == theirs.error_field(psycopg.pq.DiagnosticField.SQLSTATE), (use, ours.error_message)
+                assert theirs.error_message or ours.get_value(0, 0) == theirs.get_value(0, 0), use
+
+
+def test_a_literal_is_cut_to_be_compared_with_an_aggregated_array_of_names(cluster):
+    name = "a" * 63
+    cluster.sql(f"CREATE TABLE {name} (time timestamptz PRIMARY KEY)")
+    cluster.sql(f"INSERT INTO {name} VALUES ('2026-10-07')")
+    assert cluster.value(f"SELECT '{name}b' = ANY(array_agg(relname)) FROM pg_class, {name}") is True
+
+
 def test_show_tables_and_describe(connection):
     assert connection.execute("SHOW TABLES").fetchall() == [('Odd "one"',), ("readings",)]
     described = connection.execute('DESCRIBE public."Odd ""one"""').fetchall()

@@ -35,12 +35,3 @@ def test_a_parameter_without_a_value_is_the_clients_mistake(shared_cluster, pref
     shared_cluster.sql(f"CREATE TABLE {table} (time timestamptz, k text, PRIMARY KEY (k, time))")
     with pytest.raises((psycopg.errors.UndefinedParameter, psycopg.errors.DataException)):
         shared_cluster.sql(f"{prefix} SELECT * FROM {table} WHERE k = $1")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="beside a table, the array has texts")
-def test_a_literal_is_cut_to_be_compared_with_an_aggregated_array_of_names(shared_cluster):
-    name = "a" * 63
-    shared_cluster.sql(f"CREATE TABLE {name} (time timestamptz PRIMARY KEY)")
-    shared_cluster.sql(f"INSERT INTO {name} VALUES ('2026-10-07')")
-    query = f"SELECT '{name}b' = ANY(array_agg(relname)) FROM pg_class, {name}"
-    assert shared_cluster.value(query) is True

@@ -24,6 +24,17 @@ pub enum Label {
     Names,
 }
 
+/// The functions of an array whose results do not depend on whether it holds names or texts.
+pub(super) const TAKE_NAMES_AS_TEXTS: [&str; 7] = [
+    "array_dims",
+    "array_length",
+    "array_lower",
+    "array_ndims",
+    "array_to_string",
+    "array_upper",
+    "cardinality",
+];
+
 impl Label {
     /// Those that a column of an answer can have.
     pub const SHOWN: [Self; 2] = [Self::Name, Self::Regtype];
@@ -92,6 +103,9 @@ impl Typer<'_> {
 
     /// The label of values that must share a type. Of `name` and `text`, the first wins.
     pub fn label_among(&self, values: &[Typed]) -> Result<Option<Label>> {
+        if values.iter().any(|it| it.label == Some(Label::Names)) {
+            return Err(Label::Name.in_an_array());
+        }
         let is_regtype = |it: &Typed| it.label == Some(Label::Regtype);
         if values.iter().any(is_regtype) {
             return match values.iter().all(|it| is_regtype(it) || it.is_null()) {
@@ -135,7 +149,11 @@ impl Typer<'_> {
     /// by that.
     pub fn marked(&self, value: Typed, label: Option<Label>) -> Result<Typed> {
         let Some(label) = label.filter(|_| !value.is_marked()) else { return Ok(value) };
-        let name = if label == Label::Regtype { "as_regtype" } else { "as_name" };
+        let name = match label {
+            Label::Regtype => "as_regtype",
+            Label::Names => return Err(Label::Name.in_an_array()),
+            Label::Name | Label::Char => "as_name",
+        };
         Ok(self.call(name, vec![value])?.labelled(label))
     }
 

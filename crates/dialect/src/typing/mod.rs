@@ -379,7 +379,12 @@ impl<'a> Typer<'a> {
     }
 
     /// A call of one of the table's functions or operators.
-    fn call(&self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+    fn call(&self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
+        if labels::TAKE_NAMES_AS_TEXTS.contains(&name)
+            && let Some(array) = arguments.first_mut()
+        {
+            array.label.take_if(|it| *it == Label::Names);
+        }
         let is_array = |it: &Typed| it.ty.element().is_some();
         if (name.starts_with("array_") || name == "||" && arguments.iter().any(is_array))
             && let Some(label) = arguments.iter().find_map(|it| it.label)

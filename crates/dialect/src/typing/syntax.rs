@@ -394,14 +394,16 @@ impl Typer<'_> {
         Ok(Typed { label: label.map(|_| Label::Names), ..self.call("array", items)? })
     }
 
-    fn subscript(&self, array: Typed, places: Vec<Typed>) -> Result<Typed> {
+    fn subscript(&self, mut array: Typed, places: Vec<Typed>) -> Result<Typed> {
         if array.ty.element().is_none() {
             return Err(error(
                 ErrorKind::DatatypeMismatch,
                 format!("cannot subscript type {}", array.ty),
             ));
         }
+        let label = array.label.take_if(|it| *it == Label::Names && places.len() == 1);
         let places = places.into_iter().map(|place| self.cast(place, Type::Int4));
-        self.call("subscript", [Ok(array)].into_iter().chain(places).collect::<Result<_>>()?)
+        let arguments = [Ok(array)].into_iter().chain(places).collect::<Result<_>>()?;
+        Ok(Typed { label: label.map(|_| Label::Name), ..self.call("subscript", arguments)? })
     }
 }

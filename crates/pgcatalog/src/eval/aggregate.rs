@@ -207,5 +207,6 @@ fn firsts<'a>(rows: &'a [&[Value]]) -> impl Iterator<Item = &'a Value> {
 }
 
 fn plain(ty: Ty) -> Ty {
-    ty.base.into()
+    let holds_names = ty.element().is_some() && ty.alias == Some(crate::types::Alias::Name);
+    if holds_names { ty } else { ty.base.into() }
 }

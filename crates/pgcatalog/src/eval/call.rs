@@ -98,14 +98,6 @@ impl Binder {
             ("pg_typeof", [value]) => {
                 Ok(Scalar::constant(Ty::reg(Object::Type), value.ty.oid().into()))
             }
-            ("array_position", [array, item, ..])
-                if array.ty == Ty::new(Type::Text, Some(Alias::Name)).array()
-                    && item.ty.alias.is_none()
-                    && (item.ty.base.is_string() || item.ty.is_unknown()) =>
-            {
-                given[1] = self.cast(item.clone(), Ty::new(Type::Text, Some(Alias::Name)))?;
-                self.function(name, given)
-            }
             ("json_build_object", _) if given.len().is_multiple_of(2) => self.json_object(given),
             ("array_lower" | "array_upper" | "array_position", [array, _])
                 if array.ty.lower_bound() == 0 =>
@@ -160,14 +152,20 @@ impl Binder {
         };
         let given: Vec<_> = given.into_iter().map(spelt).collect::<Result<_>>()?;
         let call = resolve(name, &given.iter().map(|scalar| scalar.ty.base).collect::<Vec<_>>())?;
-        let converted =
-            given.into_iter().zip(&call.arguments).map(|(scalar, &ty)| self.cast(scalar, ty));
+        let (given, of_names) = with_names(name, given, &call.arguments);
+        let wanted = |base: Type| match of_names && base.element().unwrap_or(base).is_string() {
+            true => Ty::new(base, Some(Alias::Name)),
+            false => base.into(),
+        };
+        let arguments = given.into_iter().zip(&call.arguments);
+        let converted = arguments.map(|(scalar, &base)| self.cast(scalar, wanted(base)));
         let given: Vec<_> = converted.collect::<Result<_>>()?;
+        let result = call.result.element().map_or(call.result.into(), |_| wanted(call.result));
         let mut evaluator = Evaluator::new(&call, &self.catalog.database.zone)?;
         if Ty::from(Type::Text).made_from(given.iter().map(|it| it.ty)).collation.is_c() {
             evaluator = evaluator.in_c_collation();
         }
-        Ok(Scalar::new(call.result, move |env| {
+        Ok(Scalar::new(result, move |env| {
             let result = evaluator.evaluate(&values(&given, env)?)?;
             env.spend(result.heap_bytes() / 16).map(|()| result)
         }))
@@ -268,4 +266,19 @@ impl Binder {
 
 fn values(scalars: &[Scalar], env: &Env) -> Result<Vec<Value>> {
     scalars.iter().map(|scalar| scalar.eval(env)).collect()
+}
+
+/// A function's arguments, and whether it takes arrays of any one type, and that is `name` here.
+fn with_names(function: &str, given: Vec<Scalar>, types: &[Type]) -> (Vec<Scalar>, bool) {
+    let is_name = |ty: Ty| ty.alias == Some(Alias::Name);
+    let takes_any = (function.starts_with("array_") && function != "array_to_string"
+        || ["@>", "<@", "&&", "||"].contains(&function))
+        && types.iter().any(|ty| ty.element().is_some());
+    if !takes_any || !given.iter().any(|it| is_name(it.ty)) {
+        return (given, false);
+    }
+    let given = Vec::from_iter(given.into_iter().map(|it| it.with_declared_type(true)));
+    let elements = given.iter().map(|it| it.ty.element().unwrap_or(it.ty));
+    let common = super::convert::common(function, elements.filter(|ty| ty.base.is_string()));
+    (given, common.is_ok_and(is_name))
 }

@@ -42,6 +42,9 @@ impl Binder<'_> {
             self.typed(bound(&name.value).ok_or_else(unbound)?.clone())
         };
         let typed = self.typer.bind(&syntax, &names)?;
+        if typed.label == Some(Label::Names) && self.label_of(&typed.expr) == typed.label {
+            return Ok(typed.expr);
+        }
         typed.check_is_text()?;
         if let Some(label) = typed.label {
             let expr = self.typer.marked(typed, Some(label))?.expr;
@@ -118,8 +121,15 @@ impl Binder<'_> {
             _ => ("", &[][..]),
         };
         self.typer.collation.define(column, Some(expr));
-        let picks_one = name.ends_with("_value") || matches!(name, "lag" | "lead" | "mode");
-        let label = self.label_of(arguments.first().filter(|_| picks_one).unwrap_or(expr));
+        let picks_one = name.ends_with("_value")
+            || matches!(name, "lag" | "lead" | "mode" | "percentile_disc");
+        let label = match (name, arguments.first().and_then(|it| self.label_of(it))) {
+            ("array_agg", Some(Label::Name)) | ("min" | "max", Some(Label::Names)) => {
+                Some(Label::Names)
+            }
+            (_, label) if picks_one => label,
+            _ => self.label_of(expr),
+        };
         self.labels.borrow_mut().extend(label.map(|label| (column.clone().into(), label)));
         let is_decimal = |expr| self.is_decimal(expr);
         let takes_doubles =
@@ -181,7 +191,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Fails unless there are arrays of an expression's type. Tools gather the catalog's names, which become texts.
+    /// Fails unless there are arrays of an expression's type. Tools gather the catalog's names.
     pub(super) fn check_can_be_element(&self, expr: &Expr) -> Result<()> {
         let is_gathered = |label: &Label| *label == Label::Name && self.planner.reads_catalog.get();
         self.label_of(expr)

@@ -15,7 +15,7 @@ use trefoil_model::{ColumnType, ErrorKind};
 use super::expression::call;
 use super::from::Source;
 use super::scope::Named;
-use super::{Binder, Relation, error, extend, folded, named, one_row, refusal};
+use super::{Binder, Label, Relation, error, extend, folded, named, one_row, refusal};
 
 pub(super) fn returns_set(name: &str) -> bool {
     ["generate_series", "generate_subscripts", "regexp_split_to_table", "string_to_table", "unnest"]
@@ -57,9 +57,11 @@ impl Binder<'_> {
         // PostgreSQL has series of numerics, and none of doubles.
         let is_decimal = element == DataType::Float64
             && (name == "generate_series" || self.decimals.get_mut().contains(&array));
+        let label = self.label_of(&array).map(|_| Label::Name);
         let define = |this: &mut Self, _: &Expr| {
             let column = this.new_column(name, element);
             this.decimals.get_mut().extend(is_decimal.then(|| column.clone().into()));
+            this.labels.get_mut().extend(label.map(|label| (column.clone().into(), label)));
             Ok(column)
         };
         self.column_for(|level| &mut level.sets, array, define)

@@ -284,10 +284,11 @@ impl Binder<'_> {
         self.check_can_be_element(&value)?;
         let empty =
             lit(ScalarValue::List(ScalarValue::new_list_nullable(&[], &self.type_of(&value)?)));
-        let is_decimal = self.is_decimal(&value);
+        let (is_decimal, label) = (self.is_decimal(&value), self.label_of(&value));
         let call = self.plain_aggregate("array_agg", value, order)?;
         let array = self.total(plan, [call], |[list]| or_else(list, empty))?;
         self.decimals.get_mut().extend(is_decimal.then(|| array.clone()));
+        self.labels.get_mut().extend(label.map(|_| (array.clone(), super::Label::Names)));
         Ok(array)
     }
 
