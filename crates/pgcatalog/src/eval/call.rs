@@ -272,7 +272,7 @@ fn values(scalars: &[Scalar], env: &Env) -> Result<Vec<Value>> {
 fn with_names(function: &str, given: Vec<Scalar>, types: &[Type]) -> (Vec<Scalar>, bool) {
     let is_name = |ty: Ty| ty.alias == Some(Alias::Name);
     let takes_any = (function.starts_with("array_") && function != "array_to_string"
-        || ["@>", "<@", "&&", "||"].contains(&function))
+        || ["@>", "<@", "&&", "||", "subscript"].contains(&function))
         && types.iter().any(|ty| ty.element().is_some());
     if !takes_any || !given.iter().any(|it| is_name(it.ty)) {
         return (given, false);

@@ -121,8 +121,8 @@ impl Binder<'_> {
             _ => ("", &[][..]),
         };
         self.typer.collation.define(column, Some(expr));
-        let picks_one = name.ends_with("_value")
-            || matches!(name, "lag" | "lead" | "mode" | "percentile_disc");
+        let picks_one =
+            name.ends_with("_value") || matches!(name, "lag" | "lead" | "mode" | "percentile_disc");
         let label = match (name, arguments.first().and_then(|it| self.label_of(it))) {
             ("array_agg", Some(Label::Name)) | ("min" | "max", Some(Label::Names)) => {
                 Some(Label::Names)
