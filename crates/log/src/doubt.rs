@@ -214,11 +214,15 @@ impl Doubt {
             .max_by_key(|(_, last)| (last.term, last.index))
     }
 
+    fn latest_membership(&self) -> Option<&Membership> {
+        let memberships = self.reports.values().map(|report| &report.membership);
+        memberships.max_by_key(|membership| membership.order())
+    }
+
     /// Judges the reports so far, which must include this member's own.
     pub fn finding(&self) -> Finding {
         // This member may have forgotten changes of membership too, so the reports say who votes.
-        let memberships = self.reports.values().map(|report| &report.membership);
-        let current = memberships.max_by_key(|membership| membership.order()).expect("its own");
+        let current = self.latest_membership().expect("its own");
         let rank =
             |report: &&Report| (report.last.term, report.last.index, report.changes.is_some());
         let foremost = self.reports.values().max_by_key(rank).expect("its own");
@@ -228,7 +232,8 @@ impl Doubt {
         let report = |voter: &MemberId| self.reports.get(voter).filter(|it| it.term >= self.term);
         let mut missing = BTreeSet::new();
         let waits = !self.has_waited_enough();
-        for Membership { voters, .. } in changes.filter(|_| waits).chain([current]) {
+        for voters in changes.filter(|_| waits).chain([current]).flat_map(Membership::electorates) {
+            let voters = Vec::from_iter(voters);
             let is_emptied = |voter| self.emptied.contains(voter) && report(voter).is_none();
             let needed = match !waits || voters.iter().any(is_emptied) {
                 true => voters.len() / 2 + 1,
@@ -260,17 +265,17 @@ impl Doubt {
 
     /// An emptied voter whose report the survey needed, had it not taken that for the only bad disk.
     pub fn passed_over(&self) -> Option<MemberId> {
-        let memberships = self.reports.values().map(|report| &report.membership);
-        let voters = &memberships.max_by_key(|membership| membership.order())?.voters;
-        let silent = || voters.iter().filter(|voter| !self.reports.contains_key(voter));
-        let is_short = !self.is_marked && voters.len() - silent().count() < enough(voters.len());
-        silent().find(|voter| is_short && self.emptied.contains(voter)).copied()
+        self.latest_membership()?.electorates().find_map(|voters| {
+            let mut silent = voters.clone().filter(|voter| !self.reports.contains_key(voter));
+            let all = voters.count();
+            let is_short = !self.is_marked && all - silent.clone().count() < enough(all);
+            silent.find(|voter| is_short && self.emptied.contains(voter))
+        })
     }
 
     /// The lapse that the reports show, if some majority of the voters has nobody in it who has reported with a mark.
     pub fn lapse(&self, group: PartitionId) -> Option<Lapse> {
-        let memberships = self.reports.values().map(|report| &report.membership);
-        let voters = &memberships.max_by_key(|membership| membership.order())?.voters;
+        let membership @ Membership { voters, .. } = self.latest_membership()?;
         // The reporters come last, so that a node's present disk stands for it, and not an earlier one.
         let silent = voters.iter().filter(|voter| !self.reports.contains_key(voter));
         let mut reboots =
@@ -278,7 +283,11 @@ impl Doubt {
         let reported =
             |voter: &MemberId| Some((voter.node, self.reports.get(voter)?.doubted_reboot?));
         reboots.extend(voters.iter().filter_map(reported));
-        (reboots.len() > voters.len() / 2).then(|| Lapse {
+        let has_no_mark =
+            |voter: &MemberId| self.reports.get(voter).is_none_or(|it| it.doubted_reboot.is_some());
+        // What committed before a swap is only on a majority of the old voters, so either set is enough.
+        let mut electorates = membership.electorates();
+        electorates.any(|it| it.clone().filter(has_no_mark).count() > it.count() / 2).then(|| Lapse {
             is_of_catalog: group == PartitionId::CATALOG,
             reboots: reboots.into_iter().collect(),
             reporters: self.reports.keys().map(|member| member.node).collect(),
@@ -311,7 +320,7 @@ impl Doubt {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::membership::member_id;
+    use crate::membership::{Swap, member_id};
 
     fn voters(since: u64, ids: &[u64]) -> Membership {
         let voters = ids.iter().copied().map(member_id).collect();
@@ -417,6 +426,25 @@ mod tests {
         doubt.note(member_id(1), Report { doubted_reboot: Some(77), ..report(1, 5, &both) });
         let reboots = doubt.lapse(PartitionId(1)).unwrap().reboots;
         assert_eq!(reboots, [(member_id(1).node, 77)].into());
+    }
+
+    #[test]
+    fn during_a_swap_the_old_voters_and_the_new_are_each_surveyed() {
+        let swap = Some(Swap { old: member_id(3), new: member_id(4) });
+        let during = Membership { swap, ..voters(0, &[1, 2, 3, 4]) };
+        let floor = || Finding::Floor(report(1, 5, &during).last);
+        for (is_marked, reporters, expected) in [
+            (true, &[1, 2][..], floor()),
+            (true, &[1, 3], missing(&[2, 4])),
+            (true, &[1, 3, 4], floor()),
+            (false, &[1, 2, 3], missing(&[4])),
+            (false, &[1, 2, 4], missing(&[3])),
+        ] {
+            let mut doubt = Doubt { is_marked, ..Doubt::new(0) };
+            reporters.iter().for_each(|&id| _ = doubt.note(member_id(id), report(1, 5, &during)));
+            (0..SILENCE_TICKS).for_each(|_| _ = doubt.tick(false));
+            assert_eq!(doubt.finding(), expected, "{reporters:?}");
+        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ use trefoil_model::Fence;
 
 use crate::Failure;
 use crate::budget::Reply;
+use crate::membership::{Membership, raft_id};
 
 #[derive(Default)]
 pub(crate) struct Fences {
@@ -68,15 +69,13 @@ impl Fences {
         self.answered.get(&peer) >= Some(&round)
     }
 
-    /// Resolves the fences that a majority of `voters` has confirmed, and returns the last such round.
-    pub fn resolve(&mut self, me: u64, voters: impl Iterator<Item = u64> + Clone) -> u64 {
-        let answered =
-            |voter| if voter == me { Some(&self.round) } else { self.answered.get(&voter) };
-        let rounds = voters.clone().filter_map(answered).copied();
-        let has_majority = |round: &u64| {
-            rounds.clone().filter(|it| it >= round).count() > voters.clone().count() / 2
+    /// Resolves the fences that a majority has confirmed, and returns the last such round.
+    pub fn resolve(&mut self, me: u64, membership: &Membership) -> u64 {
+        let answered = |voter| match raft_id(voter) {
+            voter if voter == me => self.round,
+            voter => self.answered.get(&voter).copied().unwrap_or(0),
         };
-        let confirmed = rounds.clone().filter(has_majority).max().unwrap_or(0);
+        let confirmed = membership.reached_by_majority(answered).unwrap_or(0);
         while let Some((_, fence, reply)) = self.waiting.pop_front_if(|next| next.0 <= confirmed) {
             reply.send(Ok(fence));
         }
@@ -94,6 +93,7 @@ mod tests {
 
     use super::*;
     use crate::budget::Budget;
+    use crate::membership::member_id;
 
     #[test]
     fn only_voters_answering_a_later_question_confirm_a_fence() {
@@ -108,18 +108,18 @@ mod tests {
         let mut late = add(&mut fences);
         assert_eq!(fences.next_round(), Some(2));
 
-        let learner = 4;
+        let (three, learner) = (Membership::founded_by(&[1, 2, 3].map(member_id)), 4);
         fences.answer(learner, 2);
-        fences.resolve(1, 1..=3);
+        fences.resolve(1, &three);
         assert!(first.try_recv().is_err());
 
         fences.answer(2, 1);
-        fences.resolve(1, 1..=3);
+        fences.resolve(1, &three);
         assert!(first.try_recv().is_ok() && second.try_recv().is_ok());
         assert!(late.try_recv().is_err());
 
         fences.answer(3, 2);
-        fences.resolve(1, 1..=3);
+        fences.resolve(1, &three);
         assert!(late.try_recv().is_ok());
     }
 }

@@ -1,5 +1,6 @@
 //! One term as leader: the callers who wait on it, the roster it steers to, and whom it yields to.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
 use raft::eraftpb::{Entry, EntryType};
@@ -12,7 +13,7 @@ use crate::fences::Fences;
 use crate::followers::{Floor, Followers, matched};
 use crate::handover::{Handover, Urge};
 use crate::health::Condition;
-use crate::membership::{Membership, member_id, raft_id};
+use crate::membership::{Membership, Swap, member_id, raft_id};
 use crate::packet::{Note, Outbox};
 use crate::reserve::fits_the_reserve;
 use crate::stall::{Progress, Stall};
@@ -71,13 +72,16 @@ pub(crate) struct Lead {
     has_news: bool,
 }
 
-fn voters(raft: &Raft<Storage>) -> impl Iterator<Item = u64> + Clone {
-    raft.store().record().membership.voters.iter().copied().map(raft_id)
+fn membership(raft: &Raft<Storage>) -> &Membership {
+    &raft.store().record().membership
+}
+
+fn voters(raft: &Raft<Storage>) -> impl Iterator<Item = u64> {
+    membership(raft).voters.iter().copied().map(raft_id)
 }
 
 fn peers(raft: &Raft<Storage>) -> impl Iterator<Item = u64> {
-    let members = raft.store().record().membership.members();
-    members.copied().map(raft_id).filter(|peer| *peer != raft.id)
+    membership(raft).members().copied().map(raft_id).filter(|peer| *peer != raft.id)
 }
 
 /// Names the run that it vouches for. Its data is empty, as the state machine expects.
@@ -141,8 +145,8 @@ impl Lead {
 
     /// Whether this member and a majority are in a condition that is `good`.
     fn enough_are(&self, raft: &Raft<Storage>, good: fn(Condition) -> bool) -> bool {
-        let those = voters(raft).filter(|voter| good(self.followers.condition(*voter)));
-        good(self.condition) && those.count() > voters(raft).count() / 2
+        good(self.condition)
+            && membership(raft).has_majority(|voter| good(self.followers.condition(raft_id(voter))))
     }
 
     pub fn request(&mut self, raft: &mut Raft<Storage>, request: Request) {
@@ -228,23 +232,23 @@ impl Lead {
             presence => presence,
         };
         let step =
-            roster.next_step(&raft.store().record().membership, member_id(raft.id), presence);
+            roster.next_step(membership(raft), member_id(raft.id), presence);
         step.filter(|_| self.is_established(raft) && !raft.has_pending_conf())
     }
 
     fn change_membership(&mut self, raft: &mut Raft<Storage>) {
         let asked = self.shrink_round.take();
-        // A successor is promoted only just as it answers. If its zone had been lost a moment before, that
-        // zone would hold two votes of four.
+        // A successor is promoted only just as it answers. If it had been lost a moment before, a sound
+        // voter would give way to it.
         let is_due = |step: &Step| match *step {
-            Step::Promote(member) => self.followers.silence(raft_id(member)) == 0,
+            Step::Promote(new) | Step::Swap(Swap { new, .. }) => self.followers.silence(raft_id(new)) == 0,
             step => step != Step::HandOver,
         };
         if let Some(step) = self.next_step(raft).filter(is_due)
             && let Some(roster) = self.roster.as_ref().filter(|_| !self.handover.holds_proposals())
         {
             let index = raft.raft_log.last_index() + 1;
-            let next = roster.take(step, &raft.store().record().membership);
+            let next = roster.take(step, membership(raft));
             let next = Membership { since: index, term: self.term, ..next };
             // If that one has just died, the demoted voter could return, commit this, and leave no majority.
             if matches!(step, Step::Demote(_)) && next.voters.len() == 2 {
@@ -296,10 +300,9 @@ impl Lead {
         self.followers.tick(raft);
         // The worst among the best followers that make a majority with this member.
         let of_majority = |ticks: fn(&Followers, u64) -> usize| {
-            let others = voters(raft).filter(|voter| *voter != raft.id);
-            let mut all = Vec::from_iter(others.map(|voter| ticks(&self.followers, voter)));
-            all.sort_unstable();
-            all.into_iter().take(voters(raft).count() / 2).max().unwrap_or(0)
+            let ticks = |voter| if voter == raft.id { 0 } else { ticks(&self.followers, voter) };
+            let worst = membership(raft).reached_by_majority(|it| Reverse(ticks(raft_id(it))));
+            worst.unwrap_or_default().0
         };
         let (silence, round_trip) =
             (of_majority(Followers::silence), of_majority(Followers::round_trip));
@@ -314,8 +317,8 @@ impl Lead {
 
     /// Whether no majority has been heard from for an election timeout.
     pub fn is_deserted(&self, raft: &Raft<Storage>) -> bool {
-        let present = |voter: &u64| self.followers.presence(raft, *voter) != Presence::Silent;
-        voters(raft).filter(present).count() <= voters(raft).count() / 2
+        let is_present = |voter| self.followers.presence(raft, raft_id(voter)) != Presence::Silent;
+        !membership(raft).has_majority(is_present)
     }
 
     /// Spares the followers a timeout of their own. If only this member is deaf, they have had its
@@ -376,7 +379,7 @@ impl Lead {
                 outbox.note(self.group, voter, Note::Confirm { term, round });
             }
         }
-        let confirmed = self.fences.resolve(me, voters(raft));
+        let confirmed = self.fences.resolve(me, membership(raft));
         self.surveyors.retain(|&peer| match self.followers.floor(peer) {
             Some(Floor { nonce, index, round: Some(round) }) if round <= confirmed => {
                 let floor = LogPosition { index: LogIndex(index), term: Term(term) };

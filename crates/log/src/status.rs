@@ -28,6 +28,9 @@ pub struct Status {
     pub last: LogPosition,
     /// The voters.
     pub voters: Vec<MemberId>,
+    /// The voter whose place another is just taking. The two share one vote, so a majority of all the voters
+    /// is always enough for a decision, and is not always needed.
+    pub outgoing: Option<MemberId>,
     /// The voters after a change that is in its log, and has yet to take effect. A change of this
     /// alone wakes no watcher.
     pub next_voters: Option<Vec<MemberId>>,

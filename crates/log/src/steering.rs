@@ -6,6 +6,7 @@
 //!
 //! A successor is promoted before the voter that it replaces is demoted, so a group never falls to two
 //! voters. One that is silent may come back, and it can then make up for a disk that was lost meanwhile.
+//! In between the two share one vote, as a [`Swap`]. Nothing else changes until that has ended.
 //! Of five voters, one that is silent is demoted at once, since that leaves enough. One that answers is
 //! not demoted while it is what lets the group lose another.
 //!
@@ -15,7 +16,7 @@
 use serde::{Deserialize, Serialize};
 use trefoil_model::MemberId;
 
-use crate::membership::Membership;
+use crate::membership::{Membership, Swap};
 
 /// A group has no fewer voters than this on its way to a roster, unless the roster has.
 const FEWEST_VOTERS: usize = 3;
@@ -46,6 +47,8 @@ pub(crate) enum Presence {
 pub(crate) enum Step {
     Add(MemberId),
     Promote(MemberId),
+    /// Promotes the new member. Demoting the old one ends it.
+    Swap(Swap),
     Demote(MemberId),
     Drop(MemberId),
     HandOver,
@@ -53,7 +56,7 @@ pub(crate) enum Step {
 
 impl Step {
     pub fn changes_voters(self) -> bool {
-        matches!(self, Self::Promote(_) | Self::Demote(_))
+        matches!(self, Self::Promote(_) | Self::Swap(_) | Self::Demote(_))
     }
 }
 
@@ -81,25 +84,40 @@ impl Roster {
         let absent = self.members().filter(|wanted| !now.members().any(|it| it == *wanted));
         let ready = (now.learners.iter().copied())
             .filter(|it| self.voters.contains(it) && presence(*it) == Presence::CaughtUp);
-        let all_vote = self.voters.iter().all(|wanted| now.voters.contains(wanted));
+        let lacking = self.voters.iter().filter(|wanted| !now.voters.contains(wanted)).count();
+        let all_vote = lacking == 0;
+        // An even number of voters loses nothing by one more. And of several, it is not known who replaces whom.
+        let count = now.voters.len();
+        let may_swap = count >= FEWEST_VOTERS && count % 2 == 1 && (lacking, unwanted().count()) == (1, 1);
+        let replaced = unwanted().find(|_| may_swap);
+        let promotion = |new| replaced.map_or(Step::Promote(new), |old| Step::Swap(Swap { old, new }));
         let abdication = (all_vote && !self.voters.contains(&me)).then_some(Step::HandOver);
         // How many more of these voters can fall silent, if a majority of them answers.
-        let margin = |voters: &[MemberId]| {
-            let answering = voters.iter().filter(|voter| presence(**voter) >= Presence::Answering);
-            answering.count().checked_sub(voters.len() / 2 + 1)
+        let margin = |membership: &Membership| {
+            let margins = membership.electorates().map(|voters| {
+                let answering = voters.clone().filter(|it| presence(*it) >= Presence::Answering);
+                answering.count().checked_sub(voters.count() / 2 + 1)
+            });
+            margins.min().flatten()
         };
-        let margin_after = |step| margin(&self.take(step, now).voters);
+        let margin_after = |step| margin(&self.take(step, now));
         let can_be_spared = |voter: &MemberId| {
             self.voters.len() < FEWEST_VOTERS
-                || margin_after(Step::Demote(*voter)) >= margin(&now.voters).min(Some(1))
+                || margin_after(Step::Demote(*voter)) >= margin(now).min(Some(1))
         };
         let relieved = unwanted().filter(|_| all_vote).filter(can_be_spared);
 
         let keeps_a_majority = |step: &Step| margin_after(*step).is_some();
+        // Whoever can commit during a swap can do so after it. So it always ends, even if it is no longer wanted.
+        if let Some(Swap { old, .. }) = now.swap {
+            let is_settled = old == me && absent.count() == 0;
+            let end = abdication.filter(|_| is_settled).unwrap_or(Step::Demote(old));
+            return Some(end).filter(keeps_a_majority);
+        }
         (gone.map(Step::Demote))
             .chain(strays.copied().map(Step::Drop))
             .chain(absent.copied().map(Step::Add))
-            .chain(ready.map(Step::Promote))
+            .chain(ready.map(promotion))
             .chain(overdue.map(Step::Demote))
             .chain(abdication)
             .chain(relieved.map(Step::Demote))
@@ -109,14 +127,18 @@ impl Roster {
     /// The membership after `step`.
     pub(crate) fn take(&self, step: Step, now: &Membership) -> Membership {
         let mut next = Membership { revision: self.revision, ..now.clone() };
-        if let Step::Promote(member) | Step::Demote(member) | Step::Drop(member) = step {
-            next.voters.retain(|voter| *voter != member);
-            next.learners.retain(|learner| *learner != member);
-        }
         match step {
-            Step::Add(member) | Step::Demote(member) => next.learners.push(member),
-            Step::Promote(member) => next.voters.push(member),
-            Step::Drop(_) | Step::HandOver => {}
+            Step::Add(member) => next.learners.push(member),
+            Step::Drop(member) => next.learners.retain(|learner| *learner != member),
+            Step::Promote(member) => {
+                next.learners.retain(|learner| *learner != member);
+                next.voters.push(member);
+            }
+            Step::Swap(swap) => {
+                next = Membership { swap: Some(swap), ..self.take(Step::Promote(swap.new), now) };
+            }
+            Step::Demote(member) => next = next.demoting(member),
+            Step::HandOver => {}
         }
         next
     }
@@ -144,6 +166,7 @@ mod tests {
             let (verb, member) = match step {
                 Step::Add(member) => ("add", member),
                 Step::Promote(member) => ("promote", member),
+                Step::Swap(swap) => ("swap in", swap.new),
                 Step::Demote(member) => ("demote", member),
                 Step::Drop(member) => ("drop", member),
                 Step::HandOver => return story.join(", ") + ", hand over",
@@ -173,9 +196,8 @@ mod tests {
         assert_eq!(step(&two, &[third], Presence::CaughtUp), Some(Step::Promote(third)));
     }
 
-    /// Members 3 and 4 share a zone. Only a change of both at once would avoid this.
+    /// Members 3 and 4 share a zone.
     #[test]
-    #[should_panic(expected = "one zone holds half of the votes")]
     fn a_group_can_lose_any_zone_at_every_step_of_a_move() {
         let [a, b, old, new] = [1, 2, 3, 4].map(member_id);
         let roster = Roster { revision: 0, voters: vec![a, b, new], learners: Vec::new() };
@@ -183,9 +205,24 @@ mod tests {
         while let Some(step) = roster.next_step(&now, a, |_| Presence::CaughtUp) {
             now = roster.take(step, &now);
             for zone in [&[a][..], &[b], &[old, new]] {
-                let votes = now.voters.iter().filter(|voter| zone.contains(voter)).count();
-                assert!(2 * votes < now.voters.len(), "one zone holds half of the votes");
+                assert!(now.has_majority(|voter| !zone.contains(&voter)), "{now:?} needs {zone:?}");
             }
+        }
+        assert_eq!(now, Membership::founded_by(&roster.voters));
+    }
+
+    /// Any other change could leave two majorities that do not meet.
+    #[test]
+    fn a_swap_ends_before_anything_else_changes_whatever_is_wanted_by_then() {
+        let all @ [a, b, old, new, _] = [1, 2, 3, 4, 5].map(member_id);
+        let swap = Some(Swap { old, new });
+        let now = Membership { swap, ..Membership::founded_by(&[a, b, old, new]) };
+        for (wanted, me, overdue) in (1..32).flat_map(|it| [(it, a, b), (it, old, a), (it, b, new)]) {
+            let voters = (0..5).filter(|at| wanted >> at & 1 == 1).map(|at| all[at]).collect();
+            let roster = Roster { revision: 0, voters, learners: Vec::new() };
+            let presence = |it| if it == overdue { Presence::Overdue } else { Presence::CaughtUp };
+            let step = roster.next_step(&now, me, presence).unwrap();
+            assert!(step == Step::Demote(old) || (step, me) == (Step::HandOver, old), "{step:?}");
         }
     }
 
@@ -194,15 +231,16 @@ mod tests {
         let cases = [
             ("123", "123", "3", "", ""),
             ("1", "123", "", "", "add 2, add 3, promote 2, promote 3"),
-            ("123", "124", "", "", "add 4, promote 4, demote 3, drop 3"),
-            ("123", "124", "3", "", "add 4, promote 4, demote 3, drop 3"),
+            ("123", "124", "", "", "add 4, swap in 4, demote 3, drop 3"),
+            ("123", "124", "3", "", "add 4, swap in 4, demote 3, drop 3"),
             ("12345", "12346", "5", "", "demote 5, drop 5, add 6, promote 6"),
             ("12345", "1234", "", "", "demote 5, drop 5"),
             ("12345", "1234", "4", "", ""),
             ("12345", "123", "4", "", "demote 4, drop 4, demote 5, drop 5"),
             ("123", "124", "", "4", "add 4"),
             ("123", "124", "4", "", "add 4"),
-            ("123", "234", "", "", "add 4, promote 4, hand over"),
+            ("123", "234", "", "", "add 4, swap in 4, hand over"),
+            ("12345", "12346", "", "", "add 6, swap in 6, demote 5, drop 5"),
             ("123", "12", "2", "", ""),
             ("123", "1", "3", "", "demote 3, drop 3, demote 2, drop 2"),
             ("123", "145", "3", "45", "add 4, add 5"),

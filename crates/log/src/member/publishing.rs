@@ -30,6 +30,7 @@ impl Member {
         self.status.send_if_modified(|status| {
             (status.last, status.asleep) = (self.position(log.last_index()), self.is_asleep());
             status.next_voters = log.store.changes().last().map(|next| next.voters.clone());
+            status.outgoing = membership.swap.map(|swap| swap.old);
             status.lagging.clear();
             let lagging = self.lead.iter().flat_map(|lead| lead.followers.lagging(raft));
             status.lagging.extend(lagging.map(member_id));

@@ -273,7 +273,7 @@ impl World {
         let latest = self.latest_membership(group).filter(|it| it.since > 0).unwrap_or(&founded);
         let changes = self.nodes.iter().flat_map(|node| node.disk.changes(group));
         let mut possible = changes.filter(|it| it.order() > latest.order()).chain([latest.clone()]);
-        possible.any(|membership| are_such(&membership.voters))
+        possible.any(|it| it.electorates().any(|voters| are_such(&Vec::from_iter(voters))))
     }
 
     /// One disk is lost, so the most advanced survivor has every saved entry, and the checker holds it

@@ -18,7 +18,11 @@ const WARN_EVERY: Duration = Duration::from_secs(60);
 
 /// The readings of the voters that answer, and how many voters there are.
 fn read_voters(peers: &Arc<Peers>, group: &Group) -> (Vec<Reading>, usize) {
-    let voters = group.status().borrow().voters.clone();
+    let status = group.status();
+    let voters = {
+        let status = status.borrow();
+        Vec::from_iter(status.voters.iter().copied().filter(|&it| Some(it) != status.outgoing))
+    };
     (voters.iter().filter_map(|voter| peers.clock(voter.node)).collect(), voters.len())
 }
 

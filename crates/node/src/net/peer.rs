@@ -101,6 +101,12 @@ impl Peer {
         self.is_suspect() && self.judged_at.lock().elapsed() >= time
     }
 
+    /// Takes a `time` in which this node was not listening out of the peer's silence.
+    pub fn excuse_silence(&self, time: Duration) {
+        let mut judged_at = self.judged_at.lock();
+        *judged_at = Instant::now().min(*judged_at + time);
+    }
+
     pub fn needs_prompt_ping(&self) -> bool {
         let lacks_clock = self.is_watched.load(Relaxed) && self.clock.lock().is_none();
         let is_wanted = self.is_ping_wanted.swap(false, Relaxed);

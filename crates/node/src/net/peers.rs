@@ -318,6 +318,11 @@ impl Peers {
             .collect()
     }
 
+    /// Takes a `time` in which this node was not listening out of every peer's silence.
+    pub fn excuse_silence(&self, time: Duration) {
+        self.in_use.lock().values().for_each(|peer| peer.excuse_silence(time));
+    }
+
     /// The id of this node's epoch, which never changes while it takes part in the cluster.
     pub fn epoch(&self) -> u64 {
         greeted_epoch(&self.catalog.borrow(), &self.cloned_epoch)

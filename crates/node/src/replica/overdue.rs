@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::Instant;
 use trefoil_log::Roster;
 use trefoil_model::{MemberId, NodeId, Result};
 
@@ -22,9 +23,17 @@ pub(crate) async fn keep_demoting_and_promoting(
     grace: Duration,
 ) -> Result<()> {
     let (peers, mut told) = (&local.context.peers, Vec::new());
+    let mut looked = Instant::now();
     loop {
         tokio::time::sleep(ROUND).await;
         let mut overdue = peers.silent_for(grace);
+        // A node that has stood still does not know who has been back meanwhile.
+        let since = std::mem::replace(&mut looked, Instant::now());
+        let missed = (looked - since).saturating_sub(ROUND);
+        if missed > ROUND / 2 {
+            peers.excuse_silence(missed);
+            continue;
+        }
         overdue.sort();
         if overdue != told {
             local.log.note_overdue(overdue.clone());

@@ -4,14 +4,14 @@
 //! zones' disks are nearly full. Nobody ever helps.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_catalog::{Catalog, DiskReport, Partition};
 use trefoil_cluster::Cluster;
-use trefoil_model::{MemberId, NodeId, PartitionId, Severity};
+use trefoil_model::{NodeId, PartitionId, Severity};
 use trefoil_resources::metrics;
 
 use super::clients::{Clients, rows, table};
@@ -143,30 +143,8 @@ impl World {
         lost.iter().for_each(|machine| self.take_away(machine, outage, &others));
 
         let catalog = || others[0].node().expect("it runs").cluster.catalog();
-        // A known issue: for a moment, the zone held two of that partition's four votes.
-        let is_caught_moving = || {
-            let is_caught = |it: &&Arc<Partition>| {
-                let groups =
-                    others.iter().filter_map(|machine| machine.node()?.cluster.local.group(it.id));
-                let statuses = groups.map(|group| group.status().borrow().clone());
-                let is_there = |voter: &&MemberId| zone_of(voter.node) == Some(zone);
-                let latest = statuses.max_by_key(|status| status.committed).map(|it| it.voters);
-                it.unsettled
-                    && latest.is_some_and(|voters| {
-                        (voters.iter().filter(is_there).count(), voters.len()) == (2, 4)
-                    })
-            };
-            catalog().partitions().find(is_caught).map(drop)
-        };
-        let has_written = OnceLock::new();
-        let goes_on = async || match is_caught_moving() {
-            Some(()) => Some(()),
-            None => has_written.set(clients.write_everywhere().await?).ok(),
-        };
-        self.until("a write without the zone", goes_on).await;
-        if has_written.get().is_none() {
-            self.checker.count("zones lost while they held two votes", 1);
-        } else if are_nearly_full {
+        self.until("a write without the zone", || clients.write_everywhere()).await;
+        if are_nearly_full {
             let says_so = async || {
                 self.problems().await?.iter().any(|it| it.kind == "repair_held_back").then_some(())
             };
@@ -235,7 +213,6 @@ fn each_zone_can_be_lost_in_turn_also_with_nearly_full_disks() {
         println!("{times:>9} {what}");
         times
     };
-    assert!(total("zones lost while they held two votes") <= storms.div_ceil(20));
     for what in ["zones held back", "zones rebuilt", "replicas kept"] {
         assert!(2 * total(what) >= storms || storms < 60, "the storms had too few {what}");
     }
