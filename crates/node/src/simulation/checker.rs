@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use trefoil_catalog::Epoch;
+use trefoil_catalog::{Catalog, Epoch};
 use trefoil_model::{ErrorKind, NodeId, Result, SnapshotId, Stamp};
 
 use super::ambient;
@@ -69,6 +69,8 @@ struct History {
     answers: Vec<Answer>,
     /// Each fresh stamp, its snapshot's id, and when it was given.
     stamps: Vec<(Stamp, SnapshotId, Epoch, Instant)>,
+    /// The ids that came after a leap of which no disk knew at some disaster, since all were older copies.
+    unknown_ids: BTreeSet<SnapshotId>,
     /// The writes before this one may have been saved before a disaster, if they end by this time.
     disaster: (i64, Duration),
     /// When those were acknowledged. They are set aside like the ones before them.
@@ -117,19 +119,27 @@ impl Checker {
     }
 
     pub fn stamped(&self, asked: Instant, stamp: Stamp, id: SnapshotId, epoch: &Epoch) {
-        let stamps = &mut self.0.lock().stamps;
+        let History { stamps, unknown_ids, .. } = &mut *self.0.lock();
         for &(other, other_id, ref other_epoch, given) in &*stamps {
             assert!(other != stamp, "a stamp was issued twice: {stamp}");
             assert!(other < stamp || asked < given, "stamps went back: {stamp} after {other}");
             assert!(other_id != id, "an id was issued twice: {id}");
             // Copies from before a recovery cannot know how far its ids leapt.
-            let is_forgotten = epoch != other_epoch && !epoch.follows(other_epoch);
+            let is_forgotten = epoch != other_epoch
+                && (!epoch.follows(other_epoch) || unknown_ids.contains(&other_id));
             assert!(
                 other_id < id || asked < given || is_forgotten,
                 "ids went back: {id} after {other_id}"
             );
         }
         stamps.push((stamp, id, epoch.clone(), Instant::now()));
+    }
+
+    /// Notes that every disk is now a copy, and that none is later than this `catalog`.
+    pub fn note_only_copies_of(&self, catalog: &Catalog) {
+        let History { stamps, unknown_ids, .. } = &mut *self.0.lock();
+        let unknown = stamps.iter().filter(|&&(stamp, id, ..)| id > catalog.snapshot_id(stamp));
+        unknown_ids.extend(unknown.map(|&(_, id, ..)| id));
     }
 
     /// A snapshot that has been given out, and often the last.

@@ -30,7 +30,11 @@ impl World {
             }
         }
         groups.retain(|_, members| !members.iter().any(|(status, _)| status.leading));
-        let is_stuck = |it: &Status| it.voters.len() == 2 && it.voters.contains(&emptied);
+        // The emptied disk may have been the only one to know that the demotion had committed.
+        let is_stuck = |it: &Status| {
+            let mut rolls = [&it.voters].into_iter().chain(&it.next_voters);
+            rolls.any(|voters| voters.len() == 2 && voters.contains(&emptied))
+        };
         for members in groups.values().filter(|all| all.iter().any(|(it, _)| is_stuck(it))) {
             let (_, foremost) =
                 members.iter().max_by_key(|(it, _)| (it.last.term, it.last.index))?;

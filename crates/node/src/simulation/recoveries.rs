@@ -144,7 +144,8 @@ impl Debt {
 struct Backup {
     dir: PathBuf,
     log: SimulatedDisk,
-    epoch: Epoch,
+    /// The cluster's latest, at the time.
+    catalog: Arc<Catalog>,
     round: usize,
     /// What its replicas had applied.
     receipts: Receipts,
@@ -263,11 +264,11 @@ impl Story {
     }
 
     async fn back_up(&self, machine: &Machine, round: usize) {
-        let epoch = self.latest_catalog().epoch.clone();
+        let catalog = self.latest_catalog();
         let receipts = self.receipts_on(machine).await;
         let dir = machine.dir.with_extension(round.to_string());
         copy_dir(&machine.dir, &dir);
-        let backup = Backup { dir, log: machine.log_disk.lock().copy(), epoch, round, receipts };
+        let backup = Backup { dir, log: machine.log_disk.lock().copy(), catalog, round, receipts };
         self.backups.lock().entry(machine.id).or_default().push(backup.into());
     }
 
@@ -315,7 +316,7 @@ impl Story {
         let all_move = !fates.contains(&Untouched) && rand::random();
         tracing::info!("a disaster: {fates:?}; all move: {all_move}");
 
-        let (mut absent, mut owed) = (Vec::new(), Vec::new());
+        let (mut absent, mut owed, mut copies) = (Vec::new(), Vec::new(), Vec::new());
         REMOVED.lock().clear();
         for (machine, &fate) in machines.iter().zip(&fates) {
             if matches!(fate, Untouched | Rebooted) {
@@ -339,7 +340,8 @@ impl Story {
             match fate {
                 Restored => {
                     let backup = self.restore(machine);
-                    let old = backup.as_ref().is_some_and(|it| it.epoch != self.epoch_of_all());
+                    copies.extend(backup.clone());
+                    let old = backup.as_ref().is_some_and(|it| it.catalog.epoch != self.epoch_of_all());
                     checker.count_if(old, "copies from an earlier epoch");
                     let debt = |it: Arc<Backup>| Debt {
                         receipts: it.receipts.clone(),
@@ -350,6 +352,11 @@ impl Story {
                 Absent => absent.push(machine.id),
                 _ => machine.reboot(),
             }
+        }
+        if copies.len() + absent.len() == machines.len()
+            && let Some(latest) = copies.iter().max_by_key(|it| it.round)
+        {
+            checker.note_only_copies_of(&latest.catalog);
         }
         if all_move {
             // Some get addresses that others had.
@@ -398,7 +405,7 @@ impl Story {
     fn epoch_of_all(&self) -> Epoch {
         let backups = self.backups.lock();
         let latest = backups.values().flatten().max_by_key(|backup| backup.round);
-        latest.map(|backup| backup.epoch.clone()).unwrap_or_default()
+        latest.map(|backup| backup.catalog.epoch.clone()).unwrap_or_default()
     }
 
     /// Puts a copy on a machine that has crashed, mostly its latest, and does `recover --trust-disk --replace`.
@@ -548,7 +555,7 @@ impl Story {
         let is_in_line = |other: &Epoch| other == epoch || epoch.follows(other);
         let last_epoch = self.epoch_of_all();
         for backups in self.backups.lock().values_mut() {
-            backups.retain(|backup| is_in_line(&backup.epoch));
+            backups.retain(|backup| is_in_line(&backup.catalog.epoch));
         }
         let mut tasks = JoinSet::new();
         self.clients.start(&mut tasks);
