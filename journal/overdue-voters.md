@@ -33,4 +33,8 @@ voters only once the other one has answered a question that was put for that pur
 Could the survivor go on by itself, once it hears that the other's disk is gone? It has every committed entry. But an empty disk may be a volume that was not mounted. If that happens to each of the two in turn, both go on
 alone, and the histories part. The demoted member could break the tie, but only by voting while it is no voter, which Raft's proof does not cover. It was not built.
 
+A node that was paused counted the pause as its peers' silence. If it had suspected one for a moment before, it took that one for overdue as it woke, before its first ping was back. This was
+confirmed by reading. The loop that looks for overdue nodes now notices that it has overslept, takes that time out of every silence, and looks again a second later. Counting only pings that were sent after the grace time would have
+needed no such loop, but their timeouts double up to 8 s, and a demotion would have come up to 16 s late.
+
 In the log's simulation, `the_promises_hold_when_silent_voters_are_demoted` has a grace of zero.

@@ -143,4 +143,15 @@ of them 500. At one to two CPU-seconds a seed, 10,000 of each have not been run.
 
 - **810402**, in three storms. Node 3 was demoted, and 60 ms later node 1 was wiped, so the catalog had lost one of its two voters. That is
   [the price of demotion](overdue-voters.md), and needs `trefoil recover --lost`, which the simulated operator did not bring about.
-- **810124**, of writes in parts across recoveries. A snapshot's id was lower after a second forced recovery than before it. It has not been traced.
+- **810124**, of writes in parts across recoveries. A snapshot's id was lower after a second forced recovery than before it.
+
+Both were errors of the simulation, and both pass on aff1c63 with no change but to it.
+
+In 810402 the survivor had the demotion in its log, and only the emptied disk had known that it committed. The operator looked for groups of two voters, and this one
+still showed three. It now looks at the next voters too. No write is lost, and the checker still allows none.
+
+In 810124 no stamp fell. All three machines were rebooted at 23 s, which made the ids leap by 8.3 years. At 54 s one machine was lost, and the other two got copies from before
+that reboot. The recovery leapt by 2.0 years from what they knew. [docs/clocks.md](../docs/clocks.md#snapshots-after-a-power-cut) excepts this, and the earlier snapshots were refused as promised. The checker
+excused a fall only between epochs of which neither follows the other, and forgot that ids also leap within an epoch. It now also excuses those ids, and only those, that came after a leap which is
+later than every disk at a disaster. Could the ids be made to rise all the same? Only by the clocks, since the disks know nothing. A leap must be random over some 30 years to tell sibling restores apart, and a `bigint` holds
+under 5,000 of those, so they cannot also be ordered by the time.

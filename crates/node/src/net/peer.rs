@@ -210,6 +210,17 @@ mod tests {
         assert!(!peer.is_suspect());
     }
 
+    #[test]
+    fn a_time_in_which_this_process_stood_still_is_no_part_of_a_peers_silence() {
+        let peer = Peer::at(MemberId { node: NodeId(2), incarnation: 0 }, String::new());
+        let (grace, pause) = (Duration::from_secs(5), Duration::from_secs(6));
+        peer.set_suspect(true);
+        *peer.judged_at.lock() -= pause + grace / 2;
+        assert!(peer.has_been_silent_for(grace));
+        peer.excuse_silence(pause);
+        assert!(peer.has_been_silent_for(grace / 2) && !peer.has_been_silent_for(grace));
+    }
+
     #[tokio::test]
     async fn a_reading_that_arrived_while_this_process_stood_still_sets_no_clock_back() {
         let peer = Peer::at(MemberId { node: NodeId(2), incarnation: 0 }, String::new());
