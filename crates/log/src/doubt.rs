@@ -287,10 +287,12 @@ impl Doubt {
             |voter: &MemberId| self.reports.get(voter).is_none_or(|it| it.doubted_reboot.is_some());
         // What committed before a swap is only on a majority of the old voters, so either set is enough.
         let mut electorates = membership.electorates();
-        electorates.any(|it| it.clone().filter(has_no_mark).count() > it.count() / 2).then(|| Lapse {
-            is_of_catalog: group == PartitionId::CATALOG,
-            reboots: reboots.into_iter().collect(),
-            reporters: self.reports.keys().map(|member| member.node).collect(),
+        electorates.any(|it| it.clone().filter(has_no_mark).count() > it.count() / 2).then(|| {
+            Lapse {
+                is_of_catalog: group == PartitionId::CATALOG,
+                reboots: reboots.into_iter().collect(),
+                reporters: self.reports.keys().map(|member| member.node).collect(),
+            }
         })
     }
 

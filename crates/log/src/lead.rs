@@ -231,8 +231,7 @@ impl Lead {
             Presence::Silent if self.overdue.contains(&member.node) => Presence::Overdue,
             presence => presence,
         };
-        let step =
-            roster.next_step(membership(raft), member_id(raft.id), presence);
+        let step = roster.next_step(membership(raft), member_id(raft.id), presence);
         step.filter(|_| self.is_established(raft) && !raft.has_pending_conf())
     }
 
@@ -241,7 +240,9 @@ impl Lead {
         // A successor is promoted only just as it answers. If it had been lost a moment before, a sound
         // voter would give way to it.
         let is_due = |step: &Step| match *step {
-            Step::Promote(new) | Step::Swap(Swap { new, .. }) => self.followers.silence(raft_id(new)) == 0,
+            Step::Promote(new) | Step::Swap(Swap { new, .. }) => {
+                self.followers.silence(raft_id(new)) == 0
+            }
             step => step != Step::HandOver,
         };
         if let Some(step) = self.next_step(raft).filter(is_due)

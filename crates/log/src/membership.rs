@@ -101,7 +101,10 @@ impl Membership {
     pub fn reached_by_majority<T: Ord + Copy>(&self, value: impl Fn(MemberId) -> T) -> Option<T> {
         let reached = self.electorates().map(|voters| {
             let (values, half) = (voters.clone().map(&value), voters.count() / 2);
-            values.clone().filter(|least| values.clone().filter(|it| it >= least).count() > half).max()
+            values
+                .clone()
+                .filter(|least| values.clone().filter(|it| it >= least).count() > half)
+                .max()
         });
         reached.min().flatten()
     }
@@ -191,7 +194,8 @@ mod tests {
     use crate::member::new_raft;
 
     fn membership(voters: &[u64], learners: &[u64], swap: Option<[u64; 2]>) -> Membership {
-        let [voters, learners] = [voters, learners].map(|it| it.iter().map(|id| member_id(*id)).collect());
+        let [voters, learners] =
+            [voters, learners].map(|it| it.iter().map(|id| member_id(*id)).collect());
         let swap = swap.map(|it| it.map(member_id)).map(|[old, new]| Swap { old, new });
         Membership { voters, learners, swap, ..Membership::default() }
     }

@@ -88,9 +88,11 @@ impl Roster {
         let all_vote = lacking == 0;
         // An even number of voters loses nothing by one more. And of several, it is not known who replaces whom.
         let count = now.voters.len();
-        let may_swap = count >= FEWEST_VOTERS && count % 2 == 1 && (lacking, unwanted().count()) == (1, 1);
+        let may_swap =
+            count >= FEWEST_VOTERS && count % 2 == 1 && (lacking, unwanted().count()) == (1, 1);
         let replaced = unwanted().find(|_| may_swap);
-        let promotion = |new| replaced.map_or(Step::Promote(new), |old| Step::Swap(Swap { old, new }));
+        let promotion =
+            |new| replaced.map_or(Step::Promote(new), |old| Step::Swap(Swap { old, new }));
         let abdication = (all_vote && !self.voters.contains(&me)).then_some(Step::HandOver);
         // How many more of these voters can fall silent, if a majority of them answers.
         let margin = |membership: &Membership| {
@@ -217,7 +219,8 @@ mod tests {
         let all @ [a, b, old, new, _] = [1, 2, 3, 4, 5].map(member_id);
         let swap = Some(Swap { old, new });
         let now = Membership { swap, ..Membership::founded_by(&[a, b, old, new]) };
-        for (wanted, me, overdue) in (1..32).flat_map(|it| [(it, a, b), (it, old, a), (it, b, new)]) {
+        for (wanted, me, overdue) in (1..32).flat_map(|it| [(it, a, b), (it, old, a), (it, b, new)])
+        {
             let voters = (0..5).filter(|at| wanted >> at & 1 == 1).map(|at| all[at]).collect();
             let roster = Roster { revision: 0, voters, learners: Vec::new() };
             let presence = |it| if it == overdue { Presence::Overdue } else { Presence::CaughtUp };

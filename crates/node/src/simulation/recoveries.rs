@@ -341,7 +341,8 @@ impl Story {
                 Restored => {
                     let backup = self.restore(machine);
                     copies.extend(backup.clone());
-                    let old = backup.as_ref().is_some_and(|it| it.catalog.epoch != self.epoch_of_all());
+                    let old =
+                        backup.as_ref().is_some_and(|it| it.catalog.epoch != self.epoch_of_all());
                     checker.count_if(old, "copies from an earlier epoch");
                     let debt = |it: Arc<Backup>| Debt {
                         receipts: it.receipts.clone(),
