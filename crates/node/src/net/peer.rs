@@ -101,6 +101,12 @@ impl Peer {
         self.is_suspect() && self.judged_at.lock().elapsed() >= time
     }
 
+    /// Takes a `time` in which this node was not listening out of the peer's silence.
+    pub fn excuse_silence(&self, time: Duration) {
+        let mut judged_at = self.judged_at.lock();
+        *judged_at = Instant::now().min(*judged_at + time);
+    }
+
     pub fn needs_prompt_ping(&self) -> bool {
         let lacks_clock = self.is_watched.load(Relaxed) && self.clock.lock().is_none();
         let is_wanted = self.is_ping_wanted.swap(false, Relaxed);
@@ -202,6 +208,17 @@ mod tests {
             peer.judge(connecting.map(|()| Some(Reading::default()))).await;
         }
         assert!(!peer.is_suspect());
+    }
+
+    #[test]
+    fn a_time_in_which_this_process_stood_still_is_no_part_of_a_peers_silence() {
+        let peer = Peer::at(MemberId { node: NodeId(2), incarnation: 0 }, String::new());
+        let (grace, pause) = (Duration::from_secs(5), Duration::from_secs(6));
+        peer.set_suspect(true);
+        *peer.judged_at.lock() -= pause + grace / 2;
+        assert!(peer.has_been_silent_for(grace));
+        peer.excuse_silence(pause);
+        assert!(peer.has_been_silent_for(grace / 2) && !peer.has_been_silent_for(grace));
     }
 
     #[tokio::test]
