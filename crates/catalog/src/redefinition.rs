@@ -126,7 +126,7 @@ impl Catalog {
             Redefinition::Edit(id, Edit::Column(at, ColumnEdit::Drop)) => {
                 let table = table(id)?;
                 let mut views = self.views_of(&table.name, stamp);
-                let user = views.find(|it| may_use(&it.table, &table.name, *at));
+                let user = views.find(|it| it.table.may_use(&table.name, *at));
                 user.map_or(Ok(()), |view| Err(is_needed("the column", &view.table)))
             }
             Redefinition::DropSchema(name) => {
@@ -204,11 +204,6 @@ fn following(view: &Table, old: &str, new: &str) -> Table {
     view
 }
 
-fn may_use(view: &Table, table: &str, column: usize) -> bool {
-    let mut sources = view.view().into_iter().flat_map(|it| &it.sources);
-    sources.any(|it| it.table == table && it.columns.iter().any(|(at, _)| *at == column))
-}
-
 fn is_needed(what: &str, by: &Table) -> Error {
     ErrorKind::DependentObjects
         .error(format!("cannot drop {what} because {} \"{}\" depends on it", by.noun(), by.name))
@@ -234,7 +229,8 @@ mod tests {
 
     /// It has a view of its table, which is unseen, and the change that shows that.
     fn with_a_view() -> (Catalog, Redefinition) {
-        let source = ViewSource { written: (None, "t".into()), table: "t".into(), columns: vec![] };
+        let (written, columns, used, stored) = Default::default();
+        let source = ViewSource { written, table: "t".into(), columns, used, stored };
         let (text, zone, date_order) = Default::default();
         let view = View { text, sources: vec![source], zone, date_order };
         let definition = TableDefinition { name: "unseen".into(), ..Default::default() };

@@ -72,6 +72,10 @@ pub struct ViewSource {
     pub table: String,
     /// The position and the name of each column that it had.
     pub columns: Vec<(usize, String)>,
+    /// The positions of those that the text may use.
+    pub used: Vec<usize>,
+    /// Its stored columns, which tell it from most other tables that are restored under its name.
+    pub stored: Vec<Column>,
 }
 
 /// A column as SQL sees it.
@@ -137,13 +141,14 @@ impl SqlType {
 
     /// Whether it is just a type that replicas know.
     pub fn is(&self, stored: ColumnType) -> bool {
-        self.modifiers.is_empty() && NATIVE.contains(&(&self.name, stored))
+        self.modifiers.is_empty() && self.name == stored.short_name()
     }
 }
 
-impl From<ColumnType> for SqlType {
-    fn from(ty: ColumnType) -> Self {
-        Self::named(NATIVE.iter().find(|it| it.1 == ty).expect("every type is listed").0)
+impl ColumnType {
+    /// Its name as a [`SqlType`].
+    pub fn short_name(self) -> &'static str {
+        NATIVE.iter().find(|it| it.1 == self).expect("every type is listed").0
     }
 }
 
@@ -164,8 +169,13 @@ impl Declared {
     }
 
     fn as_stored(column: &Column) -> Self {
-        Self::new(&column.name, column.ty.into())
+        Self::new(&column.name, SqlType::named(column.ty.short_name()))
     }
+}
+
+/// The name by which the server's own queries can select a stored column of a key, even a hidden one.
+pub fn stored_name(column: usize) -> String {
+    format!("stored column {column}")
 }
 
 /// The [name](Table::name) of a table in a schema.
@@ -278,6 +288,12 @@ impl Table {
     /// Whether it is a view that names the table which has this name.
     pub fn reads(&self, table: &str) -> bool {
         self.view().is_some_and(|view| view.sources.iter().any(|it| it.table == table))
+    }
+
+    /// Whether it is a view that may use this column of that table.
+    pub fn may_use(&self, table: &str, column: usize) -> bool {
+        let mut sources = self.view().into_iter().flat_map(|it| &it.sources);
+        sources.any(|it| it.table == table && it.used.contains(&column))
     }
 
     /// The column at a position, unless SQL does not see it.

@@ -135,6 +135,8 @@ pub struct Attempt {
     pub client: u64,
     /// Rises with each statement that it sends.
     pub number: u32,
+    /// How many rows it has had saved before. That names the rows of a table without a key.
+    pub first_row: Option<u64>,
 }
 
 impl Attempt {
@@ -147,12 +149,15 @@ impl Attempt {
     /// Reads it as it is displayed.
     pub fn parse(text: &str) -> Option<Self> {
         let (client, number) = text.split_once('/').filter(|(client, _)| client.len() == 16)?;
-        Some(Self { client: u64::from_str_radix(client, 16).ok()?, number: number.parse().ok()? })
+        let (number, first_row) = number.split_once('/').map_or((number, None), |it| (it.0, Some(it.1)));
+        let (client, number) = (u64::from_str_radix(client, 16).ok()?, number.parse().ok()?);
+        Some(Self { client, number, first_row: first_row.map(str::parse).transpose().ok()? })
     }
 }
 
 impl std::fmt::Display for Attempt {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{:016x}/{}", self.client, self.number)
+        write!(f, "{:016x}/{}", self.client, self.number)?;
+        self.first_row.iter().try_for_each(|row| write!(f, "/{row}"))
     }
 }

@@ -30,7 +30,7 @@ pub use content::Content;
 pub use conventions::{Conventions, DateOrder, Namespace, SearchPath};
 pub use cost::Cost;
 pub use declaration::{
-    Declaration, Declared, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name,
+    Declaration, Declared, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name, stored_name,
 };
 pub use deletion::Deletion;
 pub use edit::{ColumnEdit, Edit};

@@ -83,6 +83,14 @@ pub struct Client {
     pub protocol: Protocol,
 }
 
+impl Client {
+    /// What stands for the id of PostgreSQL's process, for the client at an address.
+    pub fn pid_at(address: SocketAddr) -> i32 {
+        let hash = xxhash_rust::xxh3::xxh3_64(address.to_string().as_bytes());
+        ((hash >> 33) as i32).max(1)
+    }
+}
+
 /// A random key, which is never shown.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secret(pub [u8; 32]);

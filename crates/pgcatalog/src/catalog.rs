@@ -2,11 +2,12 @@
 
 use std::cell::OnceCell;
 use std::collections::HashSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use trefoil_model::{
-    ErrorKind, FIRST_USER, NAME_BYTES, Namespace, Result, Role, Table, TableId, cut_name,
+    Declared, ErrorKind, FIRST_USER, NAME_BYTES, Result, Role, TEMPORARY, Table, TableId, TableKind, View, cut_name,
 };
 use trefoil_scalar::Type;
 
@@ -16,10 +17,10 @@ use crate::eval::Column;
 use crate::types::{self, Collation, Object, TypeName};
 
 pub(crate) const PG_CATALOG: i64 = 11;
-pub(crate) const PUBLIC: i64 = 2200;
+const PUBLIC: i64 = 2200;
 const INFORMATION_SCHEMA: i64 = 13_000;
 const SYSTEM: i64 = 14_000;
-pub(crate) const SCHEMAS: [(i64, &str); 4] = [
+const SCHEMAS: [(i64, &str); 4] = [
     (PG_CATALOG, "pg_catalog"),
     (PUBLIC, "public"),
     (INFORMATION_SCHEMA, "information_schema"),
@@ -30,6 +31,9 @@ pub(crate) const OWNER: i64 = 10;
 const FIRST_VIEW: i64 = 12_000;
 /// Tools take the oids below this one for the system's own.
 const FIRST_TABLE: i64 = 16_384;
+pub(crate) const DATABASE_OID: i64 = 16_383;
+/// Users' schemas have the oids from here on.
+const FIRST_SCHEMA: i64 = 3 << 29;
 /// Users have the oids from here on, which no table reaches.
 const FIRST_OTHER_USER: i64 = 1 << 30;
 
@@ -46,11 +50,14 @@ pub(crate) enum Kind {
 pub(crate) struct Relation {
     pub oid: i64,
     pub schema: i64,
+    schema_name: String,
     pub name: String,
     pub kind: Kind,
     pub columns: Vec<Column>,
     /// For each column, whether it is never null.
     pub not_null: Vec<bool>,
+    /// The same columns, if it is a user's table or view.
+    pub declared: Vec<Declared>,
     /// The table that it is, or is the index of, if a user created that.
     pub table: Option<Arc<Table>>,
 }
@@ -82,32 +89,70 @@ impl Relation {
             Some((column, ty.ends_with('!')))
         };
         let (columns, not_null) = body.split(',').map(column).collect::<Option<_>>()?;
-        let (schema, name) = (schema_oid(schema)?, name.to_owned());
-        Some(Self { oid, schema, name, kind, columns, not_null, table: None })
+        Some(Self { not_null, ..Self::new(oid, schema, name, kind, columns) })
     }
 
-    /// A user's table, and its index.
-    fn of_table(id: TableId, table: &Arc<Table>) -> [Self; 2] {
-        let column = |&at: &usize| {
-            let column = &table.columns[at];
-            Column::new(&column.name, Type::of(&column.ty.arrow()).unwrap_or(Type::Text))
-        };
-        let (all, key): (Vec<_>, _) = ((0..table.columns.len()).collect(), primary_key(table));
-        let relation = |offset, name, kind, columns: &[usize]| Self {
-            oid: FIRST_TABLE + 3 * id.0 as i64 + offset,
-            schema: PUBLIC,
-            name,
+    fn new(oid: i64, schema: &str, name: &str, kind: Kind, columns: Vec<Column>) -> Self {
+        Self {
+            oid,
+            schema: schema_oid(schema),
+            schema_name: schema.into(),
+            name: name.into(),
             kind,
-            columns: columns.iter().map(column).collect(),
-            not_null: columns.iter().map(|at| kind == Kind::Table && key.contains(at)).collect(),
-            table: Some(table.clone()),
-        };
-        let index = relation(1, table.key_name(), Kind::Index, &key);
-        [relation(0, table.name.clone(), Kind::Table, &all), index]
+            not_null: vec![false; columns.len()],
+            columns,
+            declared: Vec::new(),
+            table: None,
+        }
     }
 
-    pub fn schema_name(&self) -> &'static str {
-        SCHEMAS.iter().find(|it| it.0 == self.schema).map_or("", |it| it.1)
+    /// A user's table or view, and its index if it has a key.
+    fn of_table(id: TableId, table: &Arc<Table>) -> impl Iterator<Item = Self> {
+        let relation = |offset, name: &str, kind, columns: &[Declared]| {
+            let column = |it: &Declared| Column::new(&it.name, Type::named(&it.ty.name).unwrap_or(Type::Text));
+            let (oid, columns) = (FIRST_TABLE + 3 * id.0 as i64 + offset, columns.iter().map(column));
+            let table = table.clone();
+            let bare = Self::new(oid, table.schema(), name, kind, columns.collect());
+            Self { table: Some(table), ..bare }
+        };
+        let (key, (positions, declared)): (_, (Vec<_>, Vec<_>)) =
+            (table.key(), table.declared().into_iter().unzip());
+        let kind = if table.view().is_some() { Kind::View } else { Kind::Table };
+        let not_null = positions.iter().zip(&declared).map(|(at, it)| it.not_null || key.contains(at));
+        let (not_null, own) = (not_null.collect(), relation(0, table.own_name(), kind, &declared));
+        let key = Vec::from_iter(key.iter().filter_map(|&at| table.declared_at(at)));
+        let index = (!key.is_empty()).then(|| relation(1, &table.key_name(), Kind::Index, &key));
+        [Self { not_null, declared, ..own }].into_iter().chain(index)
+    }
+
+    pub fn schema_name(&self) -> &str {
+        &self.schema_name
+    }
+
+    /// Its query, if it is a user's view.
+    pub fn view(&self) -> Option<&View> {
+        self.table.as_ref()?.view()
+    }
+
+    /// Whether it is a user's table.
+    pub fn takes_rows(&self) -> bool {
+        self.kind == Kind::Table && self.table.is_some()
+    }
+
+    pub fn has_key(&self) -> bool {
+        self.kind == Kind::Table && self.table.as_ref().is_some_and(|it| !it.key().is_empty())
+    }
+
+    pub fn is_temporary(&self) -> bool {
+        self.schema_name == TEMPORARY
+    }
+
+    /// The comment on the column with this number, or with 0 on itself.
+    pub fn comment(&self, number: i64) -> Option<&str> {
+        match usize::try_from(number).ok()?.checked_sub(1) {
+            Some(at) => self.declared.get(at)?.comment.as_deref(),
+            None => self.table.as_ref().filter(|_| self.kind != Kind::Index)?.declaration.comment.as_deref(),
+        }
     }
 
     /// The names of its columns, as they are written in SQL.
@@ -118,8 +163,9 @@ impl Relation {
 
     /// The statement that would create this index in PostgreSQL.
     pub fn index_definition(&self, is_qualified: bool) -> Option<String> {
-        let table = quote(&self.table.as_ref().filter(|_| self.kind == Kind::Index)?.name);
-        let (name, schema) = (quote(&self.name), if is_qualified { "public." } else { "" });
+        let table = quote(self.table.as_ref().filter(|_| self.kind == Kind::Index)?.own_name());
+        let schema = if is_qualified { quote(&self.schema_name) + "." } else { String::new() };
+        let name = quote(&self.name);
         Some(format!(
             "CREATE UNIQUE INDEX {name} ON {schema}{table} USING btree ({})",
             self.column_list()
@@ -129,6 +175,7 @@ impl Relation {
     /// A table's options, each as `name=value` and as `CREATE TABLE` would take it.
     pub fn options(&self) -> Option<Vec<String>> {
         let table = self.table.as_ref().filter(|_| self.kind == Kind::Table)?;
+        let table = (table.declaration.kind == TableKind::Readings).then(|| table.clone().as_written())?;
         let names = |columns: &[usize]| {
             columns.iter().map(|&at| quote(&table.columns[at].name)).collect::<Vec<_>>().join(", ")
         };
@@ -140,14 +187,17 @@ impl Relation {
             Some(format!("shards={}", table.shards)),
             Some(format!("time_window={}", duration(table.time_window))),
             table.retention.map(|retention| format!("retention={}", duration(retention))),
+            table.max_ahead.map(|lead| format!("max_ahead={}", duration(lead))),
         ];
         Some(options.into_iter().flatten().collect())
     }
 }
 
-/// A table keeps the order of its tags but not the place of the time among them. It is shown first.
+/// The numbers of the columns of a table's key. It keeps the order of its tags but not the place of the time
+/// among them, which is shown first.
 pub(crate) fn primary_key(table: &Table) -> Vec<usize> {
-    [&[table.time], &table.tags[..]].concat()
+    let number = |at| (0..=at).filter(|&it| !table.hides(it)).count();
+    table.key().into_iter().map(number).collect()
 }
 
 /// In the largest unit that it is a whole number of.
@@ -164,8 +214,9 @@ fn duration(length: Duration) -> String {
     format!("{} {unit}{}", micros / size, if micros == size { "" } else { "s" })
 }
 
-pub(crate) fn schema_oid(name: &str) -> Option<i64> {
-    SCHEMAS.iter().find(|it| it.1 == name).map(|it| it.0)
+pub(crate) fn schema_oid(name: &str) -> i64 {
+    let of_user = || FIRST_SCHEMA + (BuildHasherDefault::<DefaultHasher>::new().hash_one(name) >> 35) as i64;
+    SCHEMAS.iter().find(|it| it.1 == name).map_or_else(of_user, |it| it.0)
 }
 
 pub(crate) fn quote(name: &str) -> String {
@@ -198,7 +249,7 @@ fn cut_long_names(tables: &mut [(TableId, Arc<Table>)]) {
         let long = names.clone().enumerate().filter(|it| it.1.len() > NAME_BYTES && is_alone(it.1));
         long.map(|(at, name)| (at, cut_name(name).len())).collect()
     }
-    for (at, length) in cuts(tables.iter().map(|it| &*it.1.name)) {
+    for (at, length) in cuts(tables.iter().map(|it| it.1.own_name())) {
         Arc::make_mut(&mut tables[at].1).name.truncate(length);
     }
     for (_, table) in tables {
@@ -225,17 +276,7 @@ impl Catalog {
                 let column = |field: &Arc<arrow::datatypes::Field>| {
                     Column::new(field.name(), Type::of(field.data_type()).unwrap_or(Type::Text))
                 };
-                let columns: Vec<_> = schema.fields().iter().map(column).collect();
-                let (name, not_null) = (name.to_string(), vec![false; columns.len()]);
-                Relation {
-                    oid,
-                    schema: SYSTEM,
-                    name,
-                    kind: Kind::View,
-                    columns,
-                    not_null,
-                    table: None,
-                }
+                Relation::new(oid, "system", name, Kind::View, schema.fields().iter().map(column).collect())
             });
         let tables = database.tables.iter().flat_map(|(id, table)| Relation::of_table(*id, table));
         let mut own: Vec<_> = system.chain(tables).collect();
@@ -276,8 +317,20 @@ impl Catalog {
                     .relations()
                     .any(|it| it.name == relation.name && it.schema_name() == *schema)
         };
-        let mut searched = self.database.conventions.search_path.searched().map(Namespace::name);
-        searched.find(has_one) == Some(relation.schema_name())
+        self.database.searched().into_iter().find(has_one) == Some(relation.schema_name())
+    }
+
+    /// The oid and the name of each schema.
+    pub fn schemas(&self) -> impl Iterator<Item = (i64, &str)> {
+        let temporary = self.database.conventions.search_path.has_temporary.then_some(TEMPORARY);
+        let made = self.database.schemas.iter().map(String::as_str).chain(temporary);
+        SCHEMAS.into_iter().chain(made.map(|name| (schema_oid(name), name)))
+    }
+
+    /// The users' tables and views.
+    pub fn users_relations(&self) -> impl Iterator<Item = (&Relation, &Arc<Table>)> {
+        let own = self.own.iter().filter(|relation| relation.kind != Kind::Index);
+        own.filter_map(|relation| Some((relation, relation.table.as_ref()?)))
     }
 
     /// Each index, with its table.
@@ -325,7 +378,7 @@ impl Catalog {
             Object::Function => {
                 (PROCEDURES.iter().find(|it| it.name == name).map(|it| it.oid), "function")
             }
-            Object::Schema => (schema_oid(name), "schema"),
+            Object::Schema => (self.schemas().find(|it| it.1 == name).map(|it| it.0), "schema"),
             Object::Role => (self.roles().find(|it| it.1 == name).map(|it| it.0), "role"),
         };
         let kind = match object {
@@ -342,13 +395,13 @@ impl Catalog {
             _ if oid == 0 => Some("-".into()),
             Object::Relation => self.relation(oid).map(|it| match self.is_visible(it) {
                 true => quote(&it.name),
-                false => format!("{}.{}", it.schema_name(), quote(&it.name)),
+                false => format!("{}.{}", quote(it.schema_name()), quote(&it.name)),
             }),
             Object::Type => types::format(oid),
             Object::Function => {
                 PROCEDURES.iter().find(|it| it.oid == oid).map(|it| it.name.clone())
             }
-            Object::Schema => SCHEMAS.iter().find(|it| it.0 == oid).map(|it| it.1.into()),
+            Object::Schema => self.schemas().find(|it| it.0 == oid).map(|it| quote(it.1)),
             Object::Role => self.roles().find(|it| it.0 == oid).map(|it| quote(it.1)),
         };
         name.unwrap_or_else(|| oid.to_string())

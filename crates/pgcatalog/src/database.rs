@@ -1,5 +1,7 @@
 //! What the catalog describes: all that this crate is told about the cluster and the connection.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -10,8 +12,16 @@ use trefoil_model::{Conventions, InventoryItem, Role, Table, TableId};
 pub struct Database {
     /// The snapshot's time, in microseconds since 1970.
     pub now: i64,
-    /// The tables of the schema `public`.
+    /// The users' tables and views.
     pub tables: Vec<(TableId, Arc<Table>)>,
+    /// The schemas that users have made.
+    pub schemas: Vec<String>,
+    /// What each table takes on the disks, by its name, if the query may ask for that.
+    pub sizes: BTreeMap<String, Size>,
+    /// The queries that are running, if the query may ask for them.
+    pub activity: Vec<Activity>,
+    /// What `pg_backend_pid()` gives.
+    pub pid: i32,
     /// The tables of the schema `system`, by name.
     pub system_tables: Vec<(&'static str, SchemaRef)>,
     /// Every user.
@@ -26,6 +36,44 @@ pub struct Database {
     pub zone: Arc<str>,
     /// How it reads dates and names.
     pub conventions: Conventions,
+}
+
+impl Database {
+    /// The schemas that `search_path` names.
+    pub(crate) fn listed(&self) -> Vec<&str> {
+        self.conventions.search_path.listed(self.schemas.iter().map(String::as_str))
+    }
+
+    /// Those in which a table is looked for.
+    pub(crate) fn searched(&self) -> Vec<&str> {
+        self.conventions.search_path.searched(self.schemas.iter().map(String::as_str))
+    }
+}
+
+/// A table's bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Size {
+    /// Those of the largest replica of each partition.
+    pub one_copy: i64,
+    /// Those of all replicas.
+    pub all_copies: i64,
+}
+
+/// A query that is running.
+#[derive(Clone, Debug)]
+pub struct Activity {
+    /// Its id in `system.queries`.
+    pub id: i64,
+    /// That of its connection.
+    pub pid: i32,
+    /// Who sent it.
+    pub user: String,
+    /// From where.
+    pub address: SocketAddr,
+    /// When, in microseconds since 1970.
+    pub started: i64,
+    /// Its text.
+    pub text: String,
 }
 
 /// One who may log in.

@@ -1,11 +1,11 @@
 //! The functions that describe the catalog's objects and the connection, such as `format_type`.
 
-use trefoil_model::{ErrorKind, Namespace, Result, Role};
+use trefoil_model::{ErrorKind, Result, Role};
 
 use crate::catalog::{Catalog, Kind, name_parts, quote};
 use crate::contents::procedures::{PROCEDURES, Procedure};
 use crate::types::{self, Object, Ty, TypeName};
-use crate::{DATABASE, VERSION, Value};
+use crate::{DATABASE, Size, VERSION, Value};
 
 pub(crate) type Body = fn(&[Value], &Catalog) -> Result<Value>;
 
@@ -66,7 +66,7 @@ static OF_ANY_QUERY: &[Function] = functions! {
     "version" ("") -> "text" = |_, _| give(VERSION);
     "current_database current_catalog" ("") -> "name" = |_, _| give(DATABASE);
     "current_schema" ("") -> "name" =
-        |_, catalog| give(catalog.database.conventions.search_path.current().map(Namespace::name));
+        |_, catalog| give(catalog.database.listed().first().copied());
     "current_user session_user current_role user" ("") -> "name" =
         |_, catalog| give(&*catalog.database.current_user);
     "now current_timestamp transaction_timestamp statement_timestamp" ("") -> "timestamptz" =
@@ -77,9 +77,8 @@ static OF_ANY_QUERY: &[Function] = functions! {
 
 static OF_THE_CATALOG: &[Function] = functions! {
     "current_schemas" ("bool") -> "name[]" = |given, catalog| {
-        let path = catalog.database.conventions.search_path;
-        let shown = path.searched().filter(|&schema| given[0].bool() || path.listed().any(|it| it == schema));
-        give(Vec::from_iter(shown.map(|it| Value::from(it.name()))))
+        let shown = if given[0].bool() { catalog.database.searched() } else { catalog.database.listed() };
+        give(Vec::from_iter(shown.into_iter().map(Value::from)))
     };
     // The session has answered the calls whose argument is a constant.
     "current_setting" ("text") -> "text" = |given, catalog| {
@@ -92,7 +91,9 @@ static OF_THE_CATALOG: &[Function] = functions! {
     "pg_char_to_encoding" ("name") -> "int4" =
         |given, _| give(if given[0].text().eq_ignore_ascii_case("utf8") { 6i64 } else { -1 });
     "pg_is_in_recovery" ("") -> "bool" = |_, _| give(false);
-    "pg_my_temp_schema" ("") -> "oid" = |_, _| give(0i64);
+    "pg_my_temp_schema" ("") -> "oid" =
+        |_, catalog| give(catalog.schemas().find(|it| it.1 == trefoil_model::TEMPORARY).map_or(0, |it| it.0));
+    "pg_backend_pid" ("") -> "int4" = |_, catalog| give(i64::from(catalog.database.pid));
     "pg_is_other_temp_schema" ("oid") -> "bool" = |_, _| give(false);
     "pg_relation_is_publishable" ("regclass") -> "bool" = |_, _| give(false);
     // Connection pools call this. No connection can have taken a lock.
@@ -154,27 +155,45 @@ static OF_THE_CATALOG: &[Function] = functions! {
         give(user == role || held == Some(Role::Admin) || Role::ALL.into_iter().any(includes))
     };
 
-    // There are no comments, defaults, sequences, triggers, rules or partitions to describe, and
-    // the built-in views and functions have no text.
-    "obj_description shobj_description" ("oid name?") -> "text" = nothing;
-    "col_description" ("oid int4") -> "text" = nothing;
-    "pg_get_expr" ("text oid bool?") -> "text" = nothing;
+    "obj_description" ("oid name?") -> "text" = |given, catalog| {
+        let is_relation = given.get(1).is_none_or(|it| *it == "pg_class".into());
+        give(catalog.relation(given[0].int()).filter(|_| is_relation).and_then(|it| it.comment(0)))
+    };
+    "col_description" ("oid int4") -> "text" = |given, catalog| {
+        let relation = catalog.relation(given[0].int()).zip(given[1].non_null());
+        give(relation.and_then(|(it, number)| it.comment(number.int())))
+    };
+    // Expressions and views are kept as they were written.
+    "pg_get_expr" ("text oid bool?") -> "text" = |given, _| give(given[0].text());
+    "pg_get_viewdef" ("regclass bool?") -> "text" =
+        |given, catalog| give(catalog.relation(given[0].int()).and_then(|it| Some(&*it.view()?.text)));
+    // There are no sequences, triggers or partitions to describe, and the built-in functions have no text.
+    "shobj_description" ("oid name?") -> "text" = nothing;
     "pg_get_serial_sequence" ("text text") -> "text" = nothing;
-    "pg_get_viewdef" ("regclass bool?") -> "text" = nothing;
     "pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_partition_constraintdef pg_get_functiondef
      pg_get_function_sqlbody pg_get_statisticsobjdef pg_get_statisticsobjdef_columns"
         ("oid bool?") -> "text" = nothing;
     "pg_tablespace_location" ("oid") -> "text" = |_, _| give("");
-    // Only the replicas know their sizes, which `system.replicas` shows.
-    "pg_table_size pg_indexes_size pg_total_relation_size pg_relation_size" ("regclass text?") -> "int8" =
-        nothing;
-    "pg_database_size pg_tablespace_size" ("text") -> "int8" = nothing;
+    // A table's other two copies do the work of indexes.
+    "pg_table_size pg_relation_size" ("regclass text?") -> "int8" =
+        |given, catalog| size(given, catalog, |it| it.one_copy);
+    "pg_indexes_size" ("regclass") -> "int8" = |given, catalog| size(given, catalog, |it| it.all_copies - it.one_copy);
+    "pg_total_relation_size" ("regclass") -> "int8" = |given, catalog| size(given, catalog, |it| it.all_copies);
+    "pg_database_size pg_tablespace_size" ("text") -> "int8" =
+        |_, catalog| give(catalog.database.sizes.values().map(|it| it.all_copies).sum::<i64>());
     "pg_stat_get_numscans pg_stat_get_live_tuples" ("oid") -> "int8" = nothing;
     "pg_size_pretty" ("int8") -> "text" = |given, _| give(size_pretty(given[0].int()));
 };
 
 fn nothing(_: &[Value], _: &Catalog) -> Result<Value> {
     Ok(Value::Null)
+}
+
+fn size(given: &[Value], catalog: &Catalog, part: fn(&Size) -> i64) -> Result<Value> {
+    give(catalog.relation(given[0].int()).map(|relation| {
+        let table = relation.table.as_ref().filter(|_| relation.takes_rows());
+        table.and_then(|it| catalog.database.sizes.get(&it.name)).map_or(0, part)
+    }))
 }
 
 fn find(object: Object, given: &[Value], catalog: &Catalog) -> Result<Value> {
@@ -186,10 +205,11 @@ fn procedure(given: &[Value]) -> Option<&'static Procedure> {
 }
 
 fn format_type(oid: i64, modifier: &Value) -> Result<Value> {
-    if modifier.non_null().is_some_and(|modifier| modifier.int() >= 0) {
-        return Err(crate::unsupported("a type's modifier, which no column has"));
-    }
-    give(types::format(oid).unwrap_or_else(|| if oid == 0 { "-" } else { "???" }.into()))
+    let name = types::format(oid).unwrap_or_else(|| if oid == 0 { "-" } else { "???" }.into());
+    give(match modifier.non_null().map(Value::int) {
+        Some(modifier @ 0..) => types::with_modifier(&name, modifier),
+        _ => name,
+    })
 }
 
 fn size_pretty(bytes: i64) -> String {

@@ -28,7 +28,7 @@ use trefoil_model::{ErrorKind, Result};
 use trefoil_scalar::{Type, to_array};
 
 use catalog::Catalog;
-pub use database::{Database, User};
+pub use database::{Activity, Database, Size, User};
 use eval::{Binder, Column, Env, Parameter, Plan};
 pub use reach::{holds_names, is_catalog_relation, reads_only_the_catalog};
 

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use sqlparser::ast::{
     Expr, Ident, ObjectName, Query, TableFactor, Visit, Visitor, visit_relations,
 };
-use trefoil_model::Namespace;
+use trefoil_model::Table;
 
 use crate::catalog::{BUILT_IN, PG_CATALOG, Relation};
 use crate::types::{Alias, TypeName};
@@ -38,15 +38,16 @@ impl Database {
     /// Whether a query has a name that would be the catalog's, if `search_path` did not lead to a
     /// user's table first.
     pub fn hides_the_catalog_from(&self, query: &Query) -> bool {
-        let searched = self.conventions.search_path.searched();
-        let mut earlier = searched.take_while(|&it| it != Namespace::PgCatalog);
+        let mut earlier = self.searched();
+        earlier.truncate(earlier.iter().take_while(|&&it| it != "pg_catalog").count());
+        let hides = |table: &Table, name: &str| table.own_name() == name && earlier.contains(&table.schema());
         let visit = |name: &ObjectName| match relation_name(name) {
-            (None, name) if self.tables.iter().any(|it| it.1.name == name) => {
+            (None, name) if self.tables.iter().any(|it| hides(&it.1, &name)) => {
                 ControlFlow::Break(())
             }
             _ => ControlFlow::Continue(()),
         };
-        earlier.any(|it| it == Namespace::Public) && visit_relations(query, visit).is_break()
+        !earlier.is_empty() && visit_relations(query, visit).is_break()
     }
 }
 

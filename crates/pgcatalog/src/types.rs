@@ -143,6 +143,30 @@ pub(crate) const PSEUDO_TYPES: [(i64, &str); 10] = [
 const SYNONYMS: &[(&str, &str)] =
     &[("int", "int4"), ("float", "float8"), ("decimal", "numeric"), ("char", "bpchar")];
 
+/// A column's modifiers as one number, as `atttypmod` has them.
+pub(crate) fn modifier(ty: &trefoil_model::SqlType) -> i64 {
+    i64::from(match ty.modifiers[..] {
+        [precision, scale] => (precision << 16 | scale & 0x7ff) + 4,
+        [length] if ty.name == "varchar" => length + 4,
+        [digits] => digits,
+        _ => -1,
+    })
+}
+
+/// The name of a type, as [`format`] gives it, with the modifiers that such a number stands for.
+pub(crate) fn with_modifier(name: &str, modifier: i64) -> String {
+    let (name, brackets) = name.strip_suffix("[]").map_or((name, ""), |it| (it, "[]"));
+    match (name, name.split_once(" with")) {
+        ("numeric", _) => {
+            let (precision, scale) = ((modifier - 4) >> 16, ((modifier - 4) & 0x7ff ^ 1024) - 1024);
+            format!("numeric({precision},{scale}){brackets}")
+        }
+        ("character varying" | "character", _) => format!("{name}({}){brackets}", modifier - 4),
+        (_, Some((time, zone))) => format!("{time}({modifier}) with{zone}{brackets}"),
+        _ => [name, brackets].concat(),
+    }
+}
+
 /// A type as it is written in SQL.
 pub(crate) struct TypeName {
     pub entry: &'static PgType,

@@ -27,8 +27,9 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Statement;
+use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Settings, Snapshot};
-use trefoil_model::{Conventions, ErrorKind, FIRST_USER, Namespace};
+use trefoil_model::{Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, View, ViewSource};
 use trefoil_pgcatalog::{DATABASE, is_catalog_relation};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::into_datafusion;
@@ -67,6 +68,25 @@ pub enum Needs {
     Snapshot,
 }
 
+/// What the name of a table means.
+pub(super) enum Found<'v> {
+    /// A user's table or view, and what the view that names it knows of it.
+    Users(Arc<TableEntry>, Option<&'v ViewSource>),
+    /// A table that describes the cluster.
+    Computed(Namespace, Arc<dyn TableProvider>),
+}
+
+/// The users' tables and views that a plan's names have meant.
+#[derive(Default)]
+pub struct Named {
+    /// Those that its own text names. Their columns count as `used` only if it gives them other names.
+    pub sources: Vec<ViewSource>,
+    /// Every view that it has been made from.
+    pub views: Vec<Arc<Table>>,
+    /// Whether a new table or schema could give its text another meaning.
+    pub may_be_hidden: bool,
+}
+
 /// Plans one query, at one snapshot or at none.
 pub struct Planner<'a> {
     states: &'a ZoneStates,
@@ -88,6 +108,8 @@ pub struct Planner<'a> {
     pub first_uses: RefCell<HashMap<String, DataType>>,
     /// Whether a relation of `pg_catalog` or `information_schema` has been met.
     pub reads_catalog: Cell<bool>,
+    /// What has been met of the users' tables and views.
+    pub named: RefCell<Named>,
 }
 
 impl<'a> Planner<'a> {
@@ -111,6 +133,7 @@ impl<'a> Planner<'a> {
             one_pass,
             first_uses: RefCell::default(),
             reads_catalog: Cell::new(false),
+            named: RefCell::default(),
         }
     }
 
@@ -173,24 +196,109 @@ impl<'a> Planner<'a> {
         self.needs.set(self.needs.get().max(needs));
     }
 
-    /// The schema that a name gives, or else the first in the search path that has such a table.
-    pub(super) fn schema_of(&self, name: &TableReference) -> Option<Namespace> {
-        if let Some(schema) = name.schema() {
-            return Namespace::named(schema)
-                .filter(|_| name.catalog().is_none_or(|it| it == DATABASE));
+    /// The schemas that users have made, if the search path may name any.
+    fn schemas(&self) -> Vec<&'a str> {
+        if !self.conventions.search_path.depends_on_catalog() {
+            return Vec::new();
         }
-        self.conventions.search_path.searched().find(|schema| match schema {
-            Namespace::Public => self.user_table(name.table()).is_some(),
-            Namespace::System => crate::system::TABLES.contains(&name.table()),
-            other => is_catalog_relation(Some(other.name()), name.table()),
-        })
+        self.need(Needs::Catalog);
+        self.snapshot.into_iter().flat_map(|it| it.catalog.schemas_at(it.stamp)).collect()
     }
 
-    fn user_table(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
+    /// Where a new table would go.
+    pub(super) fn current_schema(&self) -> Option<String> {
+        let path = self.conventions.search_path;
+        let current = path.listed(self.schemas().into_iter()).first().copied();
+        self.named.borrow_mut().may_be_hidden |= path.depends_on_catalog() && current.is_none_or(|it| path.may_hide(it));
+        current.map(Into::into)
+    }
+
+    /// What a name means in a query, or `within` a view. The query may take its columns `by_position`.
+    pub(super) fn find<'v>(
+        &self,
+        name: &TableReference,
+        within: Option<&'v View>,
+        by_position: bool,
+    ) -> Result<Found<'v>> {
+        let written = (name.schema().map(String::from), name.table().to_owned());
+        let known = within.and_then(|view| view.sources.iter().find(|it| it.written == written));
+        if let Some((source, Snapshot { stamp, catalog })) = known.zip(self.snapshot) {
+            let gone = || undefined(ErrorKind::UndefinedTable, "table", &source.table);
+            let entry = catalog.table_at(&source.table, *stamp).ok_or_else(gone)?.as_of(*stamp);
+            self.note_view(&entry.table);
+            return Ok(Found::Users(entry, known));
+        }
+        let path = match within {
+            Some(_) => SearchPath::of(["information_schema", "system"]).expect("it is short"),
+            None => self.conventions.search_path,
+        };
+        let schemas = match name.schema() {
+            _ if name.catalog().is_some_and(|it| it != DATABASE) => Vec::new(),
+            Some(schema) => vec![schema],
+            None => path.searched(self.schemas().into_iter()),
+        };
+        for schema in schemas {
+            if let Some(own) = Namespace::named(schema).filter(|&it| it != Namespace::Public) {
+                match self.computed(own, name.table())? {
+                    Some(table) => return Ok(Found::Computed(own, table)),
+                    None => continue,
+                }
+            }
+            self.need(Needs::Snapshot);
+            if let Some(Snapshot { stamp, catalog }) = self.snapshot
+                && let Some(entry) = catalog.table_in(schema, name.table(), *stamp)
+            {
+                let entry = entry.as_of(*stamp);
+                self.named.borrow_mut().may_be_hidden |= name.schema().is_none() && path.may_hide(schema);
+                self.note_source(written, &entry.table, by_position);
+                return Ok(Found::Users(entry, None));
+            }
+        }
+        if name.schema().is_none() && KEYWORD_FUNCTIONS.contains(&name.table()) {
+            let error = ErrorKind::Unsupported.error(format!("{name} in FROM is not supported"));
+            return Err(into_datafusion(error.with_hint("Call it in the select list.")));
+        }
+        Err(undefined(ErrorKind::UndefinedTable, "table", name))
+    }
+
+    fn note_view(&self, table: &Arc<Table>) {
+        self.named.borrow_mut().views.extend(table.view().map(|_| table.clone()));
+    }
+
+    fn note_source(&self, written: (Option<String>, String), table: &Arc<Table>, uses_all: bool) {
+        self.note_view(table);
+        let columns = Vec::from_iter(table.declared().into_iter().map(|(at, it)| (at, it.name)));
+        let used = columns.iter().map(|it| it.0).filter(|_| uses_all).collect();
+        let (stored, table) = (table.columns.clone(), table.name.clone());
+        let sources = &mut self.named.borrow_mut().sources;
+        match sources.iter_mut().find(|it| it.written == written) {
+            Some(known) if uses_all => known.used = used,
+            Some(_) => {}
+            None => sources.push(ViewSource { written, table, columns, used, stored }),
+        }
+    }
+
+    /// A table of one of the schemas that describe the cluster, if that has it.
+    fn computed(&self, schema: Namespace, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        if schema == Namespace::System && crate::system::TABLES.contains(&name) {
+            self.need(Needs::Catalog);
+            return Ok(self.system.table(name, self.snapshot));
+        }
+        if !is_catalog_relation(Some(schema.name()), name) {
+            return Ok(None);
+        }
         self.need(Needs::Snapshot);
-        let snapshot = self.snapshot?;
-        let entry = snapshot.catalog.table_meant(name, snapshot.stamp)?.as_of(snapshot.stamp);
-        Some(Arc::new(UserTable::new(entry, snapshot.stamp, self.states.zone.clone())))
+        self.reads_catalog.set(true);
+        let missing = || undefined(ErrorKind::UndefinedTable, "table", name);
+        let (snapshot, settings) = self.snapshot.zip(self.settings).ok_or_else(missing)?;
+        let database = pg_catalog::database(snapshot, self.system, settings);
+        pg_catalog::table(Some(schema.name()), name, database).map(Some).map_err(into_datafusion)
+    }
+
+    /// The stored rows of a table that it has found.
+    pub(super) fn provider(&self, entry: Arc<TableEntry>) -> Arc<dyn TableProvider> {
+        let stamp = self.snapshot.expect("the table was found in it").stamp;
+        Arc::new(UserTable::new(entry, stamp, self.states.zone.clone()))
     }
 
     /// An expression without columns, worked out as far as it can be.
@@ -226,30 +334,7 @@ fn undefined(kind: ErrorKind, what: &str, name: impl std::fmt::Display) -> DataF
 
 impl ContextProvider for Planner<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let table = match self.schema_of(&name) {
-            Some(schema) if is_catalog_relation(Some(schema.name()), name.table()) => {
-                self.need(Needs::Snapshot);
-                self.reads_catalog.set(true);
-                let read = |(snapshot, settings)| {
-                    let database = pg_catalog::database(snapshot, self.system, settings);
-                    pg_catalog::table(Some(schema.name()), name.table(), database)
-                        .map_err(into_datafusion)
-                };
-                self.snapshot.zip(self.settings).map(read).transpose()?
-            }
-            Some(Namespace::Public) => self.user_table(name.table()),
-            Some(Namespace::System) => {
-                self.need(Needs::Catalog);
-                self.system.table(name.table(), self.snapshot)
-            }
-            _ => None,
-        };
-        if table.is_none() && name.schema().is_none() && KEYWORD_FUNCTIONS.contains(&name.table()) {
-            let error = ErrorKind::Unsupported.error(format!("{name} in FROM is not supported"));
-            return Err(into_datafusion(error.with_hint("Call it in the select list.")));
-        }
-        let table = table.ok_or_else(|| undefined(ErrorKind::UndefinedTable, "table", &name))?;
-        Ok(provider_as_source(table))
+        internal_err!("the binder finds table {name} itself")
     }
 
     fn get_table_function_source(

@@ -3,6 +3,7 @@
 //! A query that reads nothing else is evaluated there. Any other is planned
 //! as usual, and is given the catalog's relations as tables in memory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::catalog::{MemTable, TableProvider};
@@ -10,12 +11,17 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 use futures::StreamExt;
 use trefoil_cluster::{Answer, Settings, Snapshot};
-use trefoil_model::{FIRST_USER, Result};
-use trefoil_pgcatalog::{Database, User};
+use trefoil_model::{Client, ErrorKind, FIRST_USER, Result};
+use trefoil_pgcatalog::{Activity, Database, User};
+use trefoil_scalar::Value;
+use trefoil_scan::states::ZoneStates;
+use trefoil_sql::lexer::mentions;
 use trefoil_sql::failure::from_datafusion;
 
 use crate::statement::{Admitted, Wanted};
 use crate::system::{self, SystemTables};
+
+const ACTIVITY: &str = "pg_stat_activity";
 
 /// The query, if it reads only the catalog.
 pub fn query(admitted: Admitted<'_>) -> Option<&ast::Query> {
@@ -40,6 +46,10 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
             .tables_at(*stamp)
             .map(|entry| (entry.id, entry.table_as_of(*stamp)))
             .collect(),
+        schemas: catalog.schemas_at(*stamp).into_iter().map(Into::into).collect(),
+        sizes: Default::default(),
+        activity: Vec::new(),
+        pid: settings.client.as_ref().map_or(0, |client| Client::pid_at(client.address)),
         system_tables: system::TABLES.iter().filter_map(columns).collect(),
         users: users.collect(),
         current_user: settings.client.as_ref().map_or(FIRST_USER, |client| &client.user).into(),
@@ -48,6 +58,47 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
         zone: settings.time_zone.as_str().into(),
         conventions: settings.conventions,
     }
+}
+
+/// Adds what only the nodes know to a database, if a query with this text may ask for it.
+pub async fn ask_the_nodes(
+    database: &mut Database,
+    text: &str,
+    (snapshot, system, states): (&Snapshot, &dyn SystemTables, &ZoneStates),
+) -> Result<()> {
+    let rows = async |name, columns: &[&str]| {
+        let table = system.table(name, Some(snapshot));
+        let table = table.ok_or_else(|| ErrorKind::Unavailable.error("the node does not answer"))?;
+        let plan = table.scan(&states.narrow, None, &[], None).await.map_err(from_datafusion)?;
+        let batches = datafusion::physical_plan::collect(plan, states.task.clone()).await;
+        let mut rows = Vec::new();
+        for batch in batches.map_err(from_datafusion)? {
+            let columns = columns.iter().map(|name| Value::all_of(&batch[*name]));
+            let columns = columns.collect::<Result<Vec<_>>>()?;
+            let row = |row: usize| Vec::from_iter(columns.iter().map(|it| it[row].clone()));
+            rows.extend((0..batch.num_rows()).map(row).filter(|it| !it.iter().any(Value::is_null)));
+        }
+        Result::<_>::Ok(rows)
+    };
+    if mentions(text, "_size") {
+        let mut largest = BTreeMap::new();
+        for row in rows("replicas", &["table_name", "partition", "bytes"]).await? {
+            let (size, bytes) = (database.sizes.entry(row[0].text().into()).or_default(), row[2].int());
+            let known = largest.entry(row[1].int()).or_insert(0);
+            size.one_copy += (bytes - *known).max(0);
+            size.all_copies += bytes;
+            *known = bytes.max(*known);
+        }
+    }
+    if mentions(text, ACTIVITY) {
+        for row in rows("queries", &["state", "id", "user_name", "client", "started", "sql"]).await? {
+            let (Ok(address), "running" | "queued") = (row[3].text().parse(), row[0].text()) else { continue };
+            let (id, user, started) = (row[1].int(), row[2].text().into(), row[4].int());
+            let (pid, text) = (Client::pid_at(address), row[5].text().into());
+            database.activity.push(Activity { id, pid, user, address, started, text });
+        }
+    }
+    Ok(())
 }
 
 /// Answers a query that reads only PostgreSQL's catalog.
@@ -67,6 +118,10 @@ pub fn table(
     name: &str,
     database: Database,
 ) -> Result<Arc<dyn TableProvider>> {
+    if name == ACTIVITY {
+        let error = ErrorKind::Unsupported.error(format!("this use of {ACTIVITY} is not supported"));
+        return Err(error.with_hint("Query it without other tables, or use system.queries."));
+    }
     let rows = trefoil_pgcatalog::relation(schema, name, database)?;
     Ok(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(from_datafusion)?))
 }

@@ -8,7 +8,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
     Expr, ObjectNamePart, Query, SetExpr, Statement, TableFactor, UtilityOption, Visit, Visitor,
 };
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, Namespace, Result};
 use trefoil_scalar::text::excerpt;
 use trefoil_sql::failure::too_deep;
 
@@ -132,7 +132,7 @@ impl Visitor for Gate {
             let folded = |part: &ObjectNamePart| part.as_ident().map(|it| it.value.to_lowercase());
             let is_scan = match &Vec::from_iter(name.0.iter().filter_map(folded))[..] {
                 [name] => !self.cte_names.contains(name),
-                [.., schema, _] => schema == "public",
+                [.., schema, _] => Namespace::named(schema).is_none_or(|it| it == Namespace::Public),
                 [] => false,
             };
             self.scans += usize::from(is_scan);

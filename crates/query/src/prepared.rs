@@ -9,4 +9,6 @@ pub struct PreparedQuery {
     pub parameters: Vec<DataType>,
     /// The columns of its answer.
     pub schema: SchemaRef,
+    /// The tables and views that it names, if it was prepared without the cache of plans.
+    pub sources: Vec<trefoil_model::ViewSource>,
 }

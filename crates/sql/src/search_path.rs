@@ -1,6 +1,6 @@
 //! Reads the value of the setting `search_path`.
 
-use trefoil_model::{Namespace, SearchPath};
+use trefoil_model::SearchPath;
 
 /// Reads the setting's value. As in PostgreSQL, a name that no schema has is passed over.
 pub(super) fn parse(value: &str, user: &str) -> Option<SearchPath> {
@@ -14,8 +14,8 @@ pub(super) fn parse(value: &str, user: &str) -> Option<SearchPath> {
         None => (!item.contains(char::is_whitespace)).then(|| item.to_lowercase()),
     };
     let names = items.map(|item| name(item.trim())).collect::<Option<Vec<_>>>()?;
-    let schema = |name: &String| Namespace::named(if name == "$user" { user } else { name });
-    Some(names.iter().filter_map(schema).collect())
+    let names = names.iter().filter(|name| !name.is_empty());
+    SearchPath::of(names.map(|name| if name == "$user" { user } else { name }))
 }
 
 #[cfg(test)]
@@ -23,17 +23,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_names_of_schemas_count() {
-        use Namespace::*;
+    fn names_are_folded_unless_they_are_quoted() {
         for (value, listed) in [
-            (r#""$user", public"#, Some(vec![System, Public])),
-            (r#"other-one,PUBLIC , "System""#, Some(vec![Public])),
-            (r#""public, system""#, Some(vec![])),
+            (r#""$user", public"#, Some(vec!["ada", "public"])),
+            (r#"other-one,PUBLIC , "System""#, Some(vec!["other-one", "public", "System"])),
+            (r#""public, system""#, Some(vec!["public, system"])),
             ("", Some(vec![])),
             ("public system", None),
             ("\"public", None),
         ] {
-            assert_eq!(parse(value, "system"), listed.map(SearchPath::from_iter), "{value}");
+            assert_eq!(parse(value, "ada"), listed.and_then(SearchPath::of), "{value}");
         }
     }
 }

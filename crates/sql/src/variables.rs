@@ -394,7 +394,7 @@ fn search_path(variables: &mut Variables, value: &str) -> Result<String> {
     let user = variables.settings.client.as_ref().map_or("", |client| &client.user);
     let path = super::search_path::parse(value, user);
     variables.settings.conventions.search_path =
-        path.ok_or_else(|| invalid(value, "names of schemas, with commas between them"))?;
+        path.ok_or_else(|| invalid(value, "up to eight names of schemas, with commas between them"))?;
     Ok(value.into())
 }
 

@@ -55,7 +55,7 @@ impl BadRow {
 
 impl Loader {
     pub async fn connect(login: Login) -> Result<Self> {
-        let attempt = Attempt { client: RandomState::new().hash_one(()), number: 0 };
+        let attempt = Attempt { client: RandomState::new().hash_one(()), number: 0, first_row: Some(0) };
         Ok(Self { client: Client::log_in(&login).await?, login, attempt })
     }
 
@@ -66,7 +66,10 @@ impl Loader {
         loop {
             self.attempt.number += 1;
             let error = match self.copy(&into, rows).await {
-                Ok(rows) => return Ok(rows),
+                Ok(rows) => {
+                    self.attempt.first_row = self.attempt.first_row.map(|first| first + rows);
+                    return Ok(rows);
+                }
                 Err(error) => error,
             };
             let may_pass = error.code().is_none_or(|code| {

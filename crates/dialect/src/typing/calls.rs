@@ -140,7 +140,7 @@ impl Typer<'_> {
                     .labelled(Label::Name))
             }
             ("current_schema", 0) => {
-                let schema = self.conventions.search_path.current().map(|it| it.name());
+                let schema = self.current_schema.as_deref();
                 Ok(self.constant(schema.into(), Type::Text)?.labelled(Label::Name))
             }
             ("current_database" | "current_catalog", 0) => Ok(self

@@ -135,6 +135,10 @@ pub struct Typer<'a> {
     user: Option<&'a str>,
     zone: Arc<str>,
     conventions: Conventions,
+    /// What `current_schema()` gives.
+    pub current_schema: Option<String>,
+    /// How literals are read within a view, which keeps that from when it was made.
+    pub literal_style: Option<TimeStyle>,
     /// Which expressions have been given a collation.
     pub collation: collation::Collation,
     copied_nodes: Cell<usize>,
@@ -165,6 +169,8 @@ impl<'a> Typer<'a> {
             user,
             zone,
             conventions,
+            current_schema: None,
+            literal_style: None,
             collation: Default::default(),
             copied_nodes: Cell::new(0),
             hazards: Cell::new(0),
@@ -318,7 +324,7 @@ impl<'a> Typer<'a> {
     fn read(&self, text: &str, ty: Type) -> Result<Typed> {
         let zone = Zone::of_connection(&self.zone).map_err(into_datafusion)?;
         let order = self.conventions.date_order;
-        let parsed = text::parse(text, ty, TimeStyle { zone, order });
+        let parsed = text::parse(text, ty, self.literal_style.unwrap_or(TimeStyle { zone, order }));
         // These words are refused everywhere else, because they read the clock.
         if parsed.is_err()
             && matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz)

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use trefoil_model::{Client, Error, ErrorKind, Result, UserId};
 
-/// What a client must know to cancel a connection's statement. Both halves are random.
+/// What a client must know to cancel a connection's statement. The secret is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Key {
     pub pid: i32,
@@ -40,7 +40,7 @@ impl Registry {
             return Err(ErrorKind::TooManyConnections.error(message));
         }
         *counts.entry(user).or_default() += 1;
-        let key = Key { pid: rand::random_range(1..=i32::MAX), secret: rand::random() };
+        let key = Key { pid: Client::pid_at(client.address), secret: rand::random() };
         let signal = self.connections.lock().entry(key).or_default().clone();
         Ok(Registration { key, user, signal, registry: self })
     }

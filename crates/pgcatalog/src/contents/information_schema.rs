@@ -4,7 +4,7 @@ use trefoil_model::{FIRST_USER, Role};
 use trefoil_scalar::Type;
 
 use super::{Rows, row};
-use crate::catalog::{Catalog, Kind, Relation, SCHEMAS};
+use crate::catalog::{Catalog, Kind, Relation};
 use crate::{DATABASE, types};
 
 fn yes_or_no(yes: bool) -> &'static str {
@@ -24,8 +24,8 @@ pub(super) fn character_sets(rows: &mut Rows, _: &Catalog) {
         default_collate_catalog: DATABASE);
 }
 
-pub(super) fn schemata(rows: &mut Rows, _: &Catalog) {
-    for (_, name) in SCHEMAS {
+pub(super) fn schemata(rows: &mut Rows, catalog: &Catalog) {
+    for (_, name) in catalog.schemas() {
         row!(rows, catalog_name: DATABASE, schema_name: name, schema_owner: FIRST_USER);
     }
 }
@@ -33,15 +33,15 @@ pub(super) fn schemata(rows: &mut Rows, _: &Catalog) {
 pub(super) fn tables(rows: &mut Rows, catalog: &Catalog) {
     for it in tables_and_views(catalog) {
         row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
-            table_type: if it.kind == Kind::View { "VIEW" } else { "BASE TABLE" },
-            is_insertable_into: yes_or_no(it.table.is_some()), is_typed: "NO");
+            table_type: if it.kind == Kind::View { "VIEW" } else if it.is_temporary() { "LOCAL TEMPORARY" } else { "BASE TABLE" },
+            is_insertable_into: yes_or_no(it.takes_rows()), is_typed: "NO");
     }
 }
 
 pub(super) fn views(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::View) {
         row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
-            check_option: "NONE", is_updatable: "NO", is_insertable_into: "NO");
+            view_definition: it.view().map(|view| &*view.text), check_option: "NONE", is_updatable: "NO", is_insertable_into: "NO");
     }
 }
 
@@ -57,15 +57,26 @@ pub(super) fn columns(rows: &mut Rows, catalog: &Catalog) {
                 _ => None,
             };
             let is_text = base.is_string() && column.ty.alias.is_none();
+            let declared = it.declared.get(at);
+            let modifier = |nth| declared.and_then(|it| it.ty.modifiers.get(nth)).map(|&it| i64::from(it));
+            let (length, digits) = (modifier(0).filter(|_| is_text), modifier(0).filter(|_| base == Type::Numeric));
+            let time_digits = match base {
+                Type::Date => Some(0),
+                Type::Time | Type::Timestamp | Type::Timestamptz | Type::Interval => modifier(0).or(Some(6)),
+                _ => None,
+            };
             row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
+                column_default: declared.and_then(|it| it.default.as_deref()), character_maximum_length: length,
                 column_name: &*column.name, ordinal_position: at + 1, is_nullable: yes_or_no(!not_null),
                 data_type: if is_array { "ARRAY" } else { entry.sql_name },
-                character_octet_length: is_text.then_some(1i64 << 30), numeric_precision: bits,
-                numeric_precision_radix: bits.map(|_| 2i64), numeric_scale: base.is_integer().then_some(0i64),
-                datetime_precision: (base == Type::Timestamptz).then_some(6i64), udt_catalog: DATABASE,
+                character_octet_length: length.map(|it| 4 * it).or(is_text.then_some(1 << 30)),
+                numeric_precision: bits.or(digits),
+                numeric_precision_radix: bits.map(|_| 2i64).or((base == Type::Numeric).then_some(10)),
+                numeric_scale: base.is_integer().then_some(0).or(modifier(1)),
+                datetime_precision: time_digits, udt_catalog: DATABASE,
                 udt_schema: "pg_catalog", udt_name: [if is_array { "_" } else { "" }, entry.name].concat(),
                 dtd_identifier: (at + 1).to_string(), is_self_referencing: "NO", is_identity: "NO",
-                identity_cycle: "NO", is_generated: "NEVER", is_updatable: yes_or_no(it.table.is_some()));
+                identity_cycle: "NO", is_generated: "NEVER", is_updatable: yes_or_no(it.takes_rows()));
         }
     }
 }
@@ -73,9 +84,9 @@ pub(super) fn columns(rows: &mut Rows, catalog: &Catalog) {
 /// Adds a row about a table's primary key, with some further columns.
 macro_rules! key_row {
     ($rows:expr, $index:expr, $table:expr $(, $column:ident: $value:expr)*) => {
-        row!($rows, constraint_catalog: DATABASE, constraint_schema: "public",
-            constraint_name: &*$index.name, table_catalog: DATABASE, table_schema: "public",
-            table_name: &*$table.name $(, $column: $value)*)
+        row!($rows, constraint_catalog: DATABASE, constraint_schema: $table.schema(),
+            constraint_name: &*$index.name, table_catalog: DATABASE, table_schema: $table.schema(),
+            table_name: $table.own_name() $(, $column: $value)*)
     };
 }
 
@@ -115,7 +126,7 @@ pub(super) fn table_privileges(rows: &mut Rows, catalog: &Catalog) {
                 ["SELECT"].into_iter().chain((role >= Role::Writer).then_some("INSERT"))
             {
                 row!(rows, grantor: FIRST_USER, grantee: role.name(), table_catalog: DATABASE,
-                    table_schema: "public", table_name: &*table.name, privilege_type: privilege,
+                    table_schema: table.schema(), table_name: table.own_name(), privilege_type: privilege,
                     is_grantable: "NO", with_hierarchy: "NO");
             }
         }

@@ -1,5 +1,6 @@
 //! The rows of each relation. One that is not named here has none.
 
+mod descriptions;
 mod information_schema;
 pub(crate) mod procedures;
 mod relations;
@@ -61,6 +62,11 @@ pub(crate) fn rows(relation: &Relation, catalog: &Catalog) -> Vec<Row> {
         "pg_views" => relations::pg_views,
         "pg_indexes" => relations::pg_indexes,
         "pg_stat_user_tables" => relations::pg_stat_user_tables,
+        "pg_description" => descriptions::pg_description,
+        "pg_attrdef" => descriptions::pg_attrdef,
+        "pg_rewrite" => descriptions::pg_rewrite,
+        "pg_depend" => descriptions::pg_depend,
+        "pg_stat_activity" => descriptions::pg_stat_activity,
         "pg_proc" => procedures::pg_proc,
         "pg_type" => server::pg_type,
         "pg_namespace" => server::pg_namespace,

@@ -5,7 +5,7 @@ use trefoil_model::{InventoryKind, Role};
 use super::procedures::oid_of;
 use super::{Rows, array, row};
 use crate::DATABASE;
-use crate::catalog::{Catalog, OWNER, PG_CATALOG, SCHEMAS, role_oid};
+use crate::catalog::{Catalog, OWNER, PG_CATALOG, DATABASE_OID, role_oid};
 use crate::types::{self, Alias, PSEUDO_TYPES, TYPES, Ty};
 
 /// The access methods. That of tables has the oid of PostgreSQL's `heap`.
@@ -42,14 +42,14 @@ pub(super) fn pg_type(rows: &mut Rows, _: &Catalog) {
     }
 }
 
-pub(super) fn pg_namespace(rows: &mut Rows, _: &Catalog) {
-    for (oid, name) in SCHEMAS {
+pub(super) fn pg_namespace(rows: &mut Rows, catalog: &Catalog) {
+    for (oid, name) in catalog.schemas() {
         row!(rows, oid: oid, nspname: name, nspowner: OWNER);
     }
 }
 
 pub(super) fn pg_database(rows: &mut Rows, _: &Catalog) {
-    row!(rows, oid: 16_383i64, datname: DATABASE, datdba: OWNER, encoding: UTF8, datlocprovider: "c",
+    row!(rows, oid: DATABASE_OID, datname: DATABASE, datdba: OWNER, encoding: UTF8, datlocprovider: "c",
         datallowconn: true, datconnlimit: -1i64, dattablespace: DEFAULT_TABLESPACE, datcollate: "C",
         datctype: "C");
 }

@@ -4,24 +4,25 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::{Column, JoinType, Result, TableReference};
-use datafusion::logical_expr::planner::ContextProvider;
+use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, TableSource, cast, lit,
 };
 use datafusion::sql::sqlparser::ast;
 use trefoil_dialect::SAMPLE;
 use trefoil_dialect::typing::Label;
-use trefoil_model::{ErrorKind, Namespace};
+use trefoil_model::ErrorKind;
 use trefoil_scalar::Type;
 
 use super::decorrelate::correlation;
 use super::expression::{binary, call, function_name, positional};
 use super::scope::{Named, Scope, find};
+use super::stored::Stored;
 use super::{
     Binder, Relation, columns_of, error, extend, filter, folded, folded_parts, foreign, has_column,
     is_constant, one_row, project, refusal,
 };
-use crate::table::UserTable;
+use crate::logical::Found;
 
 /// A `FROM` clause, or a part of one.
 pub(super) struct Source {
@@ -174,44 +175,57 @@ impl Binder<'_> {
         };
         let name = reference.table().to_owned();
         let cte = if reference.schema().is_none() { self.cte(&name)? } else { None };
-        let (mut relation, mut key, mut schema) = (cte, Vec::new(), None);
-        if relation.is_none() {
-            schema = self.planner.schema_of(&reference).map(Namespace::name);
-            let is_of_catalog =
-                schema.is_some() && trefoil_pgcatalog::is_catalog_relation(schema, &name);
-            let table = self.planner.get_table_source(reference)?;
-            let scan =
-                self.scan(&alias.map_or(name.clone(), |alias| folded(&alias.name)), table)?;
-            for column in scan.plan.schema().columns() {
-                if is_of_catalog && trefoil_pgcatalog::holds_names(schema, &name, &column.name) {
-                    self.labels.get_mut().insert(column.clone().into(), Label::Name);
-                }
-                match is_of_catalog {
-                    true => self.typer.collation.give(&column),
-                    false => self.typer.collation.define(&column, None),
-                }
-            }
-            if let LogicalPlan::TableScan(node) = &scan.plan
-                && let Some(UserTable { entry, .. }) = UserTable::of(node)
-            {
-                let (columns, table) = (scan.plan.schema().columns(), &entry.table);
-                key.extend([table.time].iter().chain(&table.tags).map(|&at| columns[at].clone()));
-            }
-            relation = Some(scan);
-        }
-        let mut source = Source::of(relation.expect("it is a CTE or a table"), Some(name), alias)?;
+        let (Stored { relation, key, identity }, schema) = match cte {
+            Some(relation) => (Stored::without_key(relation), None),
+            None => self.table_in_schema(reference, alias)?,
+        };
+        let stored_key = Vec::from_iter(identity.iter().filter_map(|it| it.expr.try_as_col().cloned()));
+        let mut source = Source::of(relation, Some(name), alias)?;
         if let Some(sample) = sample {
-            let condition = self.sample(sample, &key)?;
+            let condition = self.sample(sample, &stored_key)?;
             source.plan = filter(source.plan, [condition])?;
         }
         // A template takes a condition that lies directly on a scan to use the table's own names.
         if alias.is_some_and(|alias| !alias.columns.is_empty()) {
             source.plan = project(source.plan.clone(), columns_of(&source.plan))?;
         }
-        source.scope.tables[0].presence = key.first().cloned();
+        source.scope.tables[0].presence = stored_key.first().cloned();
         source.scope.tables[0].schema = schema.filter(|_| alias.is_none());
         source.scope.tables[0].key = key;
+        source.scope.tables[0].synonyms = identity;
         Ok(source)
+    }
+
+    /// What a name means that is not a CTE's, and the schema that it is in.
+    fn table_in_schema(
+        &mut self,
+        reference: TableReference,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Stored, Option<String>)> {
+        let name = reference.table().to_owned();
+        let qualifier = alias.map_or(name.clone(), |alias| folded(&alias.name));
+        let within = self.views.last().cloned();
+        let by_position = alias.is_some_and(|alias| !alias.columns.is_empty());
+        let found = self.planner.find(&reference, within.as_ref().and_then(|it| it.view()), by_position)?;
+        let (schema, table) = match found {
+            Found::Users(entry, as_then) => {
+                let schema = reference.schema().unwrap_or(entry.table.schema()).to_owned();
+                return Ok((self.stored(&qualifier, entry, as_then)?, Some(schema)));
+            }
+            Found::Computed(schema, table) => (Some(schema.name()), table),
+        };
+        let is_of_catalog = trefoil_pgcatalog::is_catalog_relation(schema, &name);
+        let scan = self.scan(&qualifier, provider_as_source(table))?;
+        for column in scan.plan.schema().columns() {
+            if is_of_catalog && trefoil_pgcatalog::holds_names(schema, &name, &column.name) {
+                self.labels.get_mut().insert(column.clone().into(), Label::Name);
+            }
+            match is_of_catalog {
+                true => self.typer.collation.give(&column),
+                false => self.typer.collation.define(&column, None),
+            }
+        }
+        Ok((Stored::without_key(scan), schema.map(Into::into)))
     }
 
     pub(super) fn scan(&mut self, name: &str, table: Arc<dyn TableSource>) -> Result<Relation> {

@@ -26,6 +26,7 @@ mod scope;
 mod search;
 mod select;
 mod set_function;
+mod stored;
 mod subquery;
 mod window;
 
@@ -79,10 +80,12 @@ pub(super) fn bind(
         ctes: Vec::new(),
         random_ctes: Vec::new(),
         recursions: Vec::new(),
+        views: Vec::new(),
         bound: Vec::new(),
         subquery_name: String::new(),
         size: 0,
     };
+    binder.typer.current_schema = planner.current_schema();
     let relation = binder.outermost(query)?;
     if let Some(parameters) = binder.typer.with_exact_decimals() {
         return bind(planner, query, &parameters);
@@ -113,6 +116,8 @@ struct Binder<'a> {
     random_ctes: Vec<LogicalPlan>,
     /// The work tables of the recursive terms around it, outermost first.
     recursions: Vec<String>,
+    /// The views around it, outermost first.
+    views: Vec<Arc<trefoil_model::Table>>,
     /// Bound expressions that stand in syntax trees: see [`Binder::embed`].
     bound: Vec<Expr>,
     /// The name of the column of the last subquery that was used as a value.

@@ -20,7 +20,7 @@ pub(super) struct Named {
 pub(super) struct Table {
     pub name: String,
     /// The schema that it is in, if it is a stored table under its own name.
-    pub schema: Option<&'static str>,
+    pub schema: Option<String>,
     pub columns: Vec<Named>,
     /// A column that is null only where an outer join has found no row of this table.
     pub presence: Option<Column>,
@@ -249,7 +249,7 @@ impl Binder<'_> {
     pub(super) fn columns_of_table(&self, name: &[String]) -> Result<Vec<Named>> {
         if let [.., schema, name] = name
             && let Some(table) = self.levels.iter().rev().find_map(|it| it.scope.table(name))
-            && table.schema != Some(schema)
+            && table.schema.as_ref() != Some(schema)
         {
             let what = format!("{schema}.{name}, where the nearest \"{name}\" is another table,");
             return Err(refusal(&what, "Give each table an alias."));

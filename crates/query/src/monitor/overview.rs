@@ -118,7 +118,7 @@ impl Monitor {
         off_thread(move || Overview {
             node: self.cluster.node(),
             refresh_seconds,
-            tables: catalog.tables_at(Stamp(i64::MAX)).map(|it| TableView::of(&it.table)).collect(),
+            tables: catalog.tables_at(Stamp(i64::MAX)).filter(|it| it.table.view().is_none()).map(|it| TableView::of(&it.table)).collect(),
             nodes: nodes(&catalog, &gathered.statuses, chosen),
             history: gathered.steps.iter().map(|(&number, step)| Point::of(number, step)).collect(),
         })
@@ -211,7 +211,7 @@ fn nodes(
     let mut views = BTreeMap::from_iter(catalog.nodes.iter().map(view));
     let is_detailed = |node| catalog.nodes.len() <= DETAILED_NODES || chosen == Some(node);
 
-    let tables = catalog.tables_at(Stamp(i64::MAX));
+    let tables = catalog.tables_at(Stamp(i64::MAX)).filter(|it| it.table.view().is_none());
     let mut windows =
         Vec::from_iter(tables.flat_map(|it| it.windows.values().map(move |window| (it, window))));
     windows.sort_by_key(|(_, window)| std::cmp::Reverse(window.time.last));

@@ -138,7 +138,7 @@ impl System {
             Some(snapshot) => (snapshot.catalog.clone(), snapshot.stamp),
             None => (self.cluster.catalog(), Stamp(i64::MAX)),
         };
-        let tables = catalog.tables_at(stamp).cloned().collect();
+        let tables = catalog.tables_at(stamp).filter(|it| it.table.view().is_none()).cloned().collect();
         (catalog, tables)
     }
 }

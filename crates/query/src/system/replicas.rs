@@ -207,17 +207,20 @@ pub(super) fn tables(tables: &[Arc<TableEntry>], catalog: &Catalog) -> Vec<Table
 
 pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
     fn names(table: &Table, columns: &[usize]) -> String {
-        let names: Vec<_> = columns.iter().map(|&at| table.columns[at].name.as_str()).collect();
+        let names: Vec<_> = columns.iter().filter_map(|&at| Some(table.declared_at(at)?.name)).collect();
         names.join(", ")
     }
     columns.text("table_name", |TableRow { entry, .. }| Some(entry.table.name.clone()));
     columns.text("columns", |TableRow { entry, .. }| {
-        let columns = entry.table.columns.iter();
-        let columns: Vec<_> = columns.map(|c| format!("{} {}", c.name, c.ty.sql_name())).collect();
-        Some(columns.join(", "))
+        let table = &entry.table;
+        let column = |(at, column): (usize, trefoil_model::Declared)| match table.converted(at) {
+            Some(ty) => format!("{} {ty}", column.name),
+            None => format!("{} {}", column.name, table.columns[at].ty.sql_name()),
+        };
+        Some(Vec::from_iter(table.declared().into_iter().map(column)).join(", "))
     });
     columns.text("time_column", |TableRow { entry, .. }| {
-        Some(names(&entry.table, &[entry.table.time]))
+        Some(names(&entry.table, &[entry.table.time])).filter(|name| !name.is_empty())
     });
     columns.text("tags", |TableRow { entry, .. }| Some(names(&entry.table, &entry.table.tags)));
     columns.text("layouts", |TableRow { entry, .. }| {

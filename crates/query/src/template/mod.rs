@@ -42,7 +42,7 @@ use trefoil_dialect::parameters;
 use trefoil_model::Table;
 use trefoil_plan::inputs::{self, Input, Purpose};
 use trefoil_plan::joins::{self, Rewrites, Sizes};
-use trefoil_plan::logical::Planner;
+use trefoil_plan::logical::{Named, Planner};
 use trefoil_plan::statement::{self, Wanted};
 use trefoil_plan::subqueries;
 use trefoil_plan::table::{UserTable, scans_of};
@@ -91,7 +91,7 @@ impl Draft {
         let query = parse_query(&with_cut_names(&shape.text, planner.snapshot?)).ok()?;
         let admitted = statement::admit(&query).ok().filter(|it| it.reads_table)?;
         let plan = planner.plan(admitted.query, &parameters::types_of(values)).ok()?;
-        let tables = tables_of(&plan)?;
+        let tables = tables_of(&plan, planner.named.take())?;
         let mut plan = generic(plan, shape, values).ok()?;
         let mut plans = Vec::new();
         while let Some(subquery) = subqueries::innermost(&plan).ok()? {
@@ -183,13 +183,15 @@ fn are_current(tables: &[Arc<Table>], snapshot: &Snapshot) -> bool {
     tables.iter().all(|table| entry_of(table, snapshot).is_some())
 }
 
-/// The tables that a plan reads, if it reads users' tables and nothing else.
-pub(crate) fn tables_of(plan: &LogicalPlan) -> Option<Vec<Arc<Table>>> {
+/// The tables and views whose definitions decide a plan, if nothing else does.
+pub(crate) fn tables_of(plan: &LogicalPlan, named: Named) -> Option<Vec<Arc<Table>>> {
     let table = |scan| Some(UserTable::of(scan)?.entry.table.clone());
     let mut tables: Vec<_> = scans_of(plan).iter().map(table).collect::<Option<_>>()?;
+    (!tables.is_empty() && !named.may_be_hidden).then_some(())?;
+    tables.extend(named.views);
     tables.sort_by(|one, other| one.name.cmp(&other.name));
     tables.dedup();
-    Some(tables).filter(|tables| !tables.is_empty())
+    Some(tables)
 }
 
 /// The plan with placeholders for the functions that read the stamp, and with values for the

@@ -57,6 +57,7 @@ pub(crate) enum Report {
         parameters: Bytes,
         columns: Bytes,
         tables: Option<Vec<Arc<Table>>>,
+        sources: Vec<trefoil_model::ViewSource>,
     },
     /// How the node can build the query's template, if it can.
     Rehearsed(Option<Rehearsal>),

@@ -14,7 +14,7 @@ use trefoil_dialect::parameters;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_pgcatalog::Database;
 use trefoil_plan::joins::Rewrites;
-use trefoil_plan::logical::{Needs, Planner};
+use trefoil_plan::logical::{Named, Needs, Planner};
 use trefoil_plan::statement::{self, Admitted};
 use trefoil_plan::{deletion, pg_catalog};
 use trefoil_scan::states::ZoneStates;
@@ -70,6 +70,7 @@ struct Planned {
     snapshot: Option<Snapshot>,
     /// As in [`Planner`].
     first_uses: HashMap<String, DataType>,
+    named: Named,
 }
 
 /// An error quotes no text that may hold a password.
@@ -101,10 +102,12 @@ impl Planning<'_> {
     ) -> Result<Option<T>> {
         let Some(query) = pg_catalog::query(admitted) else { return Ok(None) };
         let snapshot = self.snapshot(Freshness::AsSet).await?;
-        let database = pg_catalog::database(&snapshot, &*self.node, &self.settings);
+        let mut database = pg_catalog::database(&snapshot, &*self.node, &self.settings);
         if database.hides_the_catalog_from(query) {
             return Ok(None);
         }
+        let nodes = (&snapshot, &*self.node as _, &*self.states);
+        Box::pin(pg_catalog::ask_the_nodes(&mut database, &self.query.text, nodes)).await?;
         let outcome = evaluate(query, database);
         let is_lacking = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unsupported);
         if is_lacking && self.planner(Some(&snapshot)).plan(admitted.query, types).is_ok() {
@@ -129,9 +132,10 @@ impl Planning<'_> {
         if let Some((types, columns)) = self.if_of_catalog(admitted, declared, describe).await? {
             let parameters = encode_types(&types.into_iter().map(Some).collect::<Vec<_>>())?;
             let columns = encode_schema(&columns)?;
-            return self.report(Report::Described { parameters, columns, tables: None }).await;
+            let (tables, sources) = Default::default();
+            return self.report(Report::Described { parameters, columns, tables, sources }).await;
         }
-        let Planned { mut plan, snapshot, first_uses, .. } =
+        let Planned { mut plan, snapshot, first_uses, mut named } =
             self.plan(admitted, declared, None).await?;
         let planner = self.planner(snapshot.as_ref());
         let parameters =
@@ -142,8 +146,9 @@ impl Planning<'_> {
         }
         let plan = planner.analyze(plan).map_err(from_datafusion)?;
         let columns = encode_schema(&admitted.wanted.schema(&plan))?;
-        let (parameters, tables) = (encode_types(&types)?, template::tables_of(&plan));
-        self.report(Report::Described { parameters, columns, tables }).await
+        let sources = std::mem::take(&mut named.sources);
+        let (parameters, tables) = (encode_types(&types)?, template::tables_of(&plan, named));
+        self.report(Report::Described { parameters, columns, tables, sources }).await
     }
 
     async fn run(
@@ -286,6 +291,7 @@ impl Planning<'_> {
                 plan,
                 snapshot: snapshot.cloned(),
                 first_uses: planner.first_uses.take(),
+                named: planner.named.take(),
             });
             (planned, planner.needs())
         };

@@ -81,17 +81,7 @@ pub(super) fn add_to(table: &mut Table) {
 
     // These apply the modifiers of a type, as in `numeric(10, 2)`.
     table.strict("modified(numeric, int4, int4) numeric", |a, _| {
-        let (precision, scale) = (a[1].int(), a[2].int());
-        let rounded = a[0].numeric().round(scale, Rounding::Nearest)?;
-        let is_too_large = rounded.to_float().is_infinite() && rounded.scale().is_none();
-        if is_too_large
-            || (rounded.scale().is_some()
-                && !rounded.is_zero()
-                && rounded.exponent() >= precision - scale)
-        {
-            return Err(ErrorKind::NumberOutOfRange.error("numeric field overflow"));
-        }
-        Ok(rounded.into())
+        with_precision(a[0].numeric(), a[1].int(), a[2].int())
     });
     table.strict("modified(varchar, int4) varchar", |a, _| {
         Ok(a[0].text().chars().take(a[1].int() as usize).collect::<String>().into())
@@ -109,6 +99,46 @@ pub(super) fn add_to(table: &mut Table) {
         let rounded = Interval { micros: time::round_to(span.micros, a[1].int(), 0), ..span };
         Ok(last.and_then(|unit| time::truncate_interval(unit, span)).unwrap_or(rounded).into())
     });
+}
+
+fn with_precision(number: &Numeric, precision: i64, scale: i64) -> Result<Value<'static>> {
+    let rounded = number.round(scale, Rounding::Nearest)?;
+    let is_too_large = match rounded.scale() {
+        None => rounded.to_float().is_infinite(),
+        Some(_) => !rounded.is_zero() && rounded.exponent() >= precision - scale,
+    };
+    if is_too_large {
+        return Err(ErrorKind::NumberOutOfRange.error("numeric field overflow"));
+    }
+    Ok(rounded.into())
+}
+
+/// A value as a column of a type with these modifiers keeps it. A text is read as a literal would be.
+pub fn assign(
+    value: &Value,
+    from: Type,
+    (to, modifiers): (Type, &[i32]),
+    style: TimeStyle,
+) -> Result<Value<'static>> {
+    if !from.is_string() && !from.can_be_assigned_to(to) {
+        return Err(ErrorKind::DatatypeMismatch.error(format!("its type is {to}, and this is {from}")));
+    }
+    Ok(match (convert(value, from, to, style)?, modifiers) {
+        (Value::Numeric(it), &[precision, scale]) => with_precision(&it, precision.into(), scale.into())?,
+        // Only spaces are cut off.
+        (Value::Text(it), &[most]) => match it.char_indices().nth(most as usize) {
+            None => Value::Text(it),
+            Some((end, _)) if it[end..].bytes().all(|it| it == b' ') => it[..end].to_owned().into(),
+            Some(_) => {
+                let message = format!("value too long for type character varying({most})");
+                return Err(ErrorKind::TextTooLong.error(message));
+            }
+        },
+        (Value::Int(it), &[digits]) => {
+            time::round_to(it, digits.into(), if to == Type::Time { 0 } else { START_OF_2000 }).into()
+        }
+        (other, _) => other,
+    })
 }
 
 /// A decimal that took 17 digits to write has been rounded on the way, as 0.1 + 0.2 has. Its first

@@ -15,7 +15,7 @@ mod times;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-pub use casts::{cast, cast_target};
+pub use casts::{assign, cast, cast_target};
 pub use strings::quote_name;
 
 use crate::function::{BatchBody, Body, QuickBody, RowBody};

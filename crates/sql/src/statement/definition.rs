@@ -1,64 +1,34 @@
-//! `CREATE TABLE` and `ALTER TABLE`. A clause that Trefoil would not honour is an error, never ignored.
+//! The columns and options of a `CREATE TABLE`. A clause that Trefoil would not honour is an error, never ignored.
 
 use std::time::Duration;
 
-use trefoil_model::{
-    Column, ColumnType, Error, ErrorKind, Result, Table, TableChanges, TableDefinition, cut_name,
-};
+use trefoil_model::{Declared, Error, ErrorKind, Result, Table, TableDefinition, cut_name};
 
-use super::{Command, table_name};
+use super::column_type::column_type;
+use super::objects::unsupported;
 use crate::lexer::{Lexer, Token};
 use crate::literal::{self, excerpt};
 
-/// Longer spellings come before those that they begin with.
-const TYPES: &[(&str, ColumnType)] = &[
-    ("timestamptz", ColumnType::Timestamp),
-    ("timestamp with time zone", ColumnType::Timestamp),
-    ("text", ColumnType::Text),
-    ("varchar", ColumnType::Text),
-    ("character varying", ColumnType::Text),
-    ("double precision", ColumnType::Float64),
-    ("double", ColumnType::Float64),
-    ("float8", ColumnType::Float64),
-    ("float", ColumnType::Float64),
-    ("real", ColumnType::Float32),
-    ("float4", ColumnType::Float32),
-    ("smallint", ColumnType::Int16),
-    ("int2", ColumnType::Int16),
-    ("integer", ColumnType::Int32),
-    ("int", ColumnType::Int32),
-    ("int4", ColumnType::Int32),
-    ("bigint", ColumnType::Int64),
-    ("int8", ColumnType::Int64),
-    ("boolean", ColumnType::Boolean),
-    ("bool", ColumnType::Boolean),
-];
-
 const UNSUPPORTED_CONSTRAINTS: &[&str] =
-    &["unique", "check", "foreign key", "references", "default", "generated", "collate", "like"];
+    &["unique", "check", "foreign key", "references", "generated", "collate", "like"];
+const CONSTRAINTS: &[&str] = &["primary key", "not null", "null", "default"];
+const MAX_DEFAULT_BYTES: usize = 1024;
 
-/// Reads the name of a column type, if one comes next.
-pub(super) fn column_type(lexer: &mut Lexer) -> Option<ColumnType> {
-    let Ok(Token::Word(first)) = lexer.peek() else { return None };
-    let begins = |words: &str| {
-        words.get(..first.len()).is_some_and(|start| start.eq_ignore_ascii_case(first))
-    };
-    TYPES.iter().find(|(words, _)| begins(words) && lexer.keywords(words)).map(|&(_, ty)| ty)
+/// Parses what follows the name in a `CREATE TABLE`.
+pub(super) fn table(lexer: &mut Lexer, name: &str) -> Result<Table> {
+    let mut definition = TableDefinition { name: cut_name(name).into(), ..Default::default() };
+    let mut columns = Vec::new();
+    lexer.group(|lexer| element(lexer, &mut columns, &mut definition.primary_key))?;
+    options(lexer, &mut definition)?;
+    let table = Table::new(definition.with_declared(columns)?)?;
+    match table.converted(table.time) {
+        Some(ty) => Err(unsupported(&format!("{ty} as the time of a primary key"))),
+        None => Ok(table),
+    }
 }
 
-/// Parses what follows `CREATE TABLE`.
-pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
-    let if_not_exists = lexer.keywords("if not exists");
-    let name = table_name(lexer)?;
-    let mut definition = TableDefinition { name: name.to_string(), ..Default::default() };
-    if lexer.keywords("as") {
-        return Err(ErrorKind::Unsupported
-            .error("CREATE TABLE AS is not supported")
-            .with_hint("Create the table with its primary key, then INSERT ... SELECT."));
-    }
-
-    let mut not_null = Vec::new();
-    lexer.group(|lexer| element(lexer, &mut definition, &mut not_null))?;
+/// Reads the options that may follow.
+pub(super) fn options(lexer: &mut Lexer, definition: &mut TableDefinition) -> Result<()> {
     if lexer.keywords("with") {
         let mut seen = Vec::new();
         lexer.group(|lexer| {
@@ -67,123 +37,82 @@ pub(super) fn create_table(lexer: &mut Lexer) -> Result<Command> {
             let outcome = if seen.contains(&name) {
                 Err(ErrorKind::InvalidParameter.error("it is given twice"))
             } else {
-                option(&mut definition, &name, &lexer.value()?)
+                option(definition, &name, &lexer.value()?)
             };
             outcome.map_err(|error| error.context(format_args!("option \"{name}\"")))?;
             seen.push(name);
             Ok(())
         })?;
     }
-
-    let TableDefinition { name: own, columns, layouts, grains, .. } = &mut definition;
-    let of_layouts =
-        layouts.iter_mut().map(|it| &mut it.0).chain(grains.iter_mut().map(|it| &mut it.0));
-    for name in columns.iter_mut().map(|it| &mut it.name).chain(of_layouts).chain([own]) {
+    let TableDefinition { layouts, grains, .. } = definition;
+    for name in layouts.iter_mut().map(|it| &mut it.0).chain(grains.iter_mut().map(|it| &mut it.0)) {
         name.truncate(cut_name(name).len());
     }
-    let table = Table::new(definition)?;
-    if let Some(&value) = table.values.iter().find(|value| not_null.contains(*value)) {
-        let name = &table.columns[value].name;
-        return Err(unsupported(&format!("NOT NULL on \"{name}\", outside the primary key,")));
-    }
-    Ok(Command::CreateTable { name, table, if_not_exists })
+    lexer.keywords("on commit preserve rows");
+    let others = &["on commit", "partition by", "inherits", "using", "tablespace"];
+    lexer.any_of(others).map_or(Ok(()), |it| Err(unsupported(&it.to_uppercase())))
 }
 
-/// Parses what follows `ALTER TABLE`.
-pub(super) fn alter_table(lexer: &mut Lexer) -> Result<Command> {
-    let if_exists = lexer.keywords("if exists");
-    lexer.keywords("only");
-    let name = table_name(lexer)?;
-    let (mut changes, mut if_not_exists) = (TableChanges::default(), Vec::new());
-    lexer.list(|lexer| {
-        if !lexer.keywords("add") {
-            return set_options(lexer, &mut changes);
-        }
-        lexer.keywords("column");
-        if_not_exists.push(lexer.keywords("if not exists"));
-        let (mut added, mut not_null) = (TableDefinition::default(), Vec::new());
-        element(lexer, &mut added, &mut not_null)?;
-        if !added.primary_key.is_empty() || !not_null.is_empty() {
-            return Err(unsupported(
-                "adding a column to the primary key, or one that is NOT NULL,",
-            ));
-        }
-        changes.added_columns.extend(added.columns);
-        Ok(())
-    })?;
-    Ok(Command::AlterTable { name, if_exists, changes, if_not_exists })
-}
-
-/// Parses `SET (...)` or `RESET (...)`.
-fn set_options(lexer: &mut Lexer, changes: &mut TableChanges) -> Result<()> {
-    let only_options = || {
-        ErrorKind::Unsupported
-            .error("ALTER TABLE only adds value columns, or sets shards, split_by and retentions")
-            .with_hint(
-                "Write ALTER TABLE name ADD COLUMN note text, or SET (retention = '90 days').",
-            )
-    };
-    let is_set = lexer.any_of(&["set", "reset"]).ok_or_else(only_options)? == "set";
-    if lexer.peek()? != Token::Symbol(b'(') {
-        return Err(only_options());
-    }
-    lexer.group(|lexer| {
-        let option = lexer.name()?;
-        let mut value = || lexer.expect_symbol(b'=').and_then(|()| lexer.value());
-        let value = is_set.then(&mut value).transpose()?;
-        let duration = || value.as_deref().map(|it| literal::duration(it, "s")).transpose();
-        match option.as_str() {
-            "shards" => changes.shards = Some(value.as_deref().map_or(Ok(1), shards)?),
-            "split_by" => {
-                let names = |list| list_in(list, |lexer| lexer.name());
-                changes.split_by = Some(value.as_deref().map_or(Ok(Vec::new()), names)?);
-            }
-            "retention" => changes.retention = Some(duration()?),
-            "trash_retention" => changes.trash_retention = Some(duration()?),
-            _ => return Err(only_options()),
-        }
-        Ok(())
-    })?;
-    Ok(())
-}
-
-fn shards(value: &str) -> Result<u32> {
+pub(super) fn shards(value: &str) -> Result<u32> {
     let invalid = format!("\"{}\" is not a number of shards", excerpt(value.as_bytes()));
     value.parse().map_err(|_| ErrorKind::InvalidParameter.error(invalid))
 }
 
 /// A column, or a constraint on the table.
-fn element(
+pub(super) fn element(
     lexer: &mut Lexer,
-    definition: &mut TableDefinition,
-    not_null: &mut Vec<usize>,
+    columns: &mut Vec<Declared>,
+    key: &mut Vec<String>,
 ) -> Result<()> {
     constraint_name(lexer)?;
     if lexer.keywords("primary key") {
-        return primary_key(definition, lexer.group(Lexer::name)?);
+        return primary_key(key, lexer.group(Lexer::name)?);
     }
 
     let name = lexer.name()?;
-    let ty = column_type(lexer).filter(|_| !lexer.symbol(b'(') && !lexer.symbol(b'['));
-    let Some(ty) = ty else {
-        return Err(ErrorKind::Unsupported
-            .error(format!("column \"{name}\" has no type, or one that is not supported"))
-            .with_hint(
-                "Use timestamptz, text, smallint, integer, bigint, real, double precision or \
-                 boolean, without a length or a precision.",
-            ));
-    };
+    let column = columns.push_mut(Declared::new(cut_name(&name), column_type(lexer, &name)?));
     loop {
         constraint_name(lexer)?;
-        match lexer.any_of(&["primary key", "not null", "null"]) {
-            Some("primary key") => primary_key(definition, vec![name.clone()])?,
-            Some("not null") => not_null.push(definition.columns.len()),
+        match lexer.any_of(CONSTRAINTS) {
+            Some("primary key") => primary_key(key, vec![name.clone()])?,
+            Some("not null") => column.not_null = true,
+            Some("default") => column.default = default(lexer)?,
             Some(_) => {}
-            None => break,
+            None => return Ok(()),
         }
     }
-    definition.columns.push(Column { name, ty });
-    Ok(())
+}
+
+/// Reads the expression that follows `DEFAULT`. It is evaluated once for all of a statement's rows.
+pub(super) fn default(lexer: &mut Lexer) -> Result<Option<String>> {
+    const NOT_ONCE: [&str; 6] = ["select", "nextval", "random", "random_normal", "gen_random_uuid", "uuid"];
+    let (start, mut depth) = (*lexer, 0usize);
+    loop {
+        let mut ahead = *lexer;
+        let is_constraint = [CONSTRAINTS, UNSUPPORTED_CONSTRAINTS, &["constraint"]]
+            .iter()
+            .any(|words| { ahead }.any_of(words).is_some());
+        match ahead.next()? {
+            Token::End => break,
+            Token::Symbol(b',' | b')') if depth == 0 => break,
+            _ if depth == 0 && is_constraint && !lexer.since(start).is_empty() => break,
+            Token::Symbol(b'(' | b'[') => depth += 1,
+            Token::Symbol(b')' | b']') => depth = depth.saturating_sub(1),
+            Token::Parameter(_) => return Err(lexer.expected("a default without parameters")),
+            token if token.name().is_some_and(|it| NOT_ONCE.contains(&&*it)) => {
+                return Err(unsupported("a default that is random, counts or reads a table"));
+            }
+            _ => {}
+        }
+        *lexer = ahead;
+    }
+    match lexer.since(start).trim() {
+        "" => Err(lexer.expected("an expression")),
+        text if text.len() > MAX_DEFAULT_BYTES => {
+            Err(ErrorKind::TooLarge.error(format!("a default has at most {MAX_DEFAULT_BYTES} bytes")))
+        }
+        text => Ok((!text.eq_ignore_ascii_case("null")).then(|| text.into())),
+    }
 }
 
 /// Reads past `CONSTRAINT name`, and fails if the constraint after it is not supported.
@@ -194,13 +123,13 @@ fn constraint_name(lexer: &mut Lexer) -> Result<()> {
     lexer.any_of(UNSUPPORTED_CONSTRAINTS).map_or(Ok(()), |it| Err(unsupported(&it.to_uppercase())))
 }
 
-fn primary_key(definition: &mut TableDefinition, key: Vec<String>) -> Result<()> {
-    if !definition.primary_key.is_empty() {
+fn primary_key(key: &mut Vec<String>, names: Vec<String>) -> Result<()> {
+    if !key.is_empty() {
         return Err(ErrorKind::InvalidTableDefinition
             .error("a table has only one primary key")
             .with_hint("List its columns together: PRIMARY KEY (time, ...)."));
     }
-    definition.primary_key = key;
+    *key = names;
     Ok(())
 }
 
@@ -216,10 +145,11 @@ fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<(
         "shards" => definition.shards = Some(shards(value)?),
         "time_window" => definition.time_window = Some(literal::duration(value, "s")?),
         "retention" => definition.retention = Some(literal::duration(value, "s")?),
+        "max_ahead" => definition.max_ahead = Some(literal::duration(value, "s")?),
         "trash_retention" => definition.trash_retention = Some(literal::duration(value, "s")?),
         _ => {
             return Err(ErrorKind::InvalidParameter.error("there is no such option").with_hint(
-                "The options are layouts, grains, shard_by, split_by, shards, time_window, retention and trash_retention.",
+                "The options are layouts, grains, shard_by, split_by, shards, time_window, retention, trash_retention and max_ahead.",
             ));
         }
     }
@@ -237,16 +167,10 @@ fn grain(text: &str) -> Result<(String, Duration)> {
 }
 
 /// A list that is written inside a string.
-fn list_in<T>(text: &str, item: impl FnMut(&mut Lexer) -> Result<T>) -> Result<Vec<T>> {
+pub(super) fn list_in<T>(text: &str, item: impl FnMut(&mut Lexer) -> Result<T>) -> Result<Vec<T>> {
     let mut lexer = Lexer::new(text);
     let items = lexer.list(item).and_then(|items| lexer.expect_end().map(|()| items));
     items.map_err(|error| Error { kind: ErrorKind::InvalidParameter, ..error })
-}
-
-fn unsupported(what: &str) -> Error {
-    ErrorKind::Unsupported
-        .error(format!("{what} is not supported"))
-        .with_hint("The primary key is a table's only constraint, and columns have no defaults.")
 }
 
 #[cfg(test)]
@@ -254,10 +178,7 @@ mod tests {
     use super::*;
 
     fn table(sql: &str) -> Result<Table> {
-        match create_table(&mut Lexer::new(sql))? {
-            Command::CreateTable { table, .. } => Ok(table),
-            other => panic!("{other:?}"),
-        }
+        super::table(&mut Lexer::new(&sql[1..]), "t")
     }
 
     #[test]
@@ -283,10 +204,10 @@ mod tests {
     fn what_would_not_be_honoured_is_refused() {
         use ErrorKind::*;
         for (rest, kind) in [
-            (", v real NOT NULL)", Unsupported),
-            (", v real DEFAULT 0)", Unsupported),
-            (", v varchar(8))", Unsupported),
-            (", v numeric)", Unsupported),
+            (", v real DEFAULT random())", Unsupported),
+            (", v serial)", Unsupported),
+            (", v varchar(0))", InvalidParameter),
+            (", v interval day)", Unsupported),
             (", UNIQUE (time))", Unsupported),
             (", k text PRIMARY KEY)", InvalidTableDefinition),
             (") WITH (fillfactor = 70)", InvalidParameter),

@@ -3,6 +3,7 @@
 use trefoil_model::{ErrorKind, Result};
 
 use super::query::{Allowance, bare_keyword};
+use super::table_name::quoted;
 use super::{TableName, table_name};
 use crate::Query;
 use crate::lexer::{Lexer, Token, is_reserved};
@@ -122,7 +123,7 @@ impl Delete {
     ) -> Result<Self> {
         let named =
             alias.as_ref().map(|alias| format!(" AS {}", quoted(alias))).unwrap_or_default();
-        let clauses = format!("FROM public.{}{named}{rest}", quoted(&table));
+        let clauses = format!("FROM {}{named}{rest}", table.quoted());
         let rows = allowance.parse(&format!("SELECT 1 {clauses}"))?;
         let alias = quoted(alias.as_deref().unwrap_or(&table));
         Ok(Self { table, is_truncate: false, rows, alias, clauses })
@@ -150,8 +151,4 @@ impl Delete {
             false => format!("SELECT DISTINCT {list} {}\nLIMIT {limit}", self.clauses),
         })
     }
-}
-
-fn quoted(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }

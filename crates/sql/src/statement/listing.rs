@@ -14,7 +14,7 @@ pub(super) fn columns(lexer: &mut Lexer) -> Result<String> {
         parts.push(format!("\"{}\"", lexer.name()?.replace('"', "\"\"").replace('\'', "''")));
     }
     Ok(format!(
-        "SELECT attname::text AS column_name, pg_catalog.format_type(atttypid, NULL) AS data_type, \
+        "SELECT attname::text AS column_name, pg_catalog.format_type(atttypid, atttypmod) AS data_type, \
            EXISTS (SELECT 1 FROM pg_catalog.pg_constraint WHERE conrelid = attrelid AND attnum = ANY (conkey)) \
              AS primary_key \
          FROM pg_catalog.pg_attribute WHERE attrelid = '{}'::regclass ORDER BY attnum",

@@ -1,7 +1,9 @@
 //! From a client's text to statements.
 
+mod alteration;
 mod backup;
 mod clauses;
+mod column_type;
 mod conflict;
 mod copy;
 mod definition;
@@ -10,6 +12,7 @@ mod grammar;
 mod listing;
 mod long_names;
 mod named;
+mod objects;
 mod placeholders;
 mod query;
 mod secrets;
@@ -21,6 +24,8 @@ mod values;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use alteration::Alteration;
+pub use objects::{Definition, Noun};
 pub use conflict::{Arbiter, Conflict};
 pub use copy::{CopyFormat, Delimited, Quoting};
 pub use long_names::{long_names, with_cut_names};
@@ -28,7 +33,7 @@ pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Nam
 pub use placeholders::number_placeholders;
 pub use query::parse as parse_query;
 pub use secrets::{beginning, discreet, redact, without_secrets};
-use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, TableChanges, cut_name};
+use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, cut_name};
 pub use values::{Cell, Plain, Values};
 
 use self::backup::Verb;
@@ -58,17 +63,7 @@ pub enum Command {
         table: Table,
         if_not_exists: bool,
     },
-    AlterTable {
-        name: TableName,
-        if_exists: bool,
-        changes: TableChanges,
-        /// For each added column, whether it is passed over if its name is taken.
-        if_not_exists: Vec<bool>,
-    },
-    DropTables {
-        names: Vec<TableName>,
-        if_exists: bool,
-    },
+    Define(Box<Definition>),
     InsertValues(Target, Values),
     InsertQuery(Target, Query),
     CopyIn(Target, CopyFormat, Option<trefoil_model::Attempt>),
@@ -89,7 +84,7 @@ pub enum Command {
     Release(String),
     RollbackTo(String),
     DiscardAll,
-    /// It clears something that no connection here can have, such as its temporary tables.
+    /// It clears something that no connection here can have, such as its sequences.
     ClearNothing(&'static str),
     Declare(Declaration, Query),
     Named(Named),
@@ -114,15 +109,24 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it creates a table or a view.
+    pub fn creates(&self) -> bool {
+        use Definition::{CreateTableAs, CreateView};
+        match self {
+            Self::Define(it) => matches!(**it, CreateTableAs { .. } | CreateView { .. }),
+            other => matches!(other, Self::CreateTable { .. }),
+        }
+    }
+
     /// The tables that it defines or writes.
     pub fn changed_tables(&self) -> &[TableName] {
         std::slice::from_ref(match self {
-            Self::CreateTable { name, .. } | Self::AlterTable { name, .. } => name,
+            Self::CreateTable { name, .. } => name,
             Self::InsertValues(to, _) | Self::InsertQuery(to, _) | Self::CopyIn(to, ..) => {
                 &to.table
             }
             Self::Delete(delete) => &delete.table,
-            Self::DropTables { names, .. } => return names,
+            Self::Define(definition) => return definition.tables(),
             _ => return &[],
         })
     }
@@ -182,8 +186,8 @@ impl Statement {
                 | Command::InsertQuery(to, _)
                 | Command::CopyIn(to, ..),
                 _,
-            ) => writing_to(&to.table),
-            (Command::Delete(delete), _) => writing_to(&delete.table),
+            ) => writing_to(&to.table.to_string()),
+            (Command::Delete(delete), _) => writing_to(&delete.table.to_string()),
             _ => "run a query".into(),
         }
     }
@@ -191,7 +195,7 @@ impl Statement {
     /// Fails if the audit log could not show all that it does. A new table shows its own definition.
     pub fn check_can_be_recorded(&self) -> Result<()> {
         let most = trefoil_cluster::audit::MAX_STATEMENT_BYTES;
-        if self.summary().len() <= most || matches!(*self.0, Command::CreateTable { .. }) {
+        if self.summary().len() <= most || self.0.creates() {
             return Ok(());
         }
         Err(trefoil_model::ErrorKind::TooLarge
@@ -248,6 +252,9 @@ impl Statement {
                 Command::Declare(cursor, query) => {
                     Some(Command::Declare(cursor.clone(), cast(query)?))
                 }
+                Command::Define(it) if let Some(query) = it.query() => {
+                    Some(Command::Define(it.with_query(cast(query)?).into()))
+                }
                 Command::Delete(delete) => Some(Command::Delete(delete.respelled(respell)?)),
                 Command::InsertValues(to, rows) => {
                     Some(Command::InsertValues(to.clone(), rows.respelled(respell)?))
@@ -263,7 +270,7 @@ impl Statement {
             || self.clone(),
             |it| {
                 let bytes = self.2.max(bytes(&it));
-                Self(Arc::new(it), None, bytes)
+                Self(Arc::new(it), self.1.clone(), bytes)
             },
         ))
     }
@@ -294,6 +301,7 @@ impl Statement {
             | Command::CopyOut(query, _)
             | Command::Delete(Delete { rows: query, .. })
             | Command::Declare(_, query) => Some(query),
+            Command::Define(definition) => definition.query(),
             _ => None,
         }
     }
@@ -312,7 +320,7 @@ impl Statement {
         use Command::*;
         self.1
             .as_deref()
-            .filter(|_| matches!(*self.0, CreateTable { .. } | AlterTable { .. } | Trash(_)))
+            .filter(|_| matches!(*self.0, CreateTable { .. } | Define(_) | Trash(_)))
     }
 
     /// Whether its only effect is on the connection's later statements.
@@ -381,20 +389,19 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
     let Token::Word(verb) = lexer.next()? else {
         return allowance.parse(sql).map(Command::Query);
     };
-    let command = match verb.to_ascii_lowercase().as_str() {
-        "insert" => return insert(lexer, allowance),
+    let (verb, mut ahead) = (verb.to_ascii_lowercase(), *lexer);
+    if let Some(command) = objects::parse(&verb, &mut ahead, allowance)? {
+        return ahead.expect_end().map(|()| command);
+    }
+    let command = match verb.as_str() {
+        "insert" => return insert(lexer, "", allowance),
+        "with" if let Some(rest) = after_ctes(sql)? => {
+            return insert(&mut { rest.1 }, rest.0, allowance);
+        }
         "delete" => return delete::parse(lexer, allowance).map(Command::Delete),
         "truncate" => return delete::truncate(lexer, allowance).map(Command::Delete),
         "copy" => copy::parse(lexer, allowance)?,
         "create" if lexer.keywords("external table") => return Err(touches_files()),
-        "create" if lexer.keywords("table") => definition::create_table(lexer)?,
-        "alter" if lexer.keywords("table") => definition::alter_table(lexer)?,
-        "drop" if lexer.keywords("table") => {
-            let if_exists = lexer.keywords("if exists");
-            let names = lexer.list(table_name)?;
-            lexer.any_of(&["cascade", "restrict"]);
-            Command::DropTables { names, if_exists }
-        }
         "create" if lexer.keywords("user") => users::create(lexer, true)?,
         "create" if lexer.keywords("role") => users::create(lexer, false)?,
         "alter" if lexer.any_of(&["user", "role"]).is_some() => users::alter(lexer)?,
@@ -435,7 +442,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
             Some("all") => Command::DiscardAll,
             Some("plans") => Command::ClearNothing("DISCARD PLANS"),
             Some("sequences") => Command::ClearNothing("DISCARD SEQUENCES"),
-            Some(_) => Command::ClearNothing("DISCARD TEMP"),
+            Some(_) => Command::Define(Definition::DropTemporary.into()),
             None => return Err(lexer.expected("ALL, PLANS, SEQUENCES or TEMP")),
         },
         "unlisten" if lexer.symbol(b'*') || lexer.name().is_ok() => {
@@ -465,19 +472,49 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
     Ok(command)
 }
 
-fn insert(lexer: &mut Lexer, allowance: &mut query::Allowance) -> Result<Command> {
+/// If a `WITH` clause is followed by an `INSERT`: that clause, and what follows the word.
+fn after_ctes(sql: &str) -> Result<Option<(&str, Lexer<'_>)>> {
+    if !crate::lexer::mentions(sql, "insert") {
+        return Ok(None);
+    }
+    let (start, mut lexer, mut depth) = (Lexer::new(sql), Lexer::new(sql), 0usize);
+    loop {
+        match lexer.next()? {
+            Token::End => return Ok(None),
+            Token::Symbol(b'(') => depth += 1,
+            Token::Symbol(b')') => depth = depth.saturating_sub(1),
+            _ => continue,
+        }
+        if depth == 0 && { lexer }.keywords("insert into") {
+            let ctes = lexer.since(start);
+            return lexer.next().map(|_| Some((ctes, lexer)));
+        }
+    }
+}
+
+/// `ctes` is the `WITH` clause that came before it, if any did.
+fn insert(lexer: &mut Lexer, ctes: &str, allowance: &mut query::Allowance) -> Result<Command> {
     lexer.expect_keywords("into")?;
     let table = table_name(lexer)?;
     let alias = if lexer.keywords("as") { lexer.name()? } else { str::to_owned(&table) };
     let (mut target, source) = (target(table, lexer)?, *lexer);
-    if lexer.keywords("values")
+    if target.columns.is_empty() && lexer.keywords("default values") {
+        let values = Values::of_row(&["DEFAULT"])?;
+        target.conflict = Conflict::parse(lexer, &alias)?;
+        return Ok(Command::InsertValues(target, values));
+    }
+    if ctes.is_empty()
+        && lexer.keywords("values")
         && let Some(values) = Values::parse(lexer)?
     {
         target.conflict = Conflict::parse(lexer, &alias)?;
         return Ok(Command::InsertValues(target, values));
     }
     *lexer = source;
-    let query = allowance.parse(Conflict::query_before(lexer)?)?;
+    let query = match Conflict::query_before(lexer)? {
+        query if ctes.is_empty() => allowance.parse(query)?,
+        query => allowance.parse(&format!("{ctes} ({query}\n)"))?,
+    };
     target.conflict = Conflict::parse(lexer, &alias)?;
     Ok(Command::InsertQuery(target, query))
 }

@@ -1,9 +1,9 @@
-//! The name of a table that can be defined or written. All of those are in the schema `public`.
+//! The name of a table or a view that a statement defines or writes.
 
 use std::fmt;
 use std::ops::Deref;
 
-use trefoil_model::{Error, ErrorKind, Namespace, Result};
+use trefoil_model::{Error, ErrorKind, Namespace, Result, cut_name, full_name};
 
 use crate::lexer::Lexer;
 
@@ -12,7 +12,20 @@ use crate::lexer::Lexer;
 pub struct TableName {
     name: String,
     /// Without one, it goes by `search_path`.
-    pub has_schema: bool,
+    pub schema: Option<String>,
+}
+
+impl TableName {
+    /// A name in a schema.
+    pub fn new(schema: &str, name: &str) -> Self {
+        Self { name: name.into(), schema: Some(cut_name(schema).into()) }
+    }
+
+    /// As it can be written in a query.
+    pub(super) fn quoted(&self) -> String {
+        let parts = self.schema.iter().chain([&self.name]).map(|it| quoted(it));
+        Vec::from_iter(parts).join(".")
+    }
 }
 
 impl Deref for TableName {
@@ -23,30 +36,47 @@ impl Deref for TableName {
     }
 }
 
+/// With its schema, unless that is `public`.
 impl fmt::Display for TableName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self)
+        f.write_str(&full_name(self.schema.as_deref().unwrap_or("public"), self))
     }
 }
 
 pub(super) fn table_name(lexer: &mut Lexer) -> Result<TableName> {
-    let mut name = lexer.name()?;
-    if name == "trefoil" && lexer.symbol(b'.') {
-        name = lexer.name()?;
+    of_parts(dotted(lexer)?)
+}
+
+/// Names with dots between them.
+pub(super) fn dotted(lexer: &mut Lexer) -> Result<Vec<String>> {
+    let mut parts = vec![lexer.name()?];
+    while parts.len() < 4 && lexer.symbol(b'.') {
+        parts.push(lexer.name()?);
     }
-    if !lexer.symbol(b'.') {
-        return Ok(TableName { name, has_schema: false });
-    }
-    match Namespace::named(&name) {
-        Some(Namespace::Public) => Ok(TableName { name: lexer.name()?, has_schema: true }),
+    Ok(parts)
+}
+
+pub(super) fn of_parts(parts: Vec<String>) -> Result<TableName> {
+    let (schema, name) = match &parts[..] {
+        [name] => return Ok(TableName { name: name.clone(), schema: None }),
+        [schema, name] => (schema, name),
+        [database, schema, name] if database == "trefoil" => (schema, name),
+        _ => {
+            let message = format!("a table of another database, {}, is not supported", parts.join("."));
+            return Err(ErrorKind::Unsupported.error(message));
+        }
+    };
+    match Namespace::named(schema) {
+        None | Some(Namespace::Public) => Ok(TableName::new(schema, name)),
         Some(other) => Err(only_read(other)),
-        None => Err(ErrorKind::UndefinedObject
-            .error(format!("schema \"{name}\" does not exist"))
-            .with_hint("All tables are in the schema \"public\".")),
     }
 }
 
-/// The error for a change to a schema other than `public`.
+pub(super) fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// The error for a change to a schema that describes the cluster.
 pub fn only_read(schema: Namespace) -> Error {
     ErrorKind::Forbidden.error(format!("the schema \"{}\" can only be read", schema.name()))
 }

@@ -4,21 +4,23 @@ use std::collections::BTreeSet;
 
 use trefoil_catalog::{Change, TrashItem};
 use trefoil_cluster::{Snapshot, find_table};
-use trefoil_model::{Error, ErrorKind, Result, cut_name, find_named};
+use trefoil_model::{Error, ErrorKind, Result, cut_name, find_named, full_name};
 
+use super::TableName;
+use super::objects::unsupported;
 use crate::lexer::Lexer;
 
 #[derive(Debug)]
 pub enum TrashCommand {
     /// `RESTORE TABLE name [AS other]`, for the table of that name that was dropped last.
-    RestoreTable { name: String, new_name: Option<String> },
+    RestoreTable { name: String, new_name: Option<TableName> },
     /// `RESTORE WINDOWS OF name`.
     RestoreWindows(String),
     /// `PURGE TRASH [OF name]`.
     Purge(Option<String>),
 }
 
-/// The trash has no schemas to search.
+/// The trash goes by no `search_path`.
 fn table_name(lexer: &mut Lexer) -> Result<String> {
     Ok(super::table_name(lexer)?.to_string())
 }
@@ -32,7 +34,7 @@ pub(super) fn restore(lexer: &mut Lexer) -> Result<TrashCommand> {
         return Err(lexer.expected("TABLE or WINDOWS OF"));
     }
     let name = table_name(lexer)?;
-    let new_name = lexer.keywords("as").then(|| table_name(lexer)).transpose()?;
+    let new_name = lexer.keywords("as").then(|| super::table_name(lexer)).transpose()?;
     Ok(TrashCommand::RestoreTable { name, new_name })
 }
 
@@ -64,7 +66,13 @@ impl TrashCommand {
             Self::RestoreTable { name, new_name } => {
                 let dropped = of(name).into_iter().rfind(|item| item.window.is_none());
                 let entry = &dropped.ok_or_else(|| none_in_trash("dropped table", name))?.entry;
-                let name = new_name.as_deref().map_or(&*entry.table.name, cut_name).into();
+                let name = match new_name {
+                    None => entry.table.name.clone(),
+                    Some(new) => match new.schema.as_deref().unwrap_or(entry.table.schema()) {
+                        schema if schema == entry.table.schema() => full_name(schema, cut_name(new)),
+                        _ => return Err(unsupported("restoring a table into another schema")),
+                    },
+                };
                 Ok(Change::RestoreTable { table: entry.id, name })
             }
             Self::RestoreWindows(name) => Ok(Change::RestoreWindows(find_table(snapshot, name)?.0)),

@@ -5,9 +5,9 @@
 
 use std::borrow::Cow;
 
-use trefoil_model::{ColumnType, ErrorKind, Result};
+use trefoil_model::{ColumnType, ErrorKind, Result, Table};
 
-use super::definition::column_type;
+use super::column_type::bare_type;
 use crate::lexer::{Lexer, Token};
 
 /// Rows that are known to be well formed, and all equally wide.
@@ -30,7 +30,7 @@ pub struct Cell<'a> {
     /// As it was written.
     pub text: &'a str,
     plain: Option<Plain<'a>>,
-    cast: Option<ColumnType>,
+    cast: Option<&'static str>,
 }
 
 /// A value that needs no planning.
@@ -38,6 +38,8 @@ pub struct Cell<'a> {
 pub enum Plain<'a> {
     /// `NULL`.
     Null,
+    /// `DEFAULT`.
+    Default,
     /// `TRUE` or `FALSE`.
     Boolean(bool),
     /// A number, with its sign.
@@ -49,9 +51,17 @@ pub enum Plain<'a> {
 }
 
 impl<'a> Cell<'a> {
+    /// Its value for a column of a table, or `None` if it has to be evaluated.
+    pub fn plain_in(&self, table: &Table, column: usize) -> Option<&Plain<'a>> {
+        match table.converted(column) {
+            Some(ty) => self.plain.as_ref().filter(|_| self.cast.is_none_or(|it| it == ty.name)),
+            None => self.plain(table.columns[column].ty),
+        }
+    }
+
     /// Its value for a column of this type, or `None` if it has to be evaluated. A cast to the
     /// column's own type changes nothing, and drivers add one to most literals.
-    pub fn plain(&self, ty: ColumnType) -> Option<&Plain<'a>> {
+    fn plain(&self, ty: ColumnType) -> Option<&Plain<'a>> {
         use ColumnType::{Boolean, Int16, Int32, Int64, Text};
         let needs_converting = |plain: &Plain| match (plain, ty) {
             (Plain::Number(number), Text) => !is_written_as_shown(number),
@@ -63,7 +73,7 @@ impl<'a> Cell<'a> {
         };
         self.plain
             .as_ref()
-            .filter(|plain| self.cast.is_none_or(|cast| cast == ty) && !needs_converting(plain))
+            .filter(|plain| self.cast.is_none_or(|cast| cast == ty.short_name()) && !needs_converting(plain))
     }
 }
 
@@ -76,6 +86,12 @@ fn is_written_as_shown(number: &str) -> bool {
 }
 
 impl Values {
+    /// One row of these expressions, which have been read before.
+    pub fn of_row(expressions: &[&str]) -> Result<Self> {
+        let row = Self::parse(&mut Lexer::new(&format!("({})", expressions.join(","))))?;
+        row.ok_or_else(|| ErrorKind::Syntax.error("syntax error: expected an expression"))
+    }
+
     /// The rows, as they were written.
     pub(super) fn text(&self) -> &str {
         &self.text
@@ -167,7 +183,7 @@ fn cell<'a>(lexer: &mut Lexer<'a>, row: usize, position: usize) -> Result<Cell<'
 }
 
 /// A literal or a parameter, and the type that it is cast to.
-fn plain<'a>(lexer: &mut Lexer<'a>) -> Option<(Plain<'a>, Option<ColumnType>)> {
+fn plain<'a>(lexer: &mut Lexer<'a>) -> Option<(Plain<'a>, Option<&'static str>)> {
     let start = *lexer;
     let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
     let plain = match lexer.next().ok()? {
@@ -179,12 +195,13 @@ fn plain<'a>(lexer: &mut Lexer<'a>) -> Option<(Plain<'a>, Option<ColumnType>)> {
             Token::Number(number) => Plain::Number(number.into()),
             _ => return None,
         },
-        Token::Word(word) if is(word, "null") || is(word, "default") => Plain::Null,
+        Token::Word(word) if is(word, "null") => Plain::Null,
+        Token::Word(word) if is(word, "default") => Plain::Default,
         Token::Word(word) if is(word, "true") => Plain::Boolean(true),
         Token::Word(word) if is(word, "false") => Plain::Boolean(false),
         _ => {
             *lexer = start;
-            let ty = column_type(lexer)?;
+            let ty = bare_type(lexer)?;
             let Token::Text(text) = lexer.next().ok()? else { return None };
             return Some((Plain::Text(text), Some(ty)));
         }
@@ -192,7 +209,7 @@ fn plain<'a>(lexer: &mut Lexer<'a>) -> Option<(Plain<'a>, Option<ColumnType>)> {
     if !lexer.symbol(b':') {
         return Some((plain, None));
     }
-    lexer.symbol(b':').then(|| column_type(lexer))?.map(|ty| (plain, Some(ty)))
+    lexer.symbol(b':').then(|| bare_type(lexer))?.map(|ty| (plain, Some(ty)))
 }
 
 #[cfg(test)]
@@ -217,7 +234,7 @@ mod tests {
                 Ok(())
             })
             .unwrap();
-        let plain = [r#"Number("-0")"#, r#"Text("NaN")"#, r#"Text("1")"#, "Null", "Parameter(1)"];
+        let plain = [r#"Number("-0")"#, r#"Text("NaN")"#, r#"Text("1")"#, "Default", "Parameter(1)"];
         assert_eq!(seen[..5], plain);
         assert_eq!(seen[5..], ["'1'::real", "1 + 1", "f($3, ')')", "- - 1", "1::numeric"]);
     }

@@ -1,0 +1,134 @@
+//! Users' tables and views, as [SQL declares them](trefoil_model::Declaration).
+//!
+//! A scan gives what is stored, and the declared columns are computed from that. A view is bound in place, like
+//! a subquery. So the optimiser, and a template, see neither.
+
+use std::sync::Arc;
+
+use datafusion::common::{Column, Result};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{Expr, cast};
+use datafusion::sql::sqlparser::ast;
+use trefoil_catalog::TableEntry;
+use trefoil_dialect::typing::Typed;
+use trefoil_model::{ColumnType, ErrorKind, Table, View, ViewSource, stored_name};
+use trefoil_scalar::{TimeStyle, Type, Zone};
+use trefoil_sql::failure::into_datafusion;
+use trefoil_sql::statement::{parse_query, with_cut_names};
+
+use super::scope::Named;
+use super::{Binder, Relation, error, extend, foreign};
+use crate::statement;
+
+/// How deeply views may be nested.
+const MAX_DEPTH: usize = 32;
+
+/// A table's or a view's rows.
+pub(super) struct Stored {
+    pub relation: Relation,
+    /// The columns of the primary key that a query can name.
+    pub key: Vec<Column>,
+    /// The stored key, which tells all rows apart, under its [`stored_name`]s.
+    pub identity: Vec<Named>,
+}
+
+impl Stored {
+    pub fn without_key(relation: Relation) -> Self {
+        Self { relation, key: Vec::new(), identity: Vec::new() }
+    }
+}
+
+impl Binder<'_> {
+    /// The rows of a table or a view. A view that is being bound sees them `as_then`, when it was made.
+    pub(super) fn stored(
+        &mut self,
+        name: &str,
+        entry: Arc<TableEntry>,
+        as_then: Option<&ViewSource>,
+    ) -> Result<Stored> {
+        let table = entry.table.clone();
+        let shown = match as_then {
+            None => table.declared().into_iter().map(|(at, it)| (at, it.name)).collect(),
+            Some(source) if table.columns.starts_with(&source.stored) => source.columns.clone(),
+            Some(_) => return Err(is_another(&table)),
+        };
+        let Some(view) = table.view() else { return self.declared(name, entry, shown) };
+        let mut relation = self.view(&table, view)?;
+        let column = |(at, name): (usize, String)| {
+            let own = relation.columns.get(at - 1).ok_or_else(|| is_another(&table))?;
+            Ok(Named { name, expr: own.expr.clone() })
+        };
+        relation.columns = shown.into_iter().map(column).collect::<Result<_>>()?;
+        Ok(Stored::without_key(relation))
+    }
+
+    fn declared(
+        &mut self,
+        name: &str,
+        entry: Arc<TableEntry>,
+        shown: Vec<(usize, String)>,
+    ) -> Result<Stored> {
+        let table = entry.table.clone();
+        let scan = self.scan(name, provider_as_source(self.planner.provider(entry)))?;
+        let stored = scan.plan.schema().columns();
+        stored.iter().for_each(|column| self.typer.collation.define(column, None));
+        let (mut columns, mut key, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        let (in_key, mut is_renamed) = (table.key(), false);
+        for (at, name) in shown {
+            let mut column = stored[at].clone();
+            is_renamed |= name != column.name;
+            if let Some(value) = self.converted(&table, at, column.clone().into())? {
+                let (new, definition) = self.define(&name, value)?;
+                column = new;
+                computed.push(definition);
+            }
+            key.extend(in_key.contains(&at).then(|| column.clone()));
+            columns.push(Named { name, expr: column.into() });
+        }
+        // A template takes a condition that lies directly on a scan to use the table's own names.
+        let is_bare = computed.is_empty() && !is_renamed;
+        let plan = if is_bare { scan.plan } else { extend(scan.plan, computed)? };
+        let named = |&at: &usize| Named { name: stored_name(at), expr: stored[at].clone().into() };
+        let identity = [table.time].iter().chain(&table.tags).map(named).collect();
+        Ok(Stored { relation: Relation { plan, columns, order: Vec::new() }, key, identity })
+    }
+
+    /// A stored column in its declared type, unless it has that already.
+    fn converted(&self, table: &Table, at: usize, column: Expr) -> Result<Option<Expr>> {
+        let Some(ty) = table.converted(at).and_then(|it| Type::named(&it.name)) else {
+            return Ok(None);
+        };
+        Ok(match table.columns[at].ty {
+            ColumnType::Text if ty.is_string() => None,
+            text @ ColumnType::Text => Some(self.typer.cast(Typed::of(column, text.arrow())?, ty)?.expr),
+            _ => Some(cast(column, self.typer.arrow(ty))),
+        })
+    }
+
+    /// Binds a view's query, which sees nothing of the query around it.
+    fn view(&mut self, table: &Arc<Table>, view: &View) -> Result<Relation> {
+        if self.views.len() == MAX_DEPTH || self.views.contains(table) {
+            let message = format!("view \"{}\" reads itself, or is nested too deeply", table.name);
+            return Err(error(ErrorKind::InvalidTableDefinition, message));
+        }
+        let snapshot = self.planner.snapshot.expect("the view was found in it");
+        let tree = parse_query(&with_cut_names(&view.text, snapshot)).map_err(into_datafusion)?;
+        let ast::Statement::Query(query) = statement::admit(&tree).map_err(into_datafusion)?.query
+        else {
+            return Err(foreign("view"));
+        };
+        let zone = Zone::of_connection(&view.zone).map_err(into_datafusion)?;
+        let style = self.typer.literal_style.replace(TimeStyle { zone, order: view.date_order });
+        let around = (std::mem::take(&mut self.ctes), std::mem::take(&mut self.levels));
+        self.views.push(table.clone());
+        let relation = self.query(query);
+        self.views.pop();
+        ((self.ctes, self.levels), self.typer.literal_style) = (around, style);
+        relation
+    }
+}
+
+fn is_another(table: &Table) -> datafusion::common::DataFusionError {
+    let message = format!("a view was made for another {} \"{}\"", table.noun(), table.name);
+    into_datafusion(ErrorKind::UndefinedTable.error(message).with_hint("Create the view again."))
+}

@@ -1,0 +1,91 @@
+//! The parts of an `ALTER TABLE` or an `ALTER VIEW`.
+
+use trefoil_model::{ColumnEdit, Declared, Error, ErrorKind, Result, TableChanges, cut_name};
+
+use super::definition::{self, list_in, shards};
+use super::objects::{cascade, unsupported};
+use crate::lexer::{Lexer, Token};
+use crate::literal;
+
+/// One such part.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "variants and fields are named after their SQL")]
+pub enum Alteration {
+    Rename(String),
+    SetSchema(String),
+    Options(TableChanges),
+    AddColumn { column: Declared, if_not_exists: bool },
+    Column { name: String, edit: ColumnEdit, if_exists: bool, cascade: bool },
+}
+
+pub(super) fn parse(lexer: &mut Lexer) -> Result<Alteration> {
+    const VERBS: &[&str] = &["add", "rename to", "rename", "drop", "alter", "set schema", "set", "reset"];
+    let new_name = |lexer: &mut Lexer| Result::<_>::Ok(cut_name(&lexer.name()?).to_owned());
+    let verb = lexer.any_of(VERBS).ok_or_else(only_these)?;
+    match verb {
+        "rename to" => return new_name(lexer).map(Alteration::Rename),
+        "set schema" => return new_name(lexer).map(Alteration::SetSchema),
+        "set" | "reset" => return options(lexer, verb == "set").map(Alteration::Options),
+        _ if lexer.keywords("constraint") => return Err(only_these()),
+        _ => lexer.keywords("column"),
+    };
+    if verb == "add" {
+        let if_not_exists = lexer.keywords("if not exists");
+        return Ok(Alteration::AddColumn { column: added_column(lexer)?, if_not_exists });
+    }
+    let (if_exists, name) = (verb == "drop" && lexer.keywords("if exists"), lexer.name()?);
+    let edit = match verb {
+        "drop" => ColumnEdit::Drop,
+        "rename" => ColumnEdit::Rename(lexer.expect_keywords("to").and_then(|()| new_name(lexer))?),
+        _ if lexer.keywords("set default") => ColumnEdit::Default(definition::default(lexer)?),
+        _ if lexer.keywords("drop default") => ColumnEdit::Default(None),
+        _ if lexer.keywords("drop not null") => ColumnEdit::AllowNull,
+        _ => return Err(only_these()),
+    };
+    Ok(Alteration::Column { name, edit, if_exists, cascade: verb == "drop" && cascade(lexer) })
+}
+
+/// The rows that exist are not rewritten, so they have null in it.
+fn added_column(lexer: &mut Lexer) -> Result<Declared> {
+    let (mut columns, mut key) = Default::default();
+    definition::element(lexer, &mut columns, &mut key)?;
+    let is_plain = |it: &Declared| key.is_empty() && !it.not_null && it.default.is_none();
+    columns.pop().filter(is_plain).ok_or_else(|| {
+        unsupported("adding a column with a default, NOT NULL or PRIMARY KEY")
+            .with_hint("Add it without. Then ALTER COLUMN ... SET DEFAULT, and UPDATE the rows.")
+    })
+}
+
+/// Parses what follows `SET` or `RESET`.
+fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
+    if lexer.peek()? != Token::Symbol(b'(') {
+        return Err(only_these());
+    }
+    let mut changes = TableChanges::default();
+    lexer.group(|lexer| {
+        let option = lexer.name()?;
+        let mut value = || lexer.expect_symbol(b'=').and_then(|()| lexer.value());
+        let value = is_set.then(&mut value).transpose()?;
+        let duration = || value.as_deref().map(|it| literal::duration(it, "s")).transpose();
+        match option.as_str() {
+            "shards" => changes.shards = Some(value.as_deref().map_or(Ok(1), shards)?),
+            "split_by" => {
+                let names = |list| list_in(list, |lexer| lexer.name());
+                changes.split_by = Some(value.as_deref().map_or(Ok(Vec::new()), names)?);
+            }
+            "retention" => changes.retention = Some(duration()?),
+            "trash_retention" => changes.trash_retention = Some(duration()?),
+            "max_ahead" => changes.max_ahead = Some(duration()?),
+            _ => return Err(only_these()),
+        }
+        Ok(())
+    })?;
+    Ok(changes)
+}
+
+fn only_these() -> Error {
+    ErrorKind::Unsupported.error("this form of ALTER is not supported").with_hint(
+        "It can rename a table, add, rename or drop a column, set a default, and set shards, \
+         split_by, retention, trash_retention and max_ahead.",
+    )
+}
