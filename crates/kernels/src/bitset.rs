@@ -29,6 +29,29 @@ impl BitSet {
         Self(words)
     }
 
+    /// The set whose members are the ones in these words, lowest bit first.
+    pub fn of_words(words: Vec<u64>) -> Self {
+        Self(words)
+    }
+
+    /// Adds the members of another, and raises the bound if it must.
+    pub fn add_all(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own |= other);
+    }
+
+    /// Appends the members that another has too, in ascending order.
+    pub fn append_common(&self, other: &Self, out: &mut Vec<u32>) {
+        for (first, (own, other)) in (0..).step_by(64).zip(self.0.iter().zip(&other.0)) {
+            let mut rest = own & other;
+            out.extend((0..rest.count_ones()).map(move |_| {
+                let bit = rest.trailing_zeros();
+                rest &= rest - 1;
+                first + bit
+            }));
+        }
+    }
+
     /// Adds a member, and raises the bound if it must.
     #[inline]
     pub fn insert(&mut self, member: u32) {

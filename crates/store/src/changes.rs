@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::RwLock;
 use trefoil_model::{Stamp, TimeRange};
 
-use crate::rowset::{RowSet, range_of, runs};
+use crate::memtable::Chunk;
+use crate::rowset::range_of;
 use crate::series::Selection;
 
 /// The touches that are remembered: some minutes of a busy partition.
@@ -45,18 +46,18 @@ impl Touches {
     /// Times that lie apart get boxes of their own while there are few, so that a correction which comes
     /// with fresh rows does not seem to touch all that lies between them. Fresh rows share a box even
     /// if each machine has its own clock.
-    pub fn add(&mut self, rows: &RowSet) {
-        for run in runs(&rows.times) {
-            let (time, ids) = (rows.times[run.start], &rows.series[run]);
-            let ends = ids.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);
-            let touch = Touch { time: TimeRange { first: time, last: time }, series: ends };
-            let distance = |it: &Touch| time.abs_diff(time.clamp(it.time.first, it.time.last));
-            let is_full = self.0.len() == TOUCHES_PER_WRITE;
+    pub fn add(&mut self, chunk: &Chunk) {
+        chunk.for_each_box(|time, series| {
+            let distance = |it: &Touch| {
+                let nearest = time.first.clamp(it.time.first, it.time.last);
+                nearest.abs_diff(nearest.clamp(time.first, time.last))
+            };
+            let (touch, is_full) = (Touch { time, series }, self.0.len() == TOUCHES_PER_WRITE);
             match self.0.iter_mut().min_by_key(|it| distance(it)) {
                 Some(nearest) if is_full || distance(nearest) <= NEAR => nearest.widen(touch),
                 _ => self.0.push(touch),
             }
-        }
+        });
     }
 }
 

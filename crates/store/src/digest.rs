@@ -9,6 +9,8 @@
 //!
 //! Replicas compare digests, so none of this can change without the format's version.
 
+use std::ops::Range;
+
 use trefoil_exact::Digest;
 use trefoil_model::ColumnType;
 
@@ -41,6 +43,7 @@ fn absorb([mut low, mut high]: [u64; 2], words: [u64; 2]) -> [u64; 2] {
     [low, high]
 }
 
+#[inline]
 fn halves(hash: u128) -> [u64; 2] {
     [hash as u64, (hash >> 64) as u64]
 }
@@ -48,9 +51,40 @@ fn halves(hash: u128) -> [u64; 2] {
 impl RowSet {
     /// The sum of the rows' digests.
     pub fn digest(&self, dictionary: &Dictionary) -> Digest {
-        let mut sum = Digest::default();
-        self.for_each_digest(dictionary, |_, digest| sum += digest);
-        sum
+        self.digests(std::iter::once(self.len()), dictionary)[0]
+    }
+
+    /// The same for all the rows in consecutive pieces of these lengths.
+    pub fn digests(
+        &self,
+        lens: impl Iterator<Item = usize>,
+        dictionary: &Dictionary,
+    ) -> Vec<Digest> {
+        let pieces = lens.scan(0, |end, len| Some(std::mem::replace(end, *end + len)..*end));
+        if let [cells] = &self.values[..]
+            && cells.value == 0
+            && cells.ty != ColumnType::Text
+            && !cells.has_nulls()
+        {
+            let series = dictionary.read();
+            let sum = |rows: Range<usize>| {
+                let keys = self.series[rows.clone()].iter().zip(&self.times[rows.clone()]);
+                let mut sum = Digest::default();
+                for ((&id, &time), &bits) in keys.zip(&cells.bits[rows]) {
+                    let key = halves(series.hash(id) ^ u128::from(time as u64));
+                    let [low, high] = absorb(key, [0, bits]);
+                    sum += Digest(u128::from(high) << 64 | u128::from(low));
+                }
+                sum
+            };
+            return pieces.map(sum).collect();
+        }
+        let (mut sums, mut at) = (Vec::from_iter(pieces.map(|it| (it.end, Digest::default()))), 0);
+        self.for_each_digest(dictionary, |row, digest| {
+            at += usize::from(row == sums[at].0);
+            sums[at].1 += digest;
+        });
+        sums.into_iter().map(|(_, sum)| sum).collect()
     }
 
     /// The sum of the digests of some of the rows.

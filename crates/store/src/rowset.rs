@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trefoil_model::{ColumnType, Stamp, Table, TimeRange, ValueRange};
 
-use crate::value_column::{ValueColumn, key, remove_at};
+use crate::value_column::{ValueColumn, find, key, remove_at};
 
 /// When a row was written, and when it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +125,22 @@ impl RowSet {
             self.visibilities.push(visibility);
         }
         self.visibilities.len() as u32 - 1
+    }
+
+    /// Gives a visibility to the last rows, which have none yet.
+    pub fn give_visibility(&mut self, visibility: Visibility) {
+        let visibility = self.add_visibility(visibility);
+        self.visibility.resize(self.len(), visibility);
+    }
+
+    /// Appends to each value the cells at these positions of the same value among `others`, or nulls if they lack it.
+    pub fn extend_values(&mut self, others: &[ValueColumn], at: &[u32]) {
+        for cells in &mut self.values {
+            match find(others, cells.value) {
+                Some(other) => cells.extend(other, at.iter().map(|&at| at as usize)),
+                None => cells.push_nulls(at.len()),
+            }
+        }
     }
 
     /// Appends these rows of `other`, which has all the table's values, without their visibilities.

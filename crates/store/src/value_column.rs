@@ -172,6 +172,27 @@ impl ValueColumn {
         }
     }
 
+    /// A column of `len` cells, with `some` rows of this one each in its slot, and zero in the others.
+    pub fn scattered(
+        &self,
+        some: impl Iterator<Item = Range<usize>>,
+        slots: &[u16],
+        len: usize,
+    ) -> Self {
+        let mut out = Self { bits: vec![0; len], ..self.emptied() };
+        for rows in some {
+            if self.ty == ColumnType::Text || self.has_nulls() {
+                rows.for_each(|row| out.copy_from(slots[row].into(), self, row));
+                continue;
+            }
+            let cells = &mut out.bits[..];
+            for (&slot, &bits) in slots[rows.clone()].iter().zip(&self.bits[rows]) {
+                cells[usize::from(slot)] = bits;
+            }
+        }
+        out
+    }
+
     /// Takes out the rows at these ascending positions. Their text stays behind, unused.
     pub fn remove(&mut self, rows: &[usize]) {
         remove_at(&mut self.bits, rows);

@@ -17,7 +17,6 @@ use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
 use super::summaries::{Doubt, Skim, Summariser, Unsettled, Verdict, divide};
 use super::tiles::add_gaps;
-use crate::memtable::CONDENSATION;
 use crate::predicate::Predicate;
 use crate::read::estimate::{cost_of_chunk, share_of_series};
 use crate::read::scan::Pruner;
@@ -64,13 +63,6 @@ impl Task {
 }
 
 impl Shortcuts {
-    /// What to condense chunks by.
-    fn grain(self) -> Option<SeriesGrouping> {
-        self.stems
-            .then_some(SeriesGrouping::Stem)
-            .or(self.cohorts.then_some(SeriesGrouping::Cohort))
-    }
-
     /// The tiers of a file that can be used at `stamp`, the quickest to read first.
     pub(super) fn tiers(self, file: &Segment, stamp: Stamp) -> impl Iterator<Item = Tier> {
         let cohorts = file.index.cohorts.iter().copied().filter(move |_| self.cohorts);
@@ -145,8 +137,8 @@ impl Sweep {
         let version = &*self.question.version;
         let share = share_of_series(version, &self.predicate);
         let cost = |task @ &Task { time, .. }: &Task| match &task.work {
-            // Condensed chunks have a row for each set of series.
-            Work::Chunks(chunks) if self.shortcuts.grain().is_some() => {
+            // Frames know how many rows each stem has.
+            Work::Chunks(chunks) if self.shortcuts.stems => {
                 Cost { blocks: chunks.len() as u64, ..Cost::default() }
             }
             Work::Chunks(chunks) => {
@@ -270,7 +262,7 @@ impl Sweep {
                     && version.memtable[at].may_match(predicate)
             };
             let chunks: Vec<usize> = (0..version.memtable.len()).filter(wanted).collect();
-            let at_once = self.shortcuts.grain().map_or(1, |_| CONDENSATION);
+            let at_once = if self.shortcuts.stems { 8 } else { 1 };
             let task =
                 |some: &[usize]| Task { time, series: None, work: Work::Chunks(some.into()) };
             tasks.extend(chunks.chunks(at_once).map(task));
@@ -498,23 +490,19 @@ impl Sweep {
     fn read_chunk(&mut self, at: usize) {
         let Self { question, resolved, predicate, partial, .. } = self;
         let chunk = &question.version.memtable[at];
-        let condense = |grain| chunk.condensed(grain, &question.version.dictionary, predicate);
-        let Some(sets) = self.shortcuts.grain().and_then(condense) else {
-            return chunk.read(predicate, &mut self.rows);
-        };
         let (summariser, mut interval) = (Summariser::new(question, resolved), 0);
-        sets.for_each(predicate, |time, leader, set| {
-            // Sets are used only where no condition is on a value.
-            let Verdict::Passes(passed) = summariser.judge(leader, sets.rows(set), &[]) else {
-                return;
-            };
+        let add = |time, id, rows| {
+            // Stems are used only where no value is.
+            let Verdict::Passes(passed) = summariser.judge(id, rows, &[]) else { return };
             if !partial.intervals[interval].contains(time) {
                 interval = partial.interval_at(time);
             }
-            let cell = interval * partial.groups + resolved.groups.of(leader) as usize;
-            let summary = |at: usize| sets.summary(set, question.values[at]);
-            summariser.add(partial, cell, (leader, sets.rows(set), passed), summary);
-        });
+            let cell = interval * partial.groups + resolved.groups.of(id) as usize;
+            summariser.add(partial, cell, (id, rows, passed), |_| unreachable!("no value is read"));
+        };
+        if !(self.shortcuts.stems && chunk.count_by_stem(predicate, add)) {
+            chunk.read(predicate, &mut self.rows);
+        }
     }
 
     /// Drops the doubts that do not matter, and reads the rows of one period for the others there.

@@ -20,7 +20,7 @@ use super::policy::{slice_micros, slice_of};
 use crate::Options;
 use crate::files::directory::Directory;
 use crate::files::salvage::Sources;
-use crate::memtable::Chunk;
+use crate::memtable::{self, Chunk};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, range_of};
@@ -202,9 +202,7 @@ impl<'a> Inputs<'a> {
     /// The series that they have in `time`.
     fn ranks(&self, ranking: &Ranking, time: TimeRange) -> Result<Ranks> {
         let mut present = vec![false; ranking.len()];
-        for stretch in self.chunks.iter().flat_map(|chunk| chunk.data.series_in(time)) {
-            present[stretch].fill(true);
-        }
+        memtable::for_each_series(&self.chunks, time, |some| present[some].fill(true));
         for segment in self.segments {
             match segment.data.for_each_series(|id| present[id as usize] = true) {
                 Err(_) if self.salvage.is_some() => {

@@ -1,258 +1,177 @@
-//! The rows that are in no segment yet, as they arrived.
+//! The rows that are in no segment yet, in chunks that never change.
 //!
-//! A source sends many series at one time, and in about the order in which they were numbered. So a
-//! chunk keeps its keys as *instants* and *stretches*, at under a byte a row, and a scan tests a
-//! whole stretch against the series that it wants with one mask.
+//! A source sends one reading of each of its series at a time. Such rows are [seated](seating) in a [`Frame`], a
+//! matrix with a cell for each series of the source's [`Roster`]. A series has the same slot in one frame after
+//! another, so neither a query nor a flush has to find or sort its rows. All other rows are in a [`List`].
 
-mod condensed;
+mod frame;
+mod list;
+mod roster;
+mod seating;
+mod stretches;
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::Arc;
 
-use condensed::Condensed;
-pub use condensed::MIN_ROWS as CONDENSATION;
+pub use frame::{Frame, Times};
+use list::{Instant, List};
+pub use roster::{Roster, VACANT};
+pub use seating::Seating;
 use trefoil_exact::Digest;
+use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{Result, Stamp, TimeRange};
 
 use crate::predicate::Predicate;
 use crate::replacements::{Absorber, WithReplacements, series_of};
 use crate::rowset::{RowSet, Visibility, range_of, runs};
-use crate::series::{Dictionary, Selection, SeriesGrouping};
-use crate::value_column::{ValueColumn, find};
+use crate::series::Dictionary;
+use crate::value_column::{ValueColumn, find, remove_at};
 
-/// The most rows in a stretch: the bits of a mask.
-const MAX_STRETCH: usize = 64;
-/// The series that a stretch writes at a time, however few it has.
-const STRIDE: usize = 16;
-
-/// The memtable's block: at most a block's worth of rows, from one write or a few small ones.
+/// The memtable's block: a frame, or a list of at most a block's worth of rows from one write or a few small ones.
 pub struct Chunk {
     pub time: TimeRange,
     /// The digest of all the rows, replaced or not.
     pub digest: Digest,
+    /// No series that it has is below the first or above the second.
+    series: [u32; 2],
     /// The code of each tag that is the same in every row. A write tends to come from one source,
     /// so this spares most scans most chunks.
     shared_codes: Vec<Option<u32>>,
-    /// The least and the greatest of its series.
-    series: [u32; 2],
     keys: Keys,
-    /// It may lack those that are null in all its rows.
+    /// By a frame's slot, or by a list's row. It may lack those that are null in all its rows.
     values: Vec<ValueColumn>,
     rows: usize,
-    /// By each grain, once a query has wanted that.
-    condensed: [OnceLock<Option<Condensed>>; 2],
+    bytes: usize,
 }
 
-#[derive(Clone, Default)]
-struct Keys {
-    instants: Vec<Instant>,
-    stretches: Vec<Stretch>,
-}
-
-/// Rows of consecutive series within an instant: the first series, and how many.
-type Stretch = (u32, u32);
-
-/// Consecutive rows of one time and visibility.
-#[derive(Clone)]
-struct Instant {
-    time: i64,
-    visibility: Visibility,
-    /// Where its rows and its stretches end.
-    rows_end: u32,
-    stretches_end: u32,
-}
-
-impl Instant {
-    fn passes(&self, predicate: &Predicate) -> bool {
-        predicate.time.contains(self.time) && self.visibility.covers(predicate.stamp)
-    }
-}
-
-impl Keys {
-    /// Each instant, with its rows and its stretches.
-    fn instants(&self) -> impl Iterator<Item = (&Instant, Range<usize>, &[Stretch])> {
-        self.instants.iter().scan((0, 0), |starts, instant| {
-            let ends = (instant.rows_end as usize, instant.stretches_end as usize);
-            let (row, stretch) = std::mem::replace(starts, ends);
-            Some((instant, row..ends.0, &self.stretches[stretch..ends.1]))
-        })
-    }
+enum Keys {
+    Frame(Frame),
+    List(List),
 }
 
 impl Chunk {
-    /// A chunk of at least one row, all written at `stamp`.
+    /// A list of at least one row, all written at `stamp`.
     pub fn new(rows: RowSet, stamp: Stamp, dictionary: &Dictionary) -> Self {
         let (digest, shared_codes) =
             (rows.digest(dictionary), dictionary.read().shared_codes(&rows.series));
-        let runs = runs(&rows.times).map(|run| (run.len(), Visibility::starting(stamp))).collect();
-        Self::of(rows, runs, digest, shared_codes)
+        let list = List::new(&rows, runs(&rows.times).map(|it| (it, Visibility::starting(stamp))));
+        Self::of_list(list, rows, digest, shared_codes)
     }
 
-    /// `runs` are the length and visibility of each instant.
-    fn of(
-        rows: RowSet,
-        runs: Vec<(usize, Visibility)>,
-        digest: Digest,
-        shared_codes: Vec<Option<u32>>,
-    ) -> Self {
-        let (mut stretches, mut end) = (Vec::new(), 0);
-        let instant = |(len, visibility): (usize, Visibility)| {
-            add_stretches(&rows.series[end..end + len], &mut stretches);
-            let time = rows.times[end];
-            end += len;
-            Instant {
-                time,
-                visibility,
-                rows_end: end as u32,
-                stretches_end: stretches.len() as u32,
-            }
-        };
-        let instants: Vec<Instant> = runs.into_iter().map(instant).collect();
-        let time = range_of(instants.iter().map(|instant| instant.time));
-        let ends = |[least, greatest]: [u32; 2], &(first, len): &(u32, u32)| {
-            [least.min(first), greatest.max(first + len - 1)]
-        };
-        let series = stretches.iter().fold([u32::MAX, 0], ends);
-        let keys = Keys { instants, stretches: stretches.as_slice().into() };
+    fn of_list(list: List, rows: RowSet, digest: Digest, shared_codes: Vec<Option<u32>>) -> Self {
         Self {
-            time,
+            time: range_of(list.instants().map(|(instant, ..)| instant.time)),
             digest,
+            series: list.ends(),
             shared_codes,
-            series,
-            keys,
-            rows: end,
+            bytes: list.bytes() + bytes_of(&rows.values),
+            keys: Keys::List(list),
+            rows: rows.len(),
             values: rows.values,
-            condensed: Default::default(),
         }
     }
 
+    /// The first frame of a roster counts the memory of that too.
+    fn of_frame(frame: Frame, values: Vec<ValueColumn>, digest: Digest, is_first: bool) -> Self {
+        let roster = &frame.roster;
+        Self {
+            time: frame.times.range(),
+            digest,
+            series: roster.ends(),
+            shared_codes: roster.shared_codes.clone(),
+            bytes: frame.bytes() + bytes_of(&values) + if is_first { roster.bytes() } else { 0 },
+            rows: frame.rows_of_lines.iter().sum::<u32>() as usize,
+            keys: Keys::Frame(frame),
+            values,
+        }
+    }
+
+    /// Its rows.
     pub fn len(&self) -> usize {
         self.rows
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        let keys = size_of_val(&*self.keys.instants) + size_of_val(&*self.keys.stretches);
-        keys + 8 * self.rows * self.values.len() + self.text_bytes()
+        self.bytes
     }
 
     pub fn text_bytes(&self) -> usize {
         self.values.iter().map(ValueColumn::text_bytes).sum()
     }
 
-    /// The time of each instant, and how many rows it has.
-    pub fn counts(&self) -> impl Iterator<Item = (i64, usize)> {
-        self.keys.instants().map(|(instant, rows, _)| (instant.time, rows.len()))
-    }
-
-    /// The series that have rows in `time`, some of them many times over.
-    pub fn series_in(&self, time: TimeRange) -> impl Iterator<Item = Range<usize>> {
-        let in_time = self.keys.instants().filter(move |(instant, ..)| time.contains(instant.time));
-        let stretches = in_time.flat_map(|(.., stretches)| stretches);
-        stretches.map(|&(first, len)| first as usize..(first + len) as usize)
-    }
-
-    /// Appends the rows of these series in those instants that pass, and calls `after` with each.
-    fn select(
-        &self,
-        series: Option<&Selection>,
-        passes: impl Fn(&Instant) -> bool,
-        out: &mut RowSet,
-        mut after: impl FnMut(&Instant, &mut RowSet),
-    ) {
-        // A write tends to come from one source, of which a query wants either little or all.
-        let lacks_some = |series: &&Selection| {
-            let mut stretches = self.keys.stretches.iter();
-            stretches.any(|&(first, len)| series.window(first).trailing_ones() < len)
-        };
-        let (series, mut picks) = (series.filter(lacks_some), Vec::new());
-        for (instant, rows, stretches) in
-            self.keys.instants().filter(|(instant, ..)| passes(instant))
-        {
-            let Some(series) = series else {
-                self.copy(instant.time, rows, stretches, out);
-                after(instant, out);
-                continue;
-            };
-            for_each_member(rows.start, stretches, Some(series), |row, id| {
-                picks.push(row);
-                out.series.push(id);
-            });
-            out.times.resize(out.len(), instant.time);
-            after(instant, out);
+    /// Nothing if it is a list.
+    #[inline]
+    pub fn frame(&self) -> Option<&Frame> {
+        match &self.keys {
+            Keys::Frame(frame) => Some(frame),
+            Keys::List(_) => None,
         }
-        for cells in &mut out.values {
-            match find(&self.values, cells.value) {
-                Some(own) => cells.extend(own, picks.iter().copied()),
-                None => cells.push_nulls(picks.len()),
+    }
+
+    /// One of the table's values, unless it is null in all the rows. A frame has zero in a slot without a row.
+    #[inline]
+    #[allow(dead_code, reason = "for readers of whole frames")]
+    pub fn column(&self, value: usize) -> Option<&ValueColumn> {
+        find(&self.values, value)
+    }
+
+    /// Gives `visit` boxes around all its rows: some time, and the series from one to another.
+    pub fn for_each_box(&self, mut visit: impl FnMut(TimeRange, [u32; 2])) {
+        match &self.keys {
+            Keys::Frame(_) => visit(self.time, self.series),
+            Keys::List(list) => list.instants().for_each(|(instant, _, stretches)| {
+                visit(range_of([instant.time]), stretches::ends(stretches));
+            }),
+        }
+    }
+
+    /// Its times, each with how many rows have it. One may come many times.
+    pub fn counts(&self) -> Vec<(i64, usize)> {
+        match &self.keys {
+            Keys::Frame(Frame { times: Times::Same(time), .. }) => vec![(*time, self.rows)],
+            Keys::Frame(frame) => {
+                frame.lines_in(self.time).map(|(_, time, rows)| (time, rows as usize)).collect()
             }
-        }
-    }
-
-    /// Appends the rows that have the predicate's times and series, with the visibilities that they had when
-    /// the chunk was made.
-    fn read_with_visibilities(&self, predicate: &Predicate, out: &mut RowSet) {
-        let in_time = |instant: &Instant| predicate.time.contains(instant.time);
-        self.select(predicate.series.as_ref(), in_time, out, |instant, out| {
-            let visibility = out.add_visibility(instant.visibility);
-            out.visibility.resize(out.len(), visibility);
-        });
-    }
-
-    /// Appends one whole instant, without its visibility.
-    fn copy(&self, time: i64, rows: Range<usize>, stretches: &[Stretch], out: &mut RowSet) {
-        let mut end = out.len();
-        out.series.resize(end + rows.len() + STRIDE, 0);
-        for &(first, len) in stretches {
-            for done in (0..len).step_by(STRIDE) {
-                let ids: [u32; STRIDE] = std::array::from_fn(|at| first + done + at as u32);
-                out.series[end + done as usize..][..STRIDE].copy_from_slice(&ids);
-            }
-            end += len as usize;
-        }
-        out.series.truncate(end);
-        out.times.resize(end, time);
-        for cells in &mut out.values {
-            match find(&self.values, cells.value) {
-                Some(own) => cells.extend_by_range(own, rows.clone()),
-                None => cells.push_nulls(rows.len()),
+            Keys::List(list) => {
+                list.instants().map(|(it, rows, _)| (it.time, rows.len())).collect()
             }
         }
     }
 }
 
-/// Gives `visit` each row of some stretches, counting from `row`, that is of a wanted series.
-#[inline(always)]
-fn for_each_member(
-    mut row: usize,
-    stretches: &[Stretch],
-    wanted: Option<&Selection>,
-    mut visit: impl FnMut(usize, u32),
+fn bytes_of(values: &[ValueColumn]) -> usize {
+    values.iter().map(|cells| size_of_val(&*cells.bits) + cells.text_bytes()).sum()
+}
+
+/// Gives `visit` the series that have rows in `time`, some of them many times over.
+pub fn for_each_series(
+    chunks: &[&WithReplacements<Chunk>],
+    time: TimeRange,
+    mut visit: impl FnMut(Range<usize>),
 ) {
-    for &(first, len) in stretches {
-        let mut found =
-            wanted.map_or(u64::MAX, |wanted| wanted.window(first)) & u64::MAX >> (u64::BITS - len);
-        while found != 0 {
-            visit(row + found.trailing_zeros() as usize, first + found.trailing_zeros());
-            found &= found - 1;
+    let mut frames = Vec::new();
+    for chunk in chunks {
+        match &chunk.data.keys {
+            Keys::Frame(frame) => frames.push((frame, chunk.time)),
+            Keys::List(list) => {
+                let in_time = list.instants().filter(|(instant, ..)| time.contains(instant.time));
+                let stretches = in_time.flat_map(|(.., stretches)| stretches);
+                stretches.for_each(|&(first, len)| visit(first as usize..(first + len) as usize));
+            }
         }
-        row += len as usize;
     }
-}
-
-/// Cuts `series` wherever one does not follow the last. The cuts are found a mask at a time, since a
-/// branch for each row would be mispredicted at every one.
-fn add_stretches(series: &[u32], stretches: &mut Vec<Stretch>) {
-    for series in series.chunks(MAX_STRETCH) {
-        let breaks = series.iter().zip(&series[1..]).map(|(&id, &next)| id + 1 != next);
-        let mut ends = (breaks.enumerate())
-            .fold(1 << (series.len() - 1), |ends, (at, breaks)| ends | u64::from(breaks) << at);
-        let mut start = 0;
-        while ends != 0 {
-            let end = ends.trailing_zeros() + 1;
-            stretches.push((series[start as usize], end - start));
-            (start, ends) = (end, ends & (ends - 1));
+    frames.sort_by_key(|(frame, _)| frame.roster.id);
+    for alike in frames.chunk_by(|(a, _), (b, _)| Arc::ptr_eq(&a.roster, &b.roster)) {
+        let mut present = BitSet::default();
+        for &(frame, own) in alike {
+            match time.intersect(own) == own {
+                true => present.add_all(&frame.present),
+                false => frame.slots(None, time).into_iter().for_each(|slot| present.insert(slot)),
+            }
         }
+        let ids = present.iter().map(|slot| alike[0].0.roster.series[slot as usize] as usize);
+        ids.for_each(|id| visit(id..id + 1));
     }
 }
 
@@ -265,51 +184,102 @@ impl WithReplacements<Chunk> {
             })
     }
 
-    /// One chunk with the rows of this one and of the next.
-    pub fn joined(&self, next: &Chunk) -> Result<Chunk> {
-        let own = &self.data;
+    /// One list with the rows of this chunk and of the next.
+    pub fn joined(&self, next: &Self) -> Result<Chunk> {
+        let (first, second) = (&self.data, &next.data);
         let mut values =
-            Vec::from_iter(own.values.iter().chain(&next.values).map(ValueColumn::emptied));
+            Vec::from_iter(first.values.iter().chain(&second.values).map(ValueColumn::emptied));
         values.sort_by_key(|cells| cells.value);
         values.dedup_by_key(|cells| cells.value);
         let mut rows = RowSet::of(values);
-        rows.reserve(own.rows + next.rows);
+        rows.reserve(first.rows + second.rows);
         self.read_stored(&Predicate::ALL, &mut rows)?;
-        next.read_with_visibilities(&Predicate::ALL, &mut rows);
-        let codes = own.shared_codes.iter().zip(&next.shared_codes);
+        next.read_stored(&Predicate::ALL, &mut rows)?;
+        let codes = first.shared_codes.iter().zip(&second.shared_codes);
         let shared_codes = codes.map(|(&own, &next)| own.filter(|_| own == next)).collect();
-        let runs = rows.instants().map(|run| (run.len(), rows.visibility_of(run.start))).collect();
-        Ok(Chunk::of(rows, runs, own.digest + next.digest, shared_codes))
+        let instants = rows.instants().map(|it| (it.clone(), rows.visibility_of(it.start)));
+        let list = List::new(&rows, instants);
+        Ok(Chunk::of_list(list, rows, first.digest + second.digest, shared_codes))
     }
 
     /// Appends the rows that have the predicate's times and series, replaced or not, with their visibilities
     /// as they were known at its stamp.
     pub fn read_stored(&self, predicate: &Predicate, out: &mut RowSet) -> Result<()> {
-        let (start, mut replacements) = (out.len(), Absorber::new(&self.replacements, predicate));
-        self.data.read_with_visibilities(predicate, out);
-        replacements.absorb(out, start);
-        replacements.finish()
+        let (start, values, series) = (out.len(), &self.data.values, predicate.series.as_ref());
+        match &self.data.keys {
+            Keys::Frame(frame) => {
+                let slots = frame.slots(frame.roster.select(series).as_ref(), predicate.time);
+                frame.copy(&slots, values, out);
+                out.give_visibility(Visibility::starting(frame.stamp));
+                let mut at = 0;
+                for (slot, until) in frame.ended(&self.replacements, predicate)? {
+                    at += slots[at..].iter().take_while(|&&other| other < slot).count();
+                    out.visibility[start + at] =
+                        out.add_visibility(Visibility { from: frame.stamp, until });
+                }
+                Ok(())
+            }
+            Keys::List(list) => {
+                let mut replacements = Absorber::new(&self.replacements, predicate);
+                let in_time = |instant: &Instant| predicate.time.contains(instant.time);
+                list.select(values, series, in_time, out, |it, out| {
+                    out.give_visibility(it.visibility)
+                });
+                replacements.absorb(out, start);
+                replacements.finish()
+            }
+        }
     }
 
-    /// What stands for the rows that pass, if that is much smaller and none of them is marked.
-    pub fn condensed(
+    /// The slots, ascending, of a frame's rows that the predicate would pass if they had not been replaced or deleted.
+    pub fn hidden_slots(&self, frame: &Frame, predicate: &Predicate) -> Vec<u32> {
+        let ended = frame.ended(&self.replacements, predicate);
+        ended.expect("replacements are made from its rows").into_iter().map(|it| it.0).collect()
+    }
+
+    /// For a predicate that wants all the series of a [stem](crate::series::SeriesGrouping::Stem) or none. Gives `visit`
+    /// a time, a series, and how many rows pass that have this time and that series' stem. Says whether it could.
+    pub fn count_by_stem(
         &self,
-        series_grouping: SeriesGrouping,
-        of: &Dictionary,
         predicate: &Predicate,
-    ) -> Option<&Condensed> {
-        let condense = || Condensed::of(&self.data, series_grouping, of);
-        let condensed =
-            self.data.condensed[series_grouping as usize].get_or_init(condense).as_ref();
-        let is_deleted =
-            self.replacements.tombstones.iter().any(|it| it.hides_from(predicate, self.time));
-        condensed.filter(|_| !is_deleted && self.replacements.hiding(predicate).next().is_none())
+        mut visit: impl FnMut(i64, u32, u32),
+    ) -> bool {
+        let Some(frame) = self.data.frame() else { return false };
+        if frame.stamp > predicate.stamp {
+            return true;
+        }
+        let (roster, mut hidden) = (&frame.roster, vec![0; frame.roster.lines]);
+        for slot in self.hidden_slots(frame, predicate) {
+            hidden[slot as usize % roster.lines] += 1;
+        }
+        for (line, time, rows) in frame.lines_in(predicate.time) {
+            let any = roster.series[line..].iter().step_by(roster.lines).find(|&&id| id != VACANT);
+            if let Some(&id) = any.filter(|&&id| rows > hidden[line] && predicate.wants(id)) {
+                visit(time, id, rows - hidden[line]);
+            }
+        }
+        true
     }
 
     /// Appends the rows that pass.
     pub fn read(&self, predicate: &Predicate, out: &mut RowSet) {
-        let start = out.len();
-        self.data.select(predicate.series.as_ref(), |it| it.passes(predicate), out, |_, _| {});
+        let (start, values, series) = (out.len(), &self.data.values, predicate.series.as_ref());
+        let list = match &self.data.keys {
+            Keys::List(list) => list,
+            Keys::Frame(frame) if frame.stamp > predicate.stamp => return,
+            Keys::Frame(frame) => {
+                let mut slots = frame.slots(frame.roster.select(series).as_ref(), predicate.time);
+                let place = |slot| slots.partition_point(|&other| other < slot);
+                let hidden =
+                    Vec::from_iter(self.hidden_slots(frame, predicate).into_iter().map(place));
+                remove_at(&mut slots, &hidden);
+                return frame.copy(&slots, values, out);
+            }
+        };
+        let passes = |instant: &Instant| {
+            predicate.time.contains(instant.time) && instant.visibility.covers(predicate.stamp)
+        };
+        list.select(values, series, passes, out, |_, _| {});
         if let Some(marked) = series_of(self.replacements.hiding(predicate)) {
             let is_hidden = |&row: &usize| {
                 marked.contains(out.series[row])

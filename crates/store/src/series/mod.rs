@@ -267,6 +267,12 @@ impl Series {
         self.stems.code(id, tag)
     }
 
+    /// The code of its last tag.
+    #[inline]
+    pub fn last_code(&self, id: u32) -> u32 {
+        self.stems.code(id, usize::MAX)
+    }
+
     /// The first series of the set that has this one.
     #[inline]
     pub fn leader(&self, series_grouping: SeriesGrouping, id: u32) -> u32 {

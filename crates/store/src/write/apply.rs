@@ -20,9 +20,9 @@ use super::lookup::{Findings, look_up};
 use super::writers::{Verdict, Writers};
 use crate::View;
 use crate::changes::Touches;
-use crate::memtable::Chunk;
+use crate::memtable::{Chunk, Seating};
 use crate::replacements::{Replacement, WithReplacements};
-use crate::rowset::{RowSet, Visibility};
+use crate::rowset::{RowSet, Visibility, runs};
 use crate::value_column::ValueColumn;
 use crate::version::Version;
 
@@ -47,13 +47,14 @@ pub struct Applier {
     pub frozen: usize,
     /// No row of each series is later than this.
     last_times: Vec<i64>,
+    seating: Seating,
 }
 
 /// What a write does to a replica.
 #[derive(Default)]
 pub struct Change {
     found: Findings,
-    chunks: Vec<Chunk>,
+    chunks: Vec<WithReplacements<Chunk>>,
     /// Whether the first of `chunks` takes the place of the memtable's last.
     joined: bool,
     added: (u64, Digest),
@@ -65,12 +66,12 @@ pub struct Change {
 impl Applier {
     /// For a replica that is empty or dormant.
     pub fn new(writers: Writers) -> Self {
-        Self { writers, frozen: 0, last_times: Vec::new() }
+        Self { writers, frozen: 0, last_times: Vec::new(), seating: Seating::default() }
     }
 
     /// Lets go of what it knows of each series.
     pub fn doze(&mut self) {
-        self.last_times = Vec::new();
+        (self.last_times, self.seating) = Default::default();
     }
 
     /// Makes ready for a write to a replica that was dormant, and so has nothing in its memtable.
@@ -136,12 +137,12 @@ impl Applier {
         if change.found.kept_text > most_text {
             return Ok(refused());
         }
-        for rows in into_blocks(rows, &change.found.dropped, block_rows) {
-            change.touches.add(&rows);
-            let chunk = Chunk::new(rows, write.stamp, &version.dictionary);
+        let rows = without(rows, &change.found.dropped);
+        for chunk in self.seating.chunks(rows, write.stamp, &version.dictionary, block_rows) {
+            change.touches.add(&chunk);
             change.added.0 += chunk.len() as u64;
             change.added.1 += chunk.digest;
-            change.chunks.push(chunk);
+            change.chunks.push(WithReplacements::new(chunk));
         }
         if *rule == OnConflict::Nothing {
             change.verdict = Some(Verdict::Applied { added: change.added.0 });
@@ -210,11 +211,12 @@ impl Applier {
         suspects
     }
 
-    /// Joins a small write to the small chunk before it, so that a trickle makes few chunks.
+    /// Joins a small list to the small list before it, so that a trickle makes few chunks.
     fn join_small(&self, version: &Version, change: &mut Change, block_rows: usize) -> Result<()> {
         if let ([chunk], [.., last]) = (&mut change.chunks[..], &version.memtable[self.frozen..])
-            && last.data.len() + chunk.len() <= block_rows / 4
-            && last.data.text_bytes() + chunk.text_bytes() <= MAX_JOINED_TEXT
+            && last.data.frame().or(chunk.data.frame()).is_none()
+            && last.data.len() + chunk.data.len() <= block_rows / 4
+            && last.data.text_bytes() + chunk.data.text_bytes() <= MAX_JOINED_TEXT
         {
             let mut last = last.clone();
             let at = version.memtable.len() - 1;
@@ -223,7 +225,7 @@ impl Applier {
             {
                 last.add(replacements);
             }
-            *chunk = last.joined(chunk)?;
+            *chunk = WithReplacements::new(last.joined(chunk)?);
             change.joined = true;
         }
         Ok(())
@@ -249,8 +251,8 @@ impl Change {
         if let Some(last) = version.memtable.pop_if(|_| self.joined) {
             version.buffer_bytes -= last.data.bytes();
         }
-        version.buffer_bytes += self.chunks.iter().map(|chunk| chunk.bytes()).sum::<usize>();
-        version.memtable.extend(self.chunks.into_iter().map(WithReplacements::new));
+        version.buffer_bytes += self.chunks.iter().map(|chunk| chunk.data.bytes()).sum::<usize>();
+        version.memtable.extend(self.chunks);
 
         let applied = &mut version.applied;
         applied.stamp = stamp;
@@ -323,29 +325,16 @@ fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
     RowSet { series, times: rows.times.clone(), ..RowSet::of(cells.collect()) }
 }
 
-/// Cuts `rows` into blocks, leaving out those that are `dropped`, if that says anything.
-fn into_blocks(rows: RowSet, dropped: &[bool], block_rows: usize) -> Vec<RowSet> {
-    let kept = rows.len() - dropped.iter().filter(|&&is_dropped| is_dropped).count();
-    if kept == rows.len() && (1..=block_rows).contains(&kept) {
-        return vec![rows];
+/// Leaves out the rows that are `dropped`, if that says anything.
+fn without(rows: RowSet, dropped: &[bool]) -> RowSet {
+    if !dropped.contains(&true) {
+        return rows;
     }
-    let empty = |start: usize| {
-        let mut block = rows.emptied();
-        block.reserve(block_rows.min(kept - start));
-        block
-    };
-    let mut blocks: Vec<RowSet> = (0..kept).step_by(block_rows).map(empty).collect();
-    let (mut row, mut placed) = (0, 0);
-    let gaps = dropped.iter().enumerate().filter(|(_, is_dropped)| **is_dropped);
-    for end in gaps.map(|(row, _)| row).chain([rows.len()]) {
-        while row < end {
-            let count = (end - row).min(block_rows - placed % block_rows);
-            blocks[placed / block_rows].extend_by_range(&rows, row..row + count);
-            (row, placed) = (row + count, placed + count);
-        }
-        row += 1;
-    }
-    blocks
+    let mut kept = rows.emptied();
+    runs(dropped)
+        .filter(|run| !dropped[run.start])
+        .for_each(|run| kept.extend_by_range(&rows, run));
+    kept
 }
 
 /// Refuses a write that its node should never have logged, before it can do harm.

@@ -307,7 +307,7 @@ fn a_cohorts_summaries_stand_in_for_its_series_even_when_its_extremes_are_replac
         assert_eq!(rows(totals, &table, &grouping), expected(model, stamp, &filter, &grouping));
         blocks
     };
-    assert_eq!(blocks(&model, 20..120), 13);
+    assert_eq!(blocks(&model, 20..120), 100);
     replica.flush().unwrap();
     assert_eq!([blocks(&model, 20..120), blocks(&model, 0..9_000)], [10, 1]);
     model.write(1, &[row(20, 0, 5e4), row(119, 599, 5e4), row(0, 1, 5e4), row(299, 598, 5e4)]);

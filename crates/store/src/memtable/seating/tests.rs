@@ -1,0 +1,126 @@
+use arrow::array::Float64Array;
+use rand::prelude::*;
+use trefoil_model::{Column, ColumnType, Rows, Table, TableDefinition, Tag, TagColumn};
+
+use super::*;
+use crate::predicate::Predicate;
+use crate::replacements::WithReplacements;
+
+const SECOND: i64 = 1_000_000;
+
+/// A time, a machine and a sensor.
+type Key = (i64, u32, u32);
+
+struct Source {
+    table: Arc<Table>,
+    dictionary: Dictionary,
+    seating: Seating,
+    rng: StdRng,
+}
+
+impl Source {
+    fn new() -> Self {
+        use ColumnType::*;
+        let columns = [("time", Timestamp), ("machine", Int64), ("sensor", Int64), ("v", Float64)];
+        let table = Table::new(TableDefinition {
+            name: "t".into(),
+            columns: columns.map(|(name, ty)| Column { name: name.into(), ty }).into(),
+            primary_key: columns[..3].iter().map(|it| it.0.into()).collect(),
+            ..TableDefinition::default()
+        });
+        let table = Arc::new(table.unwrap());
+        let (dictionary, rng) = (Dictionary::new(Arc::clone(&table)), StdRng::seed_from_u64(1));
+        Self { table, dictionary, seating: Seating::default(), rng }
+    }
+
+    /// A share of the readings of 50 machines with 40 sensors.
+    fn batch(&mut self, share: f64, time: impl Fn(u32, u32) -> i64) -> Vec<Key> {
+        let all = (0..2000).map(|at| (time(at / 40, at % 40), at / 40, at % 40));
+        all.filter(|_| self.rng.random_bool(share)).collect()
+    }
+
+    /// Checks that the chunks hold just these rows. Returns the roster of each frame, and the rows that are listed.
+    fn send(&mut self, keys: &[Key]) -> (Vec<Arc<Roster>>, usize) {
+        let tag = |of: fn(&Key) -> u32| TagColumn {
+            dictionary: (0..50).map(Tag::Integer).collect(),
+            codes: keys.iter().map(of).collect(),
+        };
+        let values = Float64Array::from_iter_values((0..keys.len()).map(|row| row as f64));
+        let times = Vec::from_iter(keys.iter().map(|key| key.0));
+        let sent = Rows {
+            times: times.clone(),
+            tags: vec![tag(|key| key.1), tag(|key| key.2)],
+            values: Vec::new(),
+            on_conflict: Default::default(),
+            rounded: Default::default(),
+        };
+        let mut rows =
+            RowSet { series: self.dictionary.intern(&sent), times, ..RowSet::new(&self.table) };
+        rows.values[0].extend_from_arrow(&values);
+
+        let chunks = self.seating.chunks(rows.clone(), Stamp(1), &self.dictionary, 4096);
+        let digest: Digest = chunks.iter().map(|chunk| chunk.digest).sum();
+        assert_eq!(digest, rows.digest(&self.dictionary));
+        let rosters =
+            chunks.iter().filter_map(|it| Some(Arc::clone(&it.frame()?.roster))).collect();
+        let listed = chunks.iter().filter(|it| it.frame().is_none()).map(Chunk::len).sum();
+        let mut back = rows.emptied();
+        chunks
+            .into_iter()
+            .for_each(|it| WithReplacements::new(it).read(&Predicate::ALL, &mut back));
+        assert_eq!((back.len(), back.digest(&self.dictionary)), (rows.len(), digest));
+        (rosters, listed)
+    }
+}
+
+#[test]
+fn a_batch_is_one_frame_of_a_lasting_roster_whatever_its_order_and_clocks() {
+    let clocks: [(fn(u32, u32) -> u32, usize); 3] = [
+        (|_, _| 0, 50),
+        (|machine, _| machine * 7919, 50),
+        (|machine, sensor| machine * 40 + sensor, 2000),
+    ];
+    for (is_shuffled, (offset, lines)) in
+        [false, true].into_iter().flat_map(|a| clocks.map(|b| (a, b)))
+    {
+        let (mut source, mut ids) = (Source::new(), Vec::new());
+        for second in 0..20 {
+            let mut keys = source.batch(0.95, |a, b| second * SECOND + i64::from(offset(a, b)));
+            keys[..].partial_shuffle(&mut source.rng, if is_shuffled { 2000 } else { 0 });
+            let (rosters, listed) = source.send(&keys);
+            assert_eq!((rosters.len(), listed), (1, 0));
+            ids.extend((second >= 5).then(|| (rosters[0].id, rosters[0].lines)));
+        }
+        assert!(ids.iter().all(|&id| id == (ids[0].0, lines)), "{ids:?}");
+    }
+}
+
+#[test]
+fn history_has_a_frame_for_each_second_and_its_corrections_are_listed() {
+    let (mut source, mut keys) = (Source::new(), Vec::new());
+    for second in 100..130 {
+        keys.push(((second - 50) * SECOND, second as u32 % 50, 3));
+        let is_silent = |machine| machine == 0 && second % 2 == 0;
+        keys.extend(
+            source.batch(0.95, |_, _| second * SECOND).iter().filter(|it| !is_silent(it.1)),
+        );
+    }
+    let (rosters, listed) = source.send(&keys);
+    assert_eq!((rosters.len(), listed), (30, 30));
+}
+
+#[test]
+fn a_source_that_sends_other_series_each_time_gets_few_rosters() {
+    let mut source = Source::new();
+    let mut rosters = |second: i64| {
+        let keys = source.batch(0.2, |_, _| second * SECOND);
+        source.send(&keys).0.len()
+    };
+    assert!((0..200).map(&mut rosters).sum::<usize>() < 60);
+    // Once it sends them all, they are framed again.
+    let mut listed = |second: i64| {
+        let keys = source.batch(1.0, |_, _| second * SECOND);
+        source.send(&keys).1
+    };
+    assert_eq!((200..220).map(&mut listed).last(), Some(0));
+}
