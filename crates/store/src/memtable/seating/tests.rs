@@ -75,7 +75,8 @@ impl Source {
 
 #[test]
 fn a_batch_is_one_frame_of_a_lasting_roster_whatever_its_order_and_clocks() {
-    let clocks: [(fn(u32, u32) -> u32, usize); 3] = [
+    type Offset = fn(u32, u32) -> u32;
+    let clocks: [(Offset, usize); 3] = [
         (|_, _| 0, 50),
         (|machine, _| machine * 7919, 50),
         (|machine, sensor| machine * 40 + sensor, 2000),
