@@ -57,6 +57,21 @@ impl BitWriter {
         }
     }
 
+    /// Appends the first so many bits of a stream.
+    #[inline(always)]
+    pub fn put_stream(&mut self, stream: &[u8], bits: usize) {
+        self.put_all((0..bits).step_by(LOAD_BITS as usize).map(|done| {
+            let width = (bits - done).min(LOAD_BITS as usize) as u32;
+            (load(stream, done) & mask(width), width)
+        }));
+    }
+
+    /// How many have been written.
+    #[inline]
+    pub fn bits(&self) -> usize {
+        self.len
+    }
+
     /// What has been written.
     #[inline]
     pub fn bytes(&self) -> &[u8] {

@@ -14,7 +14,10 @@
 //! bits. Residuals that would be long in unary are listed apart as *exceptions*, and a sequence
 //! that hardly ever changes has nothing but those.
 
+mod shelf;
+
 use multiversion::multiversion;
+pub use shelf::{Shelf, Shelved};
 
 use super::bits::{BitWriter, LOAD_BITS, bits_of, load, load_wide, mask};
 use crate::varint::{Cursor, put_section, put_unsigned, unzigzag, zigzag};
@@ -97,6 +100,12 @@ impl Packer {
             put_section(out, stream);
         }
         out.extend_from_slice(self.low.bytes());
+        self.clear();
+    }
+
+    #[inline]
+    fn clear(&mut self) {
+        self.heads.clear();
         self.exceptions.clear();
         self.unary.clear();
         self.low.clear();
@@ -419,7 +428,7 @@ mod tests {
 
     use super::*;
 
-    fn packed(sequences: &[Vec<i64>]) -> Vec<u8> {
+    pub fn packed(sequences: &[Vec<i64>]) -> Vec<u8> {
         let (mut packer, mut bytes) = (Packer::default(), Vec::new());
         sequences.iter().for_each(|values| packer.push(values));
         packer.finish(&mut bytes);
@@ -427,7 +436,7 @@ mod tests {
     }
 
     /// A walk or noise of any magnitude, with some pauses and some wild values.
-    fn sequence(rng: &mut StdRng) -> Vec<i64> {
+    pub fn sequence(rng: &mut StdRng) -> Vec<i64> {
         let (shift, len) = (rng.random_range(0..64), *[0, 1, 2, 3, 30, 300].choose(rng).unwrap());
         let [pauses, wild] = [(); 2].map(|()| *[0.0, 0.03, 0.5, 0.97].choose(rng).unwrap());
         let (walks, mut value) = (rng.random(), rng.random::<i64>() >> rng.random_range(0..64));

@@ -90,11 +90,6 @@ impl RowSet {
         self.values.iter_mut().for_each(|cells| cells.bits.reserve(rows));
     }
 
-    pub fn reserve_with_visibilities(&mut self, rows: usize) {
-        self.reserve(rows);
-        self.visibility.reserve(rows);
-    }
-
     /// The memory that `rows` such rows take, without their text.
     pub fn fixed_bytes(&self, rows: usize) -> usize {
         rows * (16 + 8 * self.values.len())

@@ -17,6 +17,13 @@ pub fn is_float(ty: ColumnType) -> bool {
     matches!(ty, ColumnType::Float32 | ColumnType::Float64)
 }
 
+/// Whether a cell is a float that no decimal stands for.
+#[inline(always)]
+pub fn is_odd(ty: ColumnType, bits: u64) -> bool {
+    let value = float(ty, bits);
+    is_float(ty) & (!value.is_finite() | (value.to_bits() == (-0.0f64).to_bits()))
+}
+
 /// An integer that sorts as a cell's number does, and gives it back.
 #[inline(always)]
 pub fn key(ty: ColumnType, bits: u64) -> i64 {
@@ -89,6 +96,12 @@ impl ValueColumn {
     /// The cell, unless it is null or text.
     pub fn number(&self, row: usize) -> Option<u64> {
         (self.ty != ColumnType::Text && !self.is_null(row)).then(|| self.bits[row])
+    }
+
+    /// Whether a scale can stand for the cell: it is not null, text, NaN, infinite or -0.
+    #[inline]
+    pub fn is_plain(&self, row: usize) -> bool {
+        self.number(row).is_some_and(|bits| !is_odd(self.ty, bits))
     }
 
     pub fn text(&self, row: usize) -> &[u8] {

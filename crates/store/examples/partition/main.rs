@@ -111,7 +111,7 @@ fn main() -> Result<()> {
         if arguments.rebuild {
             let mut others =
                 workload.table.layouts.iter().filter(|other| other.name != layout.name);
-            others.try_for_each(|lost| rebuild::compare(&replica, &workload.table, lost))?;
+            others.try_for_each(|lost| rebuild::measure(&replica, &workload.table, lost))?;
             continue;
         }
         println!(

@@ -1,8 +1,8 @@
 //! Turning rows into segments: the work that flushing, merging and re-sorting have in common.
 //!
-//! The output is cut into *plots*, each some ranks over some time, that are small enough to sort in
-//! the processor's cache. Each plot in turn is read from all the inputs, by an ordinary scan, and is
-//! handed to the [writer](crate::segment::Writer). So memory does not depend on the size of a segment.
+//! The output is cut into *plots*, each some ranks over some time, that take a bounded amount of memory.
+//! Each plot in turn is read from all the inputs, as [runs](crate::segment::Runs) that are mostly still coded,
+//! and is handed to the [writer](crate::segment::Writer). So memory does not depend on the size of a segment.
 //! Nor does the input's order matter, which is why a peer's files need no code of their own.
 //!
 //! Plots are halved until they should fit, supposing rows to be spread evenly, and again if they
@@ -24,7 +24,9 @@ use crate::memtable::Chunk;
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, range_of};
-use crate::segment::{COHORT_PERIODS, Muster, Outline, Periods, Ranks, Segment, Writer, grain};
+use crate::segment::{
+    COHORT_PERIODS, Muster, Outline, Periods, Plan, Ranks, Runs, Segment, Writer, grain,
+};
 use crate::series::{Ranking, Selection};
 use crate::version::Version;
 
@@ -37,6 +39,8 @@ const LEAST_PLOT_BYTES: usize = 8 << 20;
 const CENSUS_SHARE: usize = 16;
 /// A plot of another order's rows has some in most of their blocks, so there must be fewer plots.
 const FOREIGN_PLOTS: usize = 8;
+/// About how many times its bytes in a file a run takes in memory.
+const CODED_GROWTH: f64 = 3.0;
 
 /// Makes segments for one replica.
 pub struct Rewriter<'a> {
@@ -170,19 +174,18 @@ impl Rewriter<'_> {
             inputs,
             ranks: &ranks,
             grain,
-            plot_rows: (plot_bytes / row_bytes).max(least_rows).max(1),
-            plot_bytes: plot_bytes.max(LEAST_PLOT_BYTES),
-            rows: blank,
+            plot_bytes: plot_bytes.max(least_rows.max(1) * row_bytes),
+            most_bytes: 2 * plot_bytes.max(LEAST_PLOT_BYTES),
+            row_bytes: if inputs.segments.is_empty() {
+                row_bytes as f64
+            } else {
+                inputs.coded_bytes()
+            },
+            runs: Runs::new(blank),
         };
-        let all = Plot { ranks: 0..ranks.series.len() as u32, time };
-        plots.visit(all, &mut |rows, ranks| writer.append(rows, ranks))?;
-        plots.rows = plots.rows.emptied();
-        writer.finish(self.directory, |ranks, add| {
-            plots.visit(Plot { ranks, time }, &mut |rows, _| {
-                add(rows);
-                Ok(())
-            })
-        })
+        plots.write(Plot { ranks: 0..ranks.series.len() as u32, time }, &mut writer)?;
+        drop(plots);
+        writer.finish(self.directory)
     }
 }
 
@@ -197,6 +200,14 @@ impl<'a> Inputs<'a> {
             stray: indexes().all(|index| index.stray),
             ..Self::default()
         }
+    }
+
+    /// About the memory of a row of the segments, if it stays coded.
+    fn coded_bytes(&self) -> f64 {
+        let files = || self.segments.iter().map(|input| &input.data);
+        let (bytes, rows) =
+            files().fold((0, 0), |(a, b), it| (a + it.index_extent.end(), b + it.index.rows));
+        CODED_GROWTH * bytes as f64 / rows as f64
     }
 
     /// The series that they have in `time`.
@@ -239,24 +250,35 @@ struct Plots<'a> {
     inputs: &'a Inputs<'a>,
     ranks: &'a Ranks,
     grain: i64,
-    plot_rows: usize,
-    /// Some rows may be far longer than the average.
+    /// The memory that a plot should take, and what it may: some rows are far longer than the average.
     plot_bytes: usize,
-    rows: RowSet,
+    most_bytes: usize,
+    /// What a row is expected to take, going by the last plot.
+    row_bytes: f64,
+    runs: Runs,
 }
 
 impl Plots<'_> {
-    /// Gives `take` the rows of a plot and their ranks, in order, and in parts that are small enough.
-    fn visit(
-        &mut self,
-        plot: Plot,
-        take: &mut impl FnMut(&RowSet, Range<u32>) -> Result<()>,
-    ) -> Result<()> {
-        let halves = self.halve(&plot);
-        if self.read(&plot, halves.is_some())? {
-            return take(&self.rows, plot.ranks);
+    /// Writes a plot, in parts that are small enough.
+    fn write(&mut self, plot: Plot, writer: &mut Writer) -> Result<()> {
+        let (halves, rows) = (self.halve(&plot), self.expected_rows(&plot));
+        let most_bytes = if halves.is_some() { self.most_bytes } else { usize::MAX };
+        let periods = plot.time.last.abs_diff(plot.time.first) / self.grain as u64 + 1;
+        let runs = (plot.ranks.len() as f64 * periods as f64).min(rows);
+        let planned = runs * Plan::bytes_of_a_run(self.runs.rows.values.len()) as f64;
+        if halves.is_none() || rows * self.row_bytes + planned <= self.plot_bytes as f64 {
+            let fits = self.read(&plot, most_bytes)?;
+            if rows >= 1.0 {
+                // One outsize plot must not make crumbs of all the others.
+                let most = if fits { 2.0 } else { 4.0 } * self.row_bytes;
+                self.row_bytes =
+                    (self.runs.bytes() as f64 / rows).clamp(self.row_bytes / 2.0, most);
+            }
+            if fits {
+                return writer.append(&mut self.runs, plot.ranks, plot.time);
+            }
         }
-        halves.into_iter().flatten().try_for_each(|half| self.visit(half, take))
+        halves.into_iter().flatten().try_for_each(|half| self.write(half, writer))
     }
 
     /// Two plots, the rows of the first of which all belong before those of the second.
@@ -288,58 +310,43 @@ impl Plots<'_> {
         Some([start..at, at..end].map(|ranks| Plot { ranks, time: plot.time }))
     }
 
-    /// Reads a plot and says that it did, unless it `may_refuse` one that is too large.
-    fn read(&mut self, plot: &Plot, may_refuse: bool) -> Result<bool> {
-        let (version, expected) = (self.rewriter.version, self.expected_rows(plot));
-        if may_refuse && expected > self.plot_rows {
-            return Ok(false);
-        }
-        let is_too_large = |rows: &RowSet| {
-            may_refuse && (rows.len() > 2 * self.plot_rows || rows.bytes() > 2 * self.plot_bytes)
-        };
+    /// Reads a plot and says that it did, unless it takes over so many bytes.
+    fn read(&mut self, plot: &Plot, most_bytes: usize) -> Result<bool> {
         let ids = &self.ranks.series[plot.ranks.start as usize..plot.ranks.end as usize];
         let series = (ids.len() < self.ranks.series.len())
             .then(|| Selection::of(self.ranks.of.len(), ids.to_vec()));
         let predicate =
             Predicate { stamp: self.rewriter.stamp, time: plot.time, series, ..Predicate::ALL };
 
-        self.rows.clear();
-        self.rows.reserve_with_visibilities(expected + expected / 4);
+        self.runs.clear();
         for chunk in self.inputs.chunks.iter().filter(|chunk| chunk.may_match(&predicate)) {
-            chunk.read_stored(&predicate, &mut self.rows)?;
-            if is_too_large(&self.rows) {
+            chunk.read_stored(&predicate, &mut self.runs.rows)?;
+            if self.runs.bytes() > most_bytes {
                 return Ok(false);
             }
         }
         let mut segments = self.inputs.segments;
         if let Some(sources) = self.inputs.salvage {
-            sources.read(ids, plot.time, &mut self.rows)?;
-            if is_too_large(&self.rows) {
-                return Ok(false);
-            }
+            sources.read(ids, plot.time, &mut self.runs.rows)?;
             segments = &[];
         }
-        let mut pruner = predicate.pruner(version);
+        let mut pruner = predicate.pruner(self.rewriter.version);
         for segment in segments {
             let blocks = pruner.blocks_of(&segment.data);
-            if blocks.is_empty() {
-                continue;
-            }
-            let mut stored = segment.stored(&predicate, blocks, &self.rows)?;
-            while stored.read(&mut self.rows)? {
-                if is_too_large(&self.rows) {
-                    return Ok(false);
-                }
+            if !blocks.is_empty()
+                && !segment.read_runs(&predicate, blocks, &mut self.runs, most_bytes)?
+            {
+                return Ok(false);
             }
         }
-        Ok(true)
+        self.runs.settle(plot.time, most_bytes)
     }
 
-    fn expected_rows(&self, plot: &Plot) -> usize {
+    fn expected_rows(&self, plot: &Plot) -> f64 {
         let overlapping = self.inputs.spread.iter().filter(|(time, _)| time.overlaps(plot.time));
         let in_time: f64 =
             overlapping.map(|&(time, rows)| rows as f64 * share(plot.time, time)).sum();
-        (in_time * plot.ranks.len() as f64 / self.ranks.series.len() as f64) as usize
+        in_time * plot.ranks.len() as f64 / self.ranks.series.len() as f64
     }
 }
 

@@ -8,7 +8,6 @@ use trefoil_model::ColumnType;
 
 use super::page::{self, PAGE_RANKS};
 use super::{Periods, Summary};
-use crate::rowset::RowSet;
 use crate::value_column::ValueColumn;
 
 /// The values of a block, ready to be added up.
@@ -82,12 +81,8 @@ impl Census {
         periods.len() * (size_of::<u32>() + columns * size_of::<Summary>())
     }
 
-    /// Takes in the live ones of some rows, in any order.
-    pub fn add_rows(&mut self, rows: &RowSet, rank_of: impl Fn(u32) -> u32) {
-        let values = Values::new(&rows.values);
-        for row in (0..rows.len()).filter(|&row| !rows.visibility_of(row).is_replaced()) {
-            values.add_run(row, &rows.times[row..=row], [(&mut *self, rank_of(rows.series[row]))]);
-        }
+    pub fn ranks(&self) -> usize {
+        self.ranks
     }
 
     pub fn rosters(&self) -> usize {

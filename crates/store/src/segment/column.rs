@@ -13,12 +13,13 @@
 use std::ops::Range;
 
 use trefoil_kernels::rice::{Packer, Unpacker};
-use trefoil_kernels::scale::{float, ladder, to_cells, to_integers};
+use trefoil_kernels::scale::{ladder, to_cells, to_integers};
 use trefoil_kernels::varint::{Cursor, put_compressed, put_section, put_unsigned};
 use trefoil_model::ColumnType;
 
 use super::keys::Run;
-use crate::value_column::{ValueColumn, is_float};
+use super::runs::{Scaled, Stock};
+use crate::value_column::{ValueColumn, is_float, is_odd};
 
 /// Codes one column after another, in the same memory.
 #[derive(Default)]
@@ -31,18 +32,23 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    /// Appends `cells`, which are the rows of `runs`.
-    pub fn encode(&mut self, cells: &ValueColumn, runs: &[Run], out: &mut Vec<u8>) {
-        let is_odd = |bits: u64| {
-            let value = float(cells.ty, bits);
-            !value.is_finite() | (value.to_bits() == (-0.0f64).to_bits())
-        };
+    /// Appends a column of `runs`. Those that `scaled` gives are in `stock`, and `cells` are the rows of the others.
+    pub(super) fn encode(
+        &mut self,
+        runs: &[Run],
+        (scaled, stock): (impl Fn(usize) -> Option<Scaled>, &Stock),
+        cells: &ValueColumn,
+        out: &mut Vec<u8>,
+    ) {
         let has_odd_floats =
-            is_float(cells.ty) && cells.bits.iter().fold(false, |any, &bits| any | is_odd(bits));
-        let is_ordinary =
-            |row: usize| !(cells.is_null(row) || has_odd_floats && is_odd(cells.bits[row]));
+            cells.bits.iter().fold(false, |any, &bits| any | is_odd(cells.ty, bits));
+        let is_ordinary = |row: usize| !(cells.is_null(row) || is_odd(cells.ty, cells.bits[row]));
         let has_oddities = has_odd_floats || cells.has_nulls();
-        put_section(out, &if has_oddities { oddities(cells, is_ordinary) } else { Vec::new() });
+        let loose = (0..runs.len()).filter(|&at| scaled(at).is_none());
+        let (places, rows) =
+            (loose.flat_map(|at| runs[at].rows()), runs[runs.len() - 1].rows().end);
+        let list = || oddities(cells, (places, rows), is_ordinary);
+        put_section(out, &has_oddities.then(list).unwrap_or_default());
 
         if cells.ty == ColumnType::Text {
             let (mut text, rows) = (Vec::new(), 0..cells.bits.len());
@@ -55,12 +61,17 @@ impl Encoder {
         let mut smoothed = Vec::new();
         scales.clear();
         all.clear();
-        for run in runs {
-            let mut bits = &cells.bits[run.rows()];
+        for (at, run) in runs.iter().enumerate() {
+            if let Some(scaled) = scaled(at) {
+                scales.push(scaled.scale.into());
+                continue;
+            }
+            let rows = all.len()..all.len() + run.len as usize;
+            let mut bits = &cells.bits[rows.clone()];
             if has_oddities {
-                let mut last = run.rows().find(|&row| is_ordinary(row));
+                let mut last = rows.clone().find(|&row| is_ordinary(row));
                 smoothed.clear();
-                smoothed.extend(run.rows().map(|row| {
+                smoothed.extend(rows.map(|row| {
                     last = Some(row).filter(|&row| is_ordinary(row)).or(last);
                     last.map_or(0, |row| cells.bits[row])
                 }));
@@ -70,22 +81,35 @@ impl Encoder {
             all.extend_from_slice(integers);
         }
         packer.push(scales);
-        runs.iter().for_each(|run| packer.push(&all[run.rows()]));
+        let mut start = 0;
+        for (at, len) in runs.iter().map(|run| run.len as usize).enumerate() {
+            match scaled(at) {
+                Some(scaled) => stock.pack(scaled.integers, len, packer),
+                None => {
+                    packer.push(&all[start..start + len]);
+                    start += len;
+                }
+            }
+        }
         packer.finish(out);
     }
 }
 
-/// A bit for each row that is null, and then each other row that is not ordinary, with its cell.
-fn oddities(cells: &ValueColumn, is_ordinary: impl Fn(usize) -> bool) -> Vec<u8> {
-    let rows = cells.bits.len();
+/// A bit for each row that is null, and then each other row that is not ordinary, with its cell. `places` says which
+/// of the block's `rows` each cell is.
+fn oddities(
+    cells: &ValueColumn,
+    (places, rows): (impl Iterator<Item = usize>, usize),
+    is_ordinary: impl Fn(usize) -> bool,
+) -> Vec<u8> {
     let mut nulls = vec![0; if cells.has_nulls() { rows.div_ceil(8) } else { 0 }];
     let (mut floats, mut last) = (Vec::new(), 0);
-    for row in (0..rows).filter(|&row| !is_ordinary(row)) {
-        if cells.is_null(row) {
+    for (at, row) in places.enumerate().filter(|&(at, _)| !is_ordinary(at)) {
+        if cells.is_null(at) {
             nulls[row / 8] |= 1 << (row % 8);
         } else {
             put_unsigned(&mut floats, (row - std::mem::replace(&mut last, row)) as u64);
-            floats.extend(cells.bits[row].to_le_bytes());
+            floats.extend(cells.bits[at].to_le_bytes());
         }
     }
     let mut bytes = Vec::new();

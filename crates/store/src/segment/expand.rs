@@ -49,12 +49,14 @@ pub struct Expander {
 }
 
 impl Expander {
-    /// Appends the keys of the wanted rows to `out`, and says which rows of which runs they are.
+    /// Appends the keys of the wanted rows to `out`, and says which rows of which runs they are. It passes
+    /// over the runs that are `taken`, of which there is a flag for each or for none.
     pub fn expand(
         &mut self,
         pages: Pages,
         keys: &Keys,
         (predicate, wanted): (&Predicate, Wanted),
+        taken: &[bool],
         out: &mut RowSet,
     ) -> Result<&[Pick]> {
         self.windows.clear();
@@ -66,7 +68,10 @@ impl Expander {
         for (at, run) in keys.runs.iter().enumerate() {
             let has_untils = run.is_replaced && wanted.visibilities;
             let own_untils = if has_untils { untils.split_off(..run.len as usize) } else { None };
-            if !predicate.wants(run.series) || run.is_replaced && !wanted.replaced {
+            if !predicate.wants(run.series)
+                || run.is_replaced && !wanted.replaced
+                || taken.get(at) == Some(&true)
+            {
                 continue;
             }
             let window = match &self.windows[run.vector as usize] {
@@ -77,7 +82,7 @@ impl Expander {
                     self.windows[run.vector as usize].insert(window).clone()
                 }
             };
-            let gaps = &keys.gaps[run.gaps.start as usize..run.gaps.end as usize];
+            let gaps = keys.gaps_of(run);
             let start = out.len();
             let first = for_each_stretch(gaps, &window, |stretch| {
                 out.times.extend_from_slice(&self.times[stretch.clone()]);
@@ -146,7 +151,7 @@ impl Expander {
 
     /// The page that has a vector, and the vector's position in it. Few queries want stamps, so pages
     /// that have them stay out of the cache.
-    fn page_with(
+    pub fn page_with(
         &mut self,
         number: u32,
         (index, (file, path), pages): Pages,

@@ -45,6 +45,17 @@ pub struct Gap {
     pub skipped: u32,
 }
 
+/// Gives `visit` the positions of each stretch that some gaps leave of a vector of `len` times.
+#[inline(always)]
+pub fn for_each_kept(gaps: &[Gap], len: usize, mut visit: impl FnMut(Range<usize>)) {
+    let mut at = 0;
+    for gap in gaps {
+        visit(at..at + gap.kept as usize);
+        at += (gap.kept + gap.skipped) as usize;
+    }
+    visit(at..len);
+}
+
 /// Where a block finds one of its time vectors.
 #[derive(Clone, Copy, Debug)]
 pub enum Place {
@@ -91,6 +102,11 @@ impl Keys {
 
     pub fn rows(&self) -> usize {
         self.runs.last().map_or(0, |run| run.rows().end)
+    }
+
+    #[inline]
+    pub fn gaps_of(&self, run: &Run) -> &[Gap] {
+        &self.gaps[run.gaps.start as usize..run.gaps.end as usize]
     }
 
     /// Appends two sections: the keys, whose times are counted from `origin`, and the visibilities.

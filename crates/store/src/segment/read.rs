@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use trefoil_kernels::varint::Cursor;
 use trefoil_model::{Result, Stamp};
@@ -13,6 +14,7 @@ use super::expand::Expander;
 use super::hidden::Hidden;
 use super::keys::Keys;
 use super::reads::try_extend;
+use super::vectors::Page;
 use super::{Index, Segment, malformed, read_into};
 use crate::files::directory::unreadable;
 use crate::predicate::Predicate;
@@ -26,6 +28,8 @@ pub struct Reader {
     /// Found at the first block that has wanted rows.
     hidden: Option<Hidden>,
     keys: Keys,
+    /// Where the rest of the first part of the block at hand lies in its window.
+    after_keys: Range<usize>,
     expander: Expander,
     decoder: Decoder,
 }
@@ -63,7 +67,7 @@ impl Reader {
             windows: vec![Default::default(); last_part + 1],
         };
         let (keys, expander, decoder) = Default::default();
-        Ok(Self { source, hidden: None, keys, expander, decoder })
+        Ok(Self { source, hidden: None, keys, after_keys: 0..0, expander, decoder })
     }
 
     /// Appends the rows of the next block that pass, or says that there is no block left.
@@ -119,14 +123,33 @@ impl Reader {
         self.read_block(index, predicate, Wanted { replaced: true, visibilities: true }, out)
     }
 
-    fn read_block(
+    pub(super) fn read_block(
         &mut self,
         index: &Index,
         predicate: &Predicate,
         wanted: Wanted,
         out: &mut RowSet,
     ) -> Result<bool> {
-        let Self { source, keys, expander, decoder, .. } = self;
+        let has_one = self.next_keys(index, predicate, wanted)?;
+        if has_one {
+            self.decode_rows(index, (predicate, wanted), &[], out)?;
+        }
+        Ok(has_one)
+    }
+
+    /// Those of the block at hand.
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// Moves on to the next block and decodes its keys, or says that there is none left.
+    pub(super) fn next_keys(
+        &mut self,
+        index: &Index,
+        predicate: &Predicate,
+        wanted: Wanted,
+    ) -> Result<bool> {
+        let Self { source, keys, .. } = self;
         let Some(&at) = source.blocks.get(source.next) else { return Ok(false) };
         source.next += 1;
         let (block, first_part) = (*source.lists.block(at), source.fetch(0)?);
@@ -142,12 +165,45 @@ impl Reader {
             }
         };
         decode_keys().ok_or_else(|| malformed(&source.path))?;
-        let after_keys = first_part.end - bytes.0.len()..first_part.end;
+        self.after_keys = first_part.end - bytes.0.len()..first_part.end;
+        Ok(true)
+    }
 
+    /// The keys of the block at hand, and the bytes of one of the values that it has.
+    pub(super) fn column(&mut self, index: &Index, value: usize) -> Result<(&Keys, &[u8])> {
+        let part = part_with(value, index.values);
+        let range = if part == 0 { self.after_keys.clone() } else { self.source.fetch(part)? };
+        Ok((&self.keys, &self.source.windows[part].0[range]))
+    }
+
+    /// The page that has a vector of the block at hand, with its stamps, and the vector's position in it.
+    pub(super) fn stamped_page_with(
+        &mut self,
+        index: &Index,
+        number: u32,
+    ) -> Result<(Arc<Page>, usize)> {
+        let Source { file, path, lists, blocks, next, .. } = &self.source;
+        self.expander.page_with(
+            number,
+            (index, (file, path), &lists.list(blocks[next - 1]).pages),
+            true,
+        )
+    }
+
+    /// Appends the wanted rows of the block at hand, but for those of the runs that are `taken`.
+    pub(super) fn decode_rows(
+        &mut self,
+        index: &Index,
+        (predicate, wanted): (&Predicate, Wanted),
+        taken: &[bool],
+        out: &mut RowSet,
+    ) -> Result<()> {
+        let Self { source, keys, after_keys, expander, decoder, .. } = self;
+        let at = source.blocks[source.next - 1];
         let (file, pages) = ((&source.file, &*source.path), &source.lists.list(at).pages);
-        let picks = expander.expand((index, file, pages), keys, (predicate, wanted), out)?;
+        let picks = expander.expand((index, file, pages), keys, (predicate, wanted), taken, out)?;
         if picks.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         for cells in &mut out.values {
             // The column was added to the table after the segment was written.
@@ -162,7 +218,7 @@ impl Reader {
             let outcome = decoder.decode(&source.windows[part].0[range], &keys.runs, picks, cells);
             outcome.ok_or_else(|| malformed(&source.path))?;
         }
-        Ok(true)
+        Ok(())
     }
 }
 

@@ -1,8 +1,9 @@
 //! Finding a [time vector](super::vectors) for each run of a segment that is being written.
 //!
 //! Nothing is assumed about which tags name a machine: runs share a vector if their times and stamps
-//! are alike. A run tries the vector of the run before it, and then those that begin with one of the
-//! pairs of times that it begins with. If none will do, it becomes a new vector.
+//! are alike. A run tries the vector that last came after that of the run before it, then that one
+//! itself, and then those that begin with one of the pairs of times that it begins with.
+//! If none will do, it becomes a new vector.
 //!
 //! The first run of a machine has gaps like any other, so a vector grows by the times that later runs
 //! add to it. It is only written once all the runs that are in memory together have been seen. After
@@ -14,7 +15,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
 
-use super::keys::Gap;
+use super::keys::{Gap, for_each_kept};
 use super::vectors::{MAX_TIMES, MIN_PAGED, TimeVector};
 
 /// A vector is found by so many of its first pairs of times.
@@ -40,6 +41,18 @@ pub struct Differences {
     pub restamped: Vec<(u32, i64)>,
 }
 
+impl Differences {
+    #[inline]
+    pub fn gaps_of(&self, fit: &Fit) -> &[Gap] {
+        &self.gaps[fit.gaps.start as usize..fit.gaps.end as usize]
+    }
+
+    #[inline]
+    pub fn restamped_of(&self, fit: &Fit) -> &[(u32, i64)] {
+        &self.restamped[fit.restamped.start as usize..fit.restamped.end as usize]
+    }
+}
+
 #[derive(Default)]
 pub struct Sharing {
     /// The first `written` can no longer change.
@@ -49,31 +62,69 @@ pub struct Sharing {
     kept_times: usize,
     anchors: HashMap<u64, u32>,
     last: u32,
+    /// For each vector, the one that was found next the last time.
+    successors: Vec<u32>,
+    /// For each time of a vector that has grown, how long the vector was before it had that.
+    ages: HashMap<u32, Vec<u16>>,
 }
 
 impl Sharing {
     /// Finds or makes a vector that has all of a run's times.
     pub fn find(&mut self, times: &[i64], stamps: &[i64]) -> Fit {
-        let (mut anchors, mut next) = (anchors(times, stamps), Some(self.last));
-        while let Some(at) = next {
-            if let Some(fit) = self.try_vector(at, times, stamps) {
-                self.last = fit.vector;
-                return fit;
-            }
-            let mut found = anchors.by_ref().filter_map(|anchor| self.anchors.get(&anchor));
-            next = found.find(|&&other| other != at && other != self.last).copied();
-        }
-        self.last = self.add(TimeVector { times: times.into(), stamps: stamps.into() });
-        Fit { vector: self.last, vector_len: times.len() as u32, ..Fit::default() }
+        let before = self.last;
+        let likely = self.successors.get(before as usize).copied().unwrap_or(before);
+        let fit = self
+            .try_vector(likely, times, stamps)
+            .unwrap_or_else(|| self.search(likely, times, stamps));
+        self.successors.get_mut(before as usize).into_iter().for_each(|next| *next = fit.vector);
+        self.last = fit.vector;
+        fit
     }
 
-    /// Whether a run's vector has grown since it was found.
-    pub fn is_stale(&self, fit: &Fit) -> bool {
-        self.vectors[fit.vector as usize].times.len() != fit.vector_len as usize
+    fn search(&mut self, tried: u32, times: &[i64], stamps: &[i64]) -> Fit {
+        let (mut anchors, mut failed) = (anchors(times, stamps), tried);
+        let mut next = Some(self.last).filter(|&last| last != tried);
+        loop {
+            let is_new = |&&other: &&u32| ![tried, failed, self.last].contains(&other);
+            let anchored =
+                || anchors.by_ref().filter_map(|it| self.anchors.get(&it)).find(is_new).copied();
+            let Some(at) = next.take().or_else(anchored) else { break };
+            if let Some(fit) = self.try_vector(at, times, stamps) {
+                return fit;
+            }
+            failed = at;
+        }
+        let vector = self.add(TimeVector { times: times.into(), stamps: stamps.into() });
+        Fit { vector, vector_len: times.len() as u32, ..Fit::default() }
+    }
+
+    /// Brings a fit up to date, if its vector has grown since it was found.
+    #[inline]
+    pub fn refresh(&mut self, fit: &mut Fit) {
+        if self.vectors[fit.vector as usize].times.len() != fit.vector_len as usize {
+            let TimeVector { times, stamps } = self.run_of(fit);
+            *fit = self.refit(fit.vector, &times, &stamps);
+        }
+    }
+
+    /// The times and stamps of a run whose vector has grown.
+    fn run_of(&self, fit: &Fit) -> TimeVector {
+        let (own, ages) = (&self.vectors[fit.vector as usize], &self.ages[&fit.vector]);
+        let old =
+            Vec::from_iter((0..ages.len()).filter(|&at| u32::from(ages[at]) < fit.vector_len));
+        let mut run = TimeVector::default();
+        for_each_kept(self.differences.gaps_of(fit), old.len(), |kept| {
+            run.times.extend(old[kept.clone()].iter().map(|&at| own.times[at]));
+            run.stamps.extend(old[kept].iter().map(|&at| own.stamps[at]));
+        });
+        for &(row, stamp) in self.differences.restamped_of(fit) {
+            run.stamps[row as usize] = stamp;
+        }
+        run
     }
 
     /// How a run differs from a vector that has all its times.
-    pub fn refit(&mut self, vector: u32, times: &[i64], stamps: &[i64]) -> Fit {
+    fn refit(&mut self, vector: u32, times: &[i64], stamps: &[i64]) -> Fit {
         let fit = self.compare(vector, times, stamps, false);
         fit.expect("a comparison that may not give up has an outcome").0
     }
@@ -86,14 +137,17 @@ impl Sharing {
         } else {
             // Where the same vectors are needed again and again, some old ones are worth more than none.
             self.vectors.truncate(self.written);
+            self.successors.truncate(self.written);
             self.anchors.retain(|_, vector| (*vector as usize) < self.written);
         }
         self.written = self.vectors.len();
+        self.ages.clear();
         self.differences.gaps.clear();
         self.differences.restamped.clear();
     }
 
     fn add(&mut self, vector: TimeVector) -> u32 {
+        self.successors.push(self.vectors.len() as u32);
         self.vectors.push(vector);
         self.anchor(self.vectors.len() as u32 - 1)
     }
@@ -125,7 +179,11 @@ impl Sharing {
         let at = if (at as usize) < self.written {
             self.add(union)
         } else {
-            self.vectors[at as usize] = union;
+            let old = std::mem::replace(&mut self.vectors[at as usize], union);
+            let ages = self.ages.remove(&at).unwrap_or_else(|| vec![0; len]);
+            let mut old = old.times.iter().zip(ages).peekable();
+            let age = |time| old.next_if(|it| it.0 == time).map_or(len as u16, |it| it.1);
+            self.ages.insert(at, self.vectors[at as usize].times.iter().map(age).collect());
             self.anchor(at)
         };
         Some(self.refit(at, times, stamps))

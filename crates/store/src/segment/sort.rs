@@ -1,8 +1,7 @@
-//! Putting rows into a layout's order, which is (group, time at the grain, rank, time).
+//! Putting loose rows in order of rank and time, and cutting that into runs.
 //!
 //! The rows are dealt out to their ranks by counting. Those of one rank are then nearly always in
-//! order of time already, and are cut into runs wherever a period of the grain ends. Only the runs,
-//! of which there are far fewer than rows, are sorted by comparing.
+//! order of time already, and are cut into runs wherever a period of the grain ends.
 
 use std::ops::Range;
 
@@ -34,16 +33,6 @@ impl Ranks {
     }
 }
 
-/// Rows of one series in one period of the grain, with rising times. All are live, or all replaced.
-#[derive(Clone)]
-pub struct SortedRun {
-    pub rank: u32,
-    pub is_replaced: bool,
-    /// Positions in [`Sorter::rows`] and [`Sorter::times`].
-    pub at: Range<usize>,
-    period: i64,
-}
-
 /// What a sort must know besides the rows.
 pub struct Order<'a> {
     pub ranks: &'a Ranks,
@@ -53,11 +42,24 @@ pub struct Order<'a> {
     pub horizon: Stamp,
 }
 
+impl Order<'_> {
+    /// How many of some times make the next run. They rise, unless they are of replaced rows.
+    #[inline]
+    pub fn run_length(&self, times: &[i64], are_replaced: bool) -> usize {
+        let mut times = &times[..times.len().min(self.max_run)];
+        if are_replaced {
+            times = times.chunk_by(|a, b| a < b).next().unwrap_or(times);
+        }
+        let last = times[0].saturating_add(self.grain - 1 - times[0].rem_euclid(self.grain));
+        let is_whole = times[times.len() - 1] <= last;
+        if is_whole { times.len() } else { times.partition_point(|&it| it <= last) }
+    }
+}
+
 /// Sorts one set of rows after another, in the same memory.
 #[derive(Default)]
 pub struct Sorter {
-    /// The result: runs in the layout's order, and the positions and the times of their rows.
-    pub runs: Vec<SortedRun>,
+    /// The result: the positions and the times of the rows.
     pub rows: Vec<u32>,
     pub times: Vec<i64>,
     /// The positions of the rows that were left out.
@@ -68,35 +70,32 @@ pub struct Sorter {
 
 impl Sorter {
     /// Takes rows whose ranks all lie in `some`.
-    pub fn sort(&mut self, rows: &RowSet, some: Range<u32>, order: &Order) {
-        self.deal(rows, some.clone(), order.ranks);
+    pub fn take(&mut self, rows: &RowSet, some: Range<u32>, ranks: &Ranks) {
+        self.deal(rows, some, ranks);
         self.times.clear();
         self.times.extend(self.rows.iter().map(|&row| rows.times[row as usize]));
-        self.runs.clear();
         self.expired.clear();
-        let mut start = 0;
-        for pile in 0..self.places.len() {
-            let (rank, is_replaced) = (some.start + pile as u32 / 2, pile % 2 == 1);
-            let mut at = start..self.places[pile] as usize;
-            start = at.end;
-            if is_replaced && !at.is_empty() {
-                // Those that one write replaced, or one write after another, make a run.
-                self.sort_pile(rows, at.clone(), |row| {
-                    (rows.visibility_of(row).until, rows.times[row])
-                });
-                let is_expired =
-                    |&row: &usize| rows.visibility_of(row).above(order.horizon).is_none();
-                let all = self.rows[at.clone()].iter().map(|&row| row as usize);
-                self.expired.extend(all.take_while(is_expired).inspect(|_| at.start += 1));
-            } else if !self.times[at.clone()].is_sorted() {
-                self.sort_pile(rows, at.clone(), |row| (Visibility::NEVER, rows.times[row]));
-            }
-            self.cut(SortedRun { rank, is_replaced, at, period: 0 }, order);
+    }
+
+    /// Sorts the live rows and the replaced ones of the rank at this position, and says where they are.
+    #[inline]
+    pub fn sort(&mut self, rows: &RowSet, at: usize, horizon: Stamp) -> [Range<usize>; 2] {
+        let start = if at == 0 { 0 } else { self.places[2 * at - 1] as usize };
+        let [middle, end] = [0, 1].map(|pile| self.places[2 * at + pile] as usize);
+        let (live, mut replaced) = (start..middle, middle..end);
+        if !self.times[live.clone()].is_sorted() {
+            self.sort_pile(rows, live.clone(), |row| (Visibility::NEVER, rows.times[row]));
         }
-        let place = |run: &SortedRun| (order.ranks.groups[run.rank as usize], run.period);
-        if !self.runs.is_sorted_by_key(place) {
-            self.runs.sort_by_key(place);
+        if !replaced.is_empty() {
+            // Those that one write replaced, or one write after another, make a run.
+            self.sort_pile(rows, replaced.clone(), |row| {
+                (rows.visibility_of(row).until, rows.times[row])
+            });
+            let is_expired = |&row: &usize| rows.visibility_of(row).above(horizon).is_none();
+            let all = self.rows[replaced.clone()].iter().map(|&row| row as usize);
+            self.expired.extend(all.take_while(is_expired).inspect(|_| replaced.start += 1));
         }
+        [live, replaced]
     }
 
     /// Deals the rows into piles, keeping their order, and leaves the end of each pile in `places`.
@@ -107,19 +106,7 @@ impl Sorter {
             2 * (ranks.of[id as usize] - some.start) as usize
                 + usize::from(is_replaced[visibility as usize])
         });
-        self.places.clear();
-        self.places.resize(2 * some.len(), 0);
-        self.rows.resize(rows.len(), 0);
-        let (places, sorted) = (&mut self.places[..], &mut self.rows[..]);
-        piles.clone().for_each(|pile| places[pile] += 1);
-        let mut count = 0;
-        for place in places.iter_mut() {
-            (*place, count) = (count, count + *place);
-        }
-        for (pile, row) in piles.zip(0..) {
-            sorted[places[pile] as usize] = row;
-            places[pile] += 1;
-        }
+        deal(piles, 2 * some.len(), (&mut self.places, &mut self.rows));
     }
 
     fn sort_pile(&mut self, rows: &RowSet, at: Range<usize>, key: impl Fn(usize) -> (Stamp, i64)) {
@@ -128,21 +115,27 @@ impl Sorter {
             *time = rows.times[row as usize];
         }
     }
+}
 
-    /// Adds the runs of one pile.
-    fn cut(&mut self, mut pile: SortedRun, order: &Order) {
-        while !pile.at.is_empty() {
-            let times = &self.times[pile.at.clone()];
-            let mut times = &times[..times.len().min(order.max_run)];
-            if pile.is_replaced {
-                times = times.chunk_by(|a, b| a < b).next().unwrap_or(times);
-            }
-            let period = times[0].div_euclid(order.grain);
-            let last = times[0].saturating_add(order.grain - 1 - times[0].rem_euclid(order.grain));
-            let is_whole = times[times.len() - 1] <= last;
-            let len = if is_whole { times.len() } else { times.partition_point(|&it| it <= last) };
-            self.runs.push(SortedRun { at: pile.at.start..pile.at.start + len, period, ..pile });
-            pile.at.start += len;
-        }
+/// Sorts the positions of some items by which of `count` piles each is for, keeping their order, and notes where each
+/// pile ends.
+#[inline(always)]
+pub fn deal(
+    piles: impl ExactSizeIterator<Item = usize> + Clone,
+    count: usize,
+    (ends, sorted): (&mut Vec<u32>, &mut Vec<u32>),
+) {
+    ends.clear();
+    ends.resize(count, 0);
+    sorted.resize(piles.len(), 0);
+    let (places, sorted) = (&mut ends[..], &mut sorted[..]);
+    piles.clone().for_each(|pile| places[pile] += 1);
+    let mut count = 0;
+    for place in places.iter_mut() {
+        (*place, count) = (count, count + *place);
+    }
+    for (pile, at) in piles.zip(0..) {
+        sorted[places[pile] as usize] = at;
+        places[pile] += 1;
     }
 }

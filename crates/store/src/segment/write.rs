@@ -1,32 +1,31 @@
 //! Writing a segment, in memory that does not depend on its rows.
 //!
 //! The writer is told the series, the grain and the periods of the summaries first. Then it takes one
-//! batch of rows after another, each of which belongs after those before it. A batch is
-//! [sorted](super::sort) into runs, the runs are given [time vectors](super::sharing), and then they
-//! are coded a block at a time.
+//! batch of [runs](super::runs) after another, each of which belongs after those before it. A batch is
+//! [planned](super::plan) as the segment's runs, and those are written a block at a time.
 //!
-//! The series' summaries are added up on the way, unless so many series and columns would take too much
-//! memory. The writer then asks for the rows again, some rosters at a time.
+//! Last, the blocks are [read back](super::survey), which gives the digest and the summaries. If so many
+//! series and columns would take too much memory, that takes a pass for each few rosters.
 
 use std::ops::Range;
-use std::path::Path;
 
 use foldhash::HashMap;
 use trefoil_exact::Digest;
 use trefoil_kernels::rice::Packer;
-use trefoil_model::{Layout, Result, Stamp};
+use trefoil_model::{Layout, Result, Stamp, TimeRange};
 
 use super::blocks::{Block, Blocks, List, MAX_BLOCK_ROWS, Stripe, part_with, parts_of};
-use super::census::{Census, Values};
+use super::census::Census;
 use super::column::Encoder;
 use super::keys::{Keys, Place, Run, VectorRef};
 use super::output::Output;
 use super::page::PAGE_RANKS;
-use super::sharing::{Fit, Sharing};
-use super::sort::{Order, Ranks, SortedRun, Sorter};
+use super::plan::{Plan, Planned, Source};
+use super::sort::{Order, Ranks};
+use super::survey::Survey;
 use super::tiers::{Muster, Places, Tier};
 use super::vectors::{MAX_TIMES, MIN_PAGED, PageWriter};
-use super::{Bounds, Extent, Index, Periods, Reader, Segment};
+use super::{Bounds, Extent, Index, Periods, Runs, Segment};
 use crate::files::directory::{Directory, Kind, StoredFile};
 use crate::rowset::{RowSet, Visibility, range_of};
 use crate::series::Dictionary;
@@ -58,16 +57,13 @@ pub struct Writer<'a> {
     file: StoredFile,
     out: Output,
     index: Index,
-    /// Of all the series, if there is room for it.
-    census: Option<Census>,
     census_bytes: usize,
     muster: Option<Muster>,
-    sorter: Sorter,
-    sharing: Sharing,
+    plan: Plan,
     pages: PageWriter,
-    /// Where each of the shared vectors is, with its page's position, unless it is too short for one.
+    /// Where each of the shared vectors is, with its page's position, once it has one.
     places: Vec<Option<(Place, u32)>>,
-    /// The block at hand: its keys, the position there of each shared vector, and its values.
+    /// The block at hand: its keys, the position there of each shared vector, and its loose rows' values.
     keys: Keys,
     own_vectors: HashMap<u32, u32>,
     values: Vec<ValueColumn>,
@@ -92,17 +88,12 @@ impl<'a> Writer<'a> {
         census_bytes: usize,
     ) -> Result<Self> {
         let file = directory.claim(Kind::Segment);
-        let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
-        let (periods, series) = (outline.periods, outline.ranks.series.len());
-        let fits = series * Census::bytes_of_a_rank(periods, types.len()) <= census_bytes;
         Ok(Self {
             out: Output::create(&file.path)?,
-            index: empty_index(&outline, types.len()),
-            census: (fits || series <= PAGE_RANKS).then(|| Census::new(periods, series, &types)),
+            index: empty_index(&outline, blank.values.len()),
             census_bytes,
             muster,
-            sorter: Sorter::default(),
-            sharing: Sharing::default(),
+            plan: Plan::default(),
             pages: PageWriter::default(),
             places: Vec::new(),
             keys: Keys::default(),
@@ -121,105 +112,57 @@ impl<'a> Writer<'a> {
         })
     }
 
-    /// Sorts and writes rows of some ranks. They all belong after those written so far.
-    pub fn append(&mut self, rows: &RowSet, some: Range<u32>) -> Result<()> {
+    /// Sorts and writes the rows of some ranks in some time. They all belong after those written so far.
+    pub fn append(&mut self, runs: &mut Runs, some: Range<u32>, time: TimeRange) -> Result<()> {
         let Outline { ranks, grain, horizon, block_rows, .. } = self.outline;
-        let fitting = BLOCK_BYTES * rows.len() / rows.bytes().max(1);
-        let block_rows = block_rows.min(MAX_BLOCK_ROWS).min(fitting.max(1));
+        let row_bytes = (runs.rows.bytes() / runs.rows.len().max(1)).max(runs.rows.fixed_bytes(1));
+        let block_rows = block_rows.min(MAX_BLOCK_ROWS).min((BLOCK_BYTES / row_bytes).max(1));
         let order = Order { ranks, grain, horizon, max_run: block_rows.min(MAX_TIMES / 2) };
-        let mut sorter = std::mem::take(&mut self.sorter);
-        sorter.sort(rows, some, &order);
-        self.left_out += rows.digest_of(&sorter.expired, self.dictionary);
-        self.index.row_bytes += rows.bytes_without(&sorter.expired) as u64;
+        let mut plan = std::mem::take(&mut self.plan);
+        plan.make(runs, (some, time), &order)?;
+        self.left_out += runs.rows.digest_of(&plan.sorter.expired, self.dictionary);
+        let kept = runs.rows.len() - plan.sorter.expired.len();
+        let text = runs.rows.bytes_without(&plan.sorter.expired) - runs.rows.fixed_bytes(kept);
+        self.index.row_bytes += text as u64;
 
-        let fits = self.find_vectors(rows, &sorter);
-        self.write_vectors()?;
-        let (mut start, mut in_block) = (0, 0);
-        for (at, run) in sorter.runs.iter().enumerate() {
-            in_block += run.at.len();
-            if sorter.runs.get(at + 1).is_none_or(|next| in_block + next.at.len() > block_rows) {
-                self.write_block(rows, &sorter, &sorter.runs[start..=at], &fits[start..=at])?;
-                (start, in_block) = (at + 1, 0);
+        let new = plan.sharing.vectors[plan.sharing.written..].iter().flat_map(|it| &it.stamps);
+        let stamps = new.chain(plan.sharing.differences.restamped.iter().map(|it| &it.1));
+        self.index.last_written =
+            stamps.fold(self.index.last_written, |last, &it| last.max(Stamp(it)));
+        self.places.resize(plan.sharing.vectors.len(), None);
+        let (mut block, mut in_block) = (Vec::new(), 0);
+        for run in plan.in_order() {
+            if in_block + run.len as usize > block_rows {
+                self.write_block(runs, &plan, &block)?;
+                block.clear();
+                in_block = 0;
             }
+            block.push(run);
+            in_block += run.len as usize;
         }
-        self.sharing.end_batch();
-        self.places.truncate(self.sharing.written);
-        self.sorter = sorter;
+        if !block.is_empty() {
+            self.write_block(runs, &plan, &block)?;
+        }
+        plan.sharing.end_batch();
+        self.places.truncate(plan.sharing.written);
+        self.plan = plan;
         Ok(())
     }
 
-    fn find_vectors(&mut self, rows: &RowSet, sorter: &Sorter) -> Vec<Fit> {
-        let from = |visibility: &Visibility| {
-            visibility.above(self.outline.horizon).map_or(Visibility::ALWAYS, |it| it.from)
-        };
-        let of_visibilities: Vec<i64> =
-            rows.visibilities.iter().map(|visibility| from(visibility).0).collect();
-        let last = of_visibilities.iter().copied().max().map_or(Visibility::ALWAYS, Stamp);
-        self.index.last_written = self.index.last_written.max(last);
-
-        let gather = |run: &SortedRun, stamps: &mut Vec<i64>| {
-            let visibilities =
-                sorter.rows[run.at.clone()].iter().map(|&row| rows.visibility[row as usize]);
-            stamps.clear();
-            stamps.extend(visibilities.map(|visibility| of_visibilities[visibility as usize]));
-        };
-        let (mut fits, mut stamps) = (Vec::with_capacity(sorter.runs.len()), Vec::new());
-        for run in &sorter.runs {
-            gather(run, &mut stamps);
-            fits.push(self.sharing.find(&sorter.times[run.at.clone()], &stamps));
-        }
-        for (run, fit) in sorter.runs.iter().zip(&mut fits) {
-            if self.sharing.is_stale(fit) {
-                gather(run, &mut stamps);
-                *fit = self.sharing.refit(fit.vector, &sorter.times[run.at.clone()], &stamps);
-            }
-        }
-        fits
-    }
-
-    /// Puts the new vectors into pages.
-    fn write_vectors(&mut self) -> Result<()> {
-        for vector in &self.sharing.vectors[self.sharing.written..] {
-            self.places.push((vector.times.len() >= MIN_PAGED).then(|| {
-                let (number, page) = self.pages.add(vector, &mut self.packer);
-                let regular = |step| Place::Regular { number, first: vector.times[0], step };
-                (vector.step().map_or(Place::Paged(number), regular), page)
-            }));
-            if self.pages.is_full() {
-                self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn write_block(
-        &mut self,
-        rows: &RowSet,
-        sorter: &Sorter,
-        runs: &[SortedRun],
-        fits: &[Fit],
-    ) -> Result<()> {
+    fn write_block(&mut self, all: &Runs, plan: &Plan, runs: &[&Planned]) -> Result<()> {
         self.keys.clear();
         self.own_vectors.clear();
         self.values.iter_mut().for_each(ValueColumn::clear);
-        for (run, fit) in runs.iter().zip(fits) {
-            let positions = sorter.rows[run.at.clone()].iter().map(|&row| row as usize);
-            self.add_keys(run, fit);
-            for (cells, all) in self.values.iter_mut().zip(&rows.values) {
+        for run in runs {
+            self.add_keys(plan, run)?;
+            let Source::Loose { start, is_replaced } = run.source else { continue };
+            let positions = plan.sorter.rows[start as usize..][..run.len as usize].iter();
+            let positions = positions.map(|&row| row as usize);
+            for (cells, all) in self.values.iter_mut().zip(&all.rows.values) {
                 cells.extend(all, positions.clone());
             }
-            if run.is_replaced {
-                self.keys.untils.extend(positions.map(|row| rows.visibility_of(row).until.0));
-            }
-        }
-        let values = Values::new(&self.values);
-        for (sorted, run) in runs.iter().zip(&self.keys.runs).filter(|it| !it.0.is_replaced) {
-            let (row, times) = (run.row as usize, &sorter.times[sorted.at.clone()]);
-            let of_series = self.census.as_mut().map(|census| (census, sorted.rank));
-            match (of_series, self.muster.as_mut().map(|muster| muster.finest(run.series))) {
-                (Some(series), Some(cohort)) => values.add_run(row, times, [series, cohort]),
-                (Some(one), None) | (None, Some(one)) => values.add_run(row, times, [one]),
-                (None, None) => {}
+            if is_replaced {
+                self.keys.untils.extend(positions.map(|row| all.rows.visibility_of(row).until.0));
             }
         }
 
@@ -228,10 +171,10 @@ impl<'a> Writer<'a> {
         index.last_replaced = index.last_replaced.max(last);
         index.replaced_rows += keys.untils.len() as u64;
         index.rows += keys.rows() as u64;
-        let ends = runs.iter().flat_map(|run| [run.at.start, run.at.end - 1]);
+        index.row_bytes += all.rows.fixed_bytes(keys.rows()) as u64;
         let stretches = runs.chunk_by(|a, b| b.rank.wrapping_sub(a.rank) <= 1);
         let bounds = Bounds::new(
-            ends.map(|at| sorter.times[at]),
+            runs.iter().flat_map(|run| [run.time.first, run.time.last]),
             stretches.map(|some| [some[0].rank, some[some.len() - 1].rank]),
             &self.outline.ranks.series,
         );
@@ -241,7 +184,8 @@ impl<'a> Writer<'a> {
         keys.encode(bounds.time.first, &mut self.packer, &mut parts[0]);
         for cells in &self.values {
             let part = &mut parts[part_with(cells.value, index.values)];
-            self.encoder.encode(cells, &keys.runs, part);
+            let scaled = |at: usize| plan.scaled(runs[at], cells.value);
+            self.encoder.encode(&keys.runs, (scaled, &all.stock), cells, part);
         }
         let is_single = parts.len() == 1;
         self.group.push(parts);
@@ -252,35 +196,53 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    fn add_keys(&mut self, run: &SortedRun, fit: &Fit) {
-        let Self { keys, sharing, .. } = self;
-        let vector = *self.own_vectors.entry(fit.vector).or_insert_with(|| {
-            let shared = &sharing.vectors[fit.vector as usize];
-            let place = if let Some((place, page)) = self.places[fit.vector as usize] {
-                let used = (self.blocks.len(), page);
-                self.pages_used.extend((self.pages_used.last() != Some(&used)).then_some(used));
-                place
-            } else {
-                keys.times.extend(&shared.times);
-                keys.stamps.extend(&shared.stamps);
-                Place::Inline(keys.times.len() - shared.times.len())
-            };
-            keys.vectors.push(VectorRef { len: shared.times.len() as u32, place });
-            keys.vectors.len() as u32 - 1
-        });
-        let wide = |some: &Range<u32>| some.start as usize..some.end as usize;
+    fn add_keys(&mut self, plan: &Plan, run: &Planned) -> Result<()> {
+        let vector = match self.own_vectors.get(&run.fit.vector) {
+            Some(&vector) => vector,
+            None => self.add_vector(plan, run.fit.vector)?,
+        };
+        let (keys, differences) = (&mut self.keys, &plan.sharing.differences);
         let (row, first_gap) = (keys.rows() as u32, keys.gaps.len() as u32);
-        keys.gaps.extend_from_slice(&sharing.differences.gaps[wide(&fit.gaps)]);
-        let restamped = sharing.differences.restamped[wide(&fit.restamped)].iter();
-        keys.restamped.extend(restamped.map(|&(at, stamp)| (row + at, stamp)));
+        keys.gaps.extend_from_slice(differences.gaps_of(&run.fit));
+        keys.restamped.extend(
+            differences.restamped_of(&run.fit).iter().map(|&(at, stamp)| (row + at, stamp)),
+        );
         keys.runs.push(Run {
             series: self.outline.ranks.series[run.rank as usize],
             vector,
             gaps: first_gap..keys.gaps.len() as u32,
             row,
-            len: run.at.len() as u32,
-            is_replaced: run.is_replaced,
+            len: run.len,
+            is_replaced: matches!(run.source, Source::Loose { is_replaced: true, .. }),
         });
+        Ok(())
+    }
+
+    /// Lists a shared vector in the block at hand. Vectors go into pages as they are first used, so that those
+    /// of neighbouring blocks lie together.
+    fn add_vector(&mut self, plan: &Plan, at: u32) -> Result<u32> {
+        let (shared, keys) = (&plan.sharing.vectors[at as usize], &mut self.keys);
+        let paged = &mut self.places[at as usize];
+        if paged.is_none() && shared.times.len() >= MIN_PAGED {
+            let (number, page) = self.pages.add(shared, &mut self.packer);
+            let regular = |step| Place::Regular { number, first: shared.times[0], step };
+            *paged = Some((shared.step().map_or(Place::Paged(number), regular), page));
+            if self.pages.is_full() {
+                self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
+            }
+        }
+        let place = if let Some((place, page)) = *paged {
+            let used = (self.blocks.len(), page);
+            self.pages_used.extend((self.pages_used.last() != Some(&used)).then_some(used));
+            place
+        } else {
+            keys.times.extend(&shared.times);
+            keys.stamps.extend(&shared.stamps);
+            Place::Inline(keys.times.len() - shared.times.len())
+        };
+        keys.vectors.push(VectorRef { len: shared.times.len() as u32, place });
+        self.own_vectors.insert(at, keys.vectors.len() as u32 - 1);
+        Ok(keys.vectors.len() as u32 - 1)
     }
 
     fn write_group(&mut self) -> Result<()> {
@@ -298,51 +260,53 @@ impl<'a> Writer<'a> {
     /// Makes the segment durable, if it has any rows, and gives the digest of those that were left
     /// out. Its own digest is that of the rows as they read back from the file, so comparing the two
     /// with what went in checks the coding too.
-    ///
-    /// `read_again` gives the rows of some ranks, as they were appended, to a function.
-    pub fn finish(
-        mut self,
-        directory: &Directory,
-        read_again: impl FnMut(Range<u32>, &mut dyn FnMut(&RowSet)) -> Result<()>,
-    ) -> Result<(Option<Segment>, Digest)> {
+    pub fn finish(mut self, directory: &Directory) -> Result<(Option<Segment>, Digest)> {
         if self.blocks.is_empty() {
             return Ok((None, self.left_out));
         }
+        self.plan = Plan::default();
         self.write_group()?;
         self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
         self.write_lists()?;
-        let tier = match self.census.take() {
-            Some(census) => self.out.put_tier(self.outline.ranks, &census)?,
-            None => self.write_summaries(read_again)?,
-        };
-        self.index.tiers.push(tier);
-        self.out.put_cohorts(self.muster.take(), &mut self.index)?;
-        let Self { mut index, mut out, file, .. } = self;
-        drop((self.sorter, self.sharing));
-        out.flush()?;
-        index.digest = read_back(&index, &file.path, self.dictionary, RowSet::of(self.values))?;
+        self.out.flush()?;
+        let (digest, tier) = self.read_back()?;
+        let Self { mut index, mut out, file, muster, .. } = self;
+        index.digest = digest;
+        index.tiers.push(tier);
+        out.put_cohorts(muster, &mut index)?;
         // Reading it back is no reason to keep its index in memory.
         index.cached = Default::default();
         Ok((Some(out.end(directory, file, index)?), self.left_out))
     }
 
-    /// Appends the tier of the series, as many rosters at a time as there is room for.
-    fn write_summaries(
-        &mut self,
-        mut read_again: impl FnMut(Range<u32>, &mut dyn FnMut(&RowSet)) -> Result<()>,
-    ) -> Result<Extent> {
+    /// Gives the digest of the blocks, and appends the tier of the series, as many rosters at a time as there is
+    /// room for.
+    fn read_back(&mut self) -> Result<(Digest, Extent)> {
         let Outline { ranks, periods, .. } = self.outline;
         let types: Vec<_> = self.values.iter().map(|cells| cells.ty).collect();
+        let rows = RowSet::of(self.values.iter().map(ValueColumn::emptied).collect());
+        let mut survey = Survey { index: &self.index, path: &self.file.path, ranks, rows };
         let roster_bytes = PAGE_RANKS * Census::bytes_of_a_rank(periods, types.len());
-        let (rosters, mut places) = ((self.census_bytes / roster_bytes).max(1), Places::default());
-        for (first, ids) in (0..).step_by(rosters).zip(ranks.series.chunks(rosters * PAGE_RANKS)) {
-            let mut census = Census::new(periods, ids.len(), &types);
-            let start = (first * PAGE_RANKS) as u32;
-            let mut add = |rows: &RowSet| census.add_rows(rows, |id| ranks.of[id as usize] - start);
-            read_again(start..start + ids.len() as u32, &mut add)?;
-            self.out.put_pages((ranks, first), &census, &mut places)?;
+        let at_once = (self.census_bytes / roster_bytes).max(1) * PAGE_RANKS;
+        let (mut digest, mut places) = (Digest::default(), Places::default());
+        for start in (0..ranks.series.len()).step_by(at_once) {
+            let some = start..ranks.series.len().min(start + at_once);
+            let mut census = Census::new(periods, some.len(), &types);
+            if start == 0 {
+                digest = survey.all(self.dictionary, &mut census, self.muster.as_mut())?;
+            } else {
+                let has_some = |ends: [u32; 2]| {
+                    let [first, last] = ends.map(|series| ranks.of[series as usize] as usize);
+                    first < some.end && some.start <= last
+                };
+                let blocks = (0..)
+                    .zip(&self.blocks)
+                    .filter(|(_, it)| it.bounds.series.into_iter().any(has_some));
+                survey.some(some.clone(), blocks.map(|it| it.0).collect(), &mut census)?;
+            }
+            self.out.put_pages((ranks, start / PAGE_RANKS), &census, &mut places)?;
         }
-        self.out.put_plain(&places)
+        Ok((digest, self.out.put_plain(&places)?))
     }
 
     fn write_lists(&mut self) -> Result<()> {
@@ -395,20 +359,4 @@ pub(crate) fn empty_index(outline: &Outline, values: usize) -> Index {
         tiers: Vec::new(),
         cached: Default::default(),
     }
-}
-
-fn read_back(
-    index: &Index,
-    path: &Path,
-    dictionary: &Dictionary,
-    mut rows: RowSet,
-) -> Result<Digest> {
-    let mut reader = Reader::open(index, path, (0..index.blocks.len() as u32).collect(), &rows)?;
-    let mut digest = Digest::default();
-    rows.clear();
-    while reader.read_all(index, &mut rows)? {
-        digest += rows.digest(dictionary);
-        rows.clear();
-    }
-    Ok(digest)
 }

@@ -1,0 +1,174 @@
+//! Taking the runs of a segment as [pieces](super::runs), without decoding them: for merges.
+//!
+//! A run is left to be read as rows if it is replaced or marked, or has a row with a stamp of its own. So are all
+//! those of a block that has nulls, text or hardly any runs to speak of.
+
+use foldhash::HashMap;
+use trefoil_kernels::rice::Unpacker;
+use trefoil_kernels::scale::ladder;
+use trefoil_kernels::varint::Cursor;
+use trefoil_model::{ColumnType, Result};
+
+use super::keys::{Keys, Place};
+use super::read::Wanted;
+use super::runs::{Clock, Integers, Runs, Scaled};
+use super::{Reader, Segment, malformed};
+use crate::predicate::Predicate;
+use crate::replacements::{Absorber, WithReplacements, series_of};
+use crate::rowset::RowSet;
+
+/// Shorter runs take less memory and time as rows.
+const MIN_MEAN_ROWS: usize = 2;
+const STORED: Wanted = Wanted { replaced: true, visibilities: true };
+
+impl WithReplacements<Segment> {
+    /// Adds the runs that have a predicate's series, and rows that may lie beyond its time. Their visibilities are as
+    /// they were known at its stamp. `blocks` must include all that have such rows.
+    ///
+    /// Says whether it did, which it does not once `out` takes over so many bytes.
+    pub fn read_runs(
+        &self,
+        predicate: &Predicate,
+        blocks: Vec<u32>,
+        out: &mut Runs,
+        most_bytes: usize,
+    ) -> Result<bool> {
+        let (index, path) = (&*self.data.index, &self.data.file.path);
+        let mut reader = Reader::open(index, path, blocks, &out.rows)?;
+        let mut replacements = Absorber::new(&self.replacements, predicate);
+        let marked = series_of(self.replacements.hiding(predicate));
+        let is_untouched = |series: u32| {
+            marked.as_ref().is_none_or(|marked| !marked.contains(series))
+                && !self.replacements.tombstones.as_of(predicate.stamp).any(|it| it.has(series))
+        };
+        let may_lift = are_all_numbers(&out.rows, index.values);
+        let mut lifter = Lifter::default();
+        while reader.next_keys(index, predicate, STORED)? {
+            lifter.is_lifted.clear();
+            let keys = reader.keys();
+            if may_lift && !keys.runs.is_empty() && keys.rows() >= MIN_MEAN_ROWS * keys.runs.len() {
+                lifter.choose(keys, |series| predicate.wants(series) && is_untouched(series));
+                lifter.lift(&self.data, &mut reader, out)?;
+            }
+            let start = out.rows.len();
+            reader.decode_rows(index, (predicate, STORED), &lifter.is_lifted, &mut out.rows)?;
+            replacements.absorb(&mut out.rows, start);
+            if out.bytes() > most_bytes {
+                return Ok(false);
+            }
+        }
+        replacements.finish().map(|()| true).map_err(|error| error.context(path.display()))
+    }
+}
+
+/// Whether a segment of so many values has all of these, and none is text.
+fn are_all_numbers(like: &RowSet, values: usize) -> bool {
+    like.values.len() == values && like.values.iter().all(|cells| cells.ty != ColumnType::Text)
+}
+
+#[derive(Default)]
+struct Lifter {
+    /// For each run of the block at hand, or else empty.
+    is_lifted: Vec<bool>,
+    /// Those of the block's vectors, and by their numbers those of the segment's.
+    clocks: Vec<Option<Clock>>,
+    paged: HashMap<u32, Clock>,
+    scales: Vec<i64>,
+}
+
+impl Lifter {
+    fn choose(&mut self, keys: &Keys, is_wanted: impl Fn(u32) -> bool) {
+        self.is_lifted
+            .extend(keys.runs.iter().map(|run| !run.is_replaced && is_wanted(run.series)));
+        for &(row, _) in &keys.restamped {
+            self.is_lifted[keys.runs.partition_point(|run| run.row <= row) - 1] = false;
+        }
+    }
+
+    /// Adds the chosen runs, or chooses none after all.
+    fn lift(&mut self, segment: &Segment, reader: &mut Reader, out: &mut Runs) -> Result<()> {
+        let (index, path) = (&*segment.index, &segment.file.path);
+        let (first, blank) = (out.columns.len(), Scaled { scale: 0, integers: Integers::Plain(0) });
+        let count = self.is_lifted.iter().filter(|&&is_lifted| is_lifted).count();
+        out.columns.resize(first + count * index.values, blank);
+        for value in (0..index.values).filter(|_| count > 0) {
+            let (keys, bytes) = reader.column(index, value)?;
+            let mut bytes = Cursor(bytes);
+            if !bytes.section().ok_or_else(|| malformed(path))?.is_empty() {
+                out.columns.truncate(first);
+                self.is_lifted.clear();
+                return Ok(());
+            }
+            self.lift_column(keys, bytes.0, (first + value, value), out)
+                .ok_or_else(|| malformed(path))?;
+        }
+
+        self.clocks.clear();
+        self.clocks.resize(reader.keys().vectors.len(), None);
+        for at in (0..self.is_lifted.len()).filter(|&at| self.is_lifted[at]) {
+            let vector = reader.keys().runs[at].vector as usize;
+            let clock = match self.clocks[vector] {
+                Some(clock) => clock,
+                None => *self.clocks[vector].insert(clock_of(
+                    segment,
+                    reader,
+                    vector,
+                    &mut self.paged,
+                    out,
+                )?),
+            };
+            let (keys, run) = (reader.keys(), &reader.keys().runs[at]);
+            out.push_keys(run.series, run.len, clock, keys.gaps_of(run));
+        }
+        Ok(())
+    }
+
+    /// Shelves one of the table's values, and puts it among the columns of each new piece, from a position on.
+    fn lift_column(
+        &mut self,
+        keys: &Keys,
+        bytes: &[u8],
+        (mut place, value): (usize, usize),
+        out: &mut Runs,
+    ) -> Option<()> {
+        let (mut pack, scales) = (Unpacker::new(bytes)?, ladder(out.rows.values[value].ty).len());
+        pack.read(keys.runs.len(), &mut self.scales)?;
+        for ((run, &scale), &is_lifted) in keys.runs.iter().zip(&self.scales).zip(&self.is_lifted) {
+            if !is_lifted {
+                pack.skip(run.len as usize);
+                continue;
+            }
+            let integers = Integers::Coded(out.stock.shelf.take(&mut pack, run.len as usize)?);
+            let scale = u8::try_from(scale).ok().filter(|&scale| usize::from(scale) < scales)?;
+            out.columns[place] = Scaled { scale, integers };
+            place += out.rows.values.len();
+        }
+        Some(())
+    }
+}
+
+/// The clock for one of the vectors of the block at hand.
+fn clock_of(
+    segment: &Segment,
+    reader: &mut Reader,
+    vector: usize,
+    paged: &mut HashMap<u32, Clock>,
+    out: &mut Runs,
+) -> Result<Clock> {
+    let (keys, path) = (reader.keys(), &segment.file.path);
+    let len = keys.vectors[vector].len as usize;
+    let number = match keys.vectors[vector].place {
+        Place::Inline(start) => {
+            return Ok(out.add_clock(&keys.times[start..][..len], &keys.stamps[start..][..len]));
+        }
+        Place::Paged(number) | Place::Regular { number, .. } => number,
+    };
+    if let Some(clock) = paged.get(&number) {
+        return Some(*clock).filter(|clock| clock.len() == len).ok_or_else(|| malformed(path));
+    }
+    let (page, at) = reader.stamped_page_with(&segment.index, number)?;
+    let start = page.start_of(at, len).ok_or_else(|| malformed(path))?;
+    let clock = out.add_clock(&page.times[start..][..len], &page.stamps[start..][..len]);
+    paged.insert(number, clock);
+    Ok(clock)
+}

@@ -1,0 +1,239 @@
+//! What the [writer](super::Writer) takes: runs of scaled integers, and any other rows beside them.
+//!
+//! A *piece* is some live rows of one series whose values are all plain numbers. It has no time or stamp for each
+//! row: it names a *clock*, which many pieces share, and lists its gaps. Its values may still be coded, as they were
+//! in a file. So a piece takes a byte or two a row, where a *loose* row takes 24.
+//!
+//! Pieces come in any order. Those of one series may overlap in time, with one another and with its loose rows.
+
+use std::ops::Range;
+
+use trefoil_kernels::bitset::BitSet;
+use trefoil_kernels::rice::{Packer, Shelf, Shelved};
+use trefoil_kernels::scale::{ladder, to_cells};
+use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
+
+use super::keys::{Gap, for_each_kept};
+use crate::rowset::{RowSet, Visibility};
+
+/// Some rising times, each with the stamp of the rows that have it.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    start: u32,
+    len: u32,
+}
+
+impl Clock {
+    pub fn len(self) -> usize {
+        self.len as usize
+    }
+}
+
+pub(super) struct Piece {
+    pub series: u32,
+    pub len: u32,
+    clock: Clock,
+    gaps: Range<u32>,
+}
+
+/// One column of a piece.
+#[derive(Clone, Copy)]
+pub(super) struct Scaled {
+    /// A position on the type's [ladder].
+    pub scale: u8,
+    pub integers: Integers,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Integers {
+    Coded(Shelved),
+    /// From this position of [`Stock::plain`] on.
+    Plain(u32),
+}
+
+/// The integers of pieces, and of the runs that are made from them.
+#[derive(Default)]
+pub(super) struct Stock {
+    pub shelf: Shelf,
+    plain: Vec<i64>,
+}
+
+pub struct Runs {
+    /// The loose rows, with their visibilities and all the table's values.
+    pub rows: RowSet,
+    pub(super) pieces: Vec<Piece>,
+    /// The columns of the first piece, then of the next, and so on.
+    pub(super) columns: Vec<Scaled>,
+    pub(super) stock: Stock,
+    gaps: Vec<Gap>,
+    /// The clocks, end to end.
+    times: Vec<i64>,
+    stamps: Vec<i64>,
+}
+
+impl Runs {
+    pub fn new(rows: RowSet) -> Self {
+        let (pieces, columns, stock, gaps, times, stamps) = Default::default();
+        Self { rows, pieces, columns, stock, gaps, times, stamps }
+    }
+
+    pub fn clear(&mut self) {
+        self.rows.clear();
+        self.pieces.clear();
+        self.columns.clear();
+        self.stock.shelf.clear();
+        self.stock.plain.clear();
+        self.gaps.clear();
+        self.times.clear();
+        self.stamps.clear();
+    }
+
+    /// About the memory that they take.
+    pub fn bytes(&self) -> usize {
+        let keys = size_of_val(&*self.pieces) + size_of_val(&*self.gaps) + 16 * self.times.len();
+        let integers = self.stock.shelf.bytes() + size_of_val(&*self.stock.plain);
+        self.rows.bytes() + keys + size_of_val(&*self.columns) + integers
+    }
+
+    pub fn add_clock(&mut self, times: &[i64], stamps: &[i64]) -> Clock {
+        assert_eq!(times.len(), stamps.len(), "each time has a stamp");
+        self.times.extend_from_slice(times);
+        self.stamps.extend_from_slice(stamps);
+        Clock { start: (self.times.len() - times.len()) as u32, len: times.len() as u32 }
+    }
+
+    /// Adds live rows of a series at all the times of a clock but the `absent` positions, which ascend. For each of
+    /// the table's values, `columns` has a position on its type's [ladder] and an integer for each row.
+    #[cfg_attr(not(test), allow(dead_code, reason = "the memtable has only loose rows"))]
+    pub fn push<'a>(
+        &mut self,
+        series: u32,
+        clock: Clock,
+        absent: impl IntoIterator<Item = u32>,
+        columns: impl IntoIterator<Item = (u8, &'a [i64])>,
+    ) {
+        let (first_gap, mut next, mut len) = (self.gaps.len(), 0, clock.len);
+        for at in absent {
+            match self.gaps[first_gap..].last_mut() {
+                Some(gap) if at == next => gap.skipped += 1,
+                _ => self.gaps.push(Gap { kept: at - next, skipped: 1 }),
+            }
+            (next, len) = (at + 1, len - 1);
+        }
+        if len == 0 {
+            return;
+        }
+        let gaps = first_gap as u32..self.gaps.len() as u32;
+        self.pieces.push(Piece { series, len, clock, gaps });
+        for (scale, integers) in columns {
+            assert_eq!(integers.len(), len as usize, "each row has an integer");
+            let at = self.stock.plain.len() as u32;
+            self.stock.plain.extend_from_slice(integers);
+            self.columns.push(Scaled { scale, integers: Integers::Plain(at) });
+        }
+        assert_eq!(self.columns.len(), self.pieces.len() * self.rows.values.len());
+    }
+
+    /// Adds a piece, and leaves its columns to the caller.
+    #[inline]
+    pub(super) fn push_keys(&mut self, series: u32, len: u32, clock: Clock, gaps: &[Gap]) {
+        let first_gap = self.gaps.len() as u32;
+        self.gaps.extend_from_slice(gaps);
+        self.pieces.push(Piece { series, len, clock, gaps: first_gap..self.gaps.len() as u32 });
+    }
+
+    /// Appends a piece's times and stamps.
+    #[inline]
+    pub(super) fn keys_of(&self, piece: &Piece, times: &mut Vec<i64>, stamps: &mut Vec<i64>) {
+        let gaps = &self.gaps[piece.gaps.start as usize..piece.gaps.end as usize];
+        let start = piece.clock.start as usize;
+        for_each_kept(gaps, piece.clock.len as usize, |kept| {
+            times.extend_from_slice(&self.times[start..][kept.clone()]);
+            stamps.extend_from_slice(&self.stamps[start..][kept]);
+        });
+    }
+
+    /// Makes all the clocks' stamps up to the horizon alike.
+    pub(super) fn forget_stamps(&mut self, horizon: Stamp) {
+        let forgotten = |stamp: i64| if stamp <= horizon.0 { Visibility::ALWAYS.0 } else { stamp };
+        self.stamps.iter_mut().for_each(|stamp| *stamp = forgotten(*stamp));
+    }
+
+    /// To be called once all have come. A run of integers cannot take in a null, so the pieces of a series that has a
+    /// live one become loose rows, as far as they lie in `time`. Says whether all then fit in so many bytes.
+    pub fn settle(&mut self, time: TimeRange, most_bytes: usize) -> Result<bool> {
+        let (rows, width) = (&self.rows, self.rows.values.len());
+        let has_oddity = |&row: &usize| rows.values.iter().any(|cells| !cells.is_plain(row));
+        let all = 0..if self.pieces.is_empty() { 0 } else { rows.len() };
+        let live = all.filter(has_oddity).filter(|&row| !rows.visibility_of(row).is_replaced());
+        let odd = Vec::from_iter(live.map(|row| rows.series[row]));
+        let Some(&last) = odd.iter().max() else { return Ok(self.bytes() <= most_bytes) };
+        let odd = BitSet::of(last as usize + 1, odd);
+
+        let (pieces, columns) =
+            (std::mem::take(&mut self.pieces), std::mem::take(&mut self.columns));
+        let (mut times, mut stamps, mut integers) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, piece) in pieces.into_iter().enumerate() {
+            let columns = &columns[at * width..][..width];
+            if !odd.contains(piece.series) {
+                self.pieces.push(piece);
+                self.columns.extend_from_slice(columns);
+                continue;
+            }
+            times.clear();
+            stamps.clear();
+            self.keys_of(&piece, &mut times, &mut stamps);
+            let (wanted, rows) = (within(&times, time), &mut self.rows);
+            rows.times.extend_from_slice(&times[wanted.clone()]);
+            rows.series.resize(rows.times.len(), piece.series);
+            for &stamp in &stamps[wanted.clone()] {
+                let visibility = rows.add_visibility(Visibility::starting(Stamp(stamp)));
+                rows.visibility.push(visibility);
+            }
+            integers.resize(times.len(), 0);
+            for (cells, column) in rows.values.iter_mut().zip(columns) {
+                self.stock.read(column.integers, &mut integers)?;
+                let scale = ladder(cells.ty)[usize::from(column.scale)];
+                to_cells(scale, &integers[wanted.clone()], &mut cells.bits);
+            }
+            if self.bytes() > most_bytes {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Stock {
+    /// Fills `out`, which is as long as they are.
+    #[inline]
+    pub fn read(&self, integers: Integers, out: &mut [i64]) -> Result<()> {
+        match integers {
+            Integers::Coded(at) => self.shelf.read(at, out).ok_or_else(|| {
+                ErrorKind::Corrupt.error("a run passes its checksum but does not decode")
+            }),
+            Integers::Plain(at) => {
+                out.copy_from_slice(&self.plain[at as usize..][..out.len()]);
+                Ok(())
+            }
+        }
+    }
+
+    #[inline]
+    pub fn pack(&self, integers: Integers, len: usize, packer: &mut Packer) {
+        match integers {
+            Integers::Coded(at) => self.shelf.put(at, len, packer),
+            Integers::Plain(at) => packer.push(&self.plain[at as usize..][..len]),
+        }
+    }
+}
+
+/// The positions of those of some rising times that lie in a range.
+#[inline]
+pub(super) fn within(times: &[i64], range: TimeRange) -> Range<usize> {
+    if times.first() >= Some(&range.first) && times.last() <= Some(&range.last) {
+        return 0..times.len();
+    }
+    let from = times.partition_point(|&it| it < range.first);
+    from..times.partition_point(|&it| it <= range.last).max(from)
+}
