@@ -7,6 +7,7 @@ use datafusion::execution::SessionStateBuilder;
 use trefoil_scan::barrier::BarrierKind;
 use trefoil_scan::leaf::PushIntoLeaves;
 
+use super::constant_keys::ConstantKeys;
 use super::rounds::EqualRows;
 use super::{clock, identity, origin};
 
@@ -33,6 +34,7 @@ pub fn configure(
     let mut builder = trefoil_dialect::install(builder, origin::is_time);
     let functions = identity::functions().chain(clock::functions(zone));
     builder.scalar_functions().get_or_insert_default().extend(functions);
+    builder.optimizer().get_or_insert_default().rules.insert(0, Arc::new(ConstantKeys));
     let rules = &mut builder.physical_optimizers().get_or_insert_default().rules;
     rules.insert(0, Arc::new(PushIntoLeaves));
     rules.insert(1, Arc::new(BarrierKind::Forget));

@@ -15,6 +15,7 @@ pub mod bind;
 pub mod buckets;
 mod clock;
 mod configuration;
+mod constant_keys;
 pub mod deletion;
 pub mod explain;
 pub mod filter;

@@ -247,7 +247,7 @@ impl<'a> Found<'a> {
 }
 
 /// Expressions, under the names of a schema's columns.
-fn named(exprs: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
+pub(crate) fn named(exprs: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
     let pairs = exprs.into_iter().zip(schema.iter());
     pairs.map(|(expr, (table, field))| expr.alias_qualified(table.cloned(), field.name())).collect()
 }
