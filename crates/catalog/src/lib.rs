@@ -9,6 +9,7 @@ mod balance;
 mod capacity;
 mod change;
 mod cluster_id;
+mod coverage;
 mod epoch;
 #[cfg(test)]
 mod example;
@@ -38,6 +39,7 @@ pub use balance::balance;
 pub use capacity::{Usage, is_current};
 pub use change::{Applicant, Change, table_was_dropped};
 pub use cluster_id::ClusterId;
+pub use coverage::Coverage;
 pub use epoch::{Basis, Epoch};
 pub use placement::{DiskReport, Health, REPLICAS, ShardPlan, check_zone, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
@@ -61,4 +63,4 @@ pub use trash::{Trash, TrashItem, TrashKey};
 pub use uncommitted::Uncommitted;
 pub use users::{MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};
 
-pub use crate::watermarks::{WatermarkDelta, WriteWatermarks};
+pub use crate::watermarks::{Stamped, WatermarkDelta, WriteWatermarks};

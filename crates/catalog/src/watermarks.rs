@@ -5,51 +5,105 @@
 //! order, so a replica that has applied that write has all the others. Nobody need ask the
 //! partition's leader, which may even be dead.
 //!
+//! It keeps the same for the few writes that may bring a partition a new value of a tag. That tells a
+//! query whether a [listing](crate::Coverage) of those values is still whole.
+//!
 //! A watermark table only gives upper bounds. It forgets by raising its *floor*, which stands for every
 //! partition that it does not name, and a new leader starts with its floor at the old ceiling.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{PartitionId, Stamp, Threshold};
 
 /// Bounds what a stamp's reply carries, however many partitions take writes.
 const PARTITIONS: usize = 1024;
 
+/// The writes for which a partition's leader wants stamps.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamped {
+    /// The only partition that may log them.
+    pub partition: PartitionId,
+    /// False only if each value of each of their tags is in a write that the leader has applied.
+    pub may_add_tags: bool,
+}
+
 /// For each partition, a stamp that none of its writes is above.
 #[derive(Debug, Default)]
 pub struct WriteWatermarks {
+    all: LastStamps,
+    adding_tags: LastStamps,
+}
+
+/// What a watermark table has noted since some stamp.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct WatermarkDelta {
+    all: Delta,
+    adding_tags: Delta,
+}
+
+impl WriteWatermarks {
+    /// A watermark table that knows only that no write is stamped above `floor`.
+    pub fn above(floor: Stamp) -> Self {
+        let empty = || LastStamps { floor, ..LastStamps::default() };
+        Self { all: empty(), adding_tags: empty() }
+    }
+
+    /// Notes that consecutive stamps from `first` on were issued: so many to each partition, or to
+    /// none, in turn.
+    pub fn note_writes(&mut self, first: Stamp, counts: &[(Option<Stamped>, u32)]) {
+        let mut last = Stamp(first.0 - 1);
+        for &(writes, count) in counts.iter().filter(|&&(_, count)| count > 0) {
+            last.0 += i64::from(count);
+            let Some(Stamped { partition, may_add_tags }) = writes else { continue };
+            self.all.note(partition, last);
+            if may_add_tags {
+                self.adding_tags.note(partition, last);
+            }
+        }
+    }
+
+    /// What a watermark table that covers the stamps up to `known` lacks of this one.
+    pub fn since(&self, known: Stamp) -> WatermarkDelta {
+        WatermarkDelta { all: self.all.since(known), adding_tags: self.adding_tags.since(known) }
+    }
+
+    /// Takes in a delta, which must begin no later than this watermark table ends.
+    pub fn absorb(&mut self, delta: WatermarkDelta) {
+        self.all.absorb(delta.all);
+        self.adding_tags.absorb(delta.adding_tags);
+    }
+
+    /// How far a replica must be to answer at `stamp`, which this watermark table must cover.
+    pub fn threshold(&self, partition: PartitionId, stamp: Stamp) -> Threshold {
+        self.all.threshold(partition, stamp)
+    }
+
+    /// How far it must be to have every value of a tag that is there at `stamp`.
+    pub fn tags_threshold(&self, partition: PartitionId, stamp: Stamp) -> Threshold {
+        self.adding_tags.threshold(partition, stamp)
+    }
+}
+
+/// The watermarks of one kind of write.
+#[derive(Debug, Default)]
+struct LastStamps {
     floor: Stamp,
     by_partition: HashMap<PartitionId, Stamp>,
     /// The same, oldest first. No two partitions are ever given one stamp.
     by_stamp: BTreeMap<Stamp, PartitionId>,
 }
 
-/// What a watermark table has noted since some stamp.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct WatermarkDelta {
+struct Delta {
     floor: Stamp,
     /// Newest first. Each id and stamp is given by its difference from the one before, which takes
     /// about a third of the bytes.
     writes: Vec<(i64, i64)>,
 }
 
-impl WriteWatermarks {
-    /// A watermark table that knows only that no write is stamped above `floor`.
-    pub fn above(floor: Stamp) -> Self {
-        Self { floor, ..Self::default() }
-    }
-
-    /// Notes that consecutive stamps from `first` on were issued: so many to each partition, or to
-    /// none, in turn.
-    pub fn note_writes(&mut self, first: Stamp, counts: &[(Option<PartitionId>, u32)]) {
-        let mut last = Stamp(first.0 - 1);
-        for &(partition, count) in counts.iter().filter(|&&(_, count)| count > 0) {
-            last.0 += i64::from(count);
-            partition.into_iter().for_each(|partition| self.note(partition, last));
-        }
-    }
-
+impl LastStamps {
     fn note(&mut self, partition: PartitionId, stamp: Stamp) {
         let last = self.by_partition.entry(partition).or_insert(stamp);
         self.by_stamp.remove(last);
@@ -63,19 +117,17 @@ impl WriteWatermarks {
         }
     }
 
-    /// What a watermark table that covers the stamps up to `known` lacks of this one.
-    pub fn since(&self, known: Stamp) -> WatermarkDelta {
+    fn since(&self, known: Stamp) -> Delta {
         let later = self.by_stamp.iter().rev().take_while(|&(&stamp, _)| stamp > known);
         let mut before = (0i64, 0i64);
         let difference = |(stamp, id): (&Stamp, &PartitionId)| {
             let (last_id, last_stamp) = std::mem::replace(&mut before, (id.0 as i64, stamp.0));
             (before.0.wrapping_sub(last_id), before.1.wrapping_sub(last_stamp))
         };
-        WatermarkDelta { floor: self.floor, writes: later.map(difference).collect() }
+        Delta { floor: self.floor, writes: later.map(difference).collect() }
     }
 
-    /// Takes in a delta, which must begin no later than this watermark table ends.
-    pub fn absorb(&mut self, delta: WatermarkDelta) {
+    fn absorb(&mut self, delta: Delta) {
         self.floor = self.floor.max(delta.floor);
         let (mut id, mut stamp) = (0i64, 0i64);
         for (to_id, to_stamp) in delta.writes {
@@ -84,8 +136,7 @@ impl WriteWatermarks {
         }
     }
 
-    /// How far a replica must be to answer at `stamp`, which this watermark table must cover.
-    pub fn threshold(&self, partition: PartitionId, stamp: Stamp) -> Threshold {
+    fn threshold(&self, partition: PartitionId, stamp: Stamp) -> Threshold {
         match self.by_partition.get(&partition) {
             Some(&last) if last > self.floor => Threshold::Write(last.min(stamp)),
             _ => Threshold::Stamp(self.floor.min(stamp)),
@@ -99,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_replica_must_reach_the_last_write_or_else_the_floor_and_never_more_than_the_query() {
-        let mut watermarks = WriteWatermarks::above(Stamp(10));
+        let mut watermarks = WriteWatermarks::above(Stamp(10)).all;
         for (partition, stamp) in [(1, 12), (1, 15), (1, 13), (2, 7)] {
             watermarks.note(PartitionId(partition), Stamp(stamp));
         }
@@ -117,17 +168,17 @@ mod tests {
     #[test]
     fn each_partition_of_a_batch_is_noted_at_the_last_of_its_stamps() {
         let mut watermarks = WriteWatermarks::default();
-        watermarks.note_writes(
-            Stamp(10),
-            &[(Some(PartitionId(1)), 3), (None, 1), (Some(PartitionId(2)), 2)],
-        );
+        let to = |id, may_add_tags| Some(Stamped { partition: PartitionId(id), may_add_tags });
+        watermarks.note_writes(Stamp(10), &[(to(1, true), 3), (None, 1), (to(2, false), 2)]);
+        let for_tags = [1, 2].map(|id| watermarks.tags_threshold(PartitionId(id), Stamp(99)));
+        assert_eq!(for_tags, [Threshold::Write(Stamp(12)), Threshold::Stamp(Stamp(0))]);
         let thresholds = [1, 2].map(|id| watermarks.threshold(PartitionId(id), Stamp(99)));
         assert_eq!(thresholds, [Stamp(12), Stamp(15)].map(Threshold::Write));
     }
 
     #[test]
     fn a_reply_takes_about_four_bytes_for_each_partition_that_was_written() {
-        let (mut watermarks, now) = (WriteWatermarks::default(), 1_800_000_000_000_000);
+        let (mut watermarks, now) = (LastStamps::default(), 1_800_000_000_000_000);
         for nth in 0..1000 {
             watermarks.note(PartitionId(30_000 + nth * 389 % 1000), Stamp(now + 500 * nth as i64));
         }
@@ -137,14 +188,14 @@ mod tests {
     #[test]
     fn a_copy_bounds_every_write_through_overflows_and_changes_of_leader() {
         let (mut leader, mut copy, mut known) =
-            (WriteWatermarks::default(), WriteWatermarks::default(), Stamp(0));
-        let mut last_writes = HashMap::new();
+            (LastStamps::default(), LastStamps::default(), Stamp(0));
+        let mut last_writes = HashMap::default();
         for stamp in (1..20_000).map(Stamp) {
             let partition = PartitionId((stamp.0 as u64).pow(2) % 2999);
             leader.note(partition, stamp);
             last_writes.insert(partition, stamp);
             if stamp.0 % 7000 == 0 {
-                leader = WriteWatermarks::above(stamp);
+                leader = WriteWatermarks::above(stamp).all;
             }
             if stamp.0 % 1500 == 0 || stamp.0 % 1500 == 100 {
                 let delta = leader.since(std::mem::replace(&mut known, stamp));

@@ -115,6 +115,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// the catalog of that stamp's snapshot, which this node has taken.
     fn thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold>;
 
+    /// The same, for a replica that need only have every value of a tag. Few writes move these.
+    fn tag_thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold> {
+        self.thresholds(partitions, stamp)
+    }
+
     /// A stamp that no write to these partitions is above, of those that a snapshot at `stamp` sees.
     fn last_write(&self, _partitions: &[PartitionId], stamp: Stamp) -> Stamp {
         stamp

@@ -100,6 +100,15 @@ impl Cluster for ClusterHandle {
         partitions.iter().map(threshold).collect()
     }
 
+    fn tag_thresholds(&self, partitions: &[Arc<Partition>], stamp: Stamp) -> Vec<Threshold> {
+        let watermarks = self.catalog.watermarks.read();
+        let threshold = |partition: &Arc<Partition>| {
+            let open = || watermarks.tags_threshold(partition.id, stamp);
+            partition.seal().map_or_else(open, Threshold::Fence)
+        };
+        partitions.iter().map(threshold).collect()
+    }
+
     fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Stamp {
         let watermarks = self.catalog.watermarks.read();
         let last = |&partition: &PartitionId| match watermarks.threshold(partition, stamp) {

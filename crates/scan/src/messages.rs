@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_dialect::bounded::Footprint;
-use trefoil_model::{Error, Filter, Grouping, PartitionId, Result, Stamp, Threshold};
+use trefoil_model::{Error, Filter, Grouping, PartitionId, Result, Stamp, Tag, Threshold};
 use trefoil_router::{Load, Quote};
 use trefoil_store::{Known, Reads, Totals};
 
@@ -105,6 +105,13 @@ pub(crate) struct Subject {
     /// The settings of those names.
     pub shortcuts: bool,
     pub tiles: bool,
+}
+
+/// A replica's [values of each tag](trefoil_store::View::tag_values).
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Listed {
+    pub last_write: Stamp,
+    pub tags: Vec<Option<Vec<Tag>>>,
 }
 
 /// The quote of each replica that was asked, if it is in a state to give one.

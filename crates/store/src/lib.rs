@@ -55,7 +55,7 @@ pub use options::{Options, Owner};
 pub use read::scan::{Morsel, View};
 pub use replica::Replica;
 pub use segment::{Price, Reads};
-pub use series::written_series_bytes;
+pub use series::{ListedValues, written_series_bytes};
 pub use write::apply::Write;
 pub use write::delete::Delete;
 pub use write::writers::Verdict;

@@ -11,10 +11,10 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc, oneshot};
 use trefoil_catalog::{
-    Applicant, Catalog, Change, Fate, PROXY_TIERS, Partition, Request, Subjects, Transition,
-    WriteWatermarks, request_is_too_old,
+    Applicant, Catalog, Change, Fate, PROXY_TIERS, Partition, Request, Stamped, Subjects,
+    Transition, WriteWatermarks, request_is_too_old,
 };
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp, TableId};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId};
 
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
@@ -242,10 +242,10 @@ impl CatalogClient {
     }
 
     /// The first of `count` consecutive stamps, all above every stamp issued before this call. By
-    /// the time that it returns, the copy has every change below them. Only the `partition` that is
+    /// the time that it returns, the copy has every change below them. Only the partition that is
     /// named may log them: without one, they just show a statement the catalog and the time.
-    pub async fn write_stamps(&self, partition: Option<PartitionId>, count: u32) -> Result<Stamp> {
-        let wanted = StampsWanted { writes: vec![(partition, count)], ..StampsWanted::default() };
+    pub async fn write_stamps(&self, writes: Option<Stamped>, count: u32) -> Result<Stamp> {
+        let wanted = StampsWanted { writes: vec![(writes, count)], ..StampsWanted::default() };
         join_next_batch(&self.writers, wanted).await.map(|(_, write)| write)
     }
 

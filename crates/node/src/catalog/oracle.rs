@@ -14,11 +14,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use trefoil_catalog::{
-    Catalog, Change, Fate, Secrets, StampIssuer, Step, Transition, WatermarkDelta, WriteWatermarks,
-    request_is_too_old,
+    Catalog, Change, Fate, Secrets, StampIssuer, Stamped, Step, Transition, WatermarkDelta,
+    WriteWatermarks, request_is_too_old,
 };
 use trefoil_log::{Failure, Group, Roster, Status};
-use trefoil_model::{ErrorKind, PartitionId, Secret, Stamp, TableId, Term};
+use trefoil_model::{ErrorKind, Secret, Stamp, TableId, Term};
 use trefoil_resources::metrics;
 
 use super::copy::Update;
@@ -65,7 +65,7 @@ pub(super) struct StampsWanted {
     /// The asker's watermark table covers the stamps up to this one.
     pub known: Stamp,
     /// So many for the writes of each partition, or of none, in turn.
-    pub writes: Vec<(Option<PartitionId>, u32)>,
+    pub writes: Vec<(Option<Stamped>, u32)>,
 }
 
 impl StampsWanted {

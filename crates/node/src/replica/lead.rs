@@ -11,6 +11,7 @@
 //!   the query, which had its stamp before it sent for the fence.
 //! - A write is appended only if the partition was open at its stamp. Otherwise the stamps are
 //!   thrown away, and the partition is reopened before new ones are asked for.
+//! - A request for stamps says whether its writes may bring a [new value of a tag](trefoil_catalog::Coverage).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -21,7 +22,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
-use trefoil_catalog::{Phase, table_was_dropped, window_has_expired};
+use trefoil_catalog::{Phase, Stamped, table_was_dropped, window_has_expired};
 use trefoil_log::Failure;
 use trefoil_model::{
     EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Parts, Stamp, Term, WriteId,
@@ -199,6 +200,7 @@ pub(super) enum Request {
 
 pub(super) struct PendingWrite {
     payload: Payload,
+    may_add_tags: bool,
     ticket: Ticket<(LogIndex, Stamp)>,
 }
 
@@ -319,7 +321,12 @@ impl Replica {
 
     /// Stamps a change and logs it. Returns its index and its last stamp once a majority holds it durably.
     pub(super) async fn append(&self, payload: Payload) -> Result<(LogIndex, Stamp), LeaderError> {
-        self.request(|ticket| Request::Write(PendingWrite { payload, ticket })).await
+        let may_add_tags = match &payload {
+            Payload::Rows(_, parts) => !self.store.view().lists_tags_of(parts),
+            Payload::Install(_) => true,
+            Payload::Delete(_) => false,
+        };
+        self.request(|ticket| Request::Write(PendingWrite { payload, may_add_tags, ticket })).await
     }
 
     /// Gives back the shares of the writes that have been applied, or all if the store has stopped.
@@ -428,9 +435,12 @@ impl Replica {
             }
 
             let count = writes.iter().map(|write| write.payload.stamps()).sum();
-            let stamped = async { self.stamp_while_open(term?, count, catalog, peers).await }.await;
+            let may_add_tags = writes.iter().any(|write| write.may_add_tags);
+            let wanted = (Stamped { partition: self.id, may_add_tags }, count);
+            let stamped =
+                async { self.stamp_while_open(term?, wanted, catalog, peers).await }.await;
             let mut taken = 0;
-            for PendingWrite { payload, ticket } in writes {
+            for PendingWrite { payload, ticket, .. } in writes {
                 taken += i64::from(payload.stamps());
                 let checked = stamped.clone().and_then(|it| payload.check(catalog).map(|()| it));
                 let append = |(term, first): (Term, Stamp)| {
@@ -447,7 +457,7 @@ impl Replica {
     async fn stamp_while_open(
         &self,
         term: Term,
-        count: u32,
+        (writes, count): (Stamped, u32),
         client: &CatalogClient,
         peers: &Arc<Peers>,
     ) -> Result<(Term, Stamp), LeaderError> {
@@ -455,7 +465,7 @@ impl Replica {
         let (table, key) = (known.table, known.key());
         for _ in 0..STAMPINGS {
             self.inbox.note_activity();
-            let stamps = client.write_stamps(Some(self.id), count).map_err(LeaderError::Refused);
+            let stamps = client.write_stamps(Some(writes), count).map_err(LeaderError::Refused);
             let stamped = async { tokio::try_join!(stamps, self.find_majority(term, peers)) };
             // A node that cannot call out waits seconds for stamps, and every request would wait with it.
             let mut status = self.group.status();

@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use trefoil_cluster::Cluster;
-use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result};
+use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result, Stamp, Threshold};
 use trefoil_sql::failure::{contain, from_arrow};
 use trefoil_wire::Service;
 
@@ -18,12 +18,13 @@ use super::batches;
 use super::cancellation::CancellationId;
 use super::dispatcher::Dispatcher;
 use super::stats::{Reading, StatsId};
-use crate::messages::{Estimates, Piece, Read, Subject};
+use crate::messages::{Estimates, Listed, Piece, Read, Subject};
 use crate::pools;
 
 #[derive(Serialize, Deserialize)]
 enum Call {
     Estimate(Vec<PartitionId>, Subject),
+    List(Vec<(PartitionId, Threshold)>, Stamp),
     Read(Read),
     /// From a stage's leaf to its query's gateway. It has no reply.
     Report(StatsId, Reading),
@@ -34,6 +35,7 @@ enum Call {
 #[derive(Serialize, Deserialize)]
 enum Reply {
     Estimates(Estimates),
+    Listings(Vec<Option<Listed>>),
     Piece(Piece<Bytes>),
 }
 
@@ -49,6 +51,18 @@ pub(super) async fn estimate(
     }
 }
 
+pub(super) async fn list(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    partitions: Vec<(PartitionId, Threshold)>,
+    stamp: Stamp,
+) -> Result<Vec<Option<Listed>>> {
+    match call(cluster, node, &Call::List(partitions, stamp)).try_next().await? {
+        Some(Reply::Listings(listings)) => Ok(listings),
+        _ => Err(unreachable_node(node, "it sent no listings")),
+    }
+}
+
 pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
     let replies = call(cluster, node, &Call::Read(read));
     let mut decoder = batches::Decoder::default();
@@ -57,7 +71,7 @@ pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream
             decoder.decode(bytes).map_err(from_arrow).map(Piece::Batch)
         }
         Reply::Piece(Piece::End(end)) => Ok(Piece::End(end)),
-        Reply::Estimates(_) => Err(ErrorKind::Internal.error("estimates came unasked")),
+        _ => Err(ErrorKind::Internal.error("another reply came than was asked for")),
     };
     replies.map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
 }
@@ -111,6 +125,9 @@ impl Dispatcher {
             Call::Estimate(partitions, subject) => {
                 let estimates = contain(scanner.quote(&partitions, subject));
                 stream::iter(estimates.await.map(Reply::Estimates)).boxed()
+            }
+            Call::List(partitions, stamp) => {
+                stream::iter([Reply::Listings(scanner.list(&partitions, stamp).await)]).boxed()
             }
             Call::Read(read) => {
                 let mut encoder = batches::Encoder::default();

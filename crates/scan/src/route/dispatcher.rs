@@ -19,6 +19,7 @@ use trefoil_router::{Candidate, Class, Quote, SMALL, is_displaced, rank, wait_in
 use super::buckets::Buckets;
 use super::calls;
 use super::cancellation::Cancellations;
+use super::directory::Directory;
 use super::estimates::{Quoted, Remembered};
 use super::health::ReplicaHealth;
 use super::inquiry::ByNode;
@@ -41,6 +42,7 @@ const REFRESHES_AHEAD: u32 = 32;
 pub struct Dispatcher {
     pub(super) cluster: Arc<dyn Cluster>,
     pub(super) scanner: Arc<Scanner>,
+    pub(super) directory: Directory,
     pub(super) remembered: Remembered,
     pub(super) health: ReplicaHealth,
     /// What each layout has been worth to this node's queries.
@@ -51,7 +53,7 @@ pub struct Dispatcher {
     pub cancellations: Cancellations,
     pub(super) estimate_grace: Duration,
     pub(super) buckets: Buckets,
-    turns: AtomicU64,
+    pub(super) turns: AtomicU64,
 }
 
 fn matching_rows(estimates: &[ByNode]) -> u64 {
@@ -64,6 +66,7 @@ impl Dispatcher {
     pub fn new(cluster: Arc<dyn Cluster>, scanner: Scanner, options: &EngineOptions) -> Self {
         Self {
             cluster,
+            directory: Directory::default(),
             remembered: Remembered::default(),
             health: ReplicaHealth::new(options),
             scanner: Arc::new(scanner),
@@ -115,7 +118,11 @@ impl Dispatcher {
         let forced =
             settings.layout.as_deref().map(|name| layout_named(table, name)).transpose()?;
         let hopeless = filter.time.is_empty() || filter.tags.values().any(|set| set.0.is_empty());
-        let partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
+        let mut partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
+        if settings.shortcuts {
+            partitions =
+                self.those_that_may_match(partitions, (table, filter), stamp, is_explained).await;
+        }
         let thresholds = self.cluster.thresholds(&partitions, stamp);
         assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
         let sample = Sample::of(&partitions);

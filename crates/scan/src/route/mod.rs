@@ -1,7 +1,7 @@
 //! The gateway's side of a scan: chooses replicas, and fetches from them.
 //!
-//! The [`Dispatcher`] gives each scan a [`Route`]: for each partition a [`Target`], with its replicas
-//! in the order in which to ask them. That order goes by their quotes (`inquiry`), of which it keeps
+//! The [`Dispatcher`] gives each scan a [`Route`]: for each partition that its `directory` of tags does not
+//! rule out a [`Target`], with its replicas in the order in which to ask them. That order goes by their quotes (`inquiry`), of which it keeps
 //! `estimates`, and by their `health`. A scan of many windows is estimated from a `sample` of them.
 //!
 //! `fetch` sends one request to each chosen node (`calls`), and turns to the next replica if that
@@ -14,6 +14,7 @@ pub mod batches;
 mod buckets;
 mod calls;
 mod cancellation;
+mod directory;
 mod dispatcher;
 mod estimates;
 mod fetch;

@@ -1,4 +1,4 @@
-//! The replicas' side of a scan: quotes a price for it, and runs it.
+//! The replicas' side of a scan: gives `listings` of their tags, quotes a price for it, and runs it.
 //!
 //! The [`Scanner`] runs a leaf's `fragment` over its replicas' `morsels`, or has the store work out
 //! `aggregations`. Large scans wait their turn in the `scheduler`.
@@ -12,6 +12,7 @@ mod aggregations;
 pub mod footprint;
 mod formula;
 pub(crate) mod fragment;
+mod listings;
 mod loans;
 mod morsels;
 mod past;

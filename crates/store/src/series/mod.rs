@@ -7,6 +7,7 @@
 mod cohorts;
 mod handle;
 mod keys;
+mod listing;
 mod posting;
 mod ranking;
 mod selection;
@@ -25,6 +26,7 @@ use cohorts::Cohorts;
 pub use cohorts::SeriesGrouping;
 use foldhash::{HashMap, HashSet};
 pub use handle::{Handle, Reading};
+pub use listing::ListedValues;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use posting::Posting;
 pub use ranking::Ranking;

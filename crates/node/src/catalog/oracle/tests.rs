@@ -141,7 +141,7 @@ async fn a_deposed_leader_issues_nothing_under_its_successors_ceiling() {
 async fn a_query_is_told_to_wait_for_the_last_write_of_a_batch() {
     let (node, partition) = (Elected::new().await, PartitionId(7));
     let mut leader_term = node.leader_term().await;
-    let writes = vec![(None, 2), (Some(partition), 3)];
+    let writes = vec![(None, 2), (Some(Stamped { partition, may_add_tags: false }), 3)];
     let writes = CatalogOp::Stamps(StampsWanted { reads: 7, known: Stamp(0), writes });
     let first = leader_term.grant(writes, CEILING).await.ok().unwrap().first_write;
     let read = CatalogOp::Stamps(StampsWanted { reads: 1, ..StampsWanted::default() });

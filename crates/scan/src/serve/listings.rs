@@ -1,0 +1,30 @@
+//! The replicas' side of the directory of tags.
+
+use futures::future::join_all;
+use trefoil_model::{PartitionId, Stamp, Threshold};
+
+use super::scanner::Scanner;
+use crate::messages::Listed;
+
+impl Scanner {
+    /// The tags of each replica that reaches its threshold for a query at `stamp`.
+    pub(crate) async fn list(
+        &self,
+        partitions: &[(PartitionId, Threshold)],
+        stamp: Stamp,
+    ) -> Vec<Option<Listed>> {
+        let views =
+            partitions.iter().map(|&(id, threshold)| self.cluster.view(id, Some(threshold)));
+        let mut all = Vec::with_capacity(partitions.len());
+        for view in join_all(views).await {
+            // A forced recovery may have taken values that the asker's snapshot had.
+            let view = self.cluster.catalog().check_barrier(stamp).and(view);
+            let list = async move {
+                let view = view?;
+                Ok(Listed { last_write: view.last_write(), tags: view.tag_values()? })
+            };
+            all.push(self.pools().run(list).await.ok());
+        }
+        all
+    }
+}

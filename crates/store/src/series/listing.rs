@@ -1,0 +1,134 @@
+//! The distinct values of each of a replica's tags, by which other nodes tell that a scan would find nothing in it.
+
+use std::hash::BuildHasher;
+use std::ops::Bound;
+
+use foldhash::HashSet;
+use foldhash::fast::FixedState;
+use trefoil_model::{ColumnType, EncodedRows, Result, Tag, TagColumn, TagRange, TagSet, TagTest};
+
+use super::{TagValues, array_of};
+use crate::View;
+
+/// A tag with more values or more text than this is not listed, and so rules nothing out.
+const MAX_VALUES: usize = 1 << 14;
+const MAX_TEXT_BYTES: usize = 1 << 19;
+/// A write of more decoded bytes than this is not looked at, and is taken to have new values.
+const MAX_WRITE_BYTES: usize = 8 << 20;
+/// About the memory of a listed value, besides its text.
+const VALUE_BYTES: usize = 48;
+/// So many values are tested at a time.
+const STEP: usize = 1024;
+
+impl TagValues {
+    /// One that is not listed never is again, since a dictionary only grows.
+    fn is_listed(&self) -> bool {
+        self.values.len() <= MAX_VALUES && self.text_bytes <= MAX_TEXT_BYTES
+    }
+}
+
+impl View {
+    /// The values of each of the table's tags that has few enough, in any order.
+    pub fn tag_values(&self) -> Result<Vec<Option<Vec<Tag>>>> {
+        let version = self.0.awake()?;
+        let series = version.dictionary.read();
+        Ok(series.tags.iter().map(|tag| tag.is_listed().then(|| tag.values.clone())).collect())
+    }
+
+    /// Whether it is quick to see that a write would leave the [`tag_values`](Self::tag_values) as they are.
+    pub fn lists_tags_of(&self, parts: &[EncodedRows]) -> bool {
+        let has_all = |(known, sent): (&TagValues, &TagColumn)| {
+            !known.is_listed() || sent.dictionary.iter().all(|it| known.codes.contains_key(it))
+        };
+        let lists = |part: &EncodedRows| {
+            part.decode()
+                .is_ok_and(|rows| self.0.dictionary.read().tags.iter().zip(&rows.tags).all(has_all))
+        };
+        let bytes: usize = parts.iter().map(EncodedRows::decoded_bytes).sum();
+        !self.0.dictionary.is_empty() && bytes <= MAX_WRITE_BYTES && parts.iter().all(lists)
+    }
+}
+
+/// The values of one tag, as [`View::tag_values`] gave them, ready to be held against filters.
+#[derive(PartialEq, Eq)]
+pub struct ListedValues {
+    sorted: Box<[Tag]>,
+    /// Settles a single value with one miss of the processor's cache, where a search takes twenty.
+    hashes: HashSet<u32>,
+    fingerprint: u64,
+}
+
+fn hash_of(tag: &Tag) -> u32 {
+    FixedState::default().hash_one(tag) as u32
+}
+
+impl ListedValues {
+    /// Of distinct values in any order.
+    pub fn new(mut values: Vec<Tag>) -> Self {
+        values.sort_unstable();
+        let fingerprint = FixedState::default().hash_one(&values);
+        Self { hashes: values.iter().map(hash_of).collect(), sorted: values.into(), fingerprint }
+    }
+
+    /// A hash of all the values.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.sorted.iter().map(|value| VALUE_BYTES + value.text_bytes()).sum()
+    }
+
+    /// False only if no value is in the set.
+    pub fn may_overlap(&self, set: &TagSet) -> bool {
+        set.0.iter().any(|range| self.may_have_one_in(range))
+    }
+
+    fn may_have_one_in(&self, range: &TagRange) -> bool {
+        let first = match range {
+            (Bound::Included(low), Bound::Included(high)) if low == high => {
+                return self.hashes.contains(&hash_of(low));
+            }
+            (Bound::Included(low), _) => self.sorted.partition_point(|value| value < low),
+            (Bound::Excluded(low), _) => self.sorted.partition_point(|value| value <= low),
+            (Bound::Unbounded, _) => 0,
+        };
+        self.sorted.get(first).is_some_and(|value| std::ops::RangeBounds::contains(range, value))
+    }
+
+    /// For each few values in turn, whether a test of this tag alone passes one. An error counts as a pass,
+    /// since it is for the replicas to say whether a row meets it.
+    pub fn outcomes(&self, test: &TagTest, ty: ColumnType) -> impl Iterator<Item = bool> {
+        self.sorted.chunks(STEP).map(move |values| {
+            let outcomes =
+                array_of(values.iter(), ty).ok().and_then(|it| test.evaluate(&[it]).ok());
+            outcomes.is_none_or(|outcomes| outcomes.true_count() > 0)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_set_overlaps_exactly_if_it_contains_a_listed_value() {
+        let values = [6, 2, 4].map(Tag::Integer);
+        let listed = ListedValues::new(values.to_vec());
+        let ends = (1..8)
+            .map(Tag::Integer)
+            .flat_map(|it| [Bound::Included(it.clone()), Bound::Excluded(it)]);
+        let ends = Vec::from_iter(ends.chain([Bound::Unbounded]));
+        for range in
+            ends.iter().flat_map(|low| ends.iter().map(move |high| (low.clone(), high.clone())))
+        {
+            let set = TagSet(vec![range]);
+            assert_eq!(
+                listed.may_overlap(&set),
+                values.iter().any(|it| set.contains(it)),
+                "{set:?}"
+            );
+        }
+    }
+}
