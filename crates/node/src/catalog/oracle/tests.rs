@@ -7,7 +7,7 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 use trefoil_catalog::Lapse;
 use trefoil_log::{GroupSpec, Log};
-use trefoil_model::{LogIndex, LogPosition, MemberId, NodeId, Threshold};
+use trefoil_model::{LogIndex, LogPosition, MemberId, NodeId, PartitionId, Threshold};
 
 use super::*;
 use crate::catalog::copy::CatalogCopy;
