@@ -237,3 +237,39 @@ pub(super) fn within(times: &[i64], range: TimeRange) -> Range<usize> {
     let from = times.partition_point(|&it| it < range.first);
     from..times.partition_point(|&it| it <= range.last).max(from)
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::ColumnType;
+
+    use super::*;
+    use crate::value_column::ValueColumn;
+
+    #[test]
+    fn a_live_null_makes_loose_rows_of_its_own_series_only() {
+        let mut runs = Runs::new(RowSet::of(vec![ValueColumn::of_type(ColumnType::Float64)]));
+        let clock = runs.add_clock(&[10, 20, 30, 40, 50, 60], &[1, 2, 3, 4, 5, 6]);
+        runs.push(7, clock, [0, 2, 3], [(1, &[15, 25, 35][..])]);
+        runs.push(8, clock, [], [(0, &[1; 6][..])]);
+        runs.push(9, clock, 0..6, [(0, &[][..])]);
+        let visibility = runs.rows.add_visibility(Visibility::starting(Stamp(9)));
+        (runs.rows.series, runs.rows.times, runs.rows.visibility) =
+            (vec![7], vec![30], vec![visibility]);
+        runs.rows.values[0].push_nulls(1);
+
+        assert!(runs.settle(TimeRange { first: 0, last: 55 }, usize::MAX).unwrap());
+        let Runs { rows, pieces, .. } = &runs;
+        assert_eq!(Vec::from_iter(pieces.iter().map(|it| (it.series, it.len))), [(8, 6)]);
+        let row = |row| {
+            (
+                rows.times[row],
+                rows.visibility_of(row).from.0,
+                rows.values[0].number(row).map(f64::from_bits),
+            )
+        };
+        assert_eq!(
+            Vec::from_iter((0..rows.len()).map(row)),
+            [(30, 9, None), (20, 2, Some(1.5)), (50, 5, Some(2.5))]
+        );
+    }
+}
