@@ -2,7 +2,7 @@
 //!
 //! A sort with a limit keeps that many rows, and cannot spill. So it becomes a whole sort, which can. And
 //! a union reads all its branches at once, each of which holds replies that cannot spill. So it reads
-//! them [in turn](BarrierKind::InTurn).
+//! them [in turn](BarrierKind::InTurn). A join keeps all of one side, so it is run [in shares](in_shares).
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::limit::LocalLimitExec;
@@ -19,6 +19,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
 use trefoil_scan::barrier::BarrierKind;
 use trefoil_scan::memory::LastResort;
+use trefoil_scan::operators::in_shares;
 use trefoil_scan::states::ZoneStates;
 
 /// A sort that keeps no more rows than this would need as much memory to spill.
@@ -30,18 +31,29 @@ type Plan = Arc<dyn ExecutionPlan>;
 pub fn helps(plan: &LogicalPlan) -> bool {
     let is_changed = |node: &LogicalPlan| match node {
         LogicalPlan::Sort(sort) => sort.fetch > Some(FEW_ROWS),
+        LogicalPlan::Join(join) => !join.on.is_empty() && is_repeatable(plan),
         other => matches!(other, LogicalPlan::Union(_)),
     };
     plan.exists(|node| Ok(is_changed(node))).unwrap_or(false)
 }
 
-/// A state that makes such plans, for one thread, and runs them.
-pub fn state(ZoneStates { narrow, memory, .. }: &ZoneStates) -> SessionState {
+/// Whether any part of a plan can be run again, and then gives the same rows.
+fn is_repeatable(plan: &LogicalPlan) -> bool {
+    let differs = |node: &LogicalPlan| {
+        Ok(matches!(node, LogicalPlan::RecursiveQuery(_))
+            || node.expressions().iter().any(Expr::is_volatile))
+    };
+    !plan.exists(differs).unwrap_or(true)
+}
+
+/// A state that makes such a plan, for one thread, and runs it.
+pub fn state(ZoneStates { narrow, memory, .. }: &ZoneStates, plan: &LogicalPlan) -> SessionState {
     let memory_pool = Arc::new(LastResort(memory.clone()));
     let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(narrow.runtime_env()) };
     let mut rules = narrow.physical_optimizers().to_vec();
     rules.insert(0, Arc::new(Rule::First));
     rules.push(Arc::new(Rule::Last));
+    rules.extend(is_repeatable(plan).then(|| Arc::new(Rule::Shares) as _));
     SessionStateBuilder::new_from_existing(narrow.clone())
         .with_physical_optimizer_rules(rules)
         .with_runtime_env(Arc::new(runtime))
@@ -54,6 +66,8 @@ enum Rule {
     First,
     /// Takes the limits out of those sorts. Any later rule might put them back.
     Last,
+    /// Lets joins divide their keys.
+    Shares,
 }
 
 impl Rule {
@@ -67,6 +81,7 @@ impl Rule {
                     .with_preserve_partitioning(sort.preserve_partitioning());
                 Arc::new(LocalLimitExec::new(Arc::new(whole), rows))
             }
+            (Self::Shares, _) if let Some(join) = in_shares(&plan) => join,
             _ => return Ok(Transformed::no(plan)),
         }))
     }

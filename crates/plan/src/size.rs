@@ -3,12 +3,17 @@
 //! What counts is not the rows that are scanned but those that come out of the leaves: a billion
 //! rows summed by minute leave a few thousand, which one thread finishes before a second could start.
 
+use arrow::datatypes::DataType;
+use datafusion::common::JoinType;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{Expr, LogicalPlan, Sort, TableScan};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Sort, TableScan};
 use trefoil_cluster::Distribute;
 use trefoil_dialect::bounded;
 use trefoil_model::ColumnRole;
 
+use super::aggregate_pushdown::inline;
+use super::joins::comparison;
 use super::table::{GroupedTable, UserTable};
 
 /// From this many rows on, more threads repay the cost of repartitioning.
@@ -24,6 +29,8 @@ const TIME_BUCKETS: u64 = 1000;
 pub enum Size {
     /// On one thread of the gateway.
     Narrow,
+    /// The same, but with many rows. It has a join by time, which does best as one stream.
+    Streamed,
     /// On several threads of the gateway.
     Wide,
     /// In stages, across nodes.
@@ -43,7 +50,38 @@ pub fn of(plan: &LogicalPlan, distribute: Distribute) -> Size {
         }
         other => matches!(other, LogicalPlan::RecursiveQuery(_)) || has_long_limit(other),
     });
-    decide(if shuffles { rows_from_leaves(plan) } else { 0 }, !tied_to_gateway, distribute)
+    match decide(if shuffles { rows_from_leaves(plan) } else { 0 }, !tied_to_gateway, distribute) {
+        Size::Wide | Size::Staged if distribute != Distribute::On && any(joins_by_time) => {
+            Size::Streamed
+        }
+        size => size,
+    }
+}
+
+/// Whether a node joins two scans on their times, or anything on a range of time.
+fn joins_by_time(node: &LogicalPlan) -> bool {
+    let LogicalPlan::Join(join) = node else { return false };
+    let is_time_of_scan = |key: &Expr, side| {
+        let key = inline::all(std::slice::from_ref(key), side).and_then(|mut it| it.pop());
+        let time = scan_under(side).and_then(UserTable::of).map(|it| it.entry.table.as_ref());
+        let name = time.map(|table| &table.columns[table.time].name);
+        name.is_some() && key.as_ref().and_then(Expr::try_as_col).map(|it| &it.name) == name
+    };
+    let is_time = |expr: &Expr| {
+        matches!(expr.get_type(join.left.schema()), Ok(DataType::Timestamp(..)))
+    };
+    let bounds_time = |test: &Expr| {
+        use Operator::{Gt, GtEq, Lt, LtEq};
+        let compared = comparison(test, &join.left, &join.right);
+        matches!(compared, Some((left, Lt | LtEq | Gt | GtEq, _)) if is_time(left))
+    };
+    let is_range = (join.join_type == JoinType::Inner || join.join_type.is_outer())
+        && !join.on.iter().any(|(left, _)| is_time(left))
+        && join.filter.iter().flat_map(split_conjunction).any(bounds_time);
+    let are_times = |(left, right): &(Expr, Expr)| {
+        is_time_of_scan(left, &join.left) && is_time_of_scan(right, &join.right)
+    };
+    is_range || join.on.iter().any(are_times)
 }
 
 /// Whether a node counts more rows than a shipped plan can say. DataFusion cuts the count to 32 bits.

@@ -289,19 +289,19 @@ impl Execution {
                 Kind::Totals
             }
             Size::Narrow if self.allows_many_rows(&plan) => Kind::Rows,
-            Size::Wide | Size::Staged if self.host.is_worker() => Kind::Shuffle,
+            Size::Streamed | Size::Wide | Size::Staged if self.host.is_worker() => Kind::Shuffle,
             _ => return Err(needs_worker()),
         };
         let stamp = self.snapshot.as_ref().map(|snapshot| snapshot.stamp);
         let kind = Some(kind).filter(|_| self.wanted != Wanted::Plan);
         let class = self.host.proceed(stamp, &routes, kind).await?;
-        let mut size = if self.one_lane { Size::Narrow } else { size };
+        let mut size = if self.one_lane || size == Size::Streamed { Size::Narrow } else { size };
         let nodes = if size == Size::Staged { self.host.stage_nodes().await? } else { Vec::new() };
         let mut staging = match nodes.len() {
             ..2 => None,
             _ => Some(self.host.staging(nodes, &self.states.zone).await?),
         };
-        let frugal = self.one_lane.then(|| low_memory::state(&self.states));
+        let frugal = self.one_lane.then(|| low_memory::state(&self.states, &plan));
         let (state, mut task) = match (&staging, size) {
             (Some(staging), _) => (&staging.state, staging.state.task_ctx()),
             (None, _) if let Some(state) = &frugal => (state, state.task_ctx()),

@@ -12,7 +12,7 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 
 use super::fold::{Accumulators, Fold};
 use super::function::Definition;
-use super::keys::{Keys, wins, with_keys};
+use super::keys::{Keys, Listed, wins, with_keys};
 
 /// `max(value)` or `min(value)`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,7 +68,7 @@ impl<K: Keys, const GREATEST: bool> Fold for Best<K, GREATEST> {
 
     #[inline]
     fn heap_bytes(best: &Self::State) -> usize {
-        best.as_ref().map_or(0, K::heap_bytes)
+        best.as_ref().map_or(0, Listed::heap_bytes)
     }
 }
 
@@ -147,6 +147,6 @@ impl<T: Keys, V: Keys, const GREATEST: bool> Fold for BestAt<T, V, GREATEST> {
 
     #[inline]
     fn heap_bytes((time, value): &Self::State) -> usize {
-        time.as_ref().map_or(0, T::heap_bytes) + value.as_ref().map_or(0, V::heap_bytes)
+        time.as_ref().map_or(0, Listed::heap_bytes) + value.as_ref().map_or(0, Listed::heap_bytes)
     }
 }

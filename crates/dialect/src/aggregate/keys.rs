@@ -48,15 +48,15 @@ pub trait Keys: Debug + Send + Sync + 'static {
     }
 
     fn values<'a>(&self, keys: impl Iterator<Item = Option<&'a Self::Key>>) -> Result<ArrayRef>;
-
-    #[inline]
-    fn heap_bytes(_key: &Self::Key) -> usize {
-        0
-    }
 }
 
 /// A key of which a state may hold very many.
 pub trait Listed: Serialize + DeserializeOwned {
+    #[inline]
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+
     fn write_list<S: Serializer>(keys: &[Self], to: S) -> Result<S::Ok, S::Error> {
         keys.serialize(to)
     }
@@ -66,7 +66,11 @@ pub trait Listed: Serialize + DeserializeOwned {
     }
 }
 
-impl Listed for Box<[u8]> {}
+impl Listed for Box<[u8]> {
+    fn heap_bytes(&self) -> usize {
+        self.len()
+    }
+}
 
 /// As plain bytes. A float's rank would take ten as a varint, and far longer.
 impl Listed for i64 {
@@ -208,9 +212,5 @@ impl Keys for Bytes {
         let parser = self.converter.parser();
         let rows = keys.map(|key| key.map_or(self.null.row(0), |key| parser.parse(key)));
         Ok(self.converter.convert_rows(rows)?.pop().expect("the value is the last column"))
-    }
-
-    fn heap_bytes(key: &Self::Key) -> usize {
-        key.len()
     }
 }

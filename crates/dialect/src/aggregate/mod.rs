@@ -7,6 +7,7 @@ mod fold;
 mod framed;
 mod function;
 
+mod kept;
 mod keys;
 mod numerics;
 mod ordered;

@@ -1,4 +1,4 @@
-//! Percentiles: exact ones, which keep every value, and approximate ones, which keep a sketch.
+//! Percentiles: exact ones, which [keep](super::kept) every value, and approximate ones, which keep a sketch.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,11 +9,11 @@ use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use serde::{Deserialize, Serialize};
 use trefoil_exact::{Sketch, interpolate, rank, unrank};
 
 use super::fold::{Accumulators, Fold};
 use super::function::{Definition, Order, constant};
+use super::kept::Kept;
 use super::keys::{Keys, Listed, with_keys};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -95,8 +95,8 @@ struct Place {
 
 impl Place {
     /// The key that would be at `index` if they were sorted.
-    fn select<K: Ord>(self, keys: &mut [K], index: usize) -> &K {
-        keys.select_nth_unstable(if self.descending { keys.len() - 1 - index } else { index }).1
+    fn select<K: Listed + Clone + Ord>(self, keys: &mut Kept<K>, index: usize) -> &K {
+        keys.select(if self.descending { keys.len() - 1 - index } else { index })
     }
 }
 
@@ -119,23 +119,23 @@ impl Fold for Continuous {
     }
 
     fn add(&self, kept: &mut Kept<i64>, rows: &Self::Rows, row: usize) {
-        kept.keys.push(rank(rows[row]));
+        kept.extend([rank(rows[row])]);
     }
 
     fn add_run(&self, kept: &mut Kept<i64>, rows: &Self::Rows, run: Range<usize>) {
-        kept.keys.extend(rows[run].iter().copied().map(rank));
+        kept.extend(rows[run].iter().copied().map(rank));
     }
 
     fn add_picked(&self, kept: &mut Kept<i64>, rows: &Self::Rows, picks: &[u32]) {
-        kept.keys.extend(picks.iter().map(|&row| rank(rows[row as usize])));
+        kept.extend(picks.iter().map(|&row| rank(rows[row as usize])));
     }
 
     fn merge(&self, kept: &mut Kept<i64>, other: &Kept<i64>) {
-        kept.keys.extend_from_slice(&other.keys);
+        kept.merge(other);
     }
 
     fn finish(&self, states: &mut [Kept<i64>]) -> Result<ArrayRef> {
-        let results = states.iter_mut().map(|Kept { keys: ranks, .. }| {
+        let results = states.iter_mut().map(|ranks| {
             let position = self.0.fraction * ranks.len().checked_sub(1)? as f64;
             let [from, to] = [position.floor(), position.ceil()]
                 .map(|index| unrank(*self.0.select(ranks, index as usize)));
@@ -145,27 +145,12 @@ impl Fold for Continuous {
     }
 
     fn heap_bytes(kept: &Kept<i64>) -> usize {
-        kept.keys.capacity() * size_of::<i64>()
+        kept.bytes()
     }
 }
 
 #[derive(Debug)]
 struct Discrete<K>(K, Place);
-
-/// Keys, and the memory that they point to.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(bound = "K: Listed")]
-struct Kept<K> {
-    #[serde(serialize_with = "K::write_list", deserialize_with = "K::read_list")]
-    keys: Vec<K>,
-    heap_bytes: usize,
-}
-
-impl<K> Default for Kept<K> {
-    fn default() -> Self {
-        Self { keys: Vec::new(), heap_bytes: 0 }
-    }
-}
 
 impl<K: Keys> Fold for Discrete<K> {
     type State = Kept<K::Key>;
@@ -178,31 +163,26 @@ impl<K: Keys> Fold for Discrete<K> {
     }
 
     fn add(&self, kept: &mut Self::State, column: &K::Column, row: usize) {
-        let key = K::key(column, row);
-        kept.heap_bytes += K::heap_bytes(&key);
-        kept.keys.push(key);
+        kept.extend([K::key(column, row)]);
     }
 
     fn add_picked(&self, kept: &mut Self::State, column: &K::Column, picks: &[u32]) {
-        let start = kept.keys.len();
-        kept.keys.extend(picks.iter().map(|&row| K::key(column, row as usize)));
-        kept.heap_bytes += kept.keys[start..].iter().map(K::heap_bytes).sum::<usize>();
+        kept.extend(picks.iter().map(|&row| K::key(column, row as usize)));
     }
 
     fn merge(&self, kept: &mut Self::State, other: &Self::State) {
-        kept.heap_bytes += other.heap_bytes;
-        kept.keys.extend_from_slice(&other.keys);
+        kept.merge(other);
     }
 
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {
-        self.0.values(states.iter_mut().map(|Kept { keys, .. }| {
+        self.0.values(states.iter_mut().map(|keys| {
             let index = ((self.1.fraction * keys.len() as f64).ceil() as usize).saturating_sub(1);
             (index < keys.len()).then(|| self.1.select(keys, index))
         }))
     }
 
     fn heap_bytes(kept: &Self::State) -> usize {
-        kept.keys.capacity() * size_of::<K::Key>() + kept.heap_bytes
+        kept.bytes()
     }
 }
 

@@ -564,6 +564,9 @@ impl Binder<'_> {
 
     /// Numbers the rows for each outer value, and keeps those that are within the limit.
     fn keyed_limit(&mut self, limit: &Limit, domain: &Domain) -> Result<Keyed> {
+        if let Some(plan) = self.without_limit(limit)? {
+            return self.keyed(&plan, domain);
+        }
         let (input, order) = match &*limit.input {
             LogicalPlan::Sort(sort) => (&*sort.input, &sort.expr[..]),
             other => (other, &[][..]),

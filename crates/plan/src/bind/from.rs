@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::{Column, JoinType, Result, TableReference};
 use datafusion::logical_expr::planner::ContextProvider;
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, TableSource, cast, lit,
 };
@@ -50,7 +51,7 @@ impl Binder<'_> {
         let mut source = self.joins(first, &Scope::default())?;
         for item in rest {
             let right = self.joins(item, &source.scope)?;
-            source = self.joined(source, right, JoinType::Inner, &ast::JoinConstraint::None)?;
+            source = self.joined(source, right, JoinType::Inner, &ast::JoinConstraint::None, false)?;
         }
         Ok(source)
     }
@@ -59,10 +60,10 @@ impl Binder<'_> {
     fn joins(&mut self, syntax: &ast::TableWithJoins, before: &Scope) -> Result<Source> {
         let ast::TableWithJoins { relation, joins } = syntax;
         let mut left = self.table(relation, before)?;
-        for ast::Join { relation, global, join_operator } in joins {
+        // `ASOF` reaches the parser as `GLOBAL`, which no query can write.
+        for ast::Join { relation, global: is_as_of, join_operator } in joins {
             use ast::JoinOperator as J;
             let (kind, constraint) = match join_operator {
-                _ if *global => return Err(foreign("join")),
                 J::CrossJoin(constraint @ ast::JoinConstraint::None) => {
                     (JoinType::Inner, constraint)
                 }
@@ -88,7 +89,7 @@ impl Binder<'_> {
             visible.tables.extend(before.tables.iter().cloned());
             visible.columns.extend(before.columns.iter().cloned());
             let right = self.table(relation, &visible)?;
-            left = self.joined(left, right, kind, constraint)?;
+            left = self.joined(left, right, kind, constraint, *is_as_of)?;
         }
         Ok(left)
     }
@@ -272,6 +273,7 @@ impl Binder<'_> {
         mut right: Source,
         kind: JoinType,
         constraint: &ast::JoinConstraint,
+        is_as_of: bool,
     ) -> Result<Source> {
         if matches!(kind, JoinType::Right | JoinType::Full) {
             left = self.with_presence(left)?;
@@ -295,6 +297,10 @@ impl Binder<'_> {
             ast::JoinConstraint::On(condition) => {
                 let plan = self.within(scope.clone(), |this| {
                     let condition = this.filter_condition(condition, kind == JoinType::Inner)?;
+                    if is_as_of {
+                        let (right, on) = this.as_of(&left, right, &condition)?;
+                        return this.dependent_join(left, right, kind, on);
+                    }
                     this.join_on(left, right, kind, condition)
                 })?;
                 return Ok(Source { plan, scope, order });
@@ -310,25 +316,36 @@ impl Binder<'_> {
         };
         let (mut merged, mut conditions) = (Vec::new(), Vec::new());
         for name in &shared {
-            let side = |columns| {
+            let side = |columns| -> Result<Expr> {
                 let missing = format!("column \"{name}\" of USING is not in both tables");
                 Ok(find(columns, name)?
                     .ok_or_else(|| error(ErrorKind::UndefinedColumn, missing))?
                     .expr
                     .clone())
             };
-            let (value, condition) = self.merge([side(left_columns), side(right_columns)], kind)?;
+            let sides = [side(left_columns)?, side(right_columns)?];
+            let (value, condition) = match is_as_of && Some(name) == shared.last() {
+                true => {
+                    let [a, b] = sides.clone().map(|side| self.embed(side));
+                    let [value, _] = sides;
+                    (value, self.scalar(binary(a, ast::BinaryOperator::GtEq, b))?)
+                }
+                false => self.merge(sides, kind)?,
+            };
             merged.push(Named { name: name.clone(), expr: value });
             conditions.push(condition);
         }
         scope.columns.retain(|column| !shared.contains(&column.name));
         scope.columns.splice(..0, merged);
+        let (right, conditions) = match conjunction(conditions.clone()).filter(|_| is_as_of) {
+            Some(on) => self.as_of(&left, right, &on)?,
+            None => (right, conditions),
+        };
         Ok(Source { plan: self.dependent_join(left, right, kind, conditions)?, scope, order })
     }
 
     /// The value of a column that `USING` makes of two, and the condition that they are equal.
-    fn merge(&mut self, [left, right]: [Result<Expr>; 2], kind: JoinType) -> Result<(Expr, Expr)> {
-        let (left, right) = (left?, right?);
+    fn merge(&mut self, [left, right]: [Expr; 2], kind: JoinType) -> Result<(Expr, Expr)> {
         let ty = self.common_sql_type(&[&left, &right])?;
         let label = self.common_label(&[&left, &right])?;
         let [a, b] = [&left, &right].map(|side| self.embed(side.clone()));

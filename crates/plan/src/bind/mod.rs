@@ -20,6 +20,7 @@ mod from;
 mod grouping;
 mod guard;
 pub mod names;
+mod nearest;
 mod query;
 mod scalar;
 mod scope;

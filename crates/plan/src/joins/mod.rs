@@ -327,7 +327,7 @@ fn is_filtered(plan: &LogicalPlan) -> bool {
 }
 
 /// A condition as the comparison of an expression of one side with an expression of the other.
-fn comparison<'a>(
+pub(crate) fn comparison<'a>(
     condition: &'a Expr,
     own: &LogicalPlan,
     other: &LogicalPlan,

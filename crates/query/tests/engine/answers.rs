@@ -161,7 +161,15 @@ async fn a_query_short_of_memory_spills_or_fails_alone() {
     assert_eq!(cluster.rows(sorted).await, ["2000000|2000001000000"]);
     let joined = "SELECT count(*) FROM generate_series(1, 9000000) a (v)
                   JOIN generate_series(1, 9000000) b (v) USING (v)";
-    assert_eq!(cluster.error(joined).await.kind, ErrorKind::OutOfMemory);
+    assert_eq!(cluster.rows(joined).await, ["9000000"]);
+    let outer = "SELECT count(*), count(a.v), count(b.v) FROM generate_series(1, 3000000) a (v)
+                 FULL JOIN generate_series(2000001, 5000000) b (v) ON nullif(a.v, 2000001) = b.v";
+    assert_eq!(cluster.rows(outer).await, ["5000001|3000000|3000000"]);
+    let median = "SELECT median(v % 1001) FROM generate_series(1, 10010000) s (v)";
+    assert_eq!(cluster.rows(median).await, ["500.0"]);
+    let one_key = "SELECT count(*) FROM generate_series(1, 9000000) a (v)
+                   JOIN generate_series(1, 9000000) b (v) ON a.v / 9999999 = b.v / 9999999";
+    assert_eq!(cluster.error(one_key).await.kind, ErrorKind::OutOfMemory);
     assert_eq!(cluster.rows("SELECT max(v) FROM generate_series(1, 9) s (v)").await, ["9"]);
 }
 

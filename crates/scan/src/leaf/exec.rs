@@ -17,7 +17,7 @@ use datafusion::physical_plan::{
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Filter, NodeId, Stamp};
+use trefoil_model::{Filter, NodeId, Stamp, TimeRange};
 use trefoil_sql::failure::into_datafusion;
 
 use crate::messages::{Fragment, Scan, Work};
@@ -28,7 +28,7 @@ use crate::serve::{footprint, fragment, relabel, unordered};
 const MAX_FRAGMENT_BYTES: usize = 4 << 20;
 
 /// The rows and columns that a fragment reads.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Source {
     /// The stamp to read at.
     pub stamp: Stamp,
@@ -50,6 +50,8 @@ pub struct LeafExec {
     fragment: Arc<dyn ExecutionPlan>,
     lanes: Vec<Vec<Target>>,
     rows: u64,
+    /// The position of the table's time, and the times that it may have. A stage's leaf does not know.
+    time: Option<(usize, TimeRange)>,
     properties: Arc<PlanProperties>,
     replicas: Arc<dyn Replicas>,
     stats: Arc<ScanStats>,
@@ -75,12 +77,34 @@ impl LeafExec {
             fragment,
             lanes: targets,
             rows: route.rows,
+            time: Some((route.entry.table.time, route.times)),
             replicas: route.replicas.clone(),
             stats: route.stats.clone(),
         }
     }
 
-    pub(super) fn fragment(&self) -> &Arc<dyn ExecutionPlan> {
+    /// About how many rows it reads.
+    pub(crate) fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    pub(crate) fn times(&self) -> TimeRange {
+        self.time.map(|(_, times)| times).unwrap_or_default()
+    }
+
+    /// Whether one of the columns that its fragment reads is the table's time.
+    pub(crate) fn reads_time_as(&self, column: usize) -> bool {
+        self.time.is_some_and(|(time, _)| self.source.columns[column] == time)
+    }
+
+    /// The same leaf, for only the rows of some times.
+    pub(crate) fn within(&self, times: TimeRange) -> Self {
+        let mut source = Source::clone(&self.source);
+        source.filter.time = source.filter.time.intersect(times);
+        Self { source: Arc::new(source), ..self.clone() }
+    }
+
+    pub(crate) fn fragment(&self) -> &Arc<dyn ExecutionPlan> {
         &self.fragment
     }
 
@@ -244,6 +268,7 @@ impl PhysicalExtensionCodec for LeafCodec {
             fragment,
             lanes,
             rows,
+            time: None,
             replicas: self.0.clone(),
             stats: ScanStats::copy_of(stats),
         }))

@@ -26,6 +26,7 @@ mod words;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 pub(crate) use filter::with_bounded_filters;
+pub use join::in_shares;
 pub use window::with_results;
 
 use crate::operators::stand_in::{Plan, StandIn};
@@ -37,6 +38,8 @@ pub fn with_stand_ins(plan: Plan) -> Result<Plan> {
             StandIn::plan(plan, sort::run)
         } else if window::suits(&plan) {
             StandIn::plan(plan, window::run)
+        } else if let Some(sliced) = join::in_slices(&plan) {
+            sliced
         } else if join::suits(&plan) {
             StandIn::plan(plan, join::run)
         } else if group::suits(&plan) {

@@ -110,6 +110,28 @@ async fn a_join_finds_every_pair_and_none_for_a_null() {
 }
 
 #[tokio::test]
+async fn a_join_on_spans_finds_the_pairs_that_trying_each_does() {
+    for kind in ["", "LEFT", "RIGHT", "FULL"] {
+        for span in [
+            "b.time >= a.time AND b.time < a.time + INTERVAL '3 seconds'",
+            "a.n BETWEEN b.n - 2 AND b.n * 2",
+            "a.n <= b.n + 3 AND b.n <= a.n * a.n AND a.v <> b.v",
+            "a.time > b.time AND (b.n IS NULL OR b.n > a.n)",
+            "a.n > b.n + 99",
+        ] {
+            for (operator, key) in [("HashJoin", "a.tag = b.tag AND"), ("NestedLoopJoin", "")] {
+                let sql = format!(
+                    "SELECT * FROM u a {kind} JOIN u b ON {key} {span} ORDER BY 1, 2, 3, 4, 5, 6, 7, 8"
+                );
+                compare_all(operator, &[&sql]).await;
+            }
+        }
+        let sql = format!("SELECT * FROM u a {kind} JOIN u b ON a.n = b.n + 9 ORDER BY 1, 5");
+        compare_all("HashJoin", &[&sql]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_grouping_keeps_nulls_and_texts_apart_whichever_comes_first() {
     let measures = "count(*), sum(v), max(time), count(v) FILTER (WHERE n > 9), median(v), \
                     percentile_disc(0.3) WITHIN GROUP (ORDER BY n DESC), corr(v, n), \

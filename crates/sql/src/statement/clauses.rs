@@ -199,6 +199,12 @@ impl<'a> Words<'a> {
             {
                 (1, "[ ]")
             }
+            // Its `ASOF` is another database's. It keeps `GLOBAL` as a mark on any join.
+            () if (self.are(at, "asof join") || self.are(at, "asof left|inner join|outer"))
+                && !self.are(before, "from|join|as|natural|on|and|or|,|.|(|<|>|=") =>
+            {
+                (1, "global")
+            }
             () if self.are(at, "exclude no others") => (3, ""),
             () if self.are(at, "for read only") => (3, ""),
             () if self.are(before, "between asymmetric") => (1, ""),
