@@ -71,7 +71,7 @@ def test_a_condition_after_an_asof_join_tests_the_nearest_row_and_picks_no_other
 def test_rows_that_tie_for_the_nearest_give_one_answer_from_every_layout(both):
     sql = "SELECT p.time, p.turbine, e.n FROM power p ASOF JOIN log e USING (turbine, time) ORDER BY 1, 2"
     answers = set()
-    for (layout,) in both[0].execute("SELECT DISTINCT layout FROM system.replicas").fetchall():
+    for layout in ["by_time", "by_turbine"]:
         both[0].execute(f"SET trefoil.layout = '{layout}'; SET trefoil.distribute = auto")
         answers.add(tuple(both[0].execute(sql).fetchall()))
     both[0].execute("RESET trefoil.layout")
