@@ -67,9 +67,8 @@ fn joins_by_time(node: &LogicalPlan) -> bool {
         let name = time.map(|table| &table.columns[table.time].name);
         name.is_some() && key.as_ref().and_then(Expr::try_as_col).map(|it| &it.name) == name
     };
-    let is_time = |expr: &Expr| {
-        matches!(expr.get_type(join.left.schema()), Ok(DataType::Timestamp(..)))
-    };
+    let is_time =
+        |expr: &Expr| matches!(expr.get_type(join.left.schema()), Ok(DataType::Timestamp(..)));
     let bounds_time = |test: &Expr| {
         use Operator::{Gt, GtEq, Lt, LtEq};
         let compared = comparison(test, &join.left, &join.right);

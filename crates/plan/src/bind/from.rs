@@ -51,7 +51,8 @@ impl Binder<'_> {
         let mut source = self.joins(first, &Scope::default())?;
         for item in rest {
             let right = self.joins(item, &source.scope)?;
-            source = self.joined(source, right, JoinType::Inner, &ast::JoinConstraint::None, false)?;
+            source =
+                self.joined(source, right, JoinType::Inner, &ast::JoinConstraint::None, false)?;
         }
         Ok(source)
     }

@@ -15,9 +15,7 @@ use datafusion::logical_expr::{
 use trefoil_model::ErrorKind;
 
 use super::decorrelate::outer_columns;
-use super::{
-    Binder, contains, error, filter, has_column, is_volatile, project, refusal, replace,
-};
+use super::{Binder, contains, error, filter, has_column, is_volatile, project, refusal, replace};
 
 /// A condition between some rows and others, taken apart. Each comparison has the rows' side first.
 #[derive(Default)]
@@ -97,7 +95,8 @@ impl Binder<'_> {
 
     /// The same rows without a `LIMIT`, if it picks the nearest row to one of a query around it.
     pub(super) fn without_limit(&mut self, limit: &Limit) -> Result<Option<LogicalPlan>> {
-        let (LogicalPlan::Sort(sort), None, Some(count)) = (&*limit.input, &limit.skip, &limit.fetch)
+        let (LogicalPlan::Sort(sort), None, Some(count)) =
+            (&*limit.input, &limit.skip, &limit.fetch)
         else {
             return Ok(None);
         };

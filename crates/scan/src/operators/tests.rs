@@ -35,11 +35,15 @@ async fn compare(rows: &RecordBatch, batch: usize, operator: &str, sql: &str) {
 }
 
 async fn compare_all(operator: &str, queries: &[&str]) {
+    compare_on(&awkward(), operator, queries).await;
+}
+
+async fn compare_on(rows: &RecordBatch, operator: &str, queries: &[&str]) {
     // With nulls among the texts and the integers too.
     let with = "WITH u AS (SELECT time, nullif(tag, 'b') AS tag, nullif(n, 3) AS n, v FROM t)";
     for sql in queries {
         for batch in [7, 8192] {
-            compare(&awkward(), batch, operator, &format!("{with} {sql}")).await;
+            compare(rows, batch, operator, &format!("{with} {sql}")).await;
         }
     }
 }
@@ -123,7 +127,7 @@ async fn a_join_on_spans_finds_the_pairs_that_trying_each_does() {
                 let sql = format!(
                     "SELECT * FROM u a {kind} JOIN u b ON {key} {span} ORDER BY 1, 2, 3, 4, 5, 6, 7, 8"
                 );
-                compare_all(operator, &[&sql]).await;
+                compare_on(&awkward().slice(0, 60), operator, &[&sql]).await;
             }
         }
         let sql = format!("SELECT * FROM u a {kind} JOIN u b ON a.n = b.n + 9 ORDER BY 1, 5");

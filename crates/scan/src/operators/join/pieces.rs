@@ -132,12 +132,21 @@ fn at_most_a_slice(side: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<B
     let mut count = 0;
     let rows = stand_in::execute(side, lane, task)?.map(move |batch| {
         count += batch.as_ref().map_or(0, RecordBatch::num_rows);
-        if count > MAX_SLICE_ROWS { resources_err!("a slice of a join is too large") } else { batch }
+        if count > MAX_SLICE_ROWS {
+            resources_err!("a slice of a join is too large")
+        } else {
+            batch
+        }
     });
     Ok(Box::pin(RecordBatchStreamAdapter::new(side.schema(), rows)))
 }
 
-fn share(rows: &RecordBatch, keys: &[PhysicalExprRef], shares: u64, rest: u64) -> Result<RecordBatch> {
+fn share(
+    rows: &RecordBatch,
+    keys: &[PhysicalExprRef],
+    shares: u64,
+    rest: u64,
+) -> Result<RecordBatch> {
     let evaluate = |key: &PhysicalExprRef| key.evaluate(rows)?.into_array(rows.num_rows());
     let keys = keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
     let mut hashes = vec![0; rows.num_rows()];
@@ -201,7 +210,8 @@ fn run(plan: &Plan, parts: &[Part], at_once: usize, task: Arc<TaskContext>) -> B
     let pieces = Arc::new(Mutex::new(Vec::from_iter(pieces)));
     let mut output = RecordBatchReceiverStream::builder(plan.schema(), at_once);
     for _ in 0..at_once {
-        let (plan, pieces, task, sender) = (plan.clone(), pieces.clone(), task.clone(), output.tx());
+        let (plan, pieces, task, sender) =
+            (plan.clone(), pieces.clone(), task.clone(), output.tx());
         output.spawn(async move {
             while let Some(piece) = { || pieces.lock().pop() }() {
                 let mut rows = super::run(&piece.of(&plan)?, 0, task.clone())?;

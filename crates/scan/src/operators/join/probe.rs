@@ -42,10 +42,22 @@ pub(super) fn run<const N: usize>(
         let keeps = |side| shape.kind == side || shape.kind == JoinType::Full;
         let lonely =
             [Lonely::new(keeps(JoinType::Left), count), Lonely::new(keeps(JoinType::Right), 0)];
-        let (batch, is_read) = (RecordBatch::new_empty(right.schema()), count == 0 && !keeps(JoinType::Right));
+        let (batch, is_read) =
+            (RecordBatch::new_empty(right.schema()), count == 0 && !keeps(JoinType::Right));
         let (matches, ends) = Default::default();
         let probe = Probe {
-            table, spans, right, is_read, shape, schema, size, batch, matches, ends, row: 0, lonely,
+            table,
+            spans,
+            right,
+            is_read,
+            shape,
+            schema,
+            size,
+            batch,
+            matches,
+            ends,
+            row: 0,
+            lonely,
         };
         Result::<_>::Ok(stream::try_unfold(probe, Probe::next))
     };
@@ -141,7 +153,8 @@ impl<const N: usize> Probe<N> {
         };
         let schema = self.right.schema();
         self.matches = self.table.matches((&batch, &schema), &self.shape.keys.1)?;
-        if let Some((spans, (_, overlap))) = self.spans.as_ref().zip(self.shape.condition.as_ref()) {
+        if let Some((spans, (_, overlap))) = self.spans.as_ref().zip(self.shape.condition.as_ref())
+        {
             self.ends = overlap.right.evaluate(&batch, &schema);
             for (first, &span) in self.matches.iter_mut().zip(&self.ends) {
                 *first = spans.find(*first, span);
