@@ -35,11 +35,15 @@ async fn compare(rows: &RecordBatch, batch: usize, operator: &str, sql: &str) {
 }
 
 async fn compare_all(operator: &str, queries: &[&str]) {
+    compare_on(&awkward(), operator, queries).await;
+}
+
+async fn compare_on(rows: &RecordBatch, operator: &str, queries: &[&str]) {
     // With nulls among the texts and the integers too.
     let with = "WITH u AS (SELECT time, nullif(tag, 'b') AS tag, nullif(n, 3) AS n, v FROM t)";
     for sql in queries {
         for batch in [7, 8192] {
-            compare(&awkward(), batch, operator, &format!("{with} {sql}")).await;
+            compare(rows, batch, operator, &format!("{with} {sql}")).await;
         }
     }
 }
@@ -107,6 +111,28 @@ async fn a_join_finds_every_pair_and_none_for_a_null() {
          FROM u a JOIN u b USING (time) ORDER BY upper(b.tag), 1",
     ];
     compare_all("HashJoinExec", &queries).await;
+}
+
+#[tokio::test]
+async fn a_join_on_spans_finds_the_pairs_that_trying_each_does() {
+    for kind in ["", "LEFT", "RIGHT", "FULL"] {
+        for span in [
+            "b.time >= a.time AND b.time < a.time + INTERVAL '3 seconds'",
+            "a.n BETWEEN b.n - 2 AND b.n * 2",
+            "a.n <= b.n + 3 AND b.n <= a.n * a.n AND a.v <> b.v",
+            "a.time > b.time AND (b.n IS NULL OR b.n > a.n)",
+            "a.n > b.n + 99",
+        ] {
+            for (operator, key) in [("HashJoin", "a.tag = b.tag AND"), ("NestedLoopJoin", "")] {
+                let sql = format!(
+                    "SELECT * FROM u a {kind} JOIN u b ON {key} {span} ORDER BY 1, 2, 3, 4, 5, 6, 7, 8"
+                );
+                compare_on(&awkward().slice(0, 60), operator, &[&sql]).await;
+            }
+        }
+        let sql = format!("SELECT * FROM u a {kind} JOIN u b ON a.n = b.n + 9 ORDER BY 1, 5");
+        compare_all("HashJoin", &[&sql]).await;
+    }
 }
 
 #[tokio::test]
