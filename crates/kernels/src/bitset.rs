@@ -59,6 +59,12 @@ impl BitSet {
         self.0[member as usize / 64] |= 1 << (member % 64);
     }
 
+    /// Takes out a member.
+    #[inline]
+    pub fn remove(&mut self, member: u32) {
+        self.0[member as usize / 64] &= !(1 << (member % 64));
+    }
+
     /// Whether an integer is a member.
     #[inline]
     pub fn contains(&self, member: u32) -> bool {
@@ -106,15 +112,18 @@ impl BitSet {
     /// The members, in ascending order.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
-        (0u32..).zip(&self.0).flat_map(|(at, &word)| {
-            let mut rest = word;
-            std::iter::from_fn(move || {
-                let bit = (rest != 0).then(|| rest.trailing_zeros())?;
-                rest &= rest - 1;
-                Some(at * 64 + bit)
-            })
-        })
+        (0u32..).zip(&self.0).flat_map(|(at, &word)| ones(word).map(move |bit| at * 64 + bit))
     }
+}
+
+/// The positions of a word's ones, ascending.
+#[inline]
+pub fn ones(mut word: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let at = (word != 0).then(|| word.trailing_zeros())?;
+        word &= word - 1;
+        Some(at)
+    })
 }
 
 /// A set that numbers its members in constant time: each word has the count of those before it.

@@ -317,11 +317,8 @@ impl Plots<'_> {
             Predicate { stamp: self.rewriter.stamp, time: plot.time, series, ..Predicate::ALL };
 
         self.runs.clear();
-        for chunk in self.inputs.chunks.iter().filter(|chunk| chunk.may_match(&predicate)) {
-            chunk.read_stored(&predicate, &mut self.runs.rows)?;
-            if self.runs.bytes() > most_bytes {
-                return Ok(false);
-            }
+        if !memtable::read_runs(&self.inputs.chunks, &predicate, &mut self.runs, most_bytes)? {
+            return Ok(false);
         }
         let mut segments = self.inputs.segments;
         if let Some(sources) = self.inputs.salvage {

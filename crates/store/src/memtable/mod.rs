@@ -7,6 +7,7 @@
 mod frame;
 mod list;
 mod roster;
+mod runs;
 mod seating;
 mod stretches;
 
@@ -16,6 +17,7 @@ use std::sync::Arc;
 pub use frame::{Frame, Times};
 use list::{Instant, List};
 pub use roster::{Roster, VACANT};
+pub use runs::read_runs;
 pub use seating::Seating;
 use trefoil_exact::Digest;
 use trefoil_kernels::bitset::BitSet;

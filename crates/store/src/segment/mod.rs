@@ -60,7 +60,7 @@ pub use plan::Plan;
 pub use read::Reader;
 use reads::read_each;
 pub use reads::{Price, Reads};
-pub use runs::Runs;
+pub use runs::{Clock, Runs};
 use serde::{Deserialize, Serialize};
 pub use skim::Skimmed;
 pub use sort::Ranks;

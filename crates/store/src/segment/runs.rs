@@ -104,7 +104,6 @@ impl Runs {
 
     /// Adds live rows of a series at all the times of a clock but the `absent` positions, which ascend. For each of
     /// the table's values, `columns` has a position on its type's [ladder] and an integer for each row.
-    #[cfg_attr(not(test), allow(dead_code, reason = "the memtable has only loose rows"))]
     pub fn push<'a>(
         &mut self,
         series: u32,
