@@ -162,6 +162,7 @@ impl World {
 
 fn record(stamp: SnapshotId, tables: Vec<TableBackup>) -> Backup {
     Backup {
+        schemas: Vec::new(),
         format: format::active(),
         snapshot: stamp,
         time: 0,

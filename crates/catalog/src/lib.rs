@@ -9,14 +9,15 @@ mod balance;
 mod capacity;
 mod change;
 mod cluster_id;
+mod coverage;
 mod epoch;
 #[cfg(test)]
 mod example;
 mod fork;
 mod placement;
 mod proxies;
-mod redundancy;
 mod redefinition;
+mod redundancy;
 mod reinstate;
 mod removal;
 mod repair;
@@ -38,9 +39,11 @@ pub use balance::balance;
 pub use capacity::{Usage, is_current};
 pub use change::{Applicant, Change, table_was_dropped};
 pub use cluster_id::ClusterId;
+pub use coverage::Coverage;
 pub use epoch::{Basis, Epoch};
 pub use placement::{DiskReport, Health, REPLICAS, ShardPlan, check_zone, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
+pub use redefinition::{Redefinition, was_lost};
 pub use redundancy::{
     Answers, MemberReport, Memberships, TOO_FEW_NODES, ZONE_REDUNDANCY, own_shortcoming, risks,
     why_needed, zone_risks,
@@ -58,7 +61,6 @@ pub use state::{
 };
 pub use time::{Clocks, Correction, TimeSetting, Timekeeping};
 pub use trash::{Trash, TrashItem, TrashKey};
-pub use redefinition::{Redefinition, was_lost};
 pub use users::{MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};
 
-pub use crate::watermarks::{WatermarkDelta, WriteWatermarks};
+pub use crate::watermarks::{Stamped, WatermarkDelta, WriteWatermarks};

@@ -234,7 +234,8 @@ mod tests {
         let (text, zone, date_order) = Default::default();
         let view = View { text, sources: vec![source], zone, date_order };
         let definition = TableDefinition { name: "unseen".into(), ..Default::default() };
-        let definition = definition.with_view(view, vec![Declared::new("n", SqlType::named("int4"))]);
+        let definition =
+            definition.with_view(view, vec![Declared::new("n", SqlType::named("int4"))]);
         let begin = RestoreStep::Begin(vec![Table::new(definition).unwrap().into()]);
         let mut catalog = catalog_with_windows(0);
         catalog.apply(at(1), &Change::Restore(7, begin)).unwrap();

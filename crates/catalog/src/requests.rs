@@ -138,7 +138,8 @@ impl Change {
                 ..
             } => Subjects::all(names.iter().map(Subjects::user)),
             Self::Redefine(changes) => {
-                let of = |it: &crate::Redefinition| Subjects::table(it.table().map_or(0, |id| id.0));
+                let of =
+                    |it: &crate::Redefinition| Subjects::table(it.table().map_or(0, |id| id.0));
                 Subjects::all(changes.iter().map(of))
             }
             Self::SetTime(_) => Subjects::TIME,

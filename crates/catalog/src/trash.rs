@@ -206,7 +206,8 @@ impl TableEntry {
 
     /// Its definition, with the name and the columns that a snapshot at `stamp` sees.
     pub fn table_as_of(&self, stamp: Stamp) -> Arc<Table> {
-        let mut table = match self.columns_added.iter().rev().take_while(|&&at| at > stamp).count() {
+        let mut table = match self.columns_added.iter().rev().take_while(|&&at| at > stamp).count()
+        {
             0 => self.table.clone(),
             later => self.table.without_last_columns(later).into(),
         };

@@ -29,11 +29,40 @@ impl BitSet {
         Self(words)
     }
 
+    /// The set whose members are the ones in these words, lowest bit first.
+    pub fn of_words(words: Vec<u64>) -> Self {
+        Self(words)
+    }
+
+    /// Adds the members of another, and raises the bound if it must.
+    pub fn add_all(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own |= other);
+    }
+
+    /// Appends the members that another has too, in ascending order.
+    pub fn append_common(&self, other: &Self, out: &mut Vec<u32>) {
+        for (first, (own, other)) in (0..).step_by(64).zip(self.0.iter().zip(&other.0)) {
+            let mut rest = own & other;
+            out.extend((0..rest.count_ones()).map(move |_| {
+                let bit = rest.trailing_zeros();
+                rest &= rest - 1;
+                first + bit
+            }));
+        }
+    }
+
     /// Adds a member, and raises the bound if it must.
     #[inline]
     pub fn insert(&mut self, member: u32) {
         self.0.resize(self.0.len().max(member as usize / 64 + 1), 0);
         self.0[member as usize / 64] |= 1 << (member % 64);
+    }
+
+    /// Takes out a member.
+    #[inline]
+    pub fn remove(&mut self, member: u32) {
+        self.0[member as usize / 64] &= !(1 << (member % 64));
     }
 
     /// Whether an integer is a member.
@@ -83,15 +112,18 @@ impl BitSet {
     /// The members, in ascending order.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
-        (0u32..).zip(&self.0).flat_map(|(at, &word)| {
-            let mut rest = word;
-            std::iter::from_fn(move || {
-                let bit = (rest != 0).then(|| rest.trailing_zeros())?;
-                rest &= rest - 1;
-                Some(at * 64 + bit)
-            })
-        })
+        (0u32..).zip(&self.0).flat_map(|(at, &word)| ones(word).map(move |bit| at * 64 + bit))
     }
+}
+
+/// The positions of a word's ones, ascending.
+#[inline]
+pub fn ones(mut word: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let at = (word != 0).then(|| word.trailing_zeros())?;
+        word &= word - 1;
+        Some(at)
+    })
 }
 
 /// A set that numbers its members in constant time: each word has the count of those before it.

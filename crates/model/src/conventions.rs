@@ -105,7 +105,9 @@ impl SearchPath {
 
     /// Whether it names a schema that not every cluster has.
     pub fn depends_on_catalog(self) -> bool {
-        self.schemas.into_iter().any(|it| it != 0 && !Namespace::ALL.iter().any(|own| hash(own.name()) == it))
+        self.schemas
+            .into_iter()
+            .any(|it| it != 0 && !Namespace::ALL.iter().any(|own| hash(own.name()) == it))
     }
 
     /// Whether a table could come to hide one of this schema from it.

@@ -365,7 +365,8 @@ mod tests {
     use super::*;
 
     fn table(types: &[&str], key: &[usize]) -> Result<Table> {
-        let column = |(at, ty): (usize, &&str)| Declared::new(format!("c{at}"), SqlType::named(*ty));
+        let column =
+            |(at, ty): (usize, &&str)| Declared::new(format!("c{at}"), SqlType::named(*ty));
         let primary_key = key.iter().map(|at| format!("c{at}")).collect();
         let definition = TableDefinition { name: "t".into(), primary_key, ..Default::default() };
         Table::new(definition.with_declared(types.iter().enumerate().map(column).collect())?)

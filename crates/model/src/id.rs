@@ -149,7 +149,8 @@ impl Attempt {
     /// Reads it as it is displayed.
     pub fn parse(text: &str) -> Option<Self> {
         let (client, number) = text.split_once('/').filter(|(client, _)| client.len() == 16)?;
-        let (number, first_row) = number.split_once('/').map_or((number, None), |it| (it.0, Some(it.1)));
+        let (number, first_row) =
+            number.split_once('/').map_or((number, None), |it| (it.0, Some(it.1)));
         let (client, number) = (u64::from_str_radix(client, 16).ok()?, number.parse().ok()?);
         Some(Self { client, number, first_row: first_row.map(str::parse).transpose().ok()? })
     }

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::since_15;
 use crate::stamp::micros;
-use crate::{Declaration, TableKind, Error, ErrorKind, Result, ShardKey, Tag, TimeRange, check_name, find_named};
+use crate::{
+    Declaration, Error, ErrorKind, Result, ShardKey, TableKind, Tag, TimeRange, check_name,
+    find_named,
+};
 
 pub(crate) const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;

@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use trefoil_model::{
-    Declared, ErrorKind, FIRST_USER, NAME_BYTES, Result, Role, TEMPORARY, Table, TableId, TableKind, View, cut_name,
+    Declared, ErrorKind, FIRST_USER, NAME_BYTES, Result, Role, TEMPORARY, Table, TableId,
+    TableKind, View, cut_name,
 };
 use trefoil_scalar::Type;
 
@@ -109,8 +110,11 @@ impl Relation {
     /// A user's table or view, and its index if it has a key.
     fn of_table(id: TableId, table: &Arc<Table>) -> impl Iterator<Item = Self> {
         let relation = |offset, name: &str, kind, columns: &[Declared]| {
-            let column = |it: &Declared| Column::new(&it.name, Type::named(&it.ty.name).unwrap_or(Type::Text));
-            let (oid, columns) = (FIRST_TABLE + 3 * id.0 as i64 + offset, columns.iter().map(column));
+            let column = |it: &Declared| {
+                Column::new(&it.name, Type::named(&it.ty.name).unwrap_or(Type::Text))
+            };
+            let (oid, columns) =
+                (FIRST_TABLE + 3 * id.0 as i64 + offset, columns.iter().map(column));
             let table = table.clone();
             let bare = Self::new(oid, table.schema(), name, kind, columns.collect());
             Self { table: Some(table), ..bare }
@@ -118,7 +122,8 @@ impl Relation {
         let (key, (positions, declared)): (_, (Vec<_>, Vec<_>)) =
             (table.key(), table.declared().into_iter().unzip());
         let kind = if table.view().is_some() { Kind::View } else { Kind::Table };
-        let not_null = positions.iter().zip(&declared).map(|(at, it)| it.not_null || key.contains(at));
+        let not_null =
+            positions.iter().zip(&declared).map(|(at, it)| it.not_null || key.contains(at));
         let (not_null, own) = (not_null.collect(), relation(0, table.own_name(), kind, &declared));
         let key = Vec::from_iter(key.iter().filter_map(|&at| table.declared_at(at)));
         let index = (!key.is_empty()).then(|| relation(1, &table.key_name(), Kind::Index, &key));
@@ -151,7 +156,13 @@ impl Relation {
     pub fn comment(&self, number: i64) -> Option<&str> {
         match usize::try_from(number).ok()?.checked_sub(1) {
             Some(at) => self.declared.get(at)?.comment.as_deref(),
-            None => self.table.as_ref().filter(|_| self.kind != Kind::Index)?.declaration.comment.as_deref(),
+            None => self
+                .table
+                .as_ref()
+                .filter(|_| self.kind != Kind::Index)?
+                .declaration
+                .comment
+                .as_deref(),
         }
     }
 
@@ -175,7 +186,8 @@ impl Relation {
     /// A table's options, each as `name=value` and as `CREATE TABLE` would take it.
     pub fn options(&self) -> Option<Vec<String>> {
         let table = self.table.as_ref().filter(|_| self.kind == Kind::Table)?;
-        let table = (table.declaration.kind == TableKind::Readings).then(|| table.clone().as_written())?;
+        let table =
+            (table.declaration.kind == TableKind::Readings).then(|| table.clone().as_written())?;
         let names = |columns: &[usize]| {
             columns.iter().map(|&at| quote(&table.columns[at].name)).collect::<Vec<_>>().join(", ")
         };
@@ -215,7 +227,8 @@ fn duration(length: Duration) -> String {
 }
 
 pub(crate) fn schema_oid(name: &str) -> i64 {
-    let of_user = || FIRST_SCHEMA + (BuildHasherDefault::<DefaultHasher>::new().hash_one(name) >> 35) as i64;
+    let of_user =
+        || FIRST_SCHEMA + (BuildHasherDefault::<DefaultHasher>::new().hash_one(name) >> 35) as i64;
     SCHEMAS.iter().find(|it| it.1 == name).map_or_else(of_user, |it| it.0)
 }
 
@@ -276,7 +289,13 @@ impl Catalog {
                 let column = |field: &Arc<arrow::datatypes::Field>| {
                     Column::new(field.name(), Type::of(field.data_type()).unwrap_or(Type::Text))
                 };
-                Relation::new(oid, "system", name, Kind::View, schema.fields().iter().map(column).collect())
+                Relation::new(
+                    oid,
+                    "system",
+                    name,
+                    Kind::View,
+                    schema.fields().iter().map(column).collect(),
+                )
             });
         let tables = database.tables.iter().flat_map(|(id, table)| Relation::of_table(*id, table));
         let mut own: Vec<_> = system.chain(tables).collect();

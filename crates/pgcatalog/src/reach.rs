@@ -40,7 +40,9 @@ impl Database {
     pub fn hides_the_catalog_from(&self, query: &Query) -> bool {
         let mut earlier = self.searched();
         earlier.truncate(earlier.iter().take_while(|&&it| it != "pg_catalog").count());
-        let hides = |table: &Table, name: &str| table.own_name() == name && earlier.contains(&table.schema());
+        let hides = |table: &Table, name: &str| {
+            table.own_name() == name && earlier.contains(&table.schema())
+        };
         let visit = |name: &ObjectName| match relation_name(name) {
             (None, name) if self.tables.iter().any(|it| hides(&it.1, &name)) => {
                 ControlFlow::Break(())

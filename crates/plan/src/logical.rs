@@ -29,7 +29,9 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Settings, Snapshot};
-use trefoil_model::{Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, View, ViewSource};
+use trefoil_model::{
+    Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, View, ViewSource,
+};
 use trefoil_pgcatalog::{DATABASE, is_catalog_relation};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::into_datafusion;
@@ -209,7 +211,8 @@ impl<'a> Planner<'a> {
     pub(super) fn current_schema(&self) -> Option<String> {
         let path = self.conventions.search_path;
         let current = path.listed(self.schemas().into_iter()).first().copied();
-        self.named.borrow_mut().may_be_hidden |= path.depends_on_catalog() && current.is_none_or(|it| path.may_hide(it));
+        self.named.borrow_mut().may_be_hidden |=
+            path.depends_on_catalog() && current.is_none_or(|it| path.may_hide(it));
         current.map(Into::into)
     }
 
@@ -249,7 +252,8 @@ impl<'a> Planner<'a> {
                 && let Some(entry) = catalog.table_in(schema, name.table(), *stamp)
             {
                 let entry = entry.as_of(*stamp);
-                self.named.borrow_mut().may_be_hidden |= name.schema().is_none() && path.may_hide(schema);
+                self.named.borrow_mut().may_be_hidden |=
+                    name.schema().is_none() && path.may_hide(schema);
                 self.note_source(written, &entry.table, by_position);
                 return Ok(Found::Users(entry, None));
             }

@@ -15,8 +15,8 @@ use trefoil_model::{Client, ErrorKind, FIRST_USER, Result};
 use trefoil_pgcatalog::{Activity, Database, User};
 use trefoil_scalar::Value;
 use trefoil_scan::states::ZoneStates;
-use trefoil_sql::lexer::mentions;
 use trefoil_sql::failure::from_datafusion;
+use trefoil_sql::lexer::mentions;
 
 use crate::statement::{Admitted, Wanted};
 use crate::system::{self, SystemTables};
@@ -68,7 +68,8 @@ pub async fn ask_the_nodes(
 ) -> Result<()> {
     let rows = async |name, columns: &[&str]| {
         let table = system.table(name, Some(snapshot));
-        let table = table.ok_or_else(|| ErrorKind::Unavailable.error("the node does not answer"))?;
+        let table =
+            table.ok_or_else(|| ErrorKind::Unavailable.error("the node does not answer"))?;
         let plan = table.scan(&states.narrow, None, &[], None).await.map_err(from_datafusion)?;
         let batches = datafusion::physical_plan::collect(plan, states.task.clone()).await;
         let mut rows = Vec::new();
@@ -83,7 +84,8 @@ pub async fn ask_the_nodes(
     if mentions(text, "_size") {
         let mut largest = BTreeMap::new();
         for row in rows("replicas", &["table_name", "partition", "bytes"]).await? {
-            let (size, bytes) = (database.sizes.entry(row[0].text().into()).or_default(), row[2].int());
+            let (size, bytes) =
+                (database.sizes.entry(row[0].text().into()).or_default(), row[2].int());
             let known = largest.entry(row[1].int()).or_insert(0);
             size.one_copy += (bytes - *known).max(0);
             size.all_copies += bytes;
@@ -91,8 +93,10 @@ pub async fn ask_the_nodes(
         }
     }
     if mentions(text, ACTIVITY) {
-        for row in rows("queries", &["state", "id", "user_name", "client", "started", "sql"]).await? {
-            let (Ok(address), "running" | "queued") = (row[3].text().parse(), row[0].text()) else { continue };
+        for row in
+            rows("queries", &["state", "id", "user_name", "client", "started", "sql"]).await?
+        {
+            let (Ok(address), "running") = (row[3].text().parse(), row[0].text()) else { continue };
             let (id, user, started) = (row[1].int(), row[2].text().into(), row[4].int());
             let (pid, text) = (Client::pid_at(address), row[5].text().into());
             database.activity.push(Activity { id, pid, user, address, started, text });
@@ -119,7 +123,8 @@ pub fn table(
     database: Database,
 ) -> Result<Arc<dyn TableProvider>> {
     if name == ACTIVITY {
-        let error = ErrorKind::Unsupported.error(format!("this use of {ACTIVITY} is not supported"));
+        let error =
+            ErrorKind::Unsupported.error(format!("this use of {ACTIVITY} is not supported"));
         return Err(error.with_hint("Query it without other tables, or use system.queries."));
     }
     let rows = trefoil_pgcatalog::relation(schema, name, database)?;

@@ -132,7 +132,9 @@ impl Visitor for Gate {
             let folded = |part: &ObjectNamePart| part.as_ident().map(|it| it.value.to_lowercase());
             let is_scan = match &Vec::from_iter(name.0.iter().filter_map(folded))[..] {
                 [name] => !self.cte_names.contains(name),
-                [.., schema, _] => Namespace::named(schema).is_none_or(|it| it == Namespace::Public),
+                [.., schema, _] => {
+                    Namespace::named(schema).is_none_or(|it| it == Namespace::Public)
+                }
                 [] => false,
             };
             self.scans += usize::from(is_scan);

@@ -55,7 +55,8 @@ impl BadRow {
 
 impl Loader {
     pub async fn connect(login: Login) -> Result<Self> {
-        let attempt = Attempt { client: RandomState::new().hash_one(()), number: 0, first_row: Some(0) };
+        let attempt =
+            Attempt { client: RandomState::new().hash_one(()), number: 0, first_row: Some(0) };
         Ok(Self { client: Client::log_in(&login).await?, login, attempt })
     }
 

@@ -327,7 +327,7 @@ impl<'a> Connection<'a> {
         match outcome {
             Outcome::Rows(answer) => return Ok(Some(answer)),
             Outcome::Done(tag) => self.outbox.complete(tag),
-            Outcome::Deleted(rows) => self.outbox.complete(format!("DELETE {rows}")),
+            Outcome::Counted(tag, rows) => self.outbox.complete(format!("{tag} {rows}")),
             Outcome::Inserted(rows) => self.outbox.complete(format!("INSERT 0 {rows}")),
             Outcome::Batched(_) if statement.may_skip_rows() => self.save_and_count().await?,
             Outcome::Batched(rows) => self.note_batched(rows),

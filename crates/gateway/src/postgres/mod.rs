@@ -15,7 +15,6 @@ mod inbox;
 mod inventory;
 mod login;
 mod named;
-pub(crate) mod numeric;
 mod outbox;
 pub(crate) mod parameter;
 mod portal;

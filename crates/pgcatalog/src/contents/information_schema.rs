@@ -58,11 +58,15 @@ pub(super) fn columns(rows: &mut Rows, catalog: &Catalog) {
             };
             let is_text = base.is_string() && column.ty.alias.is_none();
             let declared = it.declared.get(at);
-            let modifier = |nth| declared.and_then(|it| it.ty.modifiers.get(nth)).map(|&it| i64::from(it));
-            let (length, digits) = (modifier(0).filter(|_| is_text), modifier(0).filter(|_| base == Type::Numeric));
+            let modifier =
+                |nth| declared.and_then(|it| it.ty.modifiers.get(nth)).map(|&it| i64::from(it));
+            let (length, digits) =
+                (modifier(0).filter(|_| is_text), modifier(0).filter(|_| base == Type::Numeric));
             let time_digits = match base {
                 Type::Date => Some(0),
-                Type::Time | Type::Timestamp | Type::Timestamptz | Type::Interval => modifier(0).or(Some(6)),
+                Type::Time | Type::Timestamp | Type::Timestamptz | Type::Interval => {
+                    modifier(0).or(Some(6))
+                }
                 _ => None,
             };
             row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,

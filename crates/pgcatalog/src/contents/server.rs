@@ -5,7 +5,7 @@ use trefoil_model::{InventoryKind, Role};
 use super::procedures::oid_of;
 use super::{Rows, array, row};
 use crate::DATABASE;
-use crate::catalog::{Catalog, OWNER, PG_CATALOG, DATABASE_OID, role_oid};
+use crate::catalog::{Catalog, DATABASE_OID, OWNER, PG_CATALOG, role_oid};
 use crate::types::{self, Alias, PSEUDO_TYPES, TYPES, Ty};
 
 /// The access methods. That of tables has the oid of PostgreSQL's `heap`.

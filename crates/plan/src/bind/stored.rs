@@ -100,7 +100,9 @@ impl Binder<'_> {
         };
         Ok(match table.columns[at].ty {
             ColumnType::Text if ty.is_string() => None,
-            text @ ColumnType::Text => Some(self.typer.cast(Typed::of(column, text.arrow())?, ty)?.expr),
+            text @ ColumnType::Text => {
+                Some(self.typer.cast(Typed::of(column, text.arrow())?, ty)?.expr)
+            }
             _ => Some(cast(column, self.typer.arrow(ty))),
         })
     }

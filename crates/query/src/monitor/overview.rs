@@ -118,7 +118,11 @@ impl Monitor {
         off_thread(move || Overview {
             node: self.cluster.node(),
             refresh_seconds,
-            tables: catalog.tables_at(Stamp(i64::MAX)).filter(|it| it.table.view().is_none()).map(|it| TableView::of(&it.table)).collect(),
+            tables: catalog
+                .tables_at(Stamp(i64::MAX))
+                .filter(|it| it.table.view().is_none())
+                .map(|it| TableView::of(&it.table))
+                .collect(),
             nodes: nodes(&catalog, &gathered.statuses, chosen),
             history: gathered.steps.iter().map(|(&number, step)| Point::of(number, step)).collect(),
         })

@@ -207,7 +207,8 @@ pub(super) fn tables(tables: &[Arc<TableEntry>], catalog: &Catalog) -> Vec<Table
 
 pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
     fn names(table: &Table, columns: &[usize]) -> String {
-        let names: Vec<_> = columns.iter().filter_map(|&at| Some(table.declared_at(at)?.name)).collect();
+        let names: Vec<_> =
+            columns.iter().filter_map(|&at| Some(table.declared_at(at)?.name)).collect();
         names.join(", ")
     }
     columns.text("table_name", |TableRow { entry, .. }| Some(entry.table.name.clone()));

@@ -121,10 +121,14 @@ pub fn assign(
     style: TimeStyle,
 ) -> Result<Value<'static>> {
     if !from.is_string() && !from.can_be_assigned_to(to) {
-        return Err(ErrorKind::DatatypeMismatch.error(format!("its type is {to}, and this is {from}")));
+        return Err(
+            ErrorKind::DatatypeMismatch.error(format!("its type is {to}, and this is {from}"))
+        );
     }
     Ok(match (convert(value, from, to, style)?, modifiers) {
-        (Value::Numeric(it), &[precision, scale]) => with_precision(&it, precision.into(), scale.into())?,
+        (Value::Numeric(it), &[precision, scale]) => {
+            with_precision(&it, precision.into(), scale.into())?
+        }
         // Only spaces are cut off.
         (Value::Text(it), &[most]) => match it.char_indices().nth(most as usize) {
             None => Value::Text(it),
@@ -135,7 +139,8 @@ pub fn assign(
             }
         },
         (Value::Int(it), &[digits]) => {
-            time::round_to(it, digits.into(), if to == Type::Time { 0 } else { START_OF_2000 }).into()
+            time::round_to(it, digits.into(), if to == Type::Time { 0 } else { START_OF_2000 })
+                .into()
         }
         (other, _) => other,
     })

@@ -19,7 +19,8 @@ pub enum Alteration {
 }
 
 pub(super) fn parse(lexer: &mut Lexer) -> Result<Alteration> {
-    const VERBS: &[&str] = &["add", "rename to", "rename", "drop", "alter", "set schema", "set", "reset"];
+    const VERBS: &[&str] =
+        &["add", "rename to", "rename", "drop", "alter", "set schema", "set", "reset"];
     let new_name = |lexer: &mut Lexer| Result::<_>::Ok(cut_name(&lexer.name()?).to_owned());
     let verb = lexer.any_of(VERBS).ok_or_else(only_these)?;
     match verb {

@@ -45,7 +45,8 @@ pub(super) fn options(lexer: &mut Lexer, definition: &mut TableDefinition) -> Re
         })?;
     }
     let TableDefinition { layouts, grains, .. } = definition;
-    for name in layouts.iter_mut().map(|it| &mut it.0).chain(grains.iter_mut().map(|it| &mut it.0)) {
+    for name in layouts.iter_mut().map(|it| &mut it.0).chain(grains.iter_mut().map(|it| &mut it.0))
+    {
         name.truncate(cut_name(name).len());
     }
     lexer.keywords("on commit preserve rows");
@@ -85,7 +86,8 @@ pub(super) fn element(
 
 /// Reads the expression that follows `DEFAULT`. It is evaluated once for all of a statement's rows.
 pub(super) fn default(lexer: &mut Lexer) -> Result<Option<String>> {
-    const NOT_ONCE: [&str; 6] = ["select", "nextval", "random", "random_normal", "gen_random_uuid", "uuid"];
+    const NOT_ONCE: [&str; 6] =
+        ["select", "nextval", "random", "random_normal", "gen_random_uuid", "uuid"];
     let (start, mut depth) = (*lexer, 0usize);
     loop {
         let mut ahead = *lexer;
@@ -109,7 +111,8 @@ pub(super) fn default(lexer: &mut Lexer) -> Result<Option<String>> {
     match lexer.since(start).trim() {
         "" => Err(lexer.expected("an expression")),
         text if text.len() > MAX_DEFAULT_BYTES => {
-            Err(ErrorKind::TooLarge.error(format!("a default has at most {MAX_DEFAULT_BYTES} bytes")))
+            Err(ErrorKind::TooLarge
+                .error(format!("a default has at most {MAX_DEFAULT_BYTES} bytes")))
         }
         text => Ok((!text.eq_ignore_ascii_case("null")).then(|| text.into())),
     }

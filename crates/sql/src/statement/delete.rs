@@ -143,7 +143,7 @@ impl Delete {
 
     /// A query for up to `limit` of the combinations that these columns have among the rows. Without
     /// columns, it has one row if there is any.
-    pub fn combinations(&self, columns: &[&str], limit: usize) -> Query {
+    pub fn combinations(&self, columns: &[String], limit: usize) -> Query {
         let columns = columns.iter().map(|name| format!("{}.{}", self.alias, quoted(name)));
         let list = Vec::from_iter(columns).join(", ");
         Query::new(&match list.is_empty() {

@@ -25,11 +25,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use alteration::Alteration;
-pub use objects::{Definition, Noun};
 pub use conflict::{Arbiter, Conflict};
 pub use copy::{CopyFormat, Delimited, Quoting};
 pub use long_names::{long_names, with_cut_names};
 pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Named};
+pub use objects::{Definition, Noun};
 pub use placeholders::number_placeholders;
 pub use query::parse as parse_query;
 pub use secrets::{beginning, discreet, redact, without_secrets};
@@ -318,9 +318,7 @@ impl Statement {
     /// Its text, if it can give names to tables or columns.
     pub fn definition(&self) -> Option<&str> {
         use Command::*;
-        self.1
-            .as_deref()
-            .filter(|_| matches!(*self.0, CreateTable { .. } | Define(_) | Trash(_)))
+        self.1.as_deref().filter(|_| matches!(*self.0, CreateTable { .. } | Define(_) | Trash(_)))
     }
 
     /// Whether its only effect is on the connection's later statements.

@@ -17,18 +17,45 @@ pub enum Definition {
         name: TableName,
         if_not_exists: bool,
         /// It has nothing else.
-        options: TableDefinition,
+        options: Box<TableDefinition>,
         /// The names of its first columns.
         columns: Vec<String>,
         query: Query,
         with_data: bool,
     },
-    CreateView { name: TableName, or_replace: bool, columns: Vec<String>, query: Query },
-    Alter { noun: Noun, name: TableName, if_exists: bool, alterations: Vec<Alteration> },
-    Drop { noun: Noun, names: Vec<TableName>, if_exists: bool, cascade: bool },
-    Comment { noun: Option<Noun>, name: TableName, column: Option<String>, text: Option<String> },
-    CreateSchema { name: String, if_not_exists: bool },
-    DropSchemas { names: Vec<String>, if_exists: bool, cascade: bool },
+    CreateView {
+        name: TableName,
+        or_replace: bool,
+        columns: Vec<String>,
+        query: Query,
+    },
+    Alter {
+        noun: Noun,
+        name: TableName,
+        if_exists: bool,
+        alterations: Vec<Alteration>,
+    },
+    Drop {
+        noun: Noun,
+        names: Vec<TableName>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Comment {
+        noun: Option<Noun>,
+        name: TableName,
+        column: Option<String>,
+        text: Option<String>,
+    },
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    DropSchemas {
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
     /// `DISCARD TEMP`.
     DropTemporary,
 }
@@ -157,7 +184,7 @@ fn create(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Option<Command
     if noun == Noun::View && lexer.keywords("with") {
         return Err(unsupported("a view with options"));
     }
-    let mut options = TableDefinition::default();
+    let mut options = Box::<TableDefinition>::default();
     definition::options(lexer, &mut options)?;
     lexer.expect_keywords("as")?;
     let (text, ending) = query_and_ending(lexer)?;

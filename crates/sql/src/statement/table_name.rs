@@ -62,7 +62,8 @@ pub(super) fn of_parts(parts: Vec<String>) -> Result<TableName> {
         [schema, name] => (schema, name),
         [database, schema, name] if database == "trefoil" => (schema, name),
         _ => {
-            let message = format!("a table of another database, {}, is not supported", parts.join("."));
+            let message =
+                format!("a table of another database, {}, is not supported", parts.join("."));
             return Err(ErrorKind::Unsupported.error(message));
         }
     };

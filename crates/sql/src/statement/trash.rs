@@ -69,7 +69,9 @@ impl TrashCommand {
                 let name = match new_name {
                     None => entry.table.name.clone(),
                     Some(new) => match new.schema.as_deref().unwrap_or(entry.table.schema()) {
-                        schema if schema == entry.table.schema() => full_name(schema, cut_name(new)),
+                        schema if schema == entry.table.schema() => {
+                            full_name(schema, cut_name(new))
+                        }
                         _ => return Err(unsupported("restoring a table into another schema")),
                     },
                 };

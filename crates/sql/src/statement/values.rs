@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use trefoil_model::{ColumnType, ErrorKind, Result, Table};
+use trefoil_model::{ColumnType, ErrorKind, Result, SqlType, Table};
 
 use super::column_type::bare_type;
 use crate::lexer::{Lexer, Token};
@@ -54,9 +54,14 @@ impl<'a> Cell<'a> {
     /// Its value for a column of a table, or `None` if it has to be evaluated.
     pub fn plain_in(&self, table: &Table, column: usize) -> Option<&Plain<'a>> {
         match table.converted(column) {
-            Some(ty) => self.plain.as_ref().filter(|_| self.cast.is_none_or(|it| it == ty.name)),
+            Some(ty) => self.plain_as(ty),
             None => self.plain(table.columns[column].ty),
         }
+    }
+
+    /// Its value, unless that has to be evaluated or is cast to another type than this.
+    pub fn plain_as(&self, ty: &SqlType) -> Option<&Plain<'a>> {
+        self.plain.as_ref().filter(|_| self.cast.is_none_or(|cast| cast == ty.name))
     }
 
     /// Its value for a column of this type, or `None` if it has to be evaluated. A cast to the
@@ -71,9 +76,9 @@ impl<'a> Cell<'a> {
             (Plain::Boolean(_), _) => self.cast.is_some() && ty != Boolean,
             _ => false,
         };
-        self.plain
-            .as_ref()
-            .filter(|plain| self.cast.is_none_or(|cast| cast == ty.short_name()) && !needs_converting(plain))
+        self.plain.as_ref().filter(|plain| {
+            self.cast.is_none_or(|cast| cast == ty.short_name()) && !needs_converting(plain)
+        })
     }
 }
 
@@ -234,7 +239,8 @@ mod tests {
                 Ok(())
             })
             .unwrap();
-        let plain = [r#"Number("-0")"#, r#"Text("NaN")"#, r#"Text("1")"#, "Default", "Parameter(1)"];
+        let plain =
+            [r#"Number("-0")"#, r#"Text("NaN")"#, r#"Text("1")"#, "Default", "Parameter(1)"];
         assert_eq!(seen[..5], plain);
         assert_eq!(seen[5..], ["'1'::real", "1 + 1", "f($3, ')')", "- - 1", "1::numeric"]);
     }

@@ -6,8 +6,6 @@
 use bytes::{BufMut, BytesMut};
 use trefoil_model::{ErrorKind, Result};
 
-use super::request::Reader;
-
 const POSITIVE: u16 = 0x0000;
 const NEGATIVE: u16 = 0x4000;
 const NAN: u16 = 0xc000;
@@ -15,7 +13,7 @@ const INFINITY: u16 = 0xd000;
 const MINUS_INFINITY: u16 = 0xf000;
 
 /// `text` is digits, with perhaps a minus before them and a point among them, or a special value.
-pub(super) fn write(text: &str, out: &mut BytesMut) {
+pub fn write_numeric(text: &str, out: &mut BytesMut) {
     let specials = [("NaN", NAN), ("Infinity", INFINITY), ("-Infinity", MINUS_INFINITY)];
     if let Some((_, sign)) = specials.into_iter().find(|special| special.0 == text) {
         return [0, 0, sign, 0].into_iter().for_each(|word| out.put_u16(word));
@@ -36,15 +34,15 @@ pub(super) fn write(text: &str, out: &mut BytesMut) {
 }
 
 /// The text of a `numeric` in PostgreSQL's binary format.
-pub fn read(bytes: &[u8]) -> Result<String> {
+pub fn numeric(bytes: &[u8]) -> Result<String> {
     /// Beyond what a double can hold, in either direction.
     const MAX_WEIGHT: u16 = 100;
 
     let invalid = || ErrorKind::InvalidBinary.error("a binary numeric is malformed or too large");
-    let mut reader = Reader(bytes);
-    let (count, weight, sign) = (reader.short()?, reader.short()? as i16, reader.short()?);
-    let scale = usize::from(reader.short()?);
-    let digits = (0..count).map(|_| reader.short()).collect::<Result<Vec<u16>>>()?;
+    let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u16::from_be_bytes));
+    let (&[count, weight, sign, scale], digits) = words.split_first_chunk().ok_or_else(invalid)?;
+    let (weight, scale) = (weight as i16, usize::from(scale));
+    let digits = digits.get(..count.into()).ok_or_else(invalid)?;
     let mut text = match sign {
         NAN => return Ok("NaN".into()),
         INFINITY => return Ok("Infinity".into()),
@@ -77,10 +75,10 @@ mod tests {
     fn a_number_comes_back_as_it_was_written() {
         for text in ["0", "10000", "-12345.678", "0.00001", "1.50", "NaN", "9007199254740993"] {
             let mut bytes = BytesMut::new();
-            write(text, &mut bytes);
-            assert_eq!(read(&bytes).unwrap(), text);
+            write_numeric(text, &mut bytes);
+            assert_eq!(numeric(&bytes).unwrap(), text);
         }
         let words = [3u16, 1, NEGATIVE, 3, 1, 2345, 6780].map(u16::to_be_bytes).concat();
-        assert_eq!(read(&words).unwrap(), "-12345.678");
+        assert_eq!(numeric(&words).unwrap(), "-12345.678");
     }
 }

@@ -1,0 +1,229 @@
+//! `CREATE TABLE`, `CREATE VIEW` and `CREATE SCHEMA`.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use datafusion::common::ScalarValue;
+use trefoil_catalog::Redefinition;
+use trefoil_cluster::{Settings, Snapshot};
+use trefoil_model::{
+    ColumnEdit, Declared, Edit, ErrorKind, Namespace, Result, SqlType, TEMPORARY, Table,
+    TableDefinition, View, ViewSource, cut_name,
+};
+use trefoil_scalar::{Type, Zone, text};
+use trefoil_sql::Query;
+use trefoil_sql::lexer::{Lexer, Token};
+use trefoil_sql::statement::{Definition, Noun, Plain, TableName, Target, Values};
+
+use super::{Uncommitted, find};
+use crate::write::{self, insert};
+use crate::{Outcome, Session};
+
+/// Every node holds all views.
+const MAX_VIEW_BYTES: usize = 256 << 10;
+const MAX_VIEW_COLUMNS: usize = 1600;
+
+pub(super) fn schema(
+    snapshot: &Snapshot,
+    name: &str,
+    if_not_exists: bool,
+) -> Result<Vec<Redefinition>> {
+    let exists = Namespace::named(name).is_some()
+        || snapshot.catalog.schemas_at(snapshot.stamp).contains(name);
+    match exists {
+        true if if_not_exists => Ok(Vec::new()),
+        true => Err(ErrorKind::DuplicateSchema.error(format!("schema \"{name}\" already exists"))),
+        false if name.is_empty() || name.starts_with("pg_") => {
+            Err(ErrorKind::InvalidParameter.error(format!("the name \"{name}\" is reserved")))
+        }
+        false => Ok(vec![Redefinition::CreateSchema(name.into())]),
+    }
+}
+
+impl Session {
+    /// The name that a new table gets, which must be free.
+    fn free_name(&self, snapshot: &Snapshot, written: &TableName) -> Result<TableName> {
+        let name = self.new_name(snapshot, written)?;
+        // The catalog's own check knows of no longer name that this one stands for.
+        match snapshot.catalog.table_in(schema_of(&name), written, snapshot.stamp) {
+            Some(other) => Err(ErrorKind::DuplicateTable
+                .error(format!("{} \"{written}\" already exists", other.table.noun()))),
+            None => Ok(name),
+        }
+    }
+
+    pub(crate) async fn create_table(&mut self, name: &TableName, table: &Table) -> Result<()> {
+        self.check_writable()?;
+        let name = self.free_name(&self.fresh_snapshot().await?, name)?;
+        let mut table = table.moved(schema_of(&name), &name);
+        for (at, column) in table.declared().into_iter().filter(|it| it.1.default.is_some()) {
+            let default = self.fixed_default(&column)?;
+            table = table.edited(&Edit::Column(at, ColumnEdit::Default(default)))?;
+        }
+        self.check_defaults(&table).await?;
+        if !self.defers() && table.schema() != TEMPORARY {
+            return self.define(self.engine.cluster().create_table(table)).await;
+        }
+        let created = self.create_unseen(&table).await?;
+        self.redefine(created).await
+    }
+
+    async fn create_unseen(&self, table: &Table) -> Result<Uncommitted> {
+        let created = Uncommitted::create(self.engine.cluster(), table).await;
+        self.variables.settings.recency.note_write();
+        created
+    }
+
+    /// A column's default, in which a literal time no longer depends on who writes.
+    pub(super) fn fixed_default(&self, column: &Declared) -> Result<Option<String>> {
+        let mut default = column.default.clone();
+        let ty = Type::named(&column.ty.name);
+        if let (Some(text), Some(ty @ (Type::Date | Type::Timestamp | Type::Timestamptz))) =
+            (&column.default, ty)
+        {
+            Values::of_row(&[text])?.for_each(|cell| {
+                if let Some(Plain::Text(literal)) = cell.plain_as(&column.ty) {
+                    let value = text::parse(literal, ty, self.time_style())?;
+                    default = Some(format!("'{}'", text::shown(&value, ty, Zone::UTC)));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(default)
+    }
+
+    /// Fails if a table's defaults cannot be worked out, or do not fit their columns.
+    pub(super) async fn check_defaults(&self, table: &Table) -> Result<()> {
+        write::check_defaults(self, Arc::new(table.clone()).as_written()).await
+    }
+
+    pub(super) async fn create_table_as(
+        &mut self,
+        snapshot: &Snapshot,
+        definition: &Definition,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        let Definition::CreateTableAs { name, if_not_exists, options, columns, query, with_data } =
+            definition
+        else {
+            unreachable!("it is called for this statement");
+        };
+        let done = Outcome::Done(definition.tag());
+        let name = match self.free_name(snapshot, name) {
+            Err(error) if *if_not_exists && error.kind == ErrorKind::DuplicateTable => {
+                return Ok(done);
+            }
+            name => name?,
+        };
+        let settings = self.at_held_snapshot(self.variables.settings_for(&query.text)).into_owned();
+        let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
+        let answer = self.engine.prepare(query, &types, &settings).await?.schema;
+        let stored = TableDefinition { name: str::to_owned(&name), ..*options.clone() };
+        let table = Table::new(stored.with_declared(columns_of(&answer, columns)?)?)?;
+        let created = self.create_unseen(&table.moved(schema_of(&name), &name)).await?;
+        if !with_data {
+            return self.redefine(created).await.map(|()| done);
+        }
+        // The query must not see the new table, which could hide one that it reads.
+        let load = self.load_unseen(&name, created.list()).await?;
+        let target = Target { table: name, columns: Vec::new(), conflict: None };
+        let rows = insert::query(load, &self.engine, &settings, &target, query, parameters).await;
+        let rows = rows.map_err(super::uncommitted::never_seen)?;
+        self.redefine(created).await.map(|()| Outcome::Counted("SELECT", rows as u64))
+    }
+
+    pub(super) async fn create_view(
+        &self,
+        snapshot: &Snapshot,
+        name: &TableName,
+        or_replace: bool,
+        names: &[String],
+        query: &Query,
+    ) -> Result<Uncommitted> {
+        let settings = Settings { plan_cache: false, ..self.variables.settings.clone() };
+        let mut prepared = self.engine.prepare(query, &[], &settings).await?;
+        if !prepared.parameters.is_empty() {
+            return Err(ErrorKind::InvalidQuery.error("a view cannot have parameters"));
+        }
+        if query.text.len() > MAX_VIEW_BYTES || prepared.schema.fields().len() > MAX_VIEW_COLUMNS {
+            let most = format!("{} KiB and {MAX_VIEW_COLUMNS} columns", MAX_VIEW_BYTES >> 10);
+            return Err(ErrorKind::TooLarge.error(format!("a view has at most {most}")));
+        }
+        prepared.sources.iter_mut().for_each(|source| note_used_columns(source, &query.text));
+        let is_temporary = |it: &ViewSource| {
+            snapshot
+                .catalog
+                .table_at(&it.table, snapshot.stamp)
+                .is_some_and(|it| it.table.schema() == TEMPORARY)
+        };
+        let name = match (prepared.sources.iter().any(is_temporary), name.schema.as_deref()) {
+            (false, _) => self.new_name(snapshot, name)?,
+            (true, None | Some(TEMPORARY)) => TableName::new(TEMPORARY, cut_name(name)),
+            (true, Some(_)) => {
+                let message = "a view of a temporary table must be temporary";
+                return Err(ErrorKind::InvalidTableDefinition.error(message));
+            }
+        };
+        let columns = columns_of(&prepared.schema, names)?;
+        let Settings { time_zone: zone, conventions, .. } = settings;
+        let (text, date_order) = (query.text.to_string(), conventions.date_order);
+        let view = View { text, sources: prepared.sources, zone, date_order };
+        if or_replace && find(snapshot, conventions.search_path, &name).is_ok() {
+            let old = self.find_as(snapshot, &name, Some(Noun::View))?;
+            return Ok(vec![Redefinition::Edit(old.id, Edit::Query(view, columns))].into());
+        }
+        self.free_name(snapshot, &name)?;
+        let stored = TableDefinition { name: str::to_owned(&name), ..Default::default() };
+        let table = Table::new(stored.with_view(view, columns))?;
+        self.create_unseen(&table.moved(schema_of(&name), &name)).await
+    }
+}
+
+fn schema_of(name: &TableName) -> &str {
+    name.schema.as_deref().expect("a new table's name has been given its schema")
+}
+
+/// The columns of a query's answer, of which the first have other `names`.
+fn columns_of(answer: &Schema, names: &[String]) -> Result<Vec<Declared>> {
+    if names.len() > answer.fields().len() {
+        return Err(ErrorKind::Syntax.error("more columns are named than the query has"));
+    }
+    let mut columns = Vec::<Declared>::new();
+    for (at, field) in answer.fields().iter().enumerate() {
+        let name = cut_name(names.get(at).unwrap_or(field.name()));
+        if columns.iter().any(|it| it.name == name) {
+            return Err(
+                ErrorKind::DuplicateColumn.error(format!("column \"{name}\" is named twice"))
+            );
+        }
+        let ty = Type::of(field.data_type()).ok_or_else(|| {
+            ErrorKind::Unsupported.error(format!("the type of column \"{name}\" is not supported"))
+        })?;
+        let base =
+            Some(ty.name()).filter(|it| !["unknown", "varchar"].contains(it)).unwrap_or("text");
+        let brackets = if ty.element().is_some() { "[]" } else { "" };
+        columns.push(Declared::new(name, SqlType::named([base, brackets].concat())));
+    }
+    Ok(columns)
+}
+
+/// A view may use the columns that it names, and all if it takes any without naming them.
+fn note_used_columns(source: &mut ViewSource, text: &str) {
+    let (mut lexer, mut before, mut takes_all) = (Lexer::new(text), Token::End, false);
+    let is_among =
+        |token: &Token, words: &[&str]| token.name().is_some_and(|it| words.contains(&&*it));
+    while let Some(token) = lexer.next().ok().filter(|it| *it != Token::End) {
+        let ends_item = matches!(lexer.peek(), Ok(Token::Symbol(b',' | b')')))
+            || lexer.peek().is_ok_and(|it| is_among(&it, &["from"]));
+        takes_all |= token == Token::Symbol(b'*') && before != Token::Symbol(b'(') && ends_item
+            || is_among(&token, &["natural", "table"]);
+        before = token;
+    }
+    let names = Vec::from_iter(Lexer::new(text).names());
+    let is_used = |it: &&(usize, String)| {
+        takes_all
+            || source.used.contains(&it.0)
+            || names.iter().any(|name| cut_name(name) == cut_name(&it.1))
+    };
+    source.used = source.columns.iter().filter(is_used).map(|it| it.0).collect();
+}
