@@ -53,6 +53,15 @@ def test_refreshed_panels_with_any_keys_measures_and_conditions_give_the_oracles
     assert counts["panels that read fewer blocks by shortcuts"] > 0.15 * counts["panels"]
 
 
+def test_refreshed_aggregates_of_aggregates_give_the_oracles_answer(unstarted):
+    cluster, outcome = trial.start(unstarted()), trial.Outcome()
+    for seed in range(1, 4):
+        outcome.add(panels.NestedPanelTrial([node.url for node in cluster.nodes], seed).run())
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+    assert outcome.counts["queries that return rows"] > 0.6 * outcome.counts["panels"]
+
+
 @pytest.mark.parametrize("seed", range(1, 3))
 def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, seed):
     cluster = trial.start(unstarted())

@@ -34,12 +34,13 @@ def main():
     sizes = {
         panels.PanelTrial: panels.QUERIES_IN_A_TRIAL,
         panels.GeneralPanelTrial: panels.QUERIES_IN_A_TRIAL,
+        panels.NestedPanelTrial: panels.QUERIES_IN_A_TRIAL,
         trial.Trial: trial.QUERIES_IN_A_TRIAL,
         beside.StructureTrial: beside.StructureTrial.QUERIES,
         rules.RuleTrial: rules.RuleTrial.QUERIES,
         expressions.ExpressionTrial: expressions.ExpressionTrial.QUERIES,
     }
-    only = [panels.PanelTrial, panels.GeneralPanelTrial] * options.only_panels
+    only = [panels.PanelTrial, panels.GeneralPanelTrial, panels.NestedPanelTrial] * options.only_panels
     only += [beside.StructureTrial] * options.only_structures
     only += [rules.RuleTrial] * options.only_rules
     only += [expressions.ExpressionTrial] * options.only_expressions

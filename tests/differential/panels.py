@@ -135,7 +135,10 @@ class Panel:
         items = self.items + [f"{either('now()', instant(stamp))} AS as_of"] * self.shows_now
         where = " AND ".join(maker.random.sample(tests, len(tests)))
         text = f"{self.verb} {commas(items)} FROM {self.table.name} {joins}WHERE {where}{self.rest}"
-        return bound(text, maker, self.ordered)
+        return bound(self.around(text), maker, self.ordered)
+
+    def around(self, text):
+        return text
 
 
 class _Unchanging(Calls):
@@ -193,6 +196,38 @@ class GeneralPanel(Panel):
         return super().query(stamp, latest)
 
 
+class NestedPanel(Panel):
+    """An aggregate over a chart's groups, which keeps some of their keys."""
+
+    def __init__(self, random, table):
+        super().__init__(random, table)
+        maker = _Unchanging(random, table, 0, self.zone)
+        keys = [maker.bucket(self.time), *maker.one_of(self.tags, maker.some(self.tags, 1, len(self.tags)))]
+        calls = [self._measure(maker) for _ in range(random.randint(1, 2))]
+        names = [Expr(f"c{n}", expr.type, expr.samples) for n, expr in enumerate(keys + calls)]
+        self.items = [f"{e} AS {c}" for e, c in zip([*map(as_group, keys), *calls], names)]
+        self.rest = f" GROUP BY {commas(range(1, len(keys) + 1))}"
+        self.rest += f" HAVING count(*) > {random.randrange(3)}" * maker.chance(0.2)
+        self.verb, self.shows_now, self.ordered = "SELECT", False, False
+
+        kept = names[:1] * maker.chance(0.6) + maker.some(names[1 : len(keys)], 0, 1)
+        outer = []
+        for x in random.choices(names[len(keys) :], k=random.randint(1, 3)):
+            tail = f" FILTER (WHERE {random.choice(names[len(keys) :])} > 0)" * maker.chance(0.2)
+            match maker.one_of("count", "sum", "sum", "avg", "min", "max", "stddev_samp"):
+                case "count":
+                    outer.append(f"count({maker.one_of('*', x)}){tail}")
+                case "min" | "max" as name:
+                    outer.append(maker.extreme(name, x, tail))
+                case name:
+                    outer.append(maker.total(name, x, "", tail))
+        self.outer = commas([*map(as_group, kept), *outer])
+        self.outer_keys = f" GROUP BY {commas(range(1, len(kept) + 1))}" * bool(kept)
+
+    def around(self, text):
+        return f"SELECT {self.outer} FROM ({text}) AS parts{self.outer_keys}"
+
+
 class PanelTrial(Trial):
     make_panel = Panel
 
@@ -237,3 +272,7 @@ class PanelTrial(Trial):
 
 class GeneralPanelTrial(PanelTrial):
     make_panel = GeneralPanel
+
+
+class NestedPanelTrial(PanelTrial):
+    make_panel = NestedPanel

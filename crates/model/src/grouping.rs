@@ -13,7 +13,7 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::TimeRange;
+use crate::{Column, ColumnType, ShardKey, Table, TimeRange};
 
 /// The type of a sum of `bigint`s, which no number of rows can overflow.
 pub const WHOLE_NUMBER: DataType = DataType::Decimal128(38, 0);
@@ -43,11 +43,87 @@ pub struct Grouping {
     pub conditions: Vec<Condition>,
     /// The formulas that all the other fields name, by their positions here.
     pub formulas: Vec<Formula>,
+    /// An aggregate of its groups. If there is one, the answer is that one's.
+    pub outer: Option<Arc<Outer>>,
+}
+
+/// An aggregate over the groups of a chart, such as the sum over turbines of their means.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outer {
+    /// A grouping of the rows of its [`table`](Self::table), which are the inner groups.
+    pub grouping: Arc<Grouping>,
+    /// The type of each inner measure.
+    pub types: Vec<ColumnType>,
+    /// The inner groups that have rows in several partitions of a window, in order. Each is a hash of the
+    /// window and the tags. No replica can finish those.
+    pub shared: Vec<ShardKey>,
+    /// Whether the replicas are only to say which groups they have.
+    pub is_census: bool,
+}
+
+impl Outer {
+    /// The table of the rows, with a further column for each inner measure.
+    pub fn table(&self, rows: &Table) -> Table {
+        let mut table = rows.clone();
+        for (at, &ty) in self.types.iter().enumerate() {
+            table.values.push(table.columns.len());
+            table.columns.push(Column { name: Grouping::measure_name(at), ty });
+        }
+        table
+    }
+
+    /// Whether it can be worked out from the `inner` groups one at a time. It must keep their buckets or
+    /// drop them, and may keep some of their tags. All else that it reads must be their measures.
+    pub fn fits(&self, rows: &Table, inner: &Grouping) -> bool {
+        use Function::{Distinct, First, Last};
+        let outer = &*self.grouping;
+        let measures = rows.columns.len()..rows.columns.len() + inner.measures.len();
+        let reads_measures = |at: usize| {
+            outer
+                .formulas
+                .get(at)
+                .is_some_and(|it| it.columns.iter().all(|it| measures.contains(it)))
+        };
+        let is_folded = |measure: &Measure| match measure.of {
+            _ if matches!(measure.function, First | Last | Distinct) => false,
+            Operand::Row => true,
+            Operand::Column(column) => measures.contains(&column),
+            Operand::Formula(at) => reads_measures(at),
+        };
+        let is_tested = |it: &Condition| {
+            it.on_tags.is_none() && it.on_values.is_empty() && it.on_rows.is_none_or(reads_measures)
+        };
+        let has_plain_keys = |it: &Grouping| it.time_keys.is_empty() && it.row_keys.is_empty();
+        inner.grid.is_some()
+            && (outer.grid.is_none() || outer.grid == inner.grid)
+            && [inner, outer].into_iter().all(has_plain_keys)
+            && inner.tag_keys.is_empty()
+            && outer.tags.iter().all(|tag| inner.tags.contains(tag))
+            && outer.measures.iter().all(is_folded)
+            && outer.all_conditions().all(is_tested)
+            && outer.outer.is_none()
+            && self.types.len() == inner.measures.len()
+    }
 }
 
 impl Grouping {
     /// The most conditions that the measures of one grouping may have.
     pub const MAX_CONDITIONS: usize = 63;
+
+    /// The name of a measure's column. It starts with an invisible character, as no table's would.
+    pub fn measure_name(at: usize) -> String {
+        format!("\u{2063}measure {at}")
+    }
+
+    /// The grouping whose columns its answer has: the outer one, or else itself.
+    pub fn answer(&self) -> &Self {
+        self.outer.as_ref().map_or(self, |outer| &outer.grouping)
+    }
+
+    /// The same grouping, without any outer one.
+    pub fn inner(&self) -> Self {
+        Self { outer: None, ..self.clone() }
+    }
 
     /// Its own condition, and then those of its measures.
     pub fn all_conditions(&self) -> impl Iterator<Item = &Condition> + Clone {
@@ -104,6 +180,19 @@ impl Grid {
             first: time.saturating_sub(before),
             last: time.saturating_add(self.width - 1 - before),
         }
+    }
+
+    /// The time of the buckets that lie wholly within a range.
+    pub fn whole_buckets(self, time: TimeRange) -> TimeRange {
+        const NOTHING: TimeRange = TimeRange { first: 0, last: -1 };
+        // No row has a time near the ends of the integers, where buckets are cut short.
+        let time = time.intersect(TimeRange { first: i64::MIN / 2, last: i64::MAX / 2 });
+        if time.is_empty() {
+            return NOTHING;
+        }
+        let (first, last) =
+            (self.bucket(time.first - 1).last + 1, self.bucket(time.last + 1).first - 1);
+        if first > last { NOTHING } else { TimeRange { first, last } }
     }
 }
 

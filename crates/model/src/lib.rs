@@ -31,7 +31,7 @@ pub use deletion::Deletion;
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange, ValueRange};
 pub use grouping::{
-    Condition, Formula, Function, Grid, Grouping, Measure, Operand, ValueSet, WHOLE_NUMBER,
+    Condition, Formula, Function, Grid, Grouping, Measure, Operand, Outer, ValueSet, WHOLE_NUMBER,
 };
 pub use id::{
     Attempt, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold,

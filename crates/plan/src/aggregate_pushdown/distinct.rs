@@ -13,12 +13,7 @@ pub(super) fn as_written(upper: &Aggregate) -> Option<Written<'_>> {
     let LogicalPlan::Aggregate(lower) = inline::source(&upper.input) else { return None };
     let Written { scan, mut keys, calls: lower_calls } = Written::of(lower)?;
     let (extra, count) = (keys.pop()?, keys.len());
-    // Columns are found by their bare names.
-    let position = |expr: &Expr| {
-        let (name, fields) = (&expr.try_as_col()?.name, lower.schema.fields().iter().enumerate());
-        let mut found = fields.filter(|(_, field)| field.name() == name);
-        Some(found.next().filter(|_| found.next().is_none())?.0)
-    };
+    let position = |expr: &Expr| super::position_of(expr.try_as_col()?, lower);
     let upper_keys = inline::all(&upper.group_expr, &upper.input)?;
     upper_keys.iter().map(position).eq((0..count).map(Some)).then_some(())?;
 

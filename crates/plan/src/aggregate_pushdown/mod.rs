@@ -4,7 +4,7 @@
 //! taken apart into a [`Grouping`]: its `keys`, its `conditions` and its `functions`, each sorted
 //! by what it depends on. It then reads a scan of the groups in place of the rows. Mostly that leaves
 //! it nothing to do, and it becomes a projection. A window that only picks the `latest` rows reads
-//! such a scan too.
+//! such a scan too, and so does an `outer` aggregate over a chart's groups.
 
 mod calendar;
 mod conditions;
@@ -14,6 +14,7 @@ mod grid;
 pub(crate) mod inline;
 mod keys;
 mod latest;
+mod outer;
 
 use std::sync::Arc;
 
@@ -44,11 +45,10 @@ pub fn rewrite(
 ) -> Result<Transformed<LogicalPlan>> {
     plan.transform_down(|node| {
         if let LogicalPlan::Aggregate(aggregate) = &node
-            && let Some(written) =
-                distinct::as_written(aggregate).or_else(|| Written::of(aggregate))
-            && let scan = written.scan
+            && let Some((scan, found)) = Written::as_one(aggregate)
+                .and_then(|it| Some((it.scan, Found::of(it, states)?)))
+                .or_else(|| outer::find(aggregate, states))
             && let Some(table) = UserTable::of(scan)
-            && let Some(found) = Found::of(written, table, states)
             && admits(table, scan, &found.request.grouping)
         {
             return found.plan(aggregate, table, scan).map(Transformed::yes);
@@ -58,7 +58,8 @@ pub fn rewrite(
             && let Some(table) = UserTable::of(scan)
             && admits(table, scan, &request.grouping)
         {
-            let (input, schema) = (request.scan(table, scan)?, scan.projected_schema.clone());
+            let (answer, schema) = (request.schema(), scan.projected_schema.clone());
+            let input = request.scan(answer, table, scan)?;
             let rows = Projection::try_new_with_schema(named(columns, &schema), input, schema)?;
             return node.transform_up(|below| match below {
                 LogicalPlan::TableScan(_) => {
@@ -97,6 +98,11 @@ impl<'a> Written<'a> {
         let has_sets = keys.iter().any(|key| matches!(key, Expr::GroupingSet(_)));
         (!has_sets).then_some(Self { scan, keys, calls })
     }
+
+    /// The same, even if the optimiser has made two aggregates of it.
+    fn as_one(aggregate: &'a Aggregate) -> Option<Self> {
+        distinct::as_written(aggregate).or_else(|| Self::of(aggregate))
+    }
 }
 
 /// What the store is asked for. Its buckets and tags have the names of the table's own columns.
@@ -111,6 +117,8 @@ struct Request<'a> {
     types: Vec<DataType>,
     /// What they all make of a row.
     row_bytes: usize,
+    /// Whether its rows are the groups of another request, which have no summaries.
+    is_outer: bool,
 }
 
 impl<'a> Request<'a> {
@@ -118,7 +126,8 @@ impl<'a> Request<'a> {
     fn new(source: &'a UserTable, scan: &TableScan, states: &'a ZoneStates) -> Option<Self> {
         let (table, rows) = (&*source.entry.table, DFSchema::try_from(scan.source.schema()).ok()?);
         let (grouping, types) = Default::default();
-        let mut request = Self { table, rows: rows.into(), states, grouping, types, row_bytes: 0 };
+        let (rows, row_bytes, is_outer) = (rows.into(), 0, false);
+        let mut request = Self { table, rows, states, grouping, types, row_bytes, is_outer };
         request.grouping.condition = conditions::of(&mut request, &source.residual(scan))?;
         Some(request)
     }
@@ -140,10 +149,11 @@ impl<'a> Request<'a> {
         Some(tags)
     }
 
-    /// The value column that `expr` is, if that is of numbers.
+    /// The value column that `expr` is, if that is of numbers that have summaries.
     fn number(&self, expr: &Expr) -> Option<usize> {
         let is_number = |column: &usize| self.table.columns[*column].ty.arrow().is_numeric();
-        self.column(expr).filter(|column| self.table.values.contains(column) && is_number(column))
+        let column = self.column(expr).filter(|_| !self.is_outer);
+        column.filter(|column| self.table.values.contains(column) && is_number(column))
     }
 
     fn type_of(&self, expr: &Expr) -> Option<DataType> {
@@ -168,7 +178,8 @@ impl<'a> Request<'a> {
 
     /// Asks for a measure, and returns its column.
     fn measure(&mut self, measure: Measure) -> Expr {
-        Column::from_name(measure_name(position_in(&mut self.grouping.measures, measure))).into()
+        Column::from_name(Grouping::measure_name(position_in(&mut self.grouping.measures, measure)))
+            .into()
     }
 
     /// The type of a measure's column.
@@ -188,8 +199,12 @@ impl<'a> Request<'a> {
     }
 
     /// A scan of the answer, to stand in for one of the rows.
-    fn scan(self, rows: &UserTable, scan: &TableScan) -> Result<Arc<LogicalPlan>> {
-        let schema = self.schema();
+    fn scan(
+        self,
+        schema: SchemaRef,
+        rows: &UserTable,
+        scan: &TableScan,
+    ) -> Result<Arc<LogicalPlan>> {
         let groups = GroupedTable { rows: rows.clone(), grouping: Arc::new(self.grouping), schema };
         let source = provider_as_source(Arc::new(groups));
         LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?.build().map(Arc::new)
@@ -204,7 +219,7 @@ impl<'a> Request<'a> {
             row_keys.iter().map(|&at| Field::new(key_name(at), self.types[at].clone(), true));
         let measures = measures.iter().enumerate().map(|(at, &measure)| {
             let is_count = matches!(measure.function, Function::Count | Function::Distinct);
-            Field::new(measure_name(at), self.result_of(measure), !is_count)
+            Field::new(Grouping::measure_name(at), self.result_of(measure), !is_count)
         });
         Arc::new(Schema::new(keys.chain(row_keys).chain(measures).collect::<Vec<_>>()))
     }
@@ -213,17 +228,24 @@ impl<'a> Request<'a> {
 /// An aggregate, in terms of the answer to a request.
 struct Found<'a> {
     request: Request<'a>,
+    /// The columns of the answer.
+    schema: SchemaRef,
     keys: Vec<Expr>,
     /// Either all are aggregate functions still, or none is.
     functions: Vec<Expr>,
 }
 
 impl<'a> Found<'a> {
-    fn of(written: Written, source: &'a UserTable, states: &'a ZoneStates) -> Option<Self> {
-        let mut request = Request::new(source, written.scan, states)?;
+    fn of(written: Written<'a>, states: &'a ZoneStates) -> Option<Self> {
+        let mut request = Request::new(UserTable::of(written.scan)?, written.scan, states)?;
         let keys = keys::translate(&mut request, written.keys)?;
         let (request, functions) = functions::translate(request, &written.calls)?;
-        Some(Self { request, keys, functions })
+        Some(Self { schema: request.schema(), request, keys, functions })
+    }
+
+    /// Whether the answer must still be aggregated.
+    fn regroups(&self) -> bool {
+        matches!(self.functions.first(), Some(Expr::AggregateFunction(_)))
     }
 
     fn plan(
@@ -232,9 +254,8 @@ impl<'a> Found<'a> {
         rows: &UserTable,
         scan: &TableScan,
     ) -> Result<LogicalPlan> {
-        let Self { request, keys, functions } = self;
-        let regroups = matches!(functions.first(), Some(Expr::AggregateFunction(_)));
-        let (input, schema) = (request.scan(rows, scan)?, aggregate.schema.clone());
+        let (regroups, Self { request, schema, keys, functions }) = (self.regroups(), self);
+        let (input, schema) = (request.scan(schema, rows, scan)?, aggregate.schema.clone());
         let key_count = keys.len();
         let mut exprs = named([keys, functions].concat(), &schema);
         Ok(if regroups {
@@ -252,12 +273,14 @@ pub(crate) fn named(exprs: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
     pairs.map(|(expr, (table, field))| expr.alias_qualified(table.cloned(), field.name())).collect()
 }
 
-/// It starts with an invisible character, as no column of a table would.
-fn measure_name(at: usize) -> String {
-    format!("\u{2063}measure {at}")
+/// Which of an aggregate's columns this is. Once inlined, columns are found by their bare names.
+fn position_of(column: &Column, aggregate: &Aggregate) -> Option<usize> {
+    let fields = aggregate.schema.fields().iter().enumerate();
+    let mut found = fields.filter(|(_, field)| *field.name() == column.name);
+    Some(found.next().filter(|_| found.next().is_none())?.0)
 }
 
-/// The same for the row key that is the formula at this position.
+/// The name of the row key that is the formula at this position. No table's column starts so.
 fn key_name(formula: usize) -> String {
     format!("\u{2063}key {formula}")
 }

@@ -65,7 +65,13 @@ impl DisplayAs for TotalsExec {
         write!(f, "LeafExec: table={}, partitions={partitions}, nodes={nodes:?}", table.name)?;
 
         let shortcuts = if *shortcuts { "on" } else { "off" };
-        write!(f, "\n  | Totals: {}, shortcuts={shortcuts}", describe(table, grouping))
+        write!(f, "\n  | Totals: {}, shortcuts={shortcuts}", describe(table, grouping))?;
+        match &grouping.outer {
+            Some(outer) => {
+                write!(f, "\n  | Of those: {}", describe(&outer.table(table), &outer.grouping))
+            }
+            None => Ok(()),
+        }
     }
 }
 

@@ -92,9 +92,8 @@ impl Buckets {
         grouping: &Arc<Grouping>,
         catalog: &Catalog,
     ) -> Option<Refresh<'a>> {
-        let grid = grouping
-            .grid
-            .filter(|_| route.shortcuts && route.tiles && grouping.time_keys.is_empty())?;
+        let Grouping { grid, time_keys, .. } = grouping.answer();
+        let grid = grid.filter(|_| route.shortcuts && route.tiles && time_keys.is_empty())?;
         let wanted = route.filter.time;
         // An end that is open is as far away as any, and then the other says little about the length.
         let length = wanted.last.abs_diff(wanted.first).min(1 << 50);
@@ -119,7 +118,7 @@ impl Buckets {
         let earlier = earlier.filter(|chart| chart.partitions == partitions);
         let taken = earlier.as_ref().map_or(NOTHING, |chart| {
             let settled = TimeRange { last: chart.end.saturating_sub(margin), ..chart.time };
-            whole_buckets(settled.intersect(chart.time).intersect(wanted), grid)
+            grid.whole_buckets(settled.intersect(chart.time).intersect(wanted))
         });
         Some(Refresh {
             buckets: self,
@@ -171,7 +170,7 @@ impl Refresh<'_> {
             }
             None => sent,
         };
-        let time = whole_buckets(self.route.filter.time, self.grid);
+        let time = self.grid.whole_buckets(self.route.filter.time);
         let (groups, bytes) = (within(&all, time), all.get_array_memory_size());
         if groups.num_rows() >= MIN_GROUPS && bytes <= MAX_BYTES {
             let latest =
@@ -187,23 +186,11 @@ impl Refresh<'_> {
     }
 }
 
-/// The time of the buckets that lie wholly within a range.
-fn whole_buckets(time: TimeRange, grid: Grid) -> TimeRange {
-    // No row has a time near the ends of the integers, where buckets are cut short.
-    let time = time.intersect(TimeRange { first: i64::MIN / 2, last: i64::MAX / 2 });
-    if time.is_empty() {
-        return NOTHING;
-    }
-    let (first, last) =
-        (grid.bucket(time.first - 1).last + 1, grid.bucket(time.last + 1).first - 1);
-    if first > last { NOTHING } else { TimeRange { first, last } }
-}
-
 /// The whole buckets of `time` before `changed`, or those after it if they are more.
 fn longer_side(time: TimeRange, changed: TimeRange, grid: Grid) -> TimeRange {
     let before = TimeRange { last: changed.first.saturating_sub(1), ..time };
     let after = TimeRange { first: changed.last.saturating_add(1), ..time };
-    let [before, after] = [before, after].map(|side| whole_buckets(side.intersect(time), grid));
+    let [before, after] = [before, after].map(|side| grid.whole_buckets(side.intersect(time)));
     if before.last - before.first >= after.last - after.first { before } else { after }
 }
 
@@ -238,9 +225,9 @@ mod tests {
     fn only_whole_buckets_that_no_change_lies_in_are_taken() {
         let (grid, range) =
             (Grid { width: 10, origin: 3 }, |first, last| TimeRange { first, last });
-        assert_eq!(whole_buckets(range(3, 42), grid), range(3, 42));
-        assert_eq!(whole_buckets(range(4, 41), grid), range(13, 32));
-        assert_eq!(whole_buckets(range(4, 21), grid), NOTHING);
+        assert_eq!(grid.whole_buckets(range(3, 42)), range(3, 42));
+        assert_eq!(grid.whole_buckets(range(4, 41)), range(13, 32));
+        assert_eq!(grid.whole_buckets(range(4, 21)), NOTHING);
         assert_eq!(longer_side(range(3, 102), range(72, 73), grid), range(3, 62));
         assert_eq!(longer_side(range(3, 102), range(20, 23), grid), range(33, 102));
         assert_eq!(longer_side(range(3, 102), TimeRange::default(), grid), NOTHING);

@@ -26,6 +26,7 @@ use super::inquiry::ByNode;
 use super::routed::{Route, Routing};
 use super::sample::Sample;
 use super::savings::Savings;
+use super::sharing::Hints;
 use super::stats::StatsRegistry;
 use super::target::{Choice, FIRST_WAIT, Target};
 use crate::messages::{Patience, Piece, Read, Scan, Subject, Work};
@@ -53,6 +54,7 @@ pub struct Dispatcher {
     pub cancellations: Cancellations,
     pub(super) estimate_grace: Duration,
     pub(super) buckets: Buckets,
+    pub(super) hints: Hints,
     pub(super) turns: AtomicU64,
 }
 
@@ -75,6 +77,7 @@ impl Dispatcher {
             cancellations: Cancellations::default(),
             estimate_grace: options.estimate_grace,
             buckets: Buckets::default(),
+            hints: Hints::default(),
             turns: AtomicU64::new(0),
         }
     }

@@ -6,7 +6,7 @@
 //!
 //! `fetch` sends one request to each chosen node (`calls`), and turns to the next replica if that
 //! fails. A request that is overdue gets a `hedge`. The gateway keeps a chart's finished [`Buckets`],
-//! and asks only for the others.
+//! and asks only for the others. For an aggregate of aggregates, it checks the `sharing` of groups.
 //!
 //! A plan that runs in a worker reaches all of this through its node, behind [`Replicas`].
 
@@ -25,6 +25,7 @@ mod replicas;
 mod routed;
 mod sample;
 mod savings;
+mod sharing;
 mod stats;
 mod target;
 

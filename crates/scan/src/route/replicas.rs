@@ -15,11 +15,101 @@ use super::calls;
 use super::dispatcher::Dispatcher;
 use super::fetch::Fetch;
 use super::routed::{FEW_GROUPS, Groups, Replicas, Route};
+use super::sharing::{Hints, Sharing, with_outer};
 use super::stats::ScanStats;
 use super::target::Target;
 use crate::messages::{Scan, Work};
 use crate::pools;
 use crate::serve::reserve;
+
+impl Dispatcher {
+    async fn plain_groups(self: &Arc<Self>, route: &Route, of: &Arc<Grouping>) -> Result<Groups> {
+        let mut refresh = self.buckets.refresh(route, of, &self.cluster.catalog());
+        let totals = self.totals(route, of, refresh.as_mut()).await?;
+        self.finish(route, of, totals, refresh).await
+    }
+
+    /// The groups of an outer aggregate. The replicas finish the inner ones, unless many are shared.
+    async fn outer_groups(self: &Arc<Self>, route: &Route, of: &Arc<Grouping>) -> Result<Groups> {
+        let key = Hints::key(route, of);
+        let mut sharing = self.hints.get(key).unwrap_or_else(Sharing::none);
+        // To find out only with the answer would waste all the work of a first sight.
+        if route.targets.len() > 1 && self.hints.get(key).is_none() {
+            let census = with_outer(of, |outer| outer.is_census = true);
+            let claims = self.totals(route, &census, None).await?;
+            sharing = sharing.corrected(of, &claims).unwrap_or(sharing);
+            self.hints.put(key, &sharing);
+        }
+        // This ends, since each round lengthens a list that has a bound.
+        while let Sharing::Few(shared) = &sharing {
+            let asked = match shared.is_empty() {
+                true => of.clone(),
+                false => with_outer(of, |outer| outer.shared = shared.to_vec()),
+            };
+            let mut refresh = self.buckets.refresh(route, of, &self.cluster.catalog());
+            let totals = self.totals(route, &asked, refresh.as_mut()).await?;
+            let Some(corrected) = sharing.corrected(of, &totals) else {
+                return self.finish(route, of, totals, refresh).await;
+            };
+            self.hints.put(key, &corrected);
+            sharing = corrected;
+        }
+        let (table, aggregate) = (route.entry.table.clone(), self.scanner.compile(of)?);
+        let inner = self.plain_groups(route, &Arc::new(of.inner())).await?;
+        let are_few = inner.batch.num_rows() <= FEW_GROUPS;
+        let fold = async move {
+            let totals = Totals::folding(&inner.batch, &table, &aggregate)?;
+            Ok(inner.replaced_by(totals.into_batch(&table, &aggregate)?))
+        };
+        if are_few { fold.await } else { self.scanner.pools().run(fold).await }
+    }
+
+    /// What the replicas send of the buckets that a refresh cannot take from the one before.
+    async fn totals(
+        self: &Arc<Self>,
+        route: &Route,
+        grouping: &Arc<Grouping>,
+        mut refresh: Option<&mut Refresh<'_>>,
+    ) -> Result<Vec<Totals>> {
+        loop {
+            let work = Work::Totals {
+                grouping: grouping.clone(),
+                shortcuts: route.shortcuts,
+                tiles: route.tiles,
+                known: refresh.as_deref().and_then(Refresh::known),
+            };
+            let fetch = Fetch {
+                dispatcher: self.clone(),
+                scan: Arc::new(Scan { stamp: route.stamp, filter: route.filter.clone(), work }),
+                stats: route.stats.clone(),
+                batches: None,
+            };
+            let totals = fetch.run(route.targets.clone()).await?;
+            match refresh.as_mut().zip(Totals::changed_in(&totals)) {
+                Some((refresh, changed)) => refresh.give_up(changed),
+                None => return Ok(totals),
+            }
+        }
+    }
+
+    async fn finish(
+        &self,
+        route: &Route,
+        grouping: &Arc<Grouping>,
+        totals: Vec<Totals>,
+        refresh: Option<Refresh<'_>>,
+    ) -> Result<Groups> {
+        self.note_cached(route, refresh.as_ref().and_then(Refresh::known).is_some());
+        let scanner = &self.scanner;
+        let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
+        reserve(&memory, totals.iter().map(Totals::bytes).sum())?;
+        let are_few = totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
+        let (table, aggregate) = (route.entry.table.clone(), scanner.compile(grouping)?);
+        let finish = async move { Totals::merge(totals).into_batch(&table, &aggregate) };
+        let batch = if are_few { finish.await } else { scanner.pools().run(finish).await }?;
+        Ok(Groups::new(if let Some(it) = refresh { it.finish(batch)? } else { batch }, memory))
+    }
+}
 
 impl Replicas for Dispatcher {
     fn estimate_rows<'a>(
@@ -36,47 +126,13 @@ impl Replicas for Dispatcher {
         grouping: &'a Arc<Grouping>,
     ) -> BoxFuture<'a, Result<Option<Groups>>> {
         Box::pin(async move {
-            let scanner = &self.scanner;
-            let mut refresh = self.buckets.refresh(route, grouping, &self.cluster.catalog());
-            let totals = loop {
-                let known = refresh.as_ref().and_then(Refresh::known);
-                let work = Work::Totals {
-                    grouping: grouping.clone(),
-                    shortcuts: route.shortcuts,
-                    tiles: route.tiles,
-                    known,
-                };
-                let fetch = Fetch {
-                    dispatcher: self.clone(),
-                    scan: Arc::new(Scan { stamp: route.stamp, filter: route.filter.clone(), work }),
-                    stats: route.stats.clone(),
-                    batches: None,
-                };
-                let totals = match fetch.run(route.targets.clone()).await {
-                    Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
-                    totals => totals?,
-                };
-                match refresh.as_mut().zip(Totals::changed_in(&totals)) {
-                    Some((refresh, changed)) => refresh.give_up(changed),
-                    None => break totals,
-                }
+            let groups = match grouping.outer {
+                Some(_) => Box::pin(self.outer_groups(route, grouping)).await,
+                None => self.plain_groups(route, grouping).await,
             };
-            self.note_cached(route, refresh.as_ref().and_then(Refresh::known).is_some());
-            let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
-            match reserve(&memory, totals.iter().map(Totals::bytes).sum()) {
-                Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
-                reserved => reserved?,
-            }
-
-            let are_few = totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
-            let (table, aggregate) = (route.entry.table.clone(), scanner.compile(grouping)?);
-            let finish = async move { Totals::merge(totals).into_batch(&table, &aggregate) };
-            match if are_few { finish.await } else { scanner.pools().run(finish).await } {
+            match groups {
                 Err(error) if error.kind == ErrorKind::TooLarge => Ok(None),
-                Ok(batch) if let Some(refresh) = refresh => {
-                    Ok(Some(Groups::new(refresh.finish(batch)?, memory)))
-                }
-                batch => Ok(Some(Groups::new(batch?, memory))),
+                groups => groups.map(Some),
             }
         })
     }

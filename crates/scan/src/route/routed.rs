@@ -90,7 +90,7 @@ impl Route {
             return Ok(None);
         };
         let batch = relabel(&groups.batch, schema).map_err(from_datafusion)?;
-        Ok(Some(Groups { batch, ..groups }))
+        Ok(Some(groups.replaced_by(batch)))
     }
 }
 
@@ -109,6 +109,11 @@ impl Groups {
     /// Groups that hold `memory` until they are dropped.
     pub fn new(batch: RecordBatch, memory: MemoryReservation) -> Self {
         Self { batch, _memory: memory }
+    }
+
+    /// Other groups, which take no more memory than these.
+    pub fn replaced_by(self, batch: RecordBatch) -> Self {
+        Self { batch, ..self }
     }
 }
 

@@ -101,7 +101,9 @@ impl Formulas {
         };
         let formulas =
             if all.is_empty() { Arc::default() } else { self.0.get_or_load(all, load)? };
-        Ok(Aggregate { grouping: grouping.clone(), formulas, known: None })
+        let outer = grouping.outer.as_ref().map(|it| self.compile(&it.grouping, states));
+        let outer = outer.transpose()?.map(Arc::new);
+        Ok(Aggregate { grouping: grouping.clone(), formulas, known: None, outer })
     }
 }
 

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{Filter, Grouping, Outer, Result, Stamp, TimeRange};
 use trefoil_resources::Share;
 
 use super::excerpt::{Excerpt, Label};
@@ -23,10 +23,10 @@ use crate::version::Version;
 /// What an entry is expected to weigh, and what it weighs besides its cells and its key's texts.
 const USUAL_BYTES: u64 = 16 << 10;
 const KEY_BYTES: usize = 1 << 10;
-/// Finding the groups of so many series takes longer than the rest of a refresh, so they are kept,
-/// in this share of the cache.
-const CROWD: usize = 4096;
-const CROWDS_SHARE: u64 = 16;
+/// Finding the groups of so many series takes longer than looking them up, so they are kept, in this
+/// share of the cache.
+const CROWD: usize = 32;
+const CROWDS_SHARE: u64 = 6;
 /// Excerpts save less for their size than slabs do, and must not push those out.
 const EXCERPTS_SHARE: u64 = 8;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
@@ -109,10 +109,8 @@ impl Cache {
             return Ok(known);
         }
         let resolved = Arc::new(resolve()?);
-        if resolved.len() >= CROWD {
-            let bytes = key.bytes() + resolved.bytes();
-            self.crowds.insert(key.clone(), (series, Arc::clone(&resolved)), bytes as u64);
-        }
+        let bytes = key.bytes() + resolved.bytes();
+        self.crowds.insert(key.clone(), (series, Arc::clone(&resolved)), bytes as u64);
         Ok(resolved)
     }
 
@@ -172,7 +170,15 @@ impl Key {
         // Value ranges only prune. The grouping has the conditions that they came from.
         let filter =
             Filter { time: TimeRange::default(), value_ranges: Vec::new(), ..filter.clone() };
-        Self { replica: version.changes.id, filter, grouping: Arc::clone(grouping) }
+        // A replica that has any shared group keeps no tiles, and to the others those make no difference.
+        let grouping = match grouping.outer.as_deref() {
+            Some(outer) if !outer.shared.is_empty() => {
+                let outer = Some(Arc::new(Outer { shared: Vec::new(), ..outer.clone() }));
+                Arc::new(Grouping { outer, ..grouping.inner() })
+            }
+            _ => Arc::clone(grouping),
+        };
+        Self { replica: version.changes.id, filter, grouping }
     }
 
     fn bytes(&self) -> usize {

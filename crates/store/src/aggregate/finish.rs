@@ -29,6 +29,15 @@ impl Totals {
     /// Counts and sums of integers are `Int64`, other sums and all means are `Float64`, and the
     /// rest have the types of their operands. It may be [`declined`].
     pub fn into_batch(self, table: &Table, aggregate: &Aggregate) -> Result<RecordBatch> {
+        if let Some(outer) = &aggregate.grouping.outer {
+            let mut all = vec![Self { cells: self.cells, ..Self::default() }];
+            if self.loose.is_some() {
+                let loose = Self { cells: self.loose, ..Self::default() };
+                let inner = loose.into_batch(table, &aggregate.inner())?;
+                all.push(Self::folding(&inner, table, aggregate)?);
+            }
+            return Self::merge(all).into_batch(&outer.table(table), aggregate.answer());
+        }
         let (grouping, parts) = (&*aggregate.grouping, Part::all_for(table, aggregate)?);
         let Grouping { tags, grid, row_keys, .. } = grouping;
         let cells = self.cells.unwrap_or_else(|| {
@@ -50,20 +59,7 @@ impl Totals {
                 *column = take(column, &firsts, None).map_err(bug)?;
             }
         }
-        for &measure in &grouping.measures {
-            let needed = Part::needed_by(table, aggregate, measure)?;
-            let own = parts.iter().zip(&sheet.columns).filter(|(part, _)| needed.contains(part));
-            let states: Vec<&Column> = own.map(|(_, column)| column).collect();
-            columns.push(match &states[..] {
-                [Column::Calls(call, states)] => {
-                    calls::finish(&*aggregate.formulas[*call], states, &order)?
-                }
-                _ => {
-                    let ty = needed.first().map_or(ColumnType::Int64, |part| part.ty);
-                    finish(measure, ty, &sheet.rows, &states, &order)?
-                }
-            });
-        }
+        columns.extend(measures(table, aggregate, &parts, &sheet, &order)?);
 
         let field = |(at, array): (usize, &ArrayRef)| {
             Field::new(at.to_string(), array.data_type().clone(), true)
@@ -72,6 +68,27 @@ impl Totals {
         let options = RecordBatchOptions::new().with_row_count(Some(order.len()));
         RecordBatch::try_new_with_options(Arc::new(schema), columns, &options).map_err(bug)
     }
+}
+
+/// Each of an aggregate's measures, for some cells of a sheet that has these `parts`.
+pub fn measures(
+    table: &Table,
+    aggregate: &Aggregate,
+    parts: &[Part],
+    sheet: &Sheet,
+    cells: &[usize],
+) -> Result<Vec<ArrayRef>> {
+    let column = |&measure: &Measure| {
+        let needed = Part::needed_by(table, aggregate, measure)?;
+        let own = parts.iter().zip(&sheet.columns).filter(|(part, _)| needed.contains(part));
+        let states: Vec<&Column> = own.map(|(_, column)| column).collect();
+        if let [Column::Calls(call, states)] = &states[..] {
+            return calls::finish(&*aggregate.formulas[*call], states, cells);
+        }
+        let ty = needed.first().map_or(ColumnType::Int64, |part| part.ty);
+        finish(measure, ty, &sheet.rows, &states, cells)
+    };
+    aggregate.grouping.measures.iter().map(column).collect()
 }
 
 impl Cells {

@@ -21,6 +21,20 @@ pub struct Aggregate {
     pub formulas: Arc<[Box<dyn Compiled>]>,
     /// Buckets that the asker has already.
     pub known: Option<Known>,
+    /// That of [`Grouping::outer`].
+    pub outer: Option<Arc<Aggregate>>,
+}
+
+impl Aggregate {
+    /// The aggregate whose columns its answer has: the outer one, or else itself.
+    pub fn answer(&self) -> &Self {
+        self.outer.as_deref().unwrap_or(self)
+    }
+
+    /// The same aggregate, without any outer one, and with no buckets known.
+    pub fn inner(&self) -> Self {
+        Self { formulas: self.formulas.clone(), ..self.grouping.inner().into() }
+    }
 }
 
 /// Whole buckets, as they were at a stamp that is no later than the query's. Totals may have any part
@@ -36,7 +50,7 @@ pub struct Known {
 /// For a grouping that has no formulas.
 impl From<Grouping> for Aggregate {
     fn from(grouping: Grouping) -> Self {
-        Self { grouping: Arc::new(grouping), formulas: Arc::new([]), known: None }
+        Self { grouping: Arc::new(grouping), formulas: Arc::new([]), known: None, outer: None }
     }
 }
 

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::row::{RowConverter, SortField};
 use foldhash::HashMap;
 use trefoil_kernels::bitset::{BitSet, CountedBitSet};
-use trefoil_model::{ColumnRole, Operand, Result};
+use trefoil_model::{ColumnRole, Operand, Result, ShardKey, Tag};
 
 use super::formulas::declined;
 use super::names::Names;
@@ -233,6 +233,21 @@ impl Groups {
             Lookup::Table(first, groups) => groups[(series - first) as usize],
             Lookup::Members(members, groups) => groups[members.before(series)],
         }
+    }
+
+    /// The first series of each.
+    pub fn leaders(&self) -> &[u32] {
+        &self.leaders
+    }
+
+    /// A hash of `seed` and each one's tags, which is the same on every node.
+    pub fn hashes(&self, version: &Version, seed: i64) -> Vec<ShardKey> {
+        let (series, seed) = (version.dictionary.read(), Tag::Integer(seed));
+        let hash = |&leader: &u32| {
+            let tags = self.tags.iter().map(|&tag| series.value(leader, tag));
+            ShardKey::of([&seed].into_iter().chain(tags))
+        };
+        self.leaders.iter().map(hash).collect()
     }
 
     pub fn names_of(&self, version: &Version, groups: impl Iterator<Item = u32>) -> Names {

@@ -20,7 +20,8 @@
 //! - Anything else is added [row by row](rows).
 //!
 //! A question about the last row of each group, or about which groups there are, is asked of the
-//! most recent times first, and ends when every group has been found.
+//! most recent times first, and ends when every group has been found. An aggregate over a chart's
+//! groups is [nested]: those are finished here, and only the outer ones are kept.
 
 mod cache;
 mod calls;
@@ -28,10 +29,12 @@ mod cost;
 mod deleted;
 mod excerpt;
 mod finish;
+mod fold;
 mod formulas;
 mod groups;
 mod members;
 mod names;
+mod nested;
 mod packed;
 mod partial;
 mod parts;
@@ -44,13 +47,12 @@ mod stretches;
 mod summaries;
 mod sweep;
 mod tiles;
+mod tiling;
 mod totals;
 mod wholes;
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::fast::FixedState;
 use trefoil_model::{Cost, Filter, Grouping, Result, Stamp, TimeRange};
 
 use crate::View;
@@ -58,21 +60,24 @@ use crate::rowset::range_of;
 use crate::series::Selection;
 use crate::version::Version;
 pub use cache::Cache;
-use cache::{Entry, Key, Window};
-use excerpt::{Excerpt, Label};
+use cache::{Entry, Key};
 pub use formulas::{Accumulator, Aggregate, Compiled, Known, declined};
 use groups::Resolved;
-use partial::{Partial, Slab, count_intervals, intervals};
+use nested::Nested;
+use partial::{Partial, count_intervals, intervals};
 use question::Question;
 use reuse::Reusable;
 use sweep::Sweep;
-use tiles::{SECOND, Tile};
+use tiles::SECOND;
+use tiling::Tiling;
 pub use totals::Totals;
 pub use wholes::Whole;
 
 /// The most cells that one replica works on at once, and the most memory that they may take.
 const MAX_CELLS: u64 = 1 << 18;
 const MAX_BYTES: usize = 64 << 20;
+/// Finishing an inner group and adding it to an outer one takes as long as so many rows.
+const ROWS_PER_FOLDED_CELL: u64 = 4;
 /// The time that each round of a search backwards takes in. If those do not find every group, some
 /// series have fallen silent or report seldom. A few are looked for in all the rest at once. For many,
 /// tiles are better than searching on every refresh.
@@ -80,11 +85,12 @@ const ROUNDS: [i64; 4] = [SECOND, 3 * SECOND, 16 * SECOND, 160 * SECOND];
 
 /// One replica's share of a grouped aggregate, as work to be done in steps.
 pub struct Aggregation {
-    question: Arc<Question>,
     sweep: Sweep,
     strategy: Strategy,
-    /// By a search that was given up.
-    blocks_wasted: u64,
+    /// If there is an outer aggregate, the sweep is of one slice of its inner groups.
+    nested: Option<Box<Nested>>,
+    /// By earlier slices, or by a search that was given up.
+    blocks_before: u64,
 }
 
 enum Strategy {
@@ -92,8 +98,8 @@ enum Strategy {
     Whole,
     /// The sweep has covered the times after `earlier`, in so many rounds.
     Backwards { earlier: TimeRange, rounds: usize },
-    /// The sweep covers those of the tiles that had no slab in the entry that was `found`.
-    Tiled { key: Key, found: Option<Entry>, tiles: Tiles, middle: Middle, edges: Edges },
+    /// The sweep covers the tiles that the cache lacks.
+    Tiled(Tiling),
 }
 
 impl View {
@@ -113,10 +119,7 @@ impl View {
         self.0.check_columns(aggregate.grouping.columns())?;
         let question = Arc::new(Question::new(self.0.awake()?, stamp, (filter, aggregate), cache)?);
         question.version.check_tests(stamp, filter)?;
-        let (sweep, strategy) = plan(&question, cache.is_some() && question.needs_only_latest())?;
-        let mut aggregation = Aggregation { question, sweep, strategy, blocks_wasted: 0 };
-        aggregation.search_further();
-        Ok(aggregation)
+        Aggregation::new(&question)
     }
 
     /// The share of the filter's time, as far as that may have rows, which is not [`uncached`](Self::uncached).
@@ -135,11 +138,16 @@ impl View {
         cache: &Cache,
     ) -> Vec<TimeRange> {
         let time = filter.time.intersect(times_held(&self.0));
-        let entry = cache.peek(&Key::new(&self.0, filter, grouping)).unwrap_or_default();
+        // Where many of an outer aggregate's inner groups are shared, those are what has tiles.
+        let peek = |it: &Arc<Grouping>| {
+            Some((cache.peek(&Key::new(&self.0, filter, it))?, it.answer().grid))
+        };
+        let inner = || grouping.outer.as_ref().and_then(|_| peek(&Arc::new(grouping.inner())));
+        let (entry, grid) = peek(grouping).or_else(inner).unwrap_or_default();
         let reusable = Reusable(entry.iter().map(|window| (&**window, Vec::new())).collect());
         let mut gaps = Vec::new();
         if !time.is_empty() {
-            let pieces = reusable.pieces_of(filter.time, grouping.grid);
+            let pieces = reusable.pieces_of(filter.time, grid);
             let covered = pieces.iter().map(|piece| piece.time.intersect(time));
             tiles::add_gaps(time, covered.filter(|it| !it.is_empty()), &mut gaps);
         }
@@ -147,52 +155,69 @@ impl View {
     }
 }
 
+/// What is known of a question before any row is read.
+struct Start {
+    resolved: Arc<Resolved>,
+    /// The part of its time that may have rows, if any may.
+    time: Option<TimeRange>,
+    /// Its key and what the cache has under it, unless it is to use no tiles.
+    cached: Option<(Key, Option<Entry>)>,
+}
+
+impl Start {
+    fn of(question: &Question) -> Result<Self> {
+        let Question { version, filter, aggregate, cache, .. } = question;
+        // Most replicas that are asked about one value of a tag do not have it.
+        let most = Selection::most_matching(&version.dictionary, filter);
+        let resolve = || match most {
+            0 => Resolved::new(question, Some(Selection::of(0, Vec::new()))),
+            _ => Resolved::new(question, Selection::matching(&version.dictionary, filter)),
+        };
+        let (resolved, cached) = match cache.as_ref().filter(|_| most > 0) {
+            Some(cache) => {
+                let key = Key::new(version, filter, &aggregate.grouping);
+                // The slabs are taken before the series are, so that they hold no series unknown to us.
+                let found = cache.has_tiles().then(|| cache.get(&key));
+                (cache.resolved((version, &key), most, resolve)?, found.map(|found| (key, found)))
+            }
+            None => (Arc::new(resolve()?), None),
+        };
+        let time = (resolved.groups.len() > 0).then(|| filter.time.intersect(times_held(version)));
+        Ok(Self { resolved, time: time.filter(|time| !time.is_empty()), cached })
+    }
+}
+
+/// The work for a question that has no outer aggregate.
 fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     let Question { version, stamp, filter, aggregate, cache, .. } = &**question;
     let (now, grid) = (version.time_of(*stamp), aggregate.grouping.grid);
-    // Most replicas that are asked about one value of a tag do not have it.
-    let most = Selection::most_matching(&version.dictionary, filter);
-    // The slabs are taken before the series are, so that they hold no series unknown to us.
-    let cached = cache.as_ref().filter(|_| most > 0).map(|cache| {
-        let key = Key::new(version, filter, &aggregate.grouping);
-        (cache.get(&key).filter(|_| cache.has_tiles()), key, cache)
-    });
+    let Start { resolved, time, cached } = Start::of(question)?;
     // If there are tiles, an earlier search has failed, and this one would most likely fail too.
-    let searches = searches && cached.as_ref().is_none_or(|(found, ..)| found.is_none());
-    let resolve = || match most {
-        0 => Resolved::new(question, Some(Selection::of(0, Vec::new()))),
-        _ => Resolved::new(question, Selection::matching(&version.dictionary, filter)),
-    };
-    let resolved = match &cached {
-        Some((_, key, cache)) => cache.resolved((version, key), most, resolve)?,
-        None => Arc::new(resolve()?),
-    };
+    let searches = searches && cached.as_ref().is_none_or(|(_, found)| found.is_none());
     let (mut sweep, groups) = (Sweep::new(question, &resolved), resolved.groups.len());
-    let time = (groups > 0).then(|| filter.time.intersect(times_held(version)));
-    let Some(time) = time.filter(|time| !time.is_empty()) else {
-        return Ok((sweep, Strategy::Whole));
-    };
+    let Some(time) = time else { return Ok((sweep, Strategy::Whole)) };
 
     let most_intervals = MAX_CELLS / groups as u64;
     if count_intervals(time, grid) > most_intervals {
         return Err(declined("it has too many groups"));
     }
-    if let Some((found, key, cache)) = cached.filter(|it| !searches && it.2.has_tiles())
+    if let Some(((key, found), cache)) = cached.filter(|_| !searches).zip(cache.as_ref())
         && let tiles =
             tiles::cover(filter.time, time, now, tiles::is_crowded(resolved.len(), groups))
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
             .saturating_add(tiles.len() as u64)
             <= most_intervals
     {
-        let windows = found.iter().flat_map(|entry| entry.iter()).filter_map(|window| {
-            let (stamp, series) = (question.effective_stamp(), resolved.series.as_ref());
-            Some((&**window, version.changes.between(window.stamp, stamp, series)?))
-        });
-        let reusable = Reusable(windows.collect());
-        let middle = tiles::middle(&tiles).filter(|_| grid.is_none());
-        let middle = middle.map(|time| (time, reusable.middle_of(time).cloned()));
-        let (tiles, edges) = plan_tiles(&mut sweep, tiles, &reusable, cache);
-        return Ok((sweep, Strategy::Tiled { key, found, tiles, middle, edges }));
+        let reusable = Reusable::of(found.as_ref(), question, resolved.series.as_ref());
+        // Reading ahead of an edge pays only if the query comes again, so it begins at the second sight.
+        let edges =
+            tiles.iter().filter(|tile| !tile.lasts && !reusable.0.is_empty()).map(|tile| tile.time);
+        let edges = sweep.excerpts_for(edges, &reusable.excerpts(), cache);
+        let (mut tiling, gaps) =
+            Tiling::new(question, (key, found.clone()), (tiles, &reusable), &mut sweep.partial);
+        sweep.cover_from(&gaps, &edges.1);
+        tiling.edges = edges;
+        return Ok((sweep, Strategy::Tiled(tiling)));
     }
     sweep.partial.add_intervals(intervals(time, grid));
     if searches {
@@ -202,47 +227,22 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     Ok((sweep, Strategy::Whole))
 }
 
-/// Each with its slab, if that was cached.
-type Tiles = Vec<(Tile, Option<Arc<Slab>>)>;
-/// The same for the window's [middle](tiles::middle).
-type Middle = Option<(TimeRange, Option<Arc<Slab>>)>;
-/// The excerpts for a window's edges: the labels of all, and those that there are.
-type Edges = (Vec<Label>, Vec<Arc<Excerpt>>);
-
-/// Takes from the cache what it holds of each tile, and has `sweep` cover the rest.
-fn plan_tiles(
-    sweep: &mut Sweep,
-    tiles: Vec<Tile>,
-    reusable: &Reusable,
-    cache: &Cache,
-) -> (Tiles, Edges) {
-    let (grid, mut gaps) = (sweep.question.grouping().grid, Vec::new());
-    // Reading ahead of an edge pays only if the query comes again, so it begins at the second sight.
-    let edges =
-        tiles.iter().filter(|tile| !tile.lasts && !reusable.0.is_empty()).map(|tile| tile.time);
-    let edges = sweep.excerpts_for(edges, &reusable.excerpts(), cache);
-    let plan = |tile: Tile| {
-        if let Some(slab) = reusable.slab_of(tile.time) {
-            return Some((tile, Some(Arc::clone(slab))));
-        }
-        let pieces = reusable.pieces_of(tile.time, grid);
-        // A tile that the asker knows is kept up for other askers, but is not worth making anew.
-        if pieces.is_empty() && sweep.question.unknown_in(tile.time).next().is_none() {
-            return None;
-        }
-        sweep.partial.add_intervals(intervals(tile.time, grid));
-        for piece in &pieces {
-            sweep.partial.add_slab(piece.slab, piece.intervals.clone(), piece.time.first);
-        }
-        tiles::add_gaps(tile.time, pieces.iter().map(|piece| piece.time), &mut gaps);
-        Some((tile, None))
-    };
-    let tiles = tiles.into_iter().filter_map(plan).collect();
-    sweep.cover_from(&gaps, &edges.1);
-    (tiles, edges)
-}
-
 impl Aggregation {
+    fn new(question: &Arc<Question>) -> Result<Self> {
+        let ((sweep, strategy), nested) = if question.aggregate.outer.is_some() {
+            let Start { resolved, time, cached } = Start::of(question)?;
+            let nested = time.map(|time| Nested::new(question, resolved.clone(), time, cached));
+            let mut nested = nested.transpose()?.map(Box::new);
+            let first = nested.as_mut().map_or(Ok(None), |it| it.next_slice())?;
+            (first.unwrap_or_else(|| (Sweep::new(question, &resolved), Strategy::Whole)), nested)
+        } else {
+            (plan(question, question.cache.is_some() && question.needs_only_latest())?, None)
+        };
+        let mut aggregation = Self { sweep, strategy, nested, blocks_before: 0 };
+        aggregation.search_further();
+        Ok(aggregation)
+    }
+
     /// The blocks that it has yet to read, as far as is known.
     pub fn blocks(&self) -> u64 {
         self.sweep.blocks_left()
@@ -250,35 +250,44 @@ impl Aggregation {
 
     /// About what it has yet to do, as far as is known.
     pub fn cost(&self) -> Cost {
-        self.sweep.cost()
+        let cost = self.sweep.cost();
+        let Some(nested) = &self.nested else { return cost };
+        let folding = ROWS_PER_FOLDED_CELL * self.sweep.partial.sheet.len() as u64;
+        Cost { rows: cost.rows + folding, ..cost }.scaled(nested.slices_left())
     }
 
     /// About the memory that its cells take. That can grow with each step.
     pub fn bytes(&self) -> usize {
-        self.sweep.bytes()
+        self.sweep.bytes() + self.nested.as_ref().map_or(0, |nested| nested.bytes())
     }
 
     /// The blocks that it has read.
     pub fn blocks_read(&self) -> u64 {
-        self.blocks_wasted + self.sweep.blocks_read()
+        self.blocks_before + self.sweep.blocks_read()
+    }
+
+    /// The question that it was asked, and the tiles of its answer.
+    fn tiling(&self) -> Option<(&Arc<Question>, &Tiling)> {
+        match (&self.nested, &self.strategy) {
+            (Some(nested), _) => Some((&nested.question, nested.tiling.as_ref()?)),
+            (None, Strategy::Tiled(tiling)) => Some((&self.sweep.question, tiling)),
+            (None, _) => None,
+        }
     }
 
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
     /// They do well to go one at a time, each [reconsidering](Self::reconsider) after the last.
     pub fn kin(&self) -> Option<u64> {
-        let Strategy::Tiled { key, tiles, .. } = &self.strategy else { return None };
-        let adds = tiles.iter().any(|(tile, cached)| tile.lasts && cached.is_none());
-        adds.then(|| FixedState::default().hash_one(key))
+        self.tiling()?.1.kin()
     }
 
     /// Plans again if the cache has changed meanwhile. For one that has taken no step.
     pub fn reconsider(&mut self) {
-        if let (Strategy::Tiled { key, found, .. }, Some(cache)) =
-            (&self.strategy, &self.question.cache)
-            && cache.peek(key).as_deref().map(<[_]>::as_ptr) != found.as_deref().map(<[_]>::as_ptr)
-            && let Ok((sweep, strategy)) = plan(&self.question, false)
+        if let Some((question, tiling)) = self.tiling()
+            && question.cache.as_ref().is_some_and(|cache| tiling.is_overtaken(cache))
+            && let Ok(again) = Self::new(question)
         {
-            (self.sweep, self.strategy) = (sweep, strategy);
+            *self = again;
         }
     }
 
@@ -293,8 +302,24 @@ impl Aggregation {
         if !self.sweep.is_done() {
             return Ok(None);
         }
-        let changed = self.question.changed(self.sweep.resolved.series.as_ref());
-        Ok(Some(Totals { changed, ..self.finish()? }))
+        let partial = self.finish_sweep()?;
+        let Some(mut nested) = self.nested.take() else {
+            let Sweep { question, resolved, .. } = &self.sweep;
+            let totals = Totals::of_cells(&partial, partial.occupied(), question, resolved);
+            return Ok(Some(Totals {
+                changed: question.changed(resolved.series.as_ref()),
+                ..totals
+            }));
+        };
+        nested.add(&partial, &self.sweep)?;
+        drop(partial);
+        if let Some(next) = nested.next_slice()? {
+            (self.blocks_before, self.nested) = (self.blocks_read(), Some(nested));
+            (self.sweep, self.strategy) = next;
+            return Ok(None);
+        }
+        let changed = nested.question.changed(nested.resolved.series.as_ref());
+        Ok(Some(Totals { changed, ..nested.finish()? }))
     }
 
     /// Gives a search that has run out of work its next round, unless it is over.
@@ -306,9 +331,9 @@ impl Aggregation {
         {
             if *rounds == ROUNDS.len()
                 && !self.sweep.is_narrow()
-                && let Ok((sweep, strategy)) = plan(&self.question, false)
+                && let Ok((sweep, strategy)) = plan(&self.sweep.question, false)
             {
-                self.blocks_wasted = self.sweep.blocks_read();
+                self.blocks_before = self.sweep.blocks_read();
                 (self.sweep, self.strategy) = (sweep, strategy);
                 return;
             }
@@ -320,52 +345,14 @@ impl Aggregation {
         }
     }
 
-    fn finish(&mut self) -> Result<Totals> {
+    /// The cells of the sweep's question, once it is done.
+    fn finish_sweep(&mut self) -> Result<Partial> {
         self.sweep.finish()?;
-        let (question, sweep) = (&*self.question, &self.sweep);
-        let strategy = std::mem::replace(&mut self.strategy, Strategy::Whole);
-        let (Strategy::Tiled { key, tiles, middle, edges, .. }, Some(cache)) =
-            (strategy, &question.cache)
-        else {
-            return Ok(Totals::of(&sweep.partial, question, &sweep.resolved));
-        };
-
-        let Grouping { grid, row_keys, .. } = question.grouping();
-        let empty = || Partial::new(&question.parts, sweep.partial.groups, !row_keys.is_empty());
-        let mut all = empty();
-        let span = tiles::span(tiles.iter().map(|it| it.0));
-        all.add_intervals(question.unknown_in(span).flat_map(|time| intervals(time, *grid)));
-        let missing = tiles.iter().filter(|it| it.1.is_none()).map(|it| it.0.time);
-        let (mut new, mut slabs) = (sweep.partial.slabs(missing), Vec::with_capacity(tiles.len()));
-        for (tile, cached) in &tiles {
-            let slab = cached.clone().or_else(|| new.next().map(Arc::new)).expect("it was missing");
-            let position =
-                |last| count_intervals(TimeRange { last, ..tile.time }, *grid) as usize - 1;
-            let is_in_middle = middle.as_ref().is_some_and(|(time, _)| time.overlaps(tile.time));
-            for time in question.unknown_in(tile.time).filter(|_| !is_in_middle) {
-                all.add_slab(&slab, position(time.first)..position(time.last) + 1, time.first);
-            }
-            slabs.extend(tile.lasts.then_some(slab));
+        let Sweep { question, partial, .. } = &mut self.sweep;
+        match (std::mem::replace(&mut self.strategy, Strategy::Whole), &question.cache) {
+            (Strategy::Tiled(tiling), Some(cache)) => tiling.finish(question, partial, cache),
+            _ => Ok(std::mem::replace(partial, partial.emptied())),
         }
-        let middle = middle.map(|(time, cached)| {
-            cached.map_or_else(
-                || empty().merging(&slabs, time, &question.aggregate).map(Arc::new),
-                Ok,
-            )
-        });
-        let middle = middle.transpose()?;
-        middle.iter().for_each(|slab| all.add_slab(slab, 0..1, slab.time.first));
-        let window = Window {
-            stamp: question.effective_stamp(),
-            now: question.version.time_of(question.stamp),
-            wanted: question.filter.time,
-            slabs,
-            middle,
-            excerpts: edges.0,
-        };
-        cache.put(key, window, &edges.1);
-        all.sheet.compact(&question.aggregate)?;
-        Ok(Totals::of(&all, question, &sweep.resolved))
     }
 }
 

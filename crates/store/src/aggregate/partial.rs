@@ -75,6 +75,17 @@ impl Partial {
         Self { intervals: Vec::new(), groups, sheet: Sheet::new(parts), index }
     }
 
+    /// One of the same parts and groups, with no intervals.
+    pub fn emptied(&self) -> Self {
+        let index = self.index.as_ref().map(|_| Index::default());
+        Self { intervals: Vec::new(), groups: self.groups, sheet: self.sheet.emptied(0), index }
+    }
+
+    /// The cells that have rows.
+    pub fn occupied(&self) -> Vec<usize> {
+        (0..self.sheet.len()).filter(|&cell| self.sheet.rows[cell] > 0).collect()
+    }
+
     /// Adds intervals that come after all that it has.
     pub fn add_intervals(&mut self, intervals: impl Iterator<Item = TimeRange>) {
         self.intervals.extend(intervals);

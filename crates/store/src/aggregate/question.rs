@@ -57,6 +57,12 @@ impl Question {
         })
     }
 
+    /// The question of its inner groups alone, in some of its time.
+    pub fn inner(&self, time: TimeRange) -> Result<Self> {
+        let asked = (&Filter { time, ..self.filter.clone() }, &self.aggregate.inner());
+        Self::new(Arc::clone(&self.version), self.stamp, asked, self.cache.as_ref())
+    }
+
     pub fn grouping(&self) -> &Grouping {
         &self.aggregate.grouping
     }

@@ -10,9 +10,11 @@ use std::sync::Arc;
 
 use trefoil_model::{Grid, TimeRange};
 
-use super::cache::Window;
+use super::cache::{Entry, Window};
 use super::excerpt::Label;
 use super::partial::{Slab, intervals};
+use super::question::Question;
+use crate::series::Selection;
 
 /// Cached windows, each with the times in which its rows may differ from those at the query's stamp.
 pub struct Reusable<'a>(pub Vec<(&'a Window, Vec<TimeRange>)>);
@@ -29,6 +31,16 @@ fn is_untouched(time: TimeRange, touched: &[TimeRange]) -> bool {
 }
 
 impl<'a> Reusable<'a> {
+    /// The windows of an entry, as far as it is known what has been written to these series since.
+    pub fn of(entry: Option<&'a Entry>, question: &Question, series: Option<&Selection>) -> Self {
+        let (changes, stamp) = (&question.version.changes, question.effective_stamp());
+        let windows = entry.into_iter().flat_map(|entry| entry.iter());
+        let with_touches = |window: &'a Arc<Window>| {
+            Some((&**window, changes.between(window.stamp, stamp, series)?))
+        };
+        Self(windows.filter_map(with_touches).collect())
+    }
+
     /// The slabs that have some of `time`, each with what has been touched since it was true.
     fn within(&self, time: TimeRange) -> impl Iterator<Item = (&'a Arc<Slab>, &[TimeRange])> {
         self.0.iter().flat_map(move |&(Window { slabs, .. }, ref touched)| {

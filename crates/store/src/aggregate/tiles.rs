@@ -17,6 +17,8 @@ use crate::rowset::range_of;
 pub const SECOND: i64 = 1_000_000;
 /// The lengths of tiles, in seconds. Each divides the next.
 const LADDER: [i64; 8] = [1, 10, 60, 300, 1_800, 3_600, 21_600, 86_400];
+/// The same in buckets, where a tile may not cut one.
+const LADDER_OF_BUCKETS: [i64; 3] = [1, 6, 36];
 /// Tiles of one second are for so many series at least, and so many in a group.
 const CROWD: usize = 512;
 const CROWDED_GROUP: usize = 8;
@@ -39,19 +41,29 @@ pub fn is_crowded(series: usize, groups: usize) -> bool {
     series >= CROWD.max(CROWDED_GROUP * groups)
 }
 
-/// How many rungs of the ladder suit a window.
-pub fn rungs(wanted: TimeRange, now: i64) -> usize {
-    let length = wanted.last.min(now).saturating_sub(wanted.first).max(0) as u64;
-    let fits = |&&seconds: &&i64| (seconds * SECOND) as u64 * COARSEST_SHARE <= length;
-    LADDER.iter().take_while(fits).count()
-}
-
 /// Tiles within `wanted` that cover `held`, which is the part of it that can have rows. None that
 /// lasts reaches beyond `now`, where rows keep coming.
 pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> Vec<Tile> {
-    let lowest = usize::from(!is_crowded);
-    let ladder = &LADDER[lowest..rungs(wanted, now).max(lowest + 1)];
-    let grid = |seconds: i64| Grid { width: seconds * SECOND, origin: 0 };
+    let ladder = LADDER.map(|seconds| seconds * SECOND);
+    cover_by((&ladder[usize::from(!is_crowded)..], 0), wanted, held, now)
+}
+
+/// The same, with tiles that cut no bucket of a grid.
+pub fn cover_buckets(grid: Grid, wanted: TimeRange, held: TimeRange, now: i64) -> Vec<Tile> {
+    let ladder = LADDER_OF_BUCKETS.map(|buckets| grid.width.saturating_mul(buckets));
+    cover_by((&ladder, grid.origin), wanted, held, now)
+}
+
+fn cover_by(
+    (ladder, origin): (&[i64], i64),
+    wanted: TimeRange,
+    held: TimeRange,
+    now: i64,
+) -> Vec<Tile> {
+    let length = wanted.last.min(now).saturating_sub(wanted.first).max(0) as u64;
+    let suits = |&&width: &&i64| (width as u64).saturating_mul(COARSEST_SHARE) <= length;
+    let ladder = &ladder[..ladder.iter().take_while(suits).count().max(1)];
+    let grid = |width: i64| Grid { width, origin };
     let coarsest = grid(ladder[ladder.len() - 1]);
 
     // Where the rows end before the window does, whole tiles cost no more than small ones.
@@ -61,13 +73,13 @@ pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> 
 
     let is_ripe = |time: &TimeRange| {
         let length = time.last - time.first + 1;
-        let wait = if length == ladder[0] * SECOND { 0 } else { SETTLING.min(length / 2) };
+        let wait = if length == ladder[0] { 0 } else { SETTLING.min(length / 2) };
         time.last <= lasting.min(now.saturating_sub(wait))
     };
 
     let (mut tiles, mut first) = (Vec::new(), time.first);
     loop {
-        let buckets = ladder.iter().rev().map(|&seconds| grid(seconds).bucket(first));
+        let buckets = ladder.iter().rev().map(|&width| grid(width).bucket(first));
         let whole = buckets.clone().find(|time| time.first == first && is_ripe(time));
         let finest = grid(ladder[0]).bucket(first).last;
         let rest = TimeRange { first, last: if finest < lasting { finest } else { time.last } };

@@ -2,22 +2,28 @@
 
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Result, TimeRange};
+use trefoil_model::{Grid, Result, ShardKey, TimeRange};
 
 use super::formulas::Aggregate;
-use super::groups::Resolved;
+use super::groups::{Groups, Resolved};
 use super::members::Renumbering;
 use super::names::Names;
 use super::partial::Partial;
 use super::question::Question;
 use super::sheet::{Column, Sheet};
 use crate::rowset::range_of;
+use crate::version::Version;
 
 /// The state of a [`Grouping`](trefoil_model::Grouping) over some rows. It names groups by their
 /// tags, so it means the same on every node. The default is that of no rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
+    /// Those of the outer aggregate, if there is one.
     pub(super) cells: Option<Box<Cells>>,
+    /// The inner groups that are not in those, since other partitions may have rows of them too.
+    pub(super) loose: Option<Box<Cells>>,
+    /// A hash of the window and the tags of each other inner group. If one comes twice, the cells are wrong.
+    pub claims: Vec<ShardKey>,
     /// A range around those of the [known](super::Known) times in which rows may have changed.
     pub changed: Option<TimeRange>,
 }
@@ -60,10 +66,26 @@ impl<'a> Numbering<'a> {
 }
 
 impl Totals {
-    /// The cells of a replica that have rows.
-    pub(super) fn of(partial: &Partial, question: &Question, resolved: &Resolved) -> Self {
-        let (grid, sheet) = (question.grouping().grid, &partial.sheet);
-        let cells: Vec<usize> = (0..sheet.len()).filter(|&cell| sheet.rows[cell] > 0).collect();
+    /// Some of a replica's cells, which all have rows.
+    pub(super) fn of_cells(
+        partial: &Partial,
+        cells: Vec<usize>,
+        question: &Question,
+        resolved: &Resolved,
+    ) -> Self {
+        let (grid, version) = (question.grouping().grid, &*question.version);
+        let mut totals = Self::of_groups(partial, cells, grid, (&resolved.groups, version));
+        totals.cells.iter_mut().for_each(|it| it.members = resolved.names_of_members(version));
+        totals
+    }
+
+    /// The same, for cells that count no members.
+    pub(super) fn of_groups(
+        partial: &Partial,
+        cells: Vec<usize>,
+        grid: Option<Grid>,
+        (groups, version): (&Groups, &Version),
+    ) -> Self {
         if cells.is_empty() {
             return Self::default();
         }
@@ -84,32 +106,37 @@ impl Totals {
             (buckets[interval], number)
         };
         let keys = cells.iter().map(key).collect();
-        let mut names = resolved.groups.names_of(&question.version, seen.iter().map(|it| it.0));
+        let mut names = groups.names_of(version, seen.iter().map(|it| it.0));
         if !keyed.is_empty() {
             let tags = std::mem::take(&mut names);
             (0..).zip(&seen).for_each(|(at, it)| names.push(&[tags.get(at), it.1].concat()));
         }
-        let members = resolved.names_of_members(&question.version);
-        let cells = Cells { names, keys, sheet: sheet.select(cells.into_iter()), members };
-        Self { cells: Some(cells.into()), changed: None }
+        let sheet = partial.sheet.select(cells.into_iter());
+        let cells = Cells { names, keys, sheet, members: Vec::new() };
+        Self { cells: Some(cells.into()), ..Self::default() }
+    }
+
+    fn all_cells(&self) -> impl Iterator<Item = &Cells> {
+        [&self.cells, &self.loose].into_iter().filter_map(Option::as_deref)
     }
 
     /// How many pairs of a bucket and a group have rows.
     pub fn len(&self) -> usize {
-        self.cells.as_ref().map_or(0, |cells| cells.keys.len())
+        self.all_cells().map(|cells| cells.keys.len()).sum()
     }
 
     /// Whether they are of no rows.
     pub fn is_empty(&self) -> bool {
-        self.cells.is_none()
+        self.len() == 0
     }
 
     /// About the memory that they take.
     pub fn bytes(&self) -> usize {
-        self.cells.as_deref().map_or(0, |Cells { names, keys, sheet, members }| {
+        let bytes = |Cells { names, keys, sheet, members }: &Cells| {
             let members = members.iter().map(Names::bytes).sum::<usize>();
             names.bytes() + size_of_val(&keys[..]) + sheet.bytes() + members
-        })
+        };
+        size_of_val(&self.claims[..]) + self.all_cells().map(bytes).sum::<usize>()
     }
 
     /// A range around all that may have changed in any of these.
@@ -120,10 +147,28 @@ impl Totals {
     /// The totals of all the rows of some others, which are of one grouping.
     pub fn merge(all: Vec<Self>) -> Self {
         let changed = Self::changed_in(&all);
-        let mut all: Vec<Cells> =
-            all.into_iter().filter_map(|totals| Some(*totals.cells?)).collect();
+        let (mut cells, mut loose, mut claims) = (Vec::new(), Vec::new(), Vec::new());
+        for totals in all {
+            cells.extend(totals.cells.map(|it| *it));
+            loose.extend(totals.loose.map(|it| *it));
+            claims.extend(totals.claims);
+        }
+        Self { cells: Cells::merge(cells), loose: Cells::merge(loose), claims, changed }
+    }
+
+    /// The same totals, made as small as they can be for their journey.
+    pub fn compacted(mut self, aggregate: &Aggregate) -> Result<Self> {
+        for (cells, of) in [(&mut self.cells, aggregate.answer()), (&mut self.loose, aggregate)] {
+            cells.iter_mut().try_for_each(|cells| cells.sheet.compact(of))?;
+        }
+        Ok(self)
+    }
+}
+
+impl Cells {
+    fn merge(mut all: Vec<Self>) -> Option<Box<Self>> {
         if all.len() < 2 {
-            return Self { cells: all.pop().map(Box::new), changed };
+            return all.pop().map(Box::new);
         }
         let members = (0..all[0].members.len()).map(|at| unite_members(&mut all, at)).collect();
         let (names, groups) = Numbering::of(all.iter().map(|it| &it.names));
@@ -141,15 +186,7 @@ impl Totals {
             sheet.grow(keys.len());
             sheet.merge(own_cells.iter().copied().zip(0..), &other.sheet);
         }
-        Self { cells: Some(Cells { names, keys, sheet, members }.into()), changed }
-    }
-
-    /// The same totals, made as small as they can be for their journey.
-    pub fn compacted(mut self, aggregate: &Aggregate) -> Result<Self> {
-        if let Some(cells) = &mut self.cells {
-            cells.sheet.compact(aggregate)?;
-        }
-        Ok(self)
+        Some(Self { names, keys, sheet, members }.into())
     }
 }
 

@@ -23,7 +23,9 @@ impl View {
     pub fn whole(&self, stamp: Stamp, filter: &Filter, grouping: &Arc<Grouping>) -> Option<Whole> {
         let write = self.0.applied.stamp;
         let is_within = |held| filter.time.intersect(held) == held;
-        let is_whole = self.is_dormant() && stamp >= write && is_within(times_held(&self.0));
+        let shares = grouping.outer.as_ref().is_some_and(|outer| !outer.shared.is_empty());
+        let is_whole =
+            self.is_dormant() && stamp >= write && !shares && is_within(times_held(&self.0));
         is_whole.then(|| Whole { key: Key::new(&self.0, filter, grouping), write })
     }
 

@@ -1,0 +1,222 @@
+//! A replica's share of an [outer](Outer) aggregate, such as the sum over turbines of their means.
+//!
+//! Its inner groups are worked out a *slice* of time after another, and are [folded](super::fold) into
+//! the outer ones at once. Only those are cached, in tiles of whole buckets, and sent. So a partition's
+//! million inner cells never take more memory than one slice does.
+//!
+//! An inner group can be finished here only if no other partition has rows of it. It stays *loose*, and is
+//! sent as it is, if its bucket reaches beyond this partition's window, or if the asker says that its
+//! tags are [shared](Outer::shared). All other tags are *claimed*, so that the asker can tell if they are.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use trefoil_model::{Grid, Grouping, Outer, Result, ShardKey, TimeRange};
+
+use super::cache::{Entry, Key};
+use super::fold::{FOLDED_AT_ONCE, Fold};
+use super::formulas::declined;
+use super::groups::{Groups, Resolved};
+use super::partial::{Partial, count_intervals, intervals};
+use super::question::Question;
+use super::reuse::Reusable;
+use super::sweep::Sweep;
+use super::tiles::{self, SECOND, Tile};
+use super::tiling::Tiling;
+use super::{MAX_CELLS, Strategy, Totals, finish};
+
+const SLICE_CELLS: usize = 1 << 17;
+/// A cell costs as much whether or not it has rows, so a scan is better for very fine buckets.
+const MAX_INNER_CELLS: u64 = 1 << 24;
+/// Wider buckets have too many rows to read again at each refresh, so the inner groups at the
+/// window's edges have tiles of their own.
+const WIDE: i64 = 600 * SECOND;
+
+pub struct Nested {
+    pub question: Arc<Question>,
+    pub resolved: Arc<Resolved>,
+    grid: Grid,
+    fold: Fold,
+    groups: Groups,
+    /// For each inner group, its outer one, unless its tags are shared.
+    targets: Vec<Option<u32>>,
+    /// The buckets that lie within the partition's window.
+    own: TimeRange,
+    partial: Partial,
+    pub tiling: Option<Tiling>,
+    /// The times whose inner groups are still to be worked out.
+    gaps: VecDeque<TimeRange>,
+    /// The length of the slice in hand.
+    slice_length: f64,
+    claims: Vec<ShardKey>,
+    loose: Vec<Totals>,
+}
+
+impl Nested {
+    /// For the part of the filter's `time` that may have rows, with the cache's entry if it has tiles.
+    pub fn new(
+        question: &Arc<Question>,
+        resolved: Arc<Resolved>,
+        time: TimeRange,
+        cached: Option<(Key, Option<Entry>)>,
+    ) -> Result<Self> {
+        let Question { version, filter, aggregate, .. } = &**question;
+        let Grouping { grid: Some(grid), outer: Some(outer), .. } = question.grouping() else {
+            return Err(declined("an outer aggregate has no inner buckets"));
+        };
+        let (Outer { grouping, shared, is_census, .. }, grid) = (&**outer, *grid);
+        let window = version.table.window_of(time.first);
+        let groups = Groups::new(version, resolved.series.as_ref(), &grouping.tags);
+        let mut claims = resolved.groups.hashes(version, window.first);
+        let is_alone = |claim: &ShardKey| shared.binary_search(claim).is_err();
+        let target = |(&leader, claim)| is_alone(claim).then(|| groups.of(leader));
+        let targets = Vec::from_iter(resolved.groups.leaders().iter().zip(&claims).map(target));
+        claims.retain(is_alone);
+
+        let buckets = count_intervals(time, Some(grid));
+        if buckets.saturating_mul(targets.len() as u64) > MAX_INNER_CELLS
+            || count_intervals(time, grouping.grid) * groups.len() as u64 > MAX_CELLS
+        {
+            return Err(declined("it has too many groups"));
+        }
+        let (fold, own) = (Fold::new(&version.table, aggregate)?, grid.whole_buckets(window));
+        let mut partial = Partial::new(&fold.parts, groups.len(), false);
+        let (tiling, mut gaps) = match cached {
+            _ if *is_census => (None, Vec::new()),
+            // Tiles would lack the loose groups.
+            Some((key, found)) if claims.len() == targets.len() => {
+                let now = version.time_of(question.stamp);
+                let tiles = tiles_of(grid, (filter.time, time, now), own);
+                let reusable = Reusable::of(found.as_ref(), question, resolved.series.as_ref());
+                let (tiling, gaps) =
+                    Tiling::new(question, (key, found.clone()), (tiles, &reusable), &mut partial);
+                (Some(tiling), gaps)
+            }
+            _ => {
+                let gaps = Vec::from_iter(question.unknown_in(time));
+                partial.add_intervals(gaps.iter().flat_map(|&gap| intervals(gap, grouping.grid)));
+                (None, gaps)
+            }
+        };
+        gaps.iter_mut().for_each(|gap| *gap = gap.intersect(time));
+        gaps.retain(|gap| !gap.is_empty());
+        if question.unknown_in(time).next().is_none() {
+            claims.clear();
+        }
+        Ok(Self {
+            question: Arc::clone(question),
+            resolved,
+            grid,
+            fold,
+            groups,
+            targets,
+            own,
+            partial,
+            tiling,
+            gaps: gaps.into(),
+            slice_length: 0.0,
+            claims,
+            loose: Vec::new(),
+        })
+    }
+
+    /// The work for the next slice, if there is one.
+    pub fn next_slice(&mut self) -> Result<Option<(Sweep, Strategy)>> {
+        let Some(&first) = self.gaps.front() else { return Ok(None) };
+        let grid = self.grid;
+        let is_edge = |gap: TimeRange| grid.width > WIDE && count_intervals(gap, Some(grid)) <= 2;
+        if is_edge(first) {
+            self.slice_length = first.length();
+            self.gaps.pop_front();
+            return super::plan(&Arc::new(self.question.inner(first)?), false).map(Some);
+        }
+        let (mut room, mut slice) = ((SLICE_CELLS / self.targets.len()).max(1), Vec::new());
+        while room > 0
+            && let Some(gap) = self.gaps.pop_front_if(|gap| !is_edge(*gap))
+        {
+            let (count, last) =
+                intervals(gap, Some(grid)).take(room).fold((0, 0), |it, at| (it.0 + 1, at.last));
+            if last < gap.last {
+                self.gaps.push_front(TimeRange { first: last + 1, ..gap });
+            }
+            slice.push(TimeRange { last, ..gap });
+            room -= count;
+        }
+        self.slice_length = slice.iter().map(|time| time.length()).sum();
+        let mut sweep = Sweep::new(&self.question, &self.resolved);
+        sweep.partial.add_intervals(slice.iter().flat_map(|&time| intervals(time, Some(grid))));
+        sweep.cover(&slice);
+        Ok(Some((sweep, Strategy::Whole)))
+    }
+
+    /// About how many times as long as the slice in hand all that is left will take.
+    pub fn slices_left(&self) -> f64 {
+        1.0 + self.gaps.iter().map(|gap| gap.length()).sum::<f64>() / self.slice_length.max(1.0)
+    }
+
+    /// About the memory that it takes, beside the slice in hand.
+    pub fn bytes(&self) -> usize {
+        self.partial.bytes() + self.loose.iter().map(Totals::bytes).sum::<usize>()
+    }
+
+    /// Takes in the inner groups of a slice, which `sweep` has worked out.
+    pub fn add(&mut self, inner: &Partial, sweep: &Sweep) -> Result<()> {
+        let (mut cells, mut targets, mut loose) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, interval) in inner.intervals.iter().enumerate() {
+            let is_own = self.own.contains(interval.first);
+            let first = self.partial.interval_at(interval.first) * self.partial.groups;
+            // The sweep may know of more groups, but only by series that have no rows at the stamp.
+            for (cell, target) in (at * inner.groups..(at + 1) * inner.groups).zip(&self.targets) {
+                match target.filter(|_| is_own) {
+                    _ if inner.sheet.rows[cell] == 0 => {}
+                    Some(group) => {
+                        cells.push(cell);
+                        targets.push(first + group as usize);
+                    }
+                    None => loose.push(cell),
+                }
+            }
+        }
+        let Question { version, aggregate, parts, .. } = &*sweep.question;
+        for (cells, targets) in cells.chunks(FOLDED_AT_ONCE).zip(targets.chunks(FOLDED_AT_ONCE)) {
+            let measures = finish::measures(&version.table, aggregate, parts, &inner.sheet, cells)?;
+            self.fold.add(&measures, targets, &mut self.partial.sheet)?;
+        }
+        if !loose.is_empty() {
+            self.loose.push(Totals::of_cells(inner, loose, &sweep.question, &sweep.resolved));
+        }
+        match self.loose.iter().map(Totals::len).sum::<usize>() as u64 {
+            ..=MAX_CELLS => Ok(()),
+            _ => Err(declined("too many of its groups are in other partitions too")),
+        }
+    }
+
+    /// Its totals, once it has taken in every slice.
+    pub fn finish(mut self) -> Result<Totals> {
+        let (question, outer) = (&*self.question, self.question.aggregate.answer());
+        self.partial.sheet.compact(outer)?;
+        if let Some((tiling, cache)) = self.tiling.zip(question.cache.as_ref()) {
+            self.partial = tiling.finish(question, &self.partial, cache)?;
+        }
+        let (cells, version) = (self.partial.occupied(), &question.version);
+        let folded =
+            Totals::of_groups(&self.partial, cells, outer.grouping.grid, (&self.groups, version));
+        Ok(Totals { loose: Totals::merge(self.loose).cells, claims: self.claims, ..folded })
+    }
+}
+
+/// Tiles of whole buckets, as [`tiles::cover`] would give. Only those of the partition's `own` last.
+fn tiles_of(
+    grid: Grid,
+    (wanted, held, now): (TimeRange, TimeRange, i64),
+    own: TimeRange,
+) -> Vec<Tile> {
+    let passing = |time: TimeRange| (!time.is_empty()).then_some(Tile { time, lasts: false });
+    if !held.overlaps(own) || own.is_empty() {
+        return Vec::from_iter(passing(held));
+    }
+    let before = passing(TimeRange { last: own.first - 1, ..held });
+    let after = passing(TimeRange { first: own.last + 1, ..held });
+    let within = tiles::cover_buckets(grid, wanted.intersect(own), held.intersect(own), now);
+    before.into_iter().chain(within).chain(after).collect()
+}

@@ -1,0 +1,111 @@
+//! One query's use of the cache: which of its tiles it finds there, and what it leaves for the next.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
+use trefoil_model::{Result, TimeRange};
+
+use super::cache::{Cache, Entry, Key, Window};
+use super::excerpt::{Excerpt, Label};
+use super::partial::{Partial, Slab, count_intervals, intervals};
+use super::question::Question;
+use super::reuse::Reusable;
+use super::tiles::{self, Tile};
+
+pub struct Tiling {
+    key: Key,
+    found: Option<Entry>,
+    /// Each with its slab, if that was cached.
+    tiles: Vec<(Tile, Option<Arc<Slab>>)>,
+    /// The same for the window's [middle](tiles::middle).
+    middle: Option<(TimeRange, Option<Arc<Slab>>)>,
+    /// The excerpts for the window's edges: the labels of all, and those that there are.
+    pub edges: (Vec<Label>, Vec<Arc<Excerpt>>),
+}
+
+impl Tiling {
+    /// Gives `partial` the intervals of each tile that has no slab, and what the cache holds of those.
+    /// Returns the gaps that are left too, in order.
+    pub fn new(
+        question: &Question,
+        (key, found): (Key, Option<Entry>),
+        (tiles, reusable): (Vec<Tile>, &Reusable),
+        partial: &mut Partial,
+    ) -> (Self, Vec<TimeRange>) {
+        let (grid, mut gaps) = (question.grouping().answer().grid, Vec::new());
+        let middle = tiles::middle(&tiles).filter(|_| grid.is_none());
+        let middle = middle.map(|time| (time, reusable.middle_of(time).cloned()));
+        let plan = |tile: Tile| {
+            if let Some(slab) = reusable.slab_of(tile.time) {
+                return Some((tile, Some(Arc::clone(slab))));
+            }
+            let pieces = reusable.pieces_of(tile.time, grid);
+            // A tile that the asker knows is kept up for other askers, but is not worth making anew.
+            if pieces.is_empty() && question.unknown_in(tile.time).next().is_none() {
+                return None;
+            }
+            partial.add_intervals(intervals(tile.time, grid));
+            for piece in &pieces {
+                partial.add_slab(piece.slab, piece.intervals.clone(), piece.time.first);
+            }
+            tiles::add_gaps(tile.time, pieces.iter().map(|piece| piece.time), &mut gaps);
+            Some((tile, None))
+        };
+        let tiles = tiles.into_iter().filter_map(plan).collect();
+        (Self { key, found, tiles, middle, edges: Default::default() }, gaps)
+    }
+
+    /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
+    pub fn kin(&self) -> Option<u64> {
+        let adds = self.tiles.iter().any(|(tile, cached)| tile.lasts && cached.is_none());
+        adds.then(|| FixedState::default().hash_one(&self.key))
+    }
+
+    /// Whether another query has changed its entry since it was planned.
+    pub fn is_overtaken(&self, cache: &Cache) -> bool {
+        let address = |entry: Option<&Entry>| entry.map(|it| it.as_ptr());
+        address(cache.peek(&self.key).as_ref()) != address(self.found.as_ref())
+    }
+
+    /// Caches the new tiles, once `partial` has its gaps too. Returns the cells of all tiles, as far as
+    /// the asker does not know them.
+    pub fn finish(self, question: &Question, partial: &Partial, cache: &Cache) -> Result<Partial> {
+        let (Self { key, tiles, middle, edges, .. }, aggregate) =
+            (self, question.aggregate.answer());
+        let (grid, mut all) = (aggregate.grouping.grid, partial.emptied());
+        let span = tiles::span(tiles.iter().map(|it| it.0));
+        all.add_intervals(question.unknown_in(span).flat_map(|time| intervals(time, grid)));
+        let missing = tiles.iter().filter(|it| it.1.is_none()).map(|it| it.0.time);
+        let (mut new, mut slabs) = (partial.slabs(missing), Vec::with_capacity(tiles.len()));
+        for (tile, cached) in &tiles {
+            let slab = cached.clone().or_else(|| new.next().map(Arc::new)).expect("it was missing");
+            let position =
+                |last| count_intervals(TimeRange { last, ..tile.time }, grid) as usize - 1;
+            let is_in_middle = middle.as_ref().is_some_and(|(time, _)| time.overlaps(tile.time));
+            for time in question.unknown_in(tile.time).filter(|_| !is_in_middle) {
+                all.add_slab(&slab, position(time.first)..position(time.last) + 1, time.first);
+            }
+            slabs.extend(tile.lasts.then_some(slab));
+        }
+        let middle = middle.map(|(time, cached)| {
+            cached.map_or_else(
+                || partial.emptied().merging(&slabs, time, aggregate).map(Arc::new),
+                Ok,
+            )
+        });
+        let middle = middle.transpose()?;
+        middle.iter().for_each(|slab| all.add_slab(slab, 0..1, slab.time.first));
+        let window = Window {
+            stamp: question.effective_stamp(),
+            now: question.version.time_of(question.stamp),
+            wanted: question.filter.time,
+            slabs,
+            middle,
+            excerpts: edges.0,
+        };
+        cache.put(key, window, &edges.1);
+        all.sheet.compact(aggregate)?;
+        Ok(all)
+    }
+}
