@@ -1,7 +1,5 @@
 """An aggregate over a chart's groups is finished by the replicas, wherever those groups' rows lie."""
 
-import pytest
-
 from harness import readings
 from harness.readings import at
 
