@@ -26,7 +26,7 @@ use trefoil_plan::joins::Rewrites;
 use trefoil_plan::logical::Planner;
 use trefoil_plan::statement::Wanted;
 use trefoil_resources::Share;
-use trefoil_router::{Class, QueryFingerprint};
+use trefoil_router::{Class, QueryFingerprint, Tier};
 use trefoil_scan::memory::QueryMemory;
 use trefoil_scan::pools::{self, ScanPools};
 use trefoil_scan::route::{Buckets, Dispatcher};
@@ -81,8 +81,8 @@ impl Engine {
         let states =
             Arc::new(States::new(memory.clone(), disk, options.threads, trefoil_plan::configure)?);
         let pools = Arc::new(ScanPools::new(states.threads));
-        // Threads inherit their priority, so both sets are started from here.
-        let [_, analysts] = [Class::Panel, Class::Analyst].map(|class| pools.handle(class).clone());
+        // Threads inherit their priority, so all sets are started from here.
+        let [.., analysts] = Tier::ALL.map(|tier| pools.handle(tier).clone());
         let cache = Cache::new(Share::Tiles.bytes() - Buckets::bytes());
         let scanner = Scanner::new(cluster.clone(), states.clone(), pools.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
@@ -221,8 +221,7 @@ impl Engine {
         let answer = contain(async {
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
-            let connection = settings.client.as_ref().map(|client| client.address);
-            let permit = self.admission.enter(fingerprint, connection, &running).await?;
+            let permit = self.admission.enter(fingerprint, settings.client.as_deref(), &running)?;
             let (mut refused, run) = (Box::pin(permit.refused()), Some((running.clone(), permit)));
             running.enter(Phase::Planning);
             let statement =
@@ -270,7 +269,7 @@ impl Engine {
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
             let run =
-                Some((running.clone(), self.admission.enter(fingerprint, None, &running).await?));
+                Some((running.clone(), self.admission.enter(fingerprint, None, &running)?));
             let statement = Statement { engine: self.clone(), settings: settings.clone(), run };
             let task = Task::PlanDeletion { parameters: worker::encode_scalars(parameters)? };
             let order = Order::Query(query.text.clone(), settings.clone().into(), task);

@@ -7,8 +7,8 @@
 //! nothing has to be guessed from what a statement cost before. A request that has waited for many times
 //! its size is passed no more, which makes this *earliest deadline first*, with deadlines by size.
 //!
-//! Very large requests, and those of analysts, have threads of a low priority, so that they give way to
-//! writes and merges too. When there is more work than the threads can do, the dearest requests
+//! A node may have more threads than it gets cores, and then the operating system decides what runs. So each
+//! [`Tier`] of sizes has its own threads, of a lower priority than the one before. When there is more work than the threads can do, the dearest requests
 //! starve, until their gateways' [shedders](crate::Shedder) give them up.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,6 +23,8 @@ pub const SMALL: Duration = Duration::from_millis(2);
 /// Each level is for requests twice as large as the one before. From this one on, which begins at two
 /// seconds, they run on the analysts' threads.
 const LOW: usize = 11;
+/// From this one on, which begins at 32 ms, they give way to most panels.
+const LARGE: usize = 5;
 /// A request keeps its place until it has done so many times its price. If each fell behind the newcomers
 /// as soon as it passed its price, then under overload all would be begun and none finished.
 const OVERRUN: u32 = 4;
@@ -37,6 +39,37 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const SATURATED: Duration = Duration::from_millis(25);
 /// A request that has wanted no thread for so long is waiting for its client, and is in nobody's way.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+
+/// The sets of threads that take work from the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tier {
+    /// For most panels.
+    Small,
+    /// For dear ones.
+    Large,
+    /// For analysts, and whatever takes seconds.
+    Lowest,
+}
+
+impl Tier {
+    /// From the highest priority to the lowest.
+    pub const ALL: [Self; 3] = [Self::Small, Self::Large, Self::Lowest];
+
+    fn of_level(level: usize) -> Self {
+        match level {
+            ..LARGE => Self::Small,
+            LARGE..LOW => Self::Large,
+            _ => Self::Lowest,
+        }
+    }
+}
+
+impl From<Class> for Tier {
+    /// Where work of that class runs if its size is not known.
+    fn from(class: Class) -> Self {
+        if class == Class::Panel { Self::Small } else { Self::Lowest }
+    }
+}
 
 /// The work that a node has yet to do. The default is an idle node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,15 +160,15 @@ pub struct Queue<Task> {
     threads: usize,
     last_id: u64,
     requests: BTreeMap<RequestId, Request<Task>>,
-    /// For each class's threads: the requests that have a task ready, in order, and how many tasks.
-    ready: [(Order, usize); 2],
+    /// For each tier: the requests that have a task ready, in order, and how many tasks.
+    ready: [(Order, usize); 3],
     /// For each level, with all the low ones in the last.
     work_left: [Duration; LOW + 1],
     stalls_noted: Option<Instant>,
 }
 
 impl<Task> Queue<Task> {
-    /// An empty queue, for a node that has so many threads for each class.
+    /// An empty queue, for a node that has so many threads in each tier.
     pub fn new(threads: usize) -> Self {
         let (last_id, requests, ready, work_left) = Default::default();
         Self { threads: threads.max(1), last_id, requests, ready, work_left, stalls_noted: None }
@@ -193,9 +226,9 @@ impl<Task> Queue<Task> {
         task
     }
 
-    /// The task that a thread of this class is to run next. [`Self::end_turn`] must follow it.
-    pub fn pop(&mut self, class: Class, now: Instant) -> Option<(RequestId, Task)> {
-        let &(_, id) = self.ready[class as usize].0.first()?;
+    /// The task that a thread of this tier is to run next. [`Self::end_turn`] must follow it.
+    pub fn pop(&mut self, tier: Tier, now: Instant) -> Option<(RequestId, Task)> {
+        let &(_, id) = self.ready[tier as usize].0.first()?;
         let task = self.change(id, now, |request| {
             request.running += 1;
             request.ready.pop_front()
@@ -208,9 +241,9 @@ impl<Task> Queue<Task> {
         self.change(id, now, |request| request.running -= 1);
     }
 
-    /// How many tasks want a thread of this class.
-    pub fn ready(&self, class: Class) -> usize {
-        self.ready[class as usize].1
+    /// How many tasks want a thread of this tier.
+    pub fn ready(&self, tier: Tier) -> usize {
+        self.ready[tier as usize].1
     }
 
     /// For how long a request has wanted a thread and had none.
@@ -265,7 +298,7 @@ impl<Task> Queue<Task> {
     /// Adds a request to the order and to the sums, or takes it out of them.
     fn account(&mut self, id: RequestId, request: &Request<Task>, adds: bool) {
         let level = request.level();
-        let (order, tasks) = &mut self.ready[usize::from(level >= LOW)];
+        let (order, tasks) = &mut self.ready[Tier::of_level(level) as usize];
         let work = &mut self.work_left[level.min(LOW)];
         if adds {
             order.extend((!request.ready.is_empty()).then_some((request.deadline(), id)));
@@ -288,7 +321,7 @@ mod tests {
         let (now, mut queue) = (Instant::now(), Queue::new(1));
         let id = queue.enter(Class::Analyst, MS * 5000).unwrap();
         queue.push(id, (), MS, now);
-        queue.pop(Class::Analyst, now).unwrap();
+        queue.pop(Tier::Lowest, now).unwrap();
         queue.end_turn(id, now);
         let mut is_saturated_at = |ms, goes_on: bool| {
             goes_on.then(|| queue.push(id, (), MS, now + MS * ms));
@@ -311,7 +344,7 @@ mod tests {
             let id = queue.enter(Class::Panel, MS * price).unwrap();
             queue.push(id, name, MS * done, now);
         }
-        let order = std::iter::from_fn(|| queue.pop(Class::Panel, now)).map(|(_, name)| name);
+        let order = std::iter::from_fn(|| queue.pop(Tier::Large, now)).map(|(_, name)| name);
         assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "dear"]);
         assert_eq!(
             [1, 50, 1_000].map(|ms| queue.load().wait_for(MS * ms).as_millis()),
@@ -322,14 +355,14 @@ mod tests {
     #[test]
     fn a_request_is_passed_by_smaller_ones_only_for_a_while() {
         for (price, later_ms, expected) in
-            [(5, 100, "small"), (5, 300, "old"), (200, 5_000, "small")]
+            [(5, 100, "small"), (5, 300, "old"), (20, 1_000, "small")]
         {
             let (now, mut queue) = (Instant::now(), Queue::new(1));
             for (name, price, came) in [("old", price, now), ("small", 3, now + MS * later_ms)] {
                 let id = queue.enter(Class::Panel, MS * price).unwrap();
                 queue.push(id, name, Duration::ZERO, came);
             }
-            assert_eq!(queue.pop(Class::Panel, now + MS * later_ms).unwrap().1, expected);
+            assert_eq!(queue.pop(Tier::Small, now + MS * later_ms).unwrap().1, expected);
         }
     }
 
@@ -341,11 +374,11 @@ mod tests {
             queue.push(id, (), MS, now);
             id
         });
-        assert_eq!([Class::Panel, Class::Analyst].map(|class| queue.ready(class)), [1, 1]);
-        assert_eq!(queue.pop(Class::Panel, now + MS), Some((panel, ())));
+        assert_eq!(Tier::ALL.map(|tier| queue.ready(tier)), [1, 0, 1]);
+        assert_eq!(queue.pop(Tier::Small, now + MS), Some((panel, ())));
         queue.end_turn(panel, now + 9 * MS);
         queue.push(panel, (), 3_000 * MS, now + 9 * MS);
-        assert_eq!([Class::Panel, Class::Analyst].map(|class| queue.ready(class)), [0, 2]);
+        assert_eq!(Tier::ALL.map(|tier| queue.ready(tier)), [0, 0, 2]);
         assert_eq!(queue.waited(panel, now + 10 * MS), 2 * MS);
         assert!(
             !queue.load().is_saturated(Class::Panel) && queue.load().is_saturated(Class::Analyst)

@@ -1,188 +1,278 @@
-//! Load shedding: which of dashboards' queries a node gives up, to keep their connections free.
+//! Load shedding: which queries a node refuses, once it has more than it can answer.
 //!
-//! The [queues](crate::Queue) keep dear work from delaying cheap work on the nodes. But dashboards share
-//! small pools of connections, and each panel that is under way holds one. Once the dear ones hold them
-//! all, the cheap ones wait in the client, where no scheduling can help them. So a node counts its
-//! dashboards' *slow* queries, whatever they are waiting for. If there have been too many for a couple of
-//! seconds, which no burst explains, it is *overloaded*. It then keeps only a few, and refuses the dearest.
+//! The [queues](crate::Queue) keep dear work from delaying cheap work on the nodes, so as a rule nothing needs to
+//! be refused. But dashboards share small pools of connections, and each panel that is under way holds one.
+//! Once the dear ones hold them all, the cheap ones wait in the client, where no scheduling can help them.
 //!
-//! An overload can also hide. Once queries have queued in the client for nearly its whole time-out, each is
-//! sent with a moment to live, and is abandoned before it looks slow. All the node's work is then wasted, and
-//! no cache gets warm. So a node whose clients abandon most of their queries is overloaded too.
+//! So a node counts its queries that are under way. By Little's law that number, over the rate of its answers, is
+//! their mean wait. If it stays too long while the processors are busy, the node is *overloaded*. It then has
+//! *places* for as many queries as keep the mean wait short, and one rule: **a query is refused if the places
+//! are taken by queries that cost no more than it does.** The processors stay busy, since the places are full.
 //!
-//! Two causes of slowness pass by themselves, and refusing would only add to their harm. One is a stall,
-//! such as an election, in which nothing is answered at all. The other is a lost replica, whose panels are
-//! each dear once, on another.
+//! Costs are only compared with one another, and the rest is measured. So nothing here depends on how fast scans
+//! are, on the number of threads, or on what else the machine runs.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-/// A query counts as slow from this age on. Under overload, it does from the second figure on, or at once
-/// if that is its price.
-const SLOW: Duration = Duration::from_millis(500);
-const BRIEF: Duration = Duration::from_millis(120);
-/// There may be too many slow queries for this long before it counts as overload.
-const BURST: Duration = Duration::from_millis(1_500);
-/// Under overload, no query is kept for longer.
-const LONGEST: Duration = Duration::from_secs(2);
-/// Overload is judged anew after each so long, and is over if fewer than one query in so many was refused.
-const CALM: (Duration, u64) = (Duration::from_secs(1), 50);
-/// Within one of those periods, so many abandoned queries show overload if they outnumber the others.
-const MANY_ABANDONED: u64 = 32;
-/// How long displaced panels excuse slowness, and how long none must have come before they can again.
+use trefoil_model::UserId;
+
+/// The mean wait beyond which a node is falling behind. Its places keep the mean at half of this.
+const LONGEST_MEAN_WAIT: Duration = Duration::from_millis(100);
+const FEWEST_PLACES: f64 = 8.0;
+/// A node is overloaded after so long at twice that wait, and after half as long at three times or more.
+const BURST: Duration = Duration::from_secs(4);
+/// A query is slow after this long. Rates are of about this long too.
+const SLOW: Duration = Duration::from_secs(1);
+/// A slow query costs at least this share of its wait, whatever its price. So what is stuck holds up no cheap one.
+const WAIT_PER_COST: u32 = 16;
+/// An overload is over once less than this share of the work is refused.
+const CALM_SHARE: f64 = 0.1;
+/// For how long a lost replica excuses slowness. Its panels are each dear once, on another.
 const EXCUSE: Duration = Duration::from_secs(30);
+/// A stall, in which no query ends, excuses so many times its length. Its backlog waits in the clients.
+const EXCUSE_PER_STALL: u32 = 4;
+/// Clients that are no dashboards wait for each answer, and so slow down by themselves. They have these places.
+const PATIENT_PLACES: usize = 256;
+/// Beyond this many, any query is refused.
+const MAX_QUERIES: usize = 4096;
+
+/// A cost, to within a factor of two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Magnitude(u8);
+
+impl Magnitude {
+    const UNIT: Duration = Duration::from_micros(250);
+    const COUNT: usize = 24;
+
+    /// That of a cost.
+    pub fn of(cost: Duration) -> Self {
+        let units = cost.as_micros() / Self::UNIT.as_micros();
+        Self(units.checked_ilog2().map_or(0, |log| log + 1).min(Self::COUNT as u32 - 1) as u8)
+    }
+
+    /// The least to expect of a statement for which this was expected, and which has just cost so much. It
+    /// rises slowly, since a first sight says little of the refreshes.
+    pub fn expected_after(self, last: Self) -> Self {
+        last.min(Self(self.0 + 1))
+    }
+
+    fn work(self) -> f64 {
+        f64::from(1_u32 << self.0)
+    }
+}
 
 /// Names a query to its [`Shedder`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryId(u64);
 
-/// The dashboards' queries on one node that have yet to begin their answers.
+/// Who wants a query answered, and what that costs as far as is known.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    /// Whose it is.
+    pub user: UserId,
+    /// Whether it holds a connection that panels share.
+    pub is_dashboards: bool,
+    /// Its cost.
+    pub cost: Magnitude,
+}
+
+/// Sums over about the last [`SLOW`].
+#[derive(Default)]
+struct Recent {
+    answered: f64,
+    abandoned: f64,
+    answered_work: f64,
+    refused_work: f64,
+}
+
+/// The queries on one node that have yet to begin their answers.
 pub struct Shedder {
-    /// How many may be slow.
-    places: usize,
     last_id: u64,
-    queries: BTreeMap<QueryId, Query>,
-    last_answer: Option<Instant>,
-    /// When the latest run of displaced panels began, and when the last of them came.
-    displaced: Option<(Instant, Instant)>,
-    crowded_since: Option<Instant>,
-    overload: Option<Overload>,
-    /// Since when it has been counting all the node's queries that ended, and those that were abandoned.
-    endings: Option<(Instant, u64, u64)>,
-}
-
-struct Query {
-    came: Instant,
-    /// As far as it is known.
-    price: Duration,
-    needs_worker: bool,
-}
-
-/// The present period of an overload.
-struct Overload {
-    began: Instant,
-    /// The last query before it.
-    last_id: u64,
-    refusals: u64,
+    /// With the time at which each came.
+    queries: BTreeMap<QueryId, (Demand, Instant)>,
+    by_cost: [usize; Magnitude::COUNT],
+    by_user: BTreeMap<UserId, usize>,
+    /// When a query of each user's dashboards last came.
+    viewers: BTreeMap<UserId, Instant>,
+    recent: Recent,
+    now: Instant,
+    /// Since when it has had queries, and none has ended.
+    waiting_since: Instant,
+    busy_until: Instant,
+    excused_until: Instant,
+    last_displaced: Option<Instant>,
+    /// How much of a [`BURST`] it has had.
+    arrears: Duration,
+    overloaded_since: Option<Instant>,
 }
 
 impl Shedder {
-    /// For a node with so many threads.
-    pub fn new(threads: usize) -> Self {
-        let (last_id, queries, last_answer, displaced, crowded_since, overload) =
-            Default::default();
-        let places = (threads / 2).max(2);
+    /// For a node that has had no query yet.
+    pub fn new(now: Instant) -> Self {
         Self {
-            places,
-            last_id,
-            queries,
-            last_answer,
-            displaced,
-            crowded_since,
-            overload,
-            endings: None,
+            last_id: 0,
+            queries: BTreeMap::new(),
+            by_cost: [0; Magnitude::COUNT],
+            by_user: BTreeMap::new(),
+            viewers: BTreeMap::new(),
+            recent: Recent::default(),
+            now,
+            waiting_since: now,
+            busy_until: now,
+            excused_until: now,
+            last_displaced: None,
+            arrears: Duration::ZERO,
+            overloaded_since: None,
         }
     }
 
-    /// A query has come.
-    pub fn enter(&mut self, now: Instant) -> QueryId {
+    /// A query has come. Gives nothing if it is refused.
+    pub fn enter(&mut self, demand: Demand, now: Instant) -> Option<QueryId> {
+        self.advance(now);
+        if self.queries.is_empty() {
+            self.waiting_since = now;
+        }
+        if demand.is_dashboards {
+            self.viewers.insert(demand.user, now);
+        }
         self.last_id += 1;
-        self.queries.insert(
-            QueryId(self.last_id),
-            Query { came: now, price: Duration::ZERO, needs_worker: false },
-        );
-        QueryId(self.last_id)
+        let id = QueryId(self.last_id);
+        (self.queries.len() < MAX_QUERIES && self.place(id, demand, now)).then_some(id)
     }
 
-    /// Adds the price of some scans to a query's, and returns the queries to refuse, which may include it.
-    /// It `is_displaced` if a replica that has failed would have been cheaper.
-    pub fn price(
-        &mut self,
-        id: QueryId,
-        price: Duration,
-        is_displaced: bool,
-        now: Instant,
-    ) -> Vec<QueryId> {
-        if is_displaced {
-            let run = self.displaced.filter(|&(_, last)| now - last < EXCUSE);
-            self.displaced = Some((run.map_or(now, |(began, _)| began), now));
+    /// More is known of a query. Says whether it may go on. If not, it has left.
+    pub fn revise(&mut self, id: QueryId, demand: Demand) -> bool {
+        self.remove(id).is_none_or(|(_, came)| self.place(id, demand, came))
+    }
+
+    /// A query has begun its answer, or else its client has given up.
+    pub fn leave(&mut self, id: QueryId, is_answered: bool, now: Instant) {
+        self.advance(now);
+        let Some((demand, _)) = self.remove(id) else { return };
+        // A few slow queries are no stall.
+        let stall = now - std::mem::replace(&mut self.waiting_since, now);
+        if self.needs_ticks() && stall > SLOW / 2 && is_answered {
+            self.excuse(now + EXCUSE.min(stall * EXCUSE_PER_STALL));
         }
-        let Some(Query { price: sum, .. }) = self.queries.get_mut(&id) else { return Vec::new() };
-        *sum = sum.saturating_add(price);
-        if self.overload.is_some() && *sum >= BRIEF { self.tick(now) } else { Vec::new() }
-    }
-
-    /// Notes that a query is about to be planned by a worker, and returns the queries to refuse. Under
-    /// overload that counts as slow from the start, since stopping it later would waste a process.
-    pub fn plan(&mut self, id: QueryId, now: Instant) -> Vec<QueryId> {
-        self.queries.entry(id).and_modify(|query| query.needs_worker = true);
-        if self.overload.is_some() { self.tick(now) } else { Vec::new() }
-    }
-
-    /// Notes the end of any query on the node, a dashboard's or not. Says whether it was one of so many
-    /// that their clients have abandoned that the node is now overloaded.
-    pub fn note_end(&mut self, is_abandoned: bool, now: Instant) -> bool {
-        let counted = self.endings.filter(|&(since, ..)| now - since < CALM.0);
-        let (since, all, abandoned) = counted.unwrap_or((now, 0, 0));
-        let (all, abandoned) = (all + 1, abandoned + u64::from(is_abandoned));
-        self.endings = Some((since, all, abandoned));
-        let is_overloaded = is_abandoned && abandoned >= MANY_ABANDONED && 2 * abandoned > all;
-        if is_overloaded {
-            self.overload.get_or_insert(Overload {
-                began: now,
-                last_id: self.last_id,
-                refusals: 0,
-            });
+        match is_answered {
+            true => self.recent.answered += 1.0,
+            false => self.recent.abandoned += 1.0,
         }
-        is_overloaded
+        self.recent.answered_work += if is_answered { demand.cost.work() } else { 0.0 };
     }
 
-    /// A query has begun its answer, or ended.
-    pub fn leave(&mut self, id: QueryId, now: Instant) {
-        if self.queries.remove(&id).is_some() {
-            self.last_answer = Some(now);
+    /// Notes a query that a replica which has failed would have answered more cheaply. Only the first of a run counts.
+    pub fn note_displaced(&mut self, now: Instant) {
+        if self.last_displaced.replace(now).is_none_or(|last| now - last > EXCUSE) {
+            self.excuse(now + EXCUSE);
         }
     }
 
-    /// Whether displaced panels explain any slowness for now.
-    pub fn is_excused(&self, now: Instant) -> bool {
-        self.displaced.is_some_and(|(began, _)| now - began < EXCUSE)
+    /// Whether it is overloaded, and most queries are abandoned. They have then queued in their clients for
+    /// nearly their whole time-outs.
+    pub fn is_swamped(&self) -> bool {
+        self.overloaded_since.is_some() && self.recent.abandoned > self.recent.answered
     }
 
-    /// Time has passed. This is needed some tens of times a second while there are queries. Returns those
-    /// to refuse, which have then left.
-    pub fn tick(&mut self, now: Instant) -> Vec<QueryId> {
-        let is_stalled = self.last_answer.is_none_or(|last| now - last > CALM.0);
-        let is_excused = self.is_excused(now);
-        let slow = self.queries.values().take_while(|query| now - query.came > SLOW);
-        let is_crowded = slow.take(self.places + 1).count() > self.places && !is_stalled;
-        self.crowded_since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
+    /// Whether [`Self::tick`] is needed, some tens of times a second.
+    pub fn needs_ticks(&self) -> bool {
+        self.queries.len() as f64 > FEWEST_PLACES || self.overloaded_since.is_some()
+    }
 
-        let period = Overload { began: now, last_id: self.last_id, refusals: 0 };
-        self.overload = match self.overload.take() {
-            _ if is_excused => None,
-            None => self.crowded_since.is_some_and(|since| now - since > BURST).then_some(period),
-            Some(last) if now - last.began < CALM.0 => Some(last),
-            Some(last) if now - last.began > 2 * CALM.0 => None,
-            Some(last) => (last.refusals * CALM.1 > self.last_id - last.last_id).then_some(period),
-        };
-        let Some(overload) = &mut self.overload else { return Vec::new() };
-
-        let slow = self.queries.iter().map(|(&id, query)| (id, now - query.came, query));
-        let slow =
-            slow.filter(|&(_, age, query)| query.needs_worker || age.max(query.price) >= BRIEF);
-        let mut slow =
-            Vec::from_iter(slow.map(|(id, age, query)| (id, age, query.price.max(BRIEF))));
-        // Of those of about one price, the oldest are kept, since the replicas work on them first.
-        slow.sort_by_key(|&(_, age, price)| {
-            (age > LONGEST, price.as_micros().checked_ilog2(), Reverse(age))
-        });
-        let kept = slow.iter().take(self.places).take_while(|(_, age, _)| *age <= LONGEST).count();
-        let refused = Vec::from_iter(slow[kept..].iter().map(|&(id, ..)| id));
-        refused.iter().for_each(|id| _ = self.queries.remove(id));
-        overload.refusals += refused.len() as u64;
+    /// Time has passed, and the node `is_busy` if work is waiting for processors. Returns the slow queries that
+    /// are refused, which have then left.
+    pub fn tick(&mut self, is_busy: bool, now: Instant) -> Vec<QueryId> {
+        self.advance(now);
+        let slow = self.queries.iter().take_while(|(_, (_, came))| now - *came > SLOW);
+        let (mut holding, mut refused) = (0, Vec::new());
+        for (id, (demand, came)) in Vec::from_iter(slow.map(|(&id, &query)| (id, query))) {
+            let cost = Magnitude::of((now - came) / WAIT_PER_COST);
+            holding += usize::from(demand.is_dashboards);
+            if !demand.is_dashboards {
+                // It has a connection to itself, and is left to the queues.
+                self.remove(id);
+            } else if cost > demand.cost && !self.revise(id, Demand { cost, ..demand }) {
+                refused.push(id);
+            }
+        }
+        // Whatever these wait for, they hold their connections.
+        if is_busy || holding as f64 > FEWEST_PLACES {
+            self.busy_until = now + 2 * SLOW;
+        }
+        self.viewers.retain(|_, last| now - *last < SLOW);
         refused
+    }
+
+    /// How many queries are under way if they take this `wait` on average.
+    fn places_at(&self, wait: Duration) -> f64 {
+        FEWEST_PLACES.max(self.recent.answered * wait.div_duration_f64(SLOW))
+    }
+
+    fn has_place_for(&self, Demand { user, is_dashboards, cost }: Demand) -> bool {
+        let places = self.places_at(LONGEST_MEAN_WAIT / 2) as usize;
+        let ahead: usize = self.by_cost[..=usize::from(cost.0)].iter().sum();
+        let own = self.by_user.get(&user).copied().unwrap_or(0);
+        let users = self.by_user.len() + usize::from(own == 0);
+        let is_patient = !is_dashboards && self.viewers.keys().all(|&viewer| viewer == user);
+        // A page's panels come together, which shows nothing until some of them have had to wait.
+        let is_clump = || {
+            let oldest = self.queries.values().find(|(other, _)| other.cost <= cost);
+            oldest.is_none_or(|&(_, came)| self.now.saturating_duration_since(came) < LONGEST_MEAN_WAIT / 4)
+        };
+        ahead < if is_patient { places.max(PATIENT_PLACES) } else { places }
+            || own < places.div_ceil(users)
+            || is_clump()
+    }
+
+    fn place(&mut self, id: QueryId, demand: Demand, came: Instant) -> bool {
+        if self.overloaded_since.is_some() && !self.has_place_for(demand) {
+            self.recent.refused_work += demand.cost.work();
+            return false;
+        }
+        self.by_cost[usize::from(demand.cost.0)] += 1;
+        *self.by_user.entry(demand.user).or_default() += 1;
+        self.queries.insert(id, (demand, came));
+        true
+    }
+
+    fn remove(&mut self, id: QueryId) -> Option<(Demand, Instant)> {
+        let query @ (Demand { user, cost, .. }, _) = self.queries.remove(&id)?;
+        self.by_cost[usize::from(cost.0)] -= 1;
+        match self.by_user.get_mut(&user) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.by_user.remove(&user),
+        }
+        Some(query)
+    }
+
+    fn excuse(&mut self, until: Instant) {
+        self.excused_until = self.excused_until.max(until);
+    }
+
+    /// Decides whether the node is overloaded.
+    fn advance(&mut self, now: Instant) {
+        let elapsed = now.saturating_duration_since(self.now);
+        self.now += elapsed;
+        let kept = (-elapsed.div_duration_f64(SLOW)).exp();
+        let Recent { answered, abandoned, answered_work, refused_work } = &mut self.recent;
+        [answered, abandoned, answered_work, refused_work].into_iter().for_each(|sum| *sum *= kept);
+
+        let is_stalled = now.saturating_duration_since(self.waiting_since) > SLOW / 2;
+        let may_refuse = now < self.busy_until && now >= self.excused_until;
+        if let Some(since) = self.overloaded_since {
+            let is_calm = self.recent.refused_work < CALM_SHARE * self.recent.answered_work;
+            if !may_refuse || is_calm && now.saturating_duration_since(since) > SLOW {
+                (self.overloaded_since, self.arrears) = (None, BURST / 2);
+            }
+            return;
+        }
+        let excess = self.queries.len() as f64 / self.places_at(LONGEST_MEAN_WAIT) - 1.0;
+        self.arrears = match may_refuse && !is_stalled {
+            true if excess > 0.0 => self.arrears + elapsed.mul_f64(excess.min(2.0)),
+            _ => self.arrears.saturating_sub(elapsed),
+        };
+        self.overloaded_since = (self.arrears > BURST).then_some(now);
     }
 }
 

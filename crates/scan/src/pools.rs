@@ -18,16 +18,17 @@ use tokio::sync::mpsc;
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_router::Class;
+use trefoil_router::{Class, Tier};
 use trefoil_sql::failure::contain;
 
 use crate::meter::Meter;
 
 /// How far a producer may run ahead of its consumer.
 const ITEMS_AHEAD: usize = 2;
-/// A large scan gives way a little to writes and small panels, and an analyst to all of them and to merges.
+/// For each [`Tier`]. A queued scan gives way a little to writes and small panels, a dear one to most panels, and an
+/// analyst to all of them and to merges.
 /// At 13, a thread gets a twentieth of a core that another wants: little, but its work does end.
-pub const NICENESS: [i32; 2] = [2, 13];
+pub const NICENESS: [i32; 3] = [2, 8, 13];
 
 thread_local! {
     static CLASS: Cell<Class> = const { Cell::new(Class::Panel) };
@@ -38,32 +39,33 @@ pub fn class() -> Class {
     CLASS.get()
 }
 
-/// A runtime for each class's large work, so that the operating system, and not a queue of tasks,
+/// A runtime for each tier of large work, so that the operating system, and not a queue of tasks,
 /// shares the cores between that and everything else.
 pub struct ScanPools {
     threads: usize,
     /// Each is started when it is first wanted. Most workers never want one.
-    runtimes: [OnceLock<Runtime>; 2],
+    runtimes: [OnceLock<Runtime>; 3],
 }
 
 impl ScanPools {
-    /// Pools with so many threads for each class.
+    /// Pools with so many threads for each tier.
     pub fn new(threads: usize) -> Self {
         Self { threads, runtimes: Default::default() }
     }
 
-    /// The runtime of a class's threads.
-    pub fn handle(&self, class: Class) -> &Handle {
+    /// The runtime of a tier's threads.
+    pub fn handle(&self, tier: impl Into<Tier>) -> &Handle {
+        let tier = tier.into();
         let start = || {
             let mut builder = Builder::new_multi_thread();
             builder
                 .enable_all()
                 .worker_threads(self.threads)
                 .thread_stack_size(trefoil_cluster::STACK_BYTES);
-            builder.thread_name(["bulk", "analyst"][class as usize]);
-            builder.on_thread_start(move || serve(class)).build().expect("threads can be started")
+            builder.thread_name(["bulk", "dear", "analyst"][tier as usize]);
+            builder.on_thread_start(move || serve(tier)).build().expect("threads can be started")
         };
-        self.runtimes[class as usize].get_or_init(start).handle()
+        self.runtimes[tier as usize].get_or_init(start).handle()
     }
 
     /// How many tasks have begun on these threads, and not ended.
@@ -102,11 +104,11 @@ impl ScanPools {
     }
 }
 
-fn serve(class: Class) {
-    CLASS.set(class);
+fn serve(tier: Tier) {
+    CLASS.set(if tier == Tier::Lowest { Class::Analyst } else { Class::Panel });
     // Only Linux has a priority for each thread; elsewhere this would lower the whole process.
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(NICENESS[class as usize]);
+        let _ = rustix::process::nice(NICENESS[tier as usize]);
     }
 }
 

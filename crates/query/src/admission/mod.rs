@@ -1,15 +1,13 @@
 //! Deciding when a query may go on, and whether it is refused.
 //!
-//! Every query comes to the panels' gate before it is planned, since refusing it then saves the most.
-//! That gate guards the query threads, which no queue orders. Once a query has been routed it has a
-//! price. If that is small, it keeps its place while it runs. If it is large, the query gives its place
-//! up, since the replicas' queues will decide when it runs. And if much is left
-//! to do above the replicas, it waits at the analysts' gate.
-//!
-//! Wherever it is, a query of [`dashboards`] can be refused until its first row, if the node is overloaded.
+//! A panel never waits here, since the replicas' queues decide when it runs. But an overloaded node is
+//! [`shedding`], and asks each time that it learns more of a query's cost: as the query comes, when it turns out to
+//! need a worker, and when it has been routed. If much is left to do above the replicas, the query also
+//! waits among the [`analysts`].
 
+mod analysts;
 mod dashboards;
-mod queue;
+mod shedding;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -17,33 +15,41 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Client, Error, ErrorKind, Result, UserId};
 use trefoil_resources::{Cache, Share};
-use trefoil_router::{Class, Kind, QueryFingerprint};
+use trefoil_router::{Class, Demand, Kind, Magnitude, QueryFingerprint, QueryId};
 use trefoil_scan::route::{Dispatcher, Route};
 
-use self::dashboards::{Dashboards, Sheddable};
-use self::queue::{AdmissionQueue, Place};
+use self::analysts::{Analysts, Place};
+use self::dashboards::Dashboards;
+use self::shedding::Shedding;
 use crate::Running;
 
-/// About what a small query takes, on all nodes together.
-const SMALL_QUERY: Duration = Duration::from_micros(1_200);
-/// The longest that a dashboard's query waits among the analysts. It will be asked again anyway.
-const DASHBOARDS_PATIENCE: Duration = Duration::from_secs(2);
+/// About what a query that scans takes besides its scans, and what a worker adds to that.
+const SMALL_QUERY: Duration = Duration::from_micros(500);
+const PLANNING: Duration = Duration::from_millis(5);
 /// So many queries may hold a worker each while they wait at the analysts' gate.
 const MAX_WAITING_PLANNED: usize = 16;
 /// While so many queries wait for a worker, there may be panels among them that analysts are holding up.
 const MAX_WAITING_UNPLANNED: usize = 64;
-const FINGERPRINT_BYTES: u64 = 64;
-const MAX_FINGERPRINTS: u64 = 1 << 12;
+const FINGERPRINT_BYTES: u64 = 80;
+const MAX_FINGERPRINTS: u64 = 1 << 13;
 
-/// One node's gates.
+/// One node's decisions.
 pub(crate) struct Admission {
-    panels: Arc<AdmissionQueue>,
-    analysts: Arc<AdmissionQueue>,
-    dashboards: Arc<Dashboards>,
-    /// The fingerprints that have lately been analysts', each with its last price.
-    dear_fingerprints: Cache<QueryFingerprint, Duration>,
+    shedding: Arc<Shedding>,
+    analysts: Arc<Analysts>,
+    dashboards: Dashboards,
+    expectations: Cache<QueryFingerprint, Expectation>,
+}
+
+/// What statements with one fingerprint have lately been like.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Expectation {
+    /// It is the least of all if they read no table, as monitoring does.
+    cost: Magnitude,
+    /// The last price, if that was an analyst's.
+    as_analysts: Option<Duration>,
 }
 
 /// One query's dealings with [`Admission`].
@@ -51,6 +57,8 @@ pub(crate) struct Permit {
     admission: Arc<Admission>,
     running: Arc<Running>,
     fingerprint: QueryFingerprint,
+    expected: Option<Expectation>,
+    user: UserId,
     connection: Option<SocketAddr>,
     refusal: CancellationToken,
     state: Mutex<PermitState>,
@@ -59,52 +67,42 @@ pub(crate) struct Permit {
 #[derive(Default)]
 struct PermitState {
     class: Class,
-    /// At the gate of its class.
+    is_dashboards: bool,
+    /// The sum of all that is known so far, and the part of that which is for scans.
+    cost: Duration,
+    scans: Option<Duration>,
+    /// Until its answer begins.
+    sheddable: Option<QueryId>,
+    /// At the analysts' gate.
     place: Option<Place>,
-    /// If it is a dashboard's, until its answer begins.
-    sheddable: Option<Sheddable>,
-    is_answered: bool,
 }
 
 impl Admission {
     pub fn new(threads: usize, dispatcher: &Arc<Dispatcher>) -> Self {
-        let dashboards = Dashboards::new(threads);
-        let queue = |class| {
-            Arc::new(AdmissionQueue::new(class, threads, dispatcher.clone(), dashboards.clone()))
-        };
+        let bytes = MAX_FINGERPRINTS * FINGERPRINT_BYTES;
         Self {
-            panels: queue(Class::Panel),
-            analysts: queue(Class::Analyst),
-            dashboards,
-            dear_fingerprints: Cache::new(
-                "dear_forms",
-                Share::Plans,
-                MAX_FINGERPRINTS * FINGERPRINT_BYTES,
-                FINGERPRINT_BYTES,
-            ),
+            shedding: Shedding::new(dispatcher.clone()),
+            analysts: Analysts::new(threads, dispatcher.clone()),
+            dashboards: Dashboards::new(),
+            expectations: Cache::new("expected_costs", Share::Plans, bytes, FINGERPRINT_BYTES),
         }
     }
 
-    /// Waits until a statement that came over this connection may be planned, or refuses it.
-    pub async fn enter(
+    /// Lets a client's statement be planned, or refuses it.
+    pub fn enter(
         self: &Arc<Self>,
         fingerprint: QueryFingerprint,
-        connection: Option<SocketAddr>,
+        client: Option<&Client>,
         running: &Arc<Running>,
     ) -> Result<Permit> {
-        let (place, refusal) =
-            (Some(self.panels.enter(SMALL_QUERY, running).await?), CancellationToken::new());
+        let (user, connection) = client.map(|it| (it.user_id, it.address)).unzip();
+        let (user, expected) = (user.unwrap_or_default(), self.expectations.get(&fingerprint));
         let is_dashboards = connection.is_some_and(|it| self.dashboards.has(it));
-        let sheddable = is_dashboards.then(|| self.dashboards.enter(refusal.clone()));
-        let state = Mutex::new(PermitState { place, sheddable, ..PermitState::default() });
-        Ok(Permit {
-            admission: self.clone(),
-            running: running.clone(),
-            fingerprint,
-            connection,
-            refusal,
-            state,
-        })
+        let (cost, refusal) = (expected.unwrap_or_default().cost, CancellationToken::new());
+        let id = self.shedding.enter(Demand { user, is_dashboards, cost }, &refusal).ok_or_else(shed)?;
+        let state = Mutex::new(PermitState { is_dashboards, sheddable: Some(id), ..PermitState::default() });
+        let (admission, running) = (self.clone(), running.clone());
+        Ok(Permit { admission, running, fingerprint, expected, user, connection, refusal, state })
     }
 }
 
@@ -117,44 +115,64 @@ impl Permit {
     /// Waits until these scans, of a plan of this kind, may run, and gives their class.
     pub async fn proceed(&self, routes: &[Arc<Route>], kind: Kind) -> Result<Class> {
         let price = routes.iter().map(|it| it.price).fold(SMALL_QUERY, Duration::saturating_add);
-        let (before, class) = {
-            let (mut state, dashboards) = (self.state.lock(), &self.admission.dashboards);
+        let class = {
+            let mut state = self.state.lock();
             if routes.iter().any(|route| route.is_refresh) {
-                self.connection.into_iter().for_each(|it| dashboards.note_refresh(it));
-                state.sheddable.get_or_insert_with(|| dashboards.enter(self.refusal.clone()));
+                self.connection.into_iter().for_each(|it| self.admission.dashboards.add(it));
+                state.is_dashboards = true;
             }
-            if let Some(sheddable) = &state.sheddable {
-                sheddable.price(price, routes.iter().any(|route| route.is_displaced));
+            let scans = state.scans.get_or_insert_default();
+            if !routes.is_empty() {
+                *scans = scans.saturating_add(price);
+                self.charge(&mut state, price, routes.iter().any(|route| route.is_displaced))?;
             }
-            (state.class, Class::of(kind, price, state.sheddable.is_some()))
+            if state.class == Class::Analyst {
+                return Ok(Class::Analyst);
+            }
+            Class::of(kind, price, state.is_dashboards)
         };
-        match (before, class) {
-            _ if self.refusal.is_cancelled() => return Err(shed()),
-            (Class::Analyst, _) => return Ok(Class::Analyst),
-            (_, Class::Analyst) => {
-                self.admission.dear_fingerprints.insert(self.fingerprint, price, FINGERPRINT_BYTES);
-                self.join_analysts(price).await?;
-            }
-            _ if routes.iter().any(|route| route.is_queued) => self.leave_gate(),
-            _ => {}
+        if class == Class::Analyst {
+            self.expect(|last| Expectation { as_analysts: Some(price), ..last });
+            self.join_analysts(price).await?;
         }
         Ok(class)
+    }
+
+    /// Adds to its cost, and fails if it is then refused.
+    fn charge(&self, state: &mut PermitState, cost: Duration, is_displaced: bool) -> Result<()> {
+        state.cost = state.cost.saturating_add(cost);
+        let (is_dashboards, cost) = (state.is_dashboards, Magnitude::of(state.cost));
+        let demand = Demand { user: self.user, is_dashboards, cost };
+        let may_go_on = |id| self.admission.shedding.revise(id, demand, is_displaced);
+        if state.sheddable.is_none_or(may_go_on) { Ok(()) } else { Err(shed()) }
+    }
+
+    fn expect(&self, change: impl FnOnce(Expectation) -> Expectation) {
+        let known = self.admission.expectations.peek(&self.fingerprint);
+        let next = change(known.unwrap_or_default());
+        if known != Some(next) {
+            self.admission.expectations.insert(self.fingerprint, next, FINGERPRINT_BYTES);
+        }
     }
 
     /// Notes that its answer has begun, or that it has ended. It is not refused from now on.
     pub fn note_answer(&self) {
         let mut state = self.state.lock();
-        (state.sheddable, state.is_answered) = (None, true);
+        if let Some(id) = state.sheddable.take() {
+            self.admission.shedding.leave(id, true);
+        }
+        if let Some(scans) = state.scans.take().map(Magnitude::of) {
+            self.expect(|last| Expectation { cost: last.cost.expected_after(scans), ..last });
+        }
     }
 
-    /// Gives up its place to wait for a worker, whose pool limits it instead, unless it is refused.
+    /// Notes that it needs a worker, and fails if it is then refused.
     pub fn turn_to_worker(&self) -> Result<()> {
-        self.leave_gate();
-        self.state.lock().sheddable.iter().for_each(Sheddable::plan);
-        if self.refusal.is_cancelled() { Err(shed()) } else { Ok(()) }
+        let reads_no_table = self.expected.is_some_and(|it| it.cost == Magnitude::default());
+        if reads_no_table { Ok(()) } else { self.charge(&mut self.state.lock(), PLANNING, false) }
     }
 
-    /// Gives up its place: at its end, or while something other than the gate limits it.
+    /// Gives up any place among the analysts.
     pub fn leave_gate(&self) {
         self.state.lock().place = None;
     }
@@ -165,43 +183,36 @@ impl Permit {
         let is_crowded = self.admission.analysts.waiting() >= MAX_WAITING_PLANNED
             || waiting_for_workers >= MAX_WAITING_UNPLANNED;
         let is_undecided = is_crowded && self.state.lock().class == Class::Panel;
-        is_undecided.then(|| self.admission.dear_fingerprints.get(&self.fingerprint))?
+        is_undecided.then(|| self.admission.expectations.get(&self.fingerprint))??.as_analysts
     }
 
-    /// Gives up any place that it has, and waits for one among the analysts.
+    /// Waits for a place among the analysts. A dashboard's query goes on holding its connection there.
     pub async fn join_analysts(&self, price: Duration) -> Result<()> {
-        let is_dashboards = {
-            let mut state = self.state.lock();
-            (state.class, state.place) = (Class::Analyst, None);
-            state.sheddable.is_some()
-        };
-        let entering = self.admission.analysts.enter(price, &self.running);
-        let place = match is_dashboards {
-            true => {
-                tokio::time::timeout(DASHBOARDS_PATIENCE, entering).await.map_err(|_| refusal())?
+        {
+            let PermitState { class, is_dashboards, sheddable, .. } = &mut *self.state.lock();
+            *class = Class::Analyst;
+            if let Some(id) = sheddable.take_if(|_| !*is_dashboards) {
+                self.admission.shedding.leave(id, true);
             }
-            false => entering.await,
-        };
-        self.state.lock().place = Some(place?);
+        }
+        let place = self.admission.analysts.enter(self.user, price, &self.running).await?;
+        self.state.lock().place = Some(place);
         Ok(())
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let is_abandoned = !self.state.get_mut().is_answered;
-        self.connection
-            .into_iter()
-            .for_each(|it| self.admission.dashboards.note_end(it, is_abandoned));
+        if let Some(id) = self.state.get_mut().sheddable
+            && self.admission.shedding.leave(id, false)
+        {
+            self.connection.into_iter().for_each(|it| self.admission.dashboards.add_host_of(it));
+        }
     }
-}
-
-fn refusal() -> Error {
-    ErrorKind::Overloaded.error("this node has more queries than it can answer")
 }
 
 fn shed() -> Error {
     ErrorKind::Overloaded
-        .error("this node is overloaded, and refuses the dearest of its dashboards' queries")
+        .error("this node is overloaded, and refuses the dearest of its queries")
         .with_hint("Try again in a moment, or ask about fewer rows.")
 }

@@ -3,17 +3,25 @@
 use std::ops::Range;
 
 use super::*;
-use crate::{Class, Queue, RequestId};
+use crate::{Class, Queue, RequestId, Tier};
 
 const THREADS: usize = 4;
 const POOL: usize = 64;
 const MS: Duration = Duration::from_millis(1);
+const ALWAYS: Range<u32> = 0..59_000;
+/// From when an overload has been noticed, and the client's own queue has drained.
+const LATER: Range<u32> = 6_000..59_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Query {
     /// In milliseconds, as are the times.
     price: u32,
     work: u32,
+    /// How long it then waits for something other than a processor.
+    delay: u32,
+    /// Each has its own pool.
+    user: usize,
+    is_patient: bool,
     is_displaced: bool,
     due: u32,
     /// When it ended, and whether it was answered.
@@ -25,43 +33,58 @@ fn query(work: u32) -> Query {
 }
 
 /// Runs a minute, a millisecond at a time, in which nothing is worked on during `stall`. The queries of
-/// each kind come once in its period, during its times. Each has a task for each thread.
+/// each kind come at random, once in its period on average, during its times. Each has a task for each thread.
 fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
-    let (start, mut queue, mut shedder) =
-        (Instant::now(), Queue::new(THREADS), Shedder::new(THREADS));
-    let (mut queries, mut sent) = (Vec::<Query>::new(), 0);
+    let start = Instant::now();
+    let (mut queue, mut shedder) = (Queue::new(THREADS), Shedder::new(start));
+    let (mut queries, mut unsent) = (Vec::<Query>::new(), [const { Vec::new() }; 2]);
     let mut open = BTreeMap::<QueryId, (usize, RequestId, u32)>::new();
-    for ms in 0..60_000 {
+    let mut random = 1_u64;
+    for ms in 0..62_000 {
         let now = start + MS * ms;
-        let due = kinds.iter().filter(|(_, period, times)| ms % period == 0 && times.contains(&ms));
-        queries.extend(due.map(|&(query, ..)| Query { due: ms, ..query }));
-        let mut refused = if ms % 25 == 0 { shedder.tick(now) } else { Vec::new() };
-        while open.len() < POOL && sent < queries.len() {
-            let (Query { price, is_displaced, .. }, id) = (queries[sent], shedder.enter(now));
-            refused.extend(shedder.price(id, MS * price, is_displaced, now));
-            let request = queue.enter(Class::Panel, MS * price).unwrap();
-            (0..THREADS).for_each(|_| _ = queue.push(request, id, Duration::ZERO, now));
-            open.insert(id, (sent, request, 0));
-            sent += 1;
+        for (query, period, times) in kinds {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            if ((random >> 33) as u32).is_multiple_of(*period) && times.contains(&ms) {
+                unsent[query.user].insert(0, queries.len());
+                queries.push(Query { due: ms, ..*query });
+            }
         }
+        let is_busy = queue.load().is_saturated(Class::Panel) || queue.ready(Tier::Small) > 8 * THREADS;
+        let is_due = ms % 25 == 0 && shedder.needs_ticks();
+        let refused = if is_due { shedder.tick(is_busy, now) } else { Vec::new() };
         for (at, request, _) in refused.iter().filter_map(|id| open.remove(id)) {
             queue.leave(request);
             queries[at].end = Some((ms, false));
         }
-        let threads = if stall.contains(&ms) { 0 } else { THREADS };
-        for (request, id) in
-            Vec::from_iter((0..threads).filter_map(|_| queue.pop(Class::Panel, now)))
-        {
-            let Some((at, _, done)) = open.get_mut(&id) else { continue };
-            *done += 1;
-            queue.end_turn(request, now + MS);
-            queue.push(request, id, MS * *done, now + MS);
-            if *done == queries[*at].work {
-                queries[*at].end = Some((ms + 1, true));
-                queue.leave(request);
-                shedder.leave(id, now);
-                open.remove(&id);
+        for (user, unsent) in unsent.iter_mut().enumerate() {
+            while open.values().filter(|(at, ..)| queries[*at].user == user).count() < POOL
+                && let Some(at) = unsent.pop()
+            {
+                let Query { price, is_displaced, is_patient, .. } = queries[at];
+                is_displaced.then(|| shedder.note_displaced(now));
+                let (user, cost) = (UserId(user as u64), Magnitude::of(MS * price));
+                let Some(id) = shedder.enter(Demand { user, is_dashboards: !is_patient, cost }, now) else {
+                    queries[at].end = Some((ms, false));
+                    continue;
+                };
+                let request = queue.enter(Class::Panel, MS * price).unwrap();
+                (0..THREADS).for_each(|_| _ = queue.push(request, id, Duration::ZERO, now));
+                open.insert(id, (at, request, 0));
             }
+        }
+        for _ in (0..THREADS).filter(|_| !stall.contains(&ms)) {
+            let Some((request, id)) = Tier::ALL.into_iter().find_map(|tier| queue.pop(tier, now)) else { break };
+            let (at, _, done) = open.get_mut(&id).unwrap();
+            *done += 1;
+            queue.end_turn(request, now);
+            queue.push(request, id, MS * *done, now);
+            if *done == queries[*at].work {
+                queries[*at].end = Some((ms + 1 + queries[*at].delay, true));
+                queue.leave(request);
+            }
+        }
+        for (id, _) in open.extract_if(.., |_, (at, ..)| queries[*at].end.is_some_and(|(end, _)| end <= ms + 1)) {
+            shedder.leave(id, true, now);
         }
     }
     queries
@@ -75,68 +98,87 @@ fn share(queries: &[Query], work: u32, due: Range<u32>, is_answered: bool, ms: u
     all.iter().filter(met).count() as f64 / all.len() as f64
 }
 
-const ALWAYS: Range<u32> = 0..59_000;
+/// The share of the processors that went on queries which were due in these times, and were answered.
+fn useful(queries: &[Query], due: Range<u32>) -> f64 {
+    let answered = queries.iter().filter(|it| due.contains(&it.due) && matches!(it.end, Some((_, true))));
+    f64::from(answered.map(|it| it.work).sum::<u32>()) / (due.len() * THREADS) as f64
+}
+
+fn are_all_answered(queries: &[Query]) -> bool {
+    queries.iter().all(|query| matches!(query.end, Some((_, true))))
+}
 
 #[test]
 fn cheap_panels_wait_for_no_dear_ones_even_if_those_were_priced_as_cheap() {
     let liar = Query { price: 3, ..query(1_000) };
     let queries = run(&[(query(4), 10, ALWAYS), (liar, 500, ALWAYS)], 0..0);
-    assert_eq!(share(&queries, 4, ALWAYS, true, 8), 1.0);
-    assert_eq!(share(&queries, 1_000, ALWAYS, true, 400), 1.0);
+    assert_eq!(share(&queries, 4, ALWAYS, true, 15), 1.0);
+    assert!(are_all_answered(&queries));
 }
 
 #[test]
-fn under_overload_dear_panels_end_soon_and_leave_the_pool_to_the_cheap_ones() {
-    // Three quarters of the node is left for the dear ones, which is 0.375 of what they ask.
-    for (price, least_answered) in [(200, 0.35), (70, 0.35), (3, 0.0)] {
-        let dear = Query { price, ..query(200) };
-        let kinds = [(query(4), 4, ALWAYS), (dear, 25, 0..30_000), (dear, 200, 30_000..59_000)];
-        let queries = run(&kinds, 0..0);
-        assert_eq!(share(&queries, 4, 4_000..59_000, true, 10), 1.0, "{dear:?}");
-        let [answered, refused] =
-            [true, false].map(|it| share(&queries, 200, 4_000..30_000, it, 2_100));
-        assert!(answered + refused > 0.999, "{answered} and {refused} of {dear:?}");
-        assert!(answered >= least_answered, "{answered} of {dear:?}");
-        assert_eq!(share(&queries, 200, 32_000..59_000, true, 200), 1.0, "{dear:?}");
+fn nothing_is_refused_while_the_processors_can_carry_the_load() {
+    // This is nine tenths of them.
+    let kinds = [(query(4), 8, ALWAYS), (query(20), 20, ALWAYS), (query(300), 140, ALWAYS)];
+    assert!(are_all_answered(&run(&kinds, 0..0)));
+}
+
+#[test]
+fn an_overload_refuses_only_the_dearest_and_at_once_whatever_the_scale_of_the_prices() {
+    for (times_capacity, scale) in [(2, 1), (3, 1), (3, 4)] {
+        let kind = |work, period: u32| (Query { price: work * scale, ..query(work) }, period / times_capacity, ALWAYS);
+        let queries = run(&[kind(2, 24), kind(8, 12), kind(200, 60)], 0..0);
+        let case = format!("{times_capacity} times, priced at {scale} times");
+        assert!(share(&queries, 2, LATER, true, 100) > 0.995, "{case}");
+        assert!(share(&queries, 8, LATER, true, 100) > 0.97, "{case}");
+        let [at_once, ever] = [1, 9_000].map(|ms| share(&queries, 200, LATER, false, ms));
+        assert!(at_once > 0.9 * ever, "{case}: {at_once} of {ever}");
+        assert!(useful(&queries, LATER) > 0.9, "{case}");
     }
 }
 
 #[test]
-fn a_burst_a_stall_and_the_panels_of_a_lost_replica_are_answered_in_full() {
+fn a_flood_of_equal_panels_keeps_its_goodput_and_its_end_ends_the_refusals() {
+    let queries = run(&[(query(12), 1, 0..30_000), (query(12), 5, 30_000..59_000)], 0..0);
+    assert!(share(&queries, 12, 6_000..30_000, true, 100) > 0.31);
+    assert_eq!(share(&queries, 12, 33_000..59_000, true, 100), 1.0);
+}
+
+#[test]
+fn a_burst_a_stall_a_slow_network_and_the_panels_of_a_lost_replica_are_answered_in_full() {
     let displaced = Query { is_displaced: true, ..query(200) };
-    for (case, dear, stall) in [
-        ("a burst", (query(200), 25, 1_000..1_600), 0..0),
-        ("a stall", (query(200), 1_000, ALWAYS), 1_000..6_000),
+    for (case, other, stall) in [
+        ("a burst", (query(200), 25, 1_000..2_000), 0..0),
+        ("a stall", (query(200), 100, ALWAYS), 1_000..6_000),
+        ("a slow network", (Query { delay: 300, ..query(2) }, 10, ALWAYS), 0..0),
         ("a loss", (displaced, 25, 1_000..11_000), 0..0),
+        ("a few slow ones", (query(1_900), 900, ALWAYS), 0..0),
+        ("clients that wait", (Query { is_patient: true, ..query(200) }, 25, 0..20_000), 0..0),
     ] {
-        let queries = run(&[(query(4), 10, ALWAYS), dear], stall);
-        assert!(queries.iter().all(|query| matches!(query.end, Some((_, true)))), "{case}");
+        assert!(are_all_answered(&run(&[(query(4), 10, ALWAYS), other], stall)), "{case}");
     }
 }
 
 #[test]
 fn displaced_panels_excuse_an_overload_only_for_a_while() {
     let queries = run(&[(Query { is_displaced: true, ..query(200) }, 25, ALWAYS)], 0..0);
-    assert!(share(&queries, 200, 35_000..59_000, false, 400) > 0.45);
+    assert!(share(&queries, 200, 35_000..59_000, false, 1) > 0.4);
 }
 
 #[test]
-fn a_few_slow_panels_are_no_overload() {
-    let queries = run(&[(query(4), 10, ALWAYS), (query(1_900), 600, 0..58_000)], 0..0);
-    assert_eq!(share(&queries, 1_900, ALWAYS, true, 1_000), 1.0);
-}
-
-#[test]
-fn once_most_queries_are_abandoned_only_a_few_are_planned_at_a_time() {
-    for (abandoned, answered, expected) in [(10, 0, 0), (100, 200, 0), (100, 10, 8)] {
-        let (now, mut shedder) = (Instant::now(), Shedder::new(THREADS));
-        (0..answered + abandoned).for_each(|at| _ = shedder.note_end(at >= answered, now));
-        let mut plan = |at: u32| {
-            let id = shedder.enter(now + MS * at);
-            let refused = shedder.plan(id, now + MS * at);
-            assert!(refused.iter().all(|&other| other == id), "those that have begun are kept");
-            refused.len()
-        };
-        assert_eq!((0..10).map(&mut plan).sum::<usize>(), expected);
+fn a_flood_of_one_users_cheap_queries_starves_no_dearer_panel_of_another() {
+    for is_patient in [false, true] {
+        let flood = Query { user: 1, is_patient, ..query(8) };
+        let queries = run(&[(flood, 1, ALWAYS), (query(20), 200, ALWAYS)], 0..0);
+        assert!(share(&queries, 20, LATER, true, 1_000) > 0.95, "{is_patient}");
     }
+}
+
+#[test]
+fn a_statement_is_expected_to_cost_what_its_cheapest_recent_run_did() {
+    let [cheap, dear] = [2, 2_000].map(|ms| Magnitude::of(MS * ms));
+    let after = |costs: &[Magnitude]| costs.iter().fold(Magnitude::default(), |it, &last| it.expected_after(last));
+    assert!(after(&[dear, dear]) < cheap);
+    assert_eq!(after(&[dear; 20]), dear);
+    assert_eq!(dear.expected_after(cheap), cheap);
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use async_task::Runnable;
 use parking_lot::{Mutex, MutexGuard};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
-use trefoil_router::{Class, Load, Queue, RequestId, SMALL};
+use trefoil_router::{Class, Load, Queue, RequestId, SMALL, Tier};
 use trefoil_sql::failure::contain;
 
 use crate::meter::Meter;
@@ -31,9 +31,9 @@ pub(crate) struct Scheduler {
 
 struct State {
     queue: Queue<Runnable>,
-    /// For each class's threads: how many runners there are, and how many of them are polling a task.
-    runners: [usize; 2],
-    busy: [usize; 2],
+    /// For each tier: how many runners there are, and how many of them are polling a task.
+    runners: [usize; 3],
+    busy: [usize; 3],
 }
 
 /// One query's work on this node. Dropping it drops its tasks.
@@ -49,7 +49,7 @@ pub(crate) struct Request {
 
 impl Scheduler {
     pub fn new(node: NodeId, threads: usize, pools: Arc<ScanPools>) -> Arc<Self> {
-        let state = State { queue: Queue::new(threads), runners: [0; 2], busy: [0; 2] };
+        let state = State { queue: Queue::new(threads), runners: [0; 3], busy: [0; 3] };
         Arc::new(Self { node, threads, pools, state: Mutex::new(state) })
     }
 
@@ -75,40 +75,40 @@ impl Scheduler {
 
     /// Sees to it that each task that is ready has a runner on its way, as far as there are threads.
     fn start_runners(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        let missing = [Class::Panel, Class::Analyst].map(|class| {
-            let wanted = (state.busy[class as usize] + state.queue.ready(class)).min(self.threads);
-            let missing = wanted.saturating_sub(state.runners[class as usize]);
-            state.runners[class as usize] += missing;
-            (class, missing)
+        let missing = Tier::ALL.map(|tier| {
+            let wanted = (state.busy[tier as usize] + state.queue.ready(tier)).min(self.threads);
+            let missing = wanted.saturating_sub(state.runners[tier as usize]);
+            state.runners[tier as usize] += missing;
+            (tier, missing)
         });
         drop(state);
-        for (class, missing) in missing {
-            (0..missing).for_each(|_| _ = self.pools.handle(class).spawn(self.clone().run(class)));
+        for (tier, missing) in missing {
+            (0..missing).for_each(|_| _ = self.pools.handle(tier).spawn(self.clone().run(tier)));
         }
     }
 
-    async fn run(self: Arc<Self>, class: Class) {
-        while let Some((id, task)) = self.take(class) {
+    async fn run(self: Arc<Self>, tier: Tier) {
+        while let Some((id, task)) = self.take(tier) {
             task.run();
-            self.end_turn(class, id);
+            self.end_turn(tier, id);
             // A task that has yielded is woken only once its thread has, and may then be first again.
             tokio::task::yield_now().await;
         }
     }
 
-    fn end_turn(&self, class: Class, id: RequestId) {
+    fn end_turn(&self, tier: Tier, id: RequestId) {
         let mut state = self.state.lock();
-        state.busy[class as usize] -= 1;
+        state.busy[tier as usize] -= 1;
         state.queue.end_turn(id, Instant::now());
     }
 
     /// A runner's next task. If there is none, the runner must end.
-    fn take(&self, class: Class) -> Option<(RequestId, Runnable)> {
+    fn take(&self, tier: Tier) -> Option<(RequestId, Runnable)> {
         let mut state = self.state.lock();
-        let next = state.queue.pop(class, Instant::now());
+        let next = state.queue.pop(tier, Instant::now());
         match next {
-            Some(_) => state.busy[class as usize] += 1,
-            None => state.runners[class as usize] -= 1,
+            Some(_) => state.busy[tier as usize] += 1,
+            None => state.runners[tier as usize] -= 1,
         }
         next
     }
@@ -235,7 +235,7 @@ mod tests {
             passed_by = honest => assert_eq!(passed_by, 0),
         }
         drop(liar);
-        while Arc::strong_count(&turns) > 1 || scheduler.state.lock().runners != [0; 2] {
+        while Arc::strong_count(&turns) > 1 || scheduler.state.lock().runners != [0; 3] {
             tokio::task::yield_now().await;
         }
         assert_eq!(scheduler.load(), Load::default());

@@ -1,4 +1,4 @@
-//! Waiting at a [`Gate`], and telling it the time.
+//! Waiting at the analysts' [`Gate`], and telling it the time.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -6,23 +6,19 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use trefoil_model::Result;
-use trefoil_router::{Budget, Class, Gate, Ticket, Verdict};
+use trefoil_model::{ErrorKind, Result, UserId};
+use trefoil_router::{Class, Gate, Ticket, Verdict};
 use trefoil_scan::route::Dispatcher;
 
-use super::dashboards::Dashboards;
-use super::refusal;
 use crate::Running;
 
-const TICK: Duration = Duration::from_millis(5);
+const TICK: Duration = Duration::from_millis(25);
 /// Timers are good to a millisecond. A tick that is later than this had to wait for a thread.
 const LATE: Duration = Duration::from_millis(2);
 
-/// A gate, and those who wait to hear from it.
-pub(super) struct AdmissionQueue {
-    class: Class,
+/// The gate, and those who wait to hear from it.
+pub(super) struct Analysts {
     dispatcher: Arc<Dispatcher>,
-    dashboards: Arc<Dashboards>,
     state: Mutex<QueueState>,
 }
 
@@ -34,22 +30,12 @@ struct QueueState {
 }
 
 /// A query's place at a gate, waiting or running, until it is dropped.
-pub(super) struct Place(Arc<AdmissionQueue>, Ticket);
+pub(super) struct Place(Arc<Analysts>, Ticket);
 
-impl AdmissionQueue {
-    pub fn new(
-        class: Class,
-        threads: usize,
-        dispatcher: Arc<Dispatcher>,
-        dashboards: Arc<Dashboards>,
-    ) -> Self {
-        let (gate, waiting) = (Gate::new(Budget::of(class, threads)), HashMap::new());
-        Self {
-            class,
-            dispatcher,
-            dashboards,
-            state: Mutex::new(QueueState { gate, waiting, is_ticking: false }),
-        }
+impl Analysts {
+    pub fn new(threads: usize, dispatcher: Arc<Dispatcher>) -> Arc<Self> {
+        let state = QueueState { gate: Gate::new(threads), waiting: HashMap::new(), is_ticking: false };
+        Arc::new(Self { dispatcher, state: Mutex::new(state) })
     }
 
     /// How many queries are waiting.
@@ -57,12 +43,12 @@ impl AdmissionQueue {
         self.state.lock().waiting.len()
     }
 
-    pub async fn enter(self: &Arc<Self>, cost: Duration, running: &Running) -> Result<Place> {
-        running.wait_as(self.class);
+    pub async fn enter(self: &Arc<Self>, user: UserId, cost: Duration, running: &Running) -> Result<Place> {
+        running.wait_as(Class::Analyst);
         let (tell, verdict) = oneshot::channel();
         let place = {
             let mut state = self.state.lock();
-            let ticket = state.gate.arrive(cost, Instant::now());
+            let ticket = state.gate.arrive(user, cost, Instant::now());
             state.waiting.insert(ticket, tell);
             state.announce();
             if !state.waiting.is_empty() && !std::mem::replace(&mut state.is_ticking, true) {
@@ -72,7 +58,7 @@ impl AdmissionQueue {
         };
         match verdict.await {
             Ok(Verdict::Admitted) => Ok(place),
-            _ => Err(refusal()),
+            _ => Err(ErrorKind::Overloaded.error("this node has more queries than it can answer")),
         }
     }
 
@@ -81,17 +67,10 @@ impl AdmissionQueue {
             let began = Instant::now();
             tokio::time::sleep(TICK).await;
             let elapsed = began.elapsed();
-            // Partitions are spread evenly, so this node's load stands for that of the others. The
-            // scans in their queues hold no place among the panels, and delay none that does.
-            let is_saturated = elapsed > TICK + LATE
-                || match self.class {
-                    Class::Panel => self.dispatcher.is_starved(),
-                    Class::Analyst => self.dispatcher.is_saturated(Class::Analyst),
-                };
+            // Partitions are spread evenly, so this node's load stands for that of the others.
+            let is_saturated = elapsed > TICK + LATE || self.dispatcher.is_saturated(Class::Analyst);
             let saturated = if is_saturated { elapsed } else { Duration::ZERO };
-            let is_excused = self.class == Class::Panel && self.dashboards.is_excused();
             let mut state = self.state.lock();
-            state.gate.excuse(is_excused);
             state.gate.tick(Instant::now(), saturated);
             state.announce();
             if state.waiting.is_empty() {

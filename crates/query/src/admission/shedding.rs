@@ -1,0 +1,78 @@
+//! Telling the [`Shedder`] the time, and stopping the queries that it refuses.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use trefoil_router::{Class, Demand, QueryId, Shedder};
+use trefoil_scan::route::Dispatcher;
+
+const TICK: Duration = Duration::from_millis(25);
+/// A tick that is later than this has had to wait for a thread, or its thread for a core.
+const LATE: Duration = Duration::from_millis(10);
+
+pub(super) struct Shedding {
+    dispatcher: Arc<Dispatcher>,
+    state: Mutex<State>,
+}
+
+struct State {
+    shedder: Shedder,
+    /// How to stop each of the shedder's queries.
+    refusals: HashMap<QueryId, CancellationToken>,
+    /// Whether a task is telling the shedder the time.
+    is_ticking: bool,
+}
+
+impl Shedding {
+    pub fn new(dispatcher: Arc<Dispatcher>) -> Arc<Self> {
+        let state = State { shedder: Shedder::new(Instant::now()), refusals: HashMap::new(), is_ticking: false };
+        Arc::new(Self { dispatcher, state: Mutex::new(state) })
+    }
+
+    /// Adds a query, unless it is refused. If it is refused later for being slow, `refusal` is cancelled.
+    pub fn enter(self: &Arc<Self>, demand: Demand, refusal: &CancellationToken) -> Option<QueryId> {
+        let mut state = self.state.lock();
+        let id = state.shedder.enter(demand, Instant::now())?;
+        state.refusals.insert(id, refusal.clone());
+        if state.shedder.needs_ticks() && !std::mem::replace(&mut state.is_ticking, true) {
+            tokio::spawn(self.clone().keep_ticking());
+        }
+        Some(id)
+    }
+
+    /// Says whether a query may go on. It `is_displaced` if a replica that has failed would have been cheaper.
+    pub fn revise(&self, id: QueryId, demand: Demand, is_displaced: bool) -> bool {
+        let shedder = &mut self.state.lock().shedder;
+        if is_displaced {
+            shedder.note_displaced(Instant::now());
+        }
+        shedder.revise(id, demand)
+    }
+
+    /// Must follow for every query that has entered. Says whether the node [is swamped](Shedder::is_swamped).
+    pub fn leave(&self, id: QueryId, is_answered: bool) -> bool {
+        let mut state = self.state.lock();
+        state.refusals.remove(&id);
+        state.shedder.leave(id, is_answered, Instant::now());
+        state.shedder.is_swamped()
+    }
+
+    async fn keep_ticking(self: Arc<Self>) {
+        loop {
+            let began = Instant::now();
+            tokio::time::sleep(TICK).await;
+            // Partitions are spread evenly, so this node's load stands for that of the others.
+            let is_busy = began.elapsed() > TICK + LATE || self.dispatcher.is_saturated(Class::Panel);
+            let State { shedder, refusals, is_ticking } = &mut *self.state.lock();
+            let refused = shedder.tick(is_busy, Instant::now());
+            refused.iter().filter_map(|id| refusals.get(id)).for_each(CancellationToken::cancel);
+            *is_ticking = shedder.needs_ticks();
+            if !*is_ticking {
+                return;
+            }
+        }
+    }
+}
