@@ -36,7 +36,7 @@ use trefoil_sql::failure::contain;
 use trefoil_sql::{Query, Shape};
 use trefoil_store::Cache;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Permit};
 use crate::execution::Execution;
 use crate::monitor::{Monitor, Overview};
 use crate::prepared::PreparedQuery;
@@ -169,7 +169,11 @@ impl Engine {
             {
                 return Ok(prepared);
             }
-            Box::pin(self.describe(query, declared, declaration, settings)).await
+            let permit = self.admit(query, settings)?;
+            permit.turn_to_worker()?;
+            let prepared = Box::pin(self.describe(query, declared, declaration, settings)).await;
+            permit.note_answer();
+            prepared
         })
         .await
     }
@@ -219,9 +223,7 @@ impl Engine {
         settings: &Settings,
     ) -> Result<Answer> {
         let answer = contain(async {
-            let fingerprint =
-                QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
-            let permit = self.admission.enter(fingerprint, settings.client.as_deref(), &running)?;
+            let permit = self.admit(query, settings)?;
             let (mut refused, run) = (Box::pin(permit.refused()), Some((running.clone(), permit)));
             running.enter(Phase::Planning);
             let statement =
@@ -268,8 +270,7 @@ impl Engine {
         contain(async {
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
-            let run =
-                Some((running.clone(), self.admission.enter(fingerprint, None, &running)?));
+            let run = Some((running, self.admission.enter(fingerprint, None)?));
             let statement = Statement { engine: self.clone(), settings: settings.clone(), run };
             let task = Task::PlanDeletion { parameters: worker::encode_scalars(parameters)? };
             let order = Order::Query(query.text.clone(), settings.clone().into(), task);
@@ -350,11 +351,11 @@ impl Engine {
             }
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
-        if let Some((_, permit)) = &start.statement.run
+        if let Some((running, permit)) = &start.statement.run
             && let Some(price) = permit.likely_analyst(self.workers.waiting())
         {
             drop(place);
-            permit.join_analysts(price).await?;
+            permit.join_analysts(price, running).await?;
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
         let Start { statement, query, parameters, keyed, push_aggregates, rehearse } = &*start;
@@ -400,6 +401,11 @@ impl Engine {
         let thread = std::thread::Builder::new().name("template".into());
         pools::spawn_detached(thread.stack_size(2 * STACK_BYTES), move || _ = build())?;
         Ok(built.await.ok())
+    }
+
+    fn admit(&self, query: &Query, settings: &Settings) -> Result<Permit> {
+        let fingerprint = QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
+        self.admission.enter(fingerprint, settings.client.as_deref())
     }
 
     async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {

@@ -110,7 +110,7 @@ impl Host for Statement {
             let catalog = self.engine.cluster().catalog();
             running.note_plan(stamp.map(|stamp| catalog.snapshot_id(stamp)), routes);
             let class = match kind {
-                Some(kind) => permit.proceed(routes, kind).await,
+                Some(kind) => permit.proceed(routes, kind, running).await,
                 None => Ok(Class::Panel),
             };
             running.enter(Phase::Running);

@@ -138,12 +138,18 @@ impl Shedder {
         }
         self.last_id += 1;
         let id = QueryId(self.last_id);
-        (self.queries.len() < MAX_QUERIES && self.place(id, demand, now)).then_some(id)
+        (self.queries.len() < MAX_QUERIES && self.admits(demand)).then(|| {
+            self.add(id, demand, now);
+            id
+        })
     }
 
-    /// More is known of a query. Says whether it may go on. If not, it has left.
+    /// More is known of a query. Says whether it may go on, as it does unless that was bad news. If not, it has left.
     pub fn revise(&mut self, id: QueryId, demand: Demand) -> bool {
-        self.remove(id).is_none_or(|(_, came)| self.place(id, demand, came))
+        let Some((known, came)) = self.remove(id) else { return true };
+        let is_no_worse = demand.cost <= known.cost && demand.is_dashboards == known.is_dashboards;
+        let may_go_on = is_no_worse || self.admits(demand);
+        may_go_on.then(|| self.add(id, demand, came)).is_some()
     }
 
     /// A query has begun its answer, or else its client has given up.
@@ -225,15 +231,16 @@ impl Shedder {
             || is_clump()
     }
 
-    fn place(&mut self, id: QueryId, demand: Demand, came: Instant) -> bool {
-        if self.overloaded_since.is_some() && !self.has_place_for(demand) {
-            self.recent.refused_work += demand.cost.work();
-            return false;
-        }
+    fn admits(&mut self, demand: Demand) -> bool {
+        let admits = self.overloaded_since.is_none() || self.has_place_for(demand);
+        self.recent.refused_work += if admits { 0.0 } else { demand.cost.work() };
+        admits
+    }
+
+    fn add(&mut self, id: QueryId, demand: Demand, came: Instant) {
         self.by_cost[usize::from(demand.cost.0)] += 1;
         *self.by_user.entry(demand.user).or_default() += 1;
         self.queries.insert(id, (demand, came));
-        true
     }
 
     fn remove(&mut self, id: QueryId) -> Option<(Demand, Instant)> {

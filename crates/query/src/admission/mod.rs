@@ -25,9 +25,10 @@ use self::dashboards::Dashboards;
 use self::shedding::Shedding;
 use crate::Running;
 
-/// About what a query that scans takes besides its scans, and what a worker adds to that.
+/// About what a query that scans takes besides its scans.
 const SMALL_QUERY: Duration = Duration::from_micros(500);
-const PLANNING: Duration = Duration::from_millis(5);
+/// About what it takes to describe and plan a new statement in workers, and to build its template.
+const PLANNING: Duration = Duration::from_millis(16);
 /// So many queries may hold a worker each while they wait at the analysts' gate.
 const MAX_WAITING_PLANNED: usize = 16;
 /// While so many queries wait for a worker, there may be panels among them that analysts are holding up.
@@ -55,7 +56,6 @@ struct Expectation {
 /// One query's dealings with [`Admission`].
 pub(crate) struct Permit {
     admission: Arc<Admission>,
-    running: Arc<Running>,
     fingerprint: QueryFingerprint,
     expected: Option<Expectation>,
     user: UserId,
@@ -68,8 +68,8 @@ pub(crate) struct Permit {
 struct PermitState {
     class: Class,
     is_dashboards: bool,
-    /// The sum of all that is known so far, and the part of that which is for scans.
-    cost: Duration,
+    needs_worker: bool,
+    /// The price of its scans, once it has been planned.
     scans: Option<Duration>,
     /// Until its answer begins.
     sheddable: Option<QueryId>,
@@ -93,7 +93,6 @@ impl Admission {
         self: &Arc<Self>,
         fingerprint: QueryFingerprint,
         client: Option<&Client>,
-        running: &Arc<Running>,
     ) -> Result<Permit> {
         let (user, connection) = client.map(|it| (it.user_id, it.address)).unzip();
         let (user, expected) = (user.unwrap_or_default(), self.expectations.get(&fingerprint));
@@ -101,8 +100,8 @@ impl Admission {
         let (cost, refusal) = (expected.unwrap_or_default().cost, CancellationToken::new());
         let id = self.shedding.enter(Demand { user, is_dashboards, cost }, &refusal).ok_or_else(shed)?;
         let state = Mutex::new(PermitState { is_dashboards, sheddable: Some(id), ..PermitState::default() });
-        let (admission, running) = (self.clone(), running.clone());
-        Ok(Permit { admission, running, fingerprint, expected, user, connection, refusal, state })
+        let admission = self.clone();
+        Ok(Permit { admission, fingerprint, expected, user, connection, refusal, state })
     }
 }
 
@@ -113,7 +112,7 @@ impl Permit {
     }
 
     /// Waits until these scans, of a plan of this kind, may run, and gives their class.
-    pub async fn proceed(&self, routes: &[Arc<Route>], kind: Kind) -> Result<Class> {
+    pub async fn proceed(&self, routes: &[Arc<Route>], kind: Kind, running: &Running) -> Result<Class> {
         let price = routes.iter().map(|it| it.price).fold(SMALL_QUERY, Duration::saturating_add);
         let class = {
             let mut state = self.state.lock();
@@ -124,7 +123,7 @@ impl Permit {
             let scans = state.scans.get_or_insert_default();
             if !routes.is_empty() {
                 *scans = scans.saturating_add(price);
-                self.charge(&mut state, price, routes.iter().any(|route| route.is_displaced))?;
+                self.revise(&state, routes.iter().any(|route| route.is_displaced))?;
             }
             if state.class == Class::Analyst {
                 return Ok(Class::Analyst);
@@ -133,15 +132,15 @@ impl Permit {
         };
         if class == Class::Analyst {
             self.expect(|last| Expectation { as_analysts: Some(price), ..last });
-            self.join_analysts(price).await?;
+            self.join_analysts(price, running).await?;
         }
         Ok(class)
     }
 
-    /// Adds to its cost, and fails if it is then refused.
-    fn charge(&self, state: &mut PermitState, cost: Duration, is_displaced: bool) -> Result<()> {
-        state.cost = state.cost.saturating_add(cost);
-        let (is_dashboards, cost) = (state.is_dashboards, Magnitude::of(state.cost));
+    /// Fails if it is refused for what is now known of it.
+    fn revise(&self, state: &PermitState, is_displaced: bool) -> Result<()> {
+        let cost = state.scans.max(state.needs_worker.then_some(PLANNING)).unwrap_or_default();
+        let (is_dashboards, cost) = (state.is_dashboards, Magnitude::of(cost));
         let demand = Demand { user: self.user, is_dashboards, cost };
         let may_go_on = |id| self.admission.shedding.revise(id, demand, is_displaced);
         if state.sheddable.is_none_or(may_go_on) { Ok(()) } else { Err(shed()) }
@@ -169,7 +168,9 @@ impl Permit {
     /// Notes that it needs a worker, and fails if it is then refused.
     pub fn turn_to_worker(&self) -> Result<()> {
         let reads_no_table = self.expected.is_some_and(|it| it.cost == Magnitude::default());
-        if reads_no_table { Ok(()) } else { self.charge(&mut self.state.lock(), PLANNING, false) }
+        let mut state = self.state.lock();
+        state.needs_worker = true;
+        if reads_no_table { Ok(()) } else { self.revise(&state, false) }
     }
 
     /// Gives up any place among the analysts.
@@ -187,7 +188,7 @@ impl Permit {
     }
 
     /// Waits for a place among the analysts. A dashboard's query goes on holding its connection there.
-    pub async fn join_analysts(&self, price: Duration) -> Result<()> {
+    pub async fn join_analysts(&self, price: Duration, running: &Running) -> Result<()> {
         {
             let PermitState { class, is_dashboards, sheddable, .. } = &mut *self.state.lock();
             *class = Class::Analyst;
@@ -195,7 +196,7 @@ impl Permit {
                 self.admission.shedding.leave(id, true);
             }
         }
-        let place = self.admission.analysts.enter(self.user, price, &self.running).await?;
+        let place = self.admission.analysts.enter(self.user, price, running).await?;
         self.state.lock().place = Some(place);
         Ok(())
     }
