@@ -34,7 +34,9 @@ impl Role {
 }
 
 /// Tells a user from an earlier one of the same name. It is drawn at random when the user is created.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct UserId(pub u64);
 
 /// How a client talks to a node.

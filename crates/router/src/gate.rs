@@ -63,7 +63,14 @@ impl Gate {
     /// An empty gate, for a node with so many threads.
     pub fn new(threads: usize) -> Self {
         let (arrivals, running, lease_lag, line, verdicts) = Default::default();
-        Self { budget: BUDGET_PER_THREAD * threads as u32, arrivals, running, lease_lag, line, verdicts }
+        Self {
+            budget: BUDGET_PER_THREAD * threads as u32,
+            arrivals,
+            running,
+            lease_lag,
+            line,
+            verdicts,
+        }
     }
 
     /// A query comes, which is predicted to cost so much.

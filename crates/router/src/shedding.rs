@@ -99,7 +99,7 @@ pub struct Shedder {
     now: Instant,
     /// Since when it has had queries, and none has ended.
     waiting_since: Instant,
-    busy_until: Instant,
+    last_busy: Option<Instant>,
     excused_until: Instant,
     last_displaced: Option<Instant>,
     /// How much of a [`BURST`] it has had.
@@ -119,7 +119,7 @@ impl Shedder {
             recent: Recent::default(),
             now,
             waiting_since: now,
-            busy_until: now,
+            last_busy: None,
             excused_until: now,
             last_displaced: None,
             arrears: Duration::ZERO,
@@ -204,7 +204,7 @@ impl Shedder {
         }
         // Whatever these wait for, they hold their connections.
         if is_busy || holding as f64 > FEWEST_PLACES {
-            self.busy_until = now + 2 * SLOW;
+            self.last_busy = Some(now);
         }
         self.viewers.retain(|_, last| now - *last < SLOW);
         refused
@@ -224,7 +224,9 @@ impl Shedder {
         // A page's panels come together, which shows nothing until some of them have had to wait.
         let is_clump = || {
             let oldest = self.queries.values().find(|(other, _)| other.cost <= cost);
-            oldest.is_none_or(|&(_, came)| self.now.saturating_duration_since(came) < LONGEST_MEAN_WAIT / 4)
+            oldest.is_none_or(|&(_, came)| {
+                self.now.saturating_duration_since(came) < LONGEST_MEAN_WAIT / 4
+            })
         };
         ahead < if is_patient { places.max(PATIENT_PLACES) } else { places }
             || own < places.div_ceil(users)
@@ -232,7 +234,8 @@ impl Shedder {
     }
 
     fn admits(&mut self, demand: Demand) -> bool {
-        let admits = self.overloaded_since.is_none() || self.has_place_for(demand);
+        let is_full = self.overloaded_since.is_some() && self.was_busy_within(SLOW / 4);
+        let admits = !is_full || self.has_place_for(demand);
         self.recent.refused_work += if admits { 0.0 } else { demand.cost.work() };
         admits
     }
@@ -253,6 +256,10 @@ impl Shedder {
         Some(query)
     }
 
+    fn was_busy_within(&self, time: Duration) -> bool {
+        self.last_busy.is_some_and(|last| self.now.saturating_duration_since(last) < time)
+    }
+
     fn excuse(&mut self, until: Instant) {
         self.excused_until = self.excused_until.max(until);
     }
@@ -266,7 +273,7 @@ impl Shedder {
         [answered, abandoned, answered_work, refused_work].into_iter().for_each(|sum| *sum *= kept);
 
         let is_stalled = now.saturating_duration_since(self.waiting_since) > SLOW / 2;
-        let may_refuse = now < self.busy_until && now >= self.excused_until;
+        let may_refuse = self.was_busy_within(2 * SLOW) && now >= self.excused_until;
         if let Some(since) = self.overloaded_since {
             let is_calm = self.recent.refused_work < CALM_SHARE * self.recent.answered_work;
             if !may_refuse || is_calm && now.saturating_duration_since(since) > SLOW {

@@ -34,7 +34,8 @@ pub(super) struct Place(Arc<Analysts>, Ticket);
 
 impl Analysts {
     pub fn new(threads: usize, dispatcher: Arc<Dispatcher>) -> Arc<Self> {
-        let state = QueueState { gate: Gate::new(threads), waiting: HashMap::new(), is_ticking: false };
+        let state =
+            QueueState { gate: Gate::new(threads), waiting: HashMap::new(), is_ticking: false };
         Arc::new(Self { dispatcher, state: Mutex::new(state) })
     }
 
@@ -43,7 +44,12 @@ impl Analysts {
         self.state.lock().waiting.len()
     }
 
-    pub async fn enter(self: &Arc<Self>, user: UserId, cost: Duration, running: &Running) -> Result<Place> {
+    pub async fn enter(
+        self: &Arc<Self>,
+        user: UserId,
+        cost: Duration,
+        running: &Running,
+    ) -> Result<Place> {
         running.wait_as(Class::Analyst);
         let (tell, verdict) = oneshot::channel();
         let place = {
@@ -68,7 +74,8 @@ impl Analysts {
             tokio::time::sleep(TICK).await;
             let elapsed = began.elapsed();
             // Partitions are spread evenly, so this node's load stands for that of the others.
-            let is_saturated = elapsed > TICK + LATE || self.dispatcher.is_saturated(Class::Analyst);
+            let is_saturated =
+                elapsed > TICK + LATE || self.dispatcher.is_saturated(Class::Analyst);
             let saturated = if is_saturated { elapsed } else { Duration::ZERO };
             let mut state = self.state.lock();
             state.gate.tick(Instant::now(), saturated);

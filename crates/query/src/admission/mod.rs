@@ -98,8 +98,13 @@ impl Admission {
         let (user, expected) = (user.unwrap_or_default(), self.expectations.get(&fingerprint));
         let is_dashboards = connection.is_some_and(|it| self.dashboards.has(it));
         let (cost, refusal) = (expected.unwrap_or_default().cost, CancellationToken::new());
-        let id = self.shedding.enter(Demand { user, is_dashboards, cost }, &refusal).ok_or_else(shed)?;
-        let state = Mutex::new(PermitState { is_dashboards, sheddable: Some(id), ..PermitState::default() });
+        let id =
+            self.shedding.enter(Demand { user, is_dashboards, cost }, &refusal).ok_or_else(shed)?;
+        let state = Mutex::new(PermitState {
+            is_dashboards,
+            sheddable: Some(id),
+            ..PermitState::default()
+        });
         let admission = self.clone();
         Ok(Permit { admission, fingerprint, expected, user, connection, refusal, state })
     }
@@ -112,7 +117,12 @@ impl Permit {
     }
 
     /// Waits until these scans, of a plan of this kind, may run, and gives their class.
-    pub async fn proceed(&self, routes: &[Arc<Route>], kind: Kind, running: &Running) -> Result<Class> {
+    pub async fn proceed(
+        &self,
+        routes: &[Arc<Route>],
+        kind: Kind,
+        running: &Running,
+    ) -> Result<Class> {
         let price = routes.iter().map(|it| it.price).fold(SMALL_QUERY, Duration::saturating_add);
         let class = {
             let mut state = self.state.lock();

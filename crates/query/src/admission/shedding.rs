@@ -10,8 +10,8 @@ use trefoil_router::{Class, Demand, QueryId, Shedder};
 use trefoil_scan::route::Dispatcher;
 
 const TICK: Duration = Duration::from_millis(25);
-/// A tick that is later than this has had to wait for a thread, or its thread for a core.
-const LATE: Duration = Duration::from_millis(10);
+/// Timers are good to a millisecond or two. A tick that is later than this has had to wait for a thread, or its thread for a core.
+const LATE: Duration = Duration::from_millis(3);
 
 pub(super) struct Shedding {
     dispatcher: Arc<Dispatcher>,
@@ -28,7 +28,11 @@ struct State {
 
 impl Shedding {
     pub fn new(dispatcher: Arc<Dispatcher>) -> Arc<Self> {
-        let state = State { shedder: Shedder::new(Instant::now()), refusals: HashMap::new(), is_ticking: false };
+        let state = State {
+            shedder: Shedder::new(Instant::now()),
+            refusals: HashMap::new(),
+            is_ticking: false,
+        };
         Arc::new(Self { dispatcher, state: Mutex::new(state) })
     }
 
@@ -65,7 +69,8 @@ impl Shedding {
             let began = Instant::now();
             tokio::time::sleep(TICK).await;
             // Partitions are spread evenly, so this node's load stands for that of the others.
-            let is_busy = began.elapsed() > TICK + LATE || self.dispatcher.is_saturated(Class::Panel);
+            let is_busy =
+                began.elapsed() > TICK + LATE || self.dispatcher.is_saturated(Class::Panel);
             let State { shedder, refusals, is_ticking } = &mut *self.state.lock();
             let refused = shedder.tick(is_busy, Instant::now());
             refused.iter().filter_map(|id| refusals.get(id)).for_each(CancellationToken::cancel);

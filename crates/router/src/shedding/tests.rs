@@ -49,7 +49,8 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
                 queries.push(Query { due: ms, ..*query });
             }
         }
-        let is_busy = queue.load().is_saturated(Class::Panel) || queue.ready(Tier::Small) > 8 * THREADS;
+        let is_busy =
+            queue.load().is_saturated(Class::Panel) || queue.ready(Tier::Small) > 8 * THREADS;
         let is_due = ms % 25 == 0 && shedder.needs_ticks();
         let refused = if is_due { shedder.tick(is_busy, now) } else { Vec::new() };
         for (at, request, _) in refused.iter().filter_map(|id| open.remove(id)) {
@@ -63,7 +64,9 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
                 let Query { price, is_displaced, is_patient, .. } = queries[at];
                 is_displaced.then(|| shedder.note_displaced(now));
                 let (user, cost) = (UserId(user as u64), Magnitude::of(MS * price));
-                let Some(id) = shedder.enter(Demand { user, is_dashboards: !is_patient, cost }, now) else {
+                let Some(id) =
+                    shedder.enter(Demand { user, is_dashboards: !is_patient, cost }, now)
+                else {
                     queries[at].end = Some((ms, false));
                     continue;
                 };
@@ -73,7 +76,10 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
             }
         }
         for _ in (0..THREADS).filter(|_| !stall.contains(&ms)) {
-            let Some((request, id)) = Tier::ALL.into_iter().find_map(|tier| queue.pop(tier, now)) else { break };
+            let Some((request, id)) = Tier::ALL.into_iter().find_map(|tier| queue.pop(tier, now))
+            else {
+                break;
+            };
             let (at, _, done) = open.get_mut(&id).unwrap();
             *done += 1;
             queue.end_turn(request, now);
@@ -83,7 +89,9 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
                 queue.leave(request);
             }
         }
-        for (id, _) in open.extract_if(.., |_, (at, ..)| queries[*at].end.is_some_and(|(end, _)| end <= ms + 1)) {
+        for (id, _) in open
+            .extract_if(.., |_, (at, ..)| queries[*at].end.is_some_and(|(end, _)| end <= ms + 1))
+        {
             shedder.leave(id, true, now);
         }
     }
@@ -100,7 +108,8 @@ fn share(queries: &[Query], work: u32, due: Range<u32>, is_answered: bool, ms: u
 
 /// The share of the processors that went on queries which were due in these times, and were answered.
 fn useful(queries: &[Query], due: Range<u32>) -> f64 {
-    let answered = queries.iter().filter(|it| due.contains(&it.due) && matches!(it.end, Some((_, true))));
+    let answered =
+        queries.iter().filter(|it| due.contains(&it.due) && matches!(it.end, Some((_, true))));
     f64::from(answered.map(|it| it.work).sum::<u32>()) / (due.len() * THREADS) as f64
 }
 
@@ -126,7 +135,9 @@ fn nothing_is_refused_while_the_processors_can_carry_the_load() {
 #[test]
 fn an_overload_refuses_only_the_dearest_and_at_once_whatever_the_scale_of_the_prices() {
     for (times_capacity, scale) in [(2, 1), (3, 1), (3, 4)] {
-        let kind = |work, period: u32| (Query { price: work * scale, ..query(work) }, period / times_capacity, ALWAYS);
+        let kind = |work, period: u32| {
+            (Query { price: work * scale, ..query(work) }, period / times_capacity, ALWAYS)
+        };
         let queries = run(&[kind(2, 24), kind(8, 12), kind(200, 60)], 0..0);
         let case = format!("{times_capacity} times, priced at {scale} times");
         assert!(share(&queries, 2, LATER, true, 100) > 0.995, "{case}");
@@ -177,7 +188,9 @@ fn a_flood_of_one_users_cheap_queries_starves_no_dearer_panel_of_another() {
 #[test]
 fn a_statement_is_expected_to_cost_what_its_cheapest_recent_run_did() {
     let [cheap, dear] = [2, 2_000].map(|ms| Magnitude::of(MS * ms));
-    let after = |costs: &[Magnitude]| costs.iter().fold(Magnitude::default(), |it, &last| it.expected_after(last));
+    let after = |costs: &[Magnitude]| {
+        costs.iter().fold(Magnitude::default(), |it, &last| it.expected_after(last))
+    };
     assert!(after(&[dear, dear]) < cheap);
     assert_eq!(after(&[dear; 20]), dear);
     assert_eq!(dear.expected_after(cheap), cheap);
