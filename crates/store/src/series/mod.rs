@@ -7,6 +7,7 @@
 mod cohorts;
 mod handle;
 mod keys;
+mod listing;
 mod posting;
 mod ranking;
 mod selection;
@@ -25,6 +26,7 @@ use cohorts::Cohorts;
 pub use cohorts::SeriesGrouping;
 use foldhash::{HashMap, HashSet};
 pub use handle::{Handle, Reading};
+pub use listing::ListedValues;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use posting::Posting;
 pub use ranking::Ranking;
@@ -265,6 +267,12 @@ impl Series {
     #[inline]
     pub fn code(&self, id: u32, tag: usize) -> u32 {
         self.stems.code(id, tag)
+    }
+
+    /// The code of its last tag.
+    #[inline]
+    pub fn last_code(&self, id: u32) -> u32 {
+        self.stems.code(id, usize::MAX)
     }
 
     /// The first series of the set that has this one.
