@@ -421,6 +421,8 @@ impl TestCluster {
         let columns = columns.zip([Timestamp, Text, Text, Int32, Text, Float64]);
         let orders = ["time site", "region turbine time", "sensor time"].map(names);
         let table = Table::new(TableDefinition {
+            max_ahead: None,
+            declaration: Default::default(),
             split_by: Vec::new(),
             grains: Vec::new(),
             name: "readings".into(),
