@@ -216,7 +216,7 @@ def test_the_catalog_can_be_joined_with_other_tables(connection):
     [
         "SELECT relname FROM pg_class FULL JOIN pg_type ON relname = typname WHERE pg_table_is_visible(reltype)",
         "SELECT lag(oid::regclass) OVER () FROM pg_class",
-        "SELECT pg_backend_pid() FROM pg_class",
+        "SELECT pg_postmaster_start_time() FROM pg_class",
         "SELECT oid::regclass::varchar(2) FROM pg_class",
         "SELECT (SELECT max(c.oid::regclass)) FROM pg_class c",
         "SELECT oid::regclass FROM pg_class GROUP BY ROLLUP (oid)",

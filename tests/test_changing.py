@@ -75,8 +75,8 @@ def test_what_cannot_be_done_is_refused_and_changes_nothing(shared_cluster):
         ("ALTER TABLE kept ADD COLUMN w real, ADD COLUMN v real", "42701"),
         ("ALTER TABLE kept ADD COLUMN w real DEFAULT 1", "0A000"),
         ("ALTER TABLE kept ADD COLUMN w real NOT NULL", "0A000"),
-        ("ALTER TABLE kept ADD COLUMN w timestamptz", "42P16"),
-        ("ALTER TABLE kept DROP COLUMN v", "0A000"),
+        ("ALTER TABLE kept DROP COLUMN site", "42P16"),
+        ("ALTER TABLE kept ALTER COLUMN v TYPE text", "0A000"),
     ]:
         with pytest.raises(psycopg.Error) as refusal:
             shared_cluster.sql(sql)

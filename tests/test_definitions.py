@@ -11,6 +11,7 @@ from psycopg import errors
 
 from harness import wait_until
 from harness.conversation import assert_goes_as_with
+from test_backup import backup, restore
 from test_http import post
 
 R = """CREATE TABLE r (time timestamptz, turbine text, kw float8, wind float8,
@@ -25,7 +26,7 @@ COLUMNS = """SELECT table_name, column_name, data_type, is_nullable, character_m
         numeric_precision, numeric_scale, datetime_precision
     FROM information_schema.columns WHERE table_schema = 'work' ORDER BY 1, ordinal_position"""
 RELATIONS = """SELECT relname, relkind FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE nspname = 'work' ORDER BY 1"""
+    WHERE nspname = 'work' AND relkind <> 'i' ORDER BY 1"""
 CONVERSATIONS = {
     "types": f"""CREATE TABLE t ({TYPES}) | INSERT INTO t VALUES ({ROW}) | INSERT INTO t (a) VALUES (NULL)
         | INSERT INTO t SELECT * FROM t | SET TimeZone = 'Asia/Kolkata' | SELECT * FROM t ORDER BY a
@@ -245,8 +246,8 @@ def test_a_backup_brings_back_schemas_views_and_ordinary_tables(up, tmp_path):
     source.sql("""CREATE SCHEMA empty; CREATE SCHEMA work;
         CREATE TABLE work.t (gone int, day date DEFAULT '2026-01-01'); INSERT INTO work.t VALUES (1), (1);
         ALTER TABLE work.t DROP gone; CREATE VIEW v AS SELECT count(day) FROM work.t""")
-    source.sql(f"BACKUP TO '{tmp_path / 'backups'}'")
-    target.sql(f"RESTORE FROM '{tmp_path / 'backups'}'")
+    backup(source, tmp_path / "backups")
+    restore(target, tmp_path / "backups")
     target.sql("INSERT INTO work.t DEFAULT VALUES; CREATE TABLE empty.t (n int)")
     assert target.sql("TABLE v") == [(3,)]
     target.sql("DROP TABLE work.t CASCADE")

@@ -168,8 +168,9 @@ def test_a_transaction_goes_as_with_postgres(node, postgres, name, binary):
 
 def test_pandas_failure_to_replace_a_table_leaves_it(node, connection, table):
     engine = sqlalchemy.create_engine(node.url.replace("postgres:", "postgresql+psycopg:"))
-    with pytest.raises(Exception, match="primary key"):
-        pandas.DataFrame({"k": [2]}).to_sql(table, engine, if_exists="replace", index=False)
+    options = {"if_exists": "replace", "index": False, "dtype": {"k": sqlalchemy.SmallInteger}}
+    with pytest.raises(Exception, match="out of range"):
+        pandas.DataFrame({"k": [1 << 20]}).to_sql(table, engine, **options)
     engine.dispose()
     assert keys(connection, table) == [1]
 
@@ -191,7 +192,8 @@ def test_others_use_the_old_table_until_the_commit(shared_cluster, connection, o
         bystander.execute(insert(table, 3))
         assert keys(bystander, table) == [3, 7, 8, 9]
     assert other.value(f"SELECT count(*) FROM {table}", snapshot=before) == 2
-    assert (f"COMMIT of DROP TABLE {table}",) in other.sql("SELECT action FROM system.audit")
+    commit = f"COMMIT of DROP TABLE {table}, CREATE TABLE {table}"
+    assert (commit,) in other.sql("SELECT action FROM system.audit")
     shared_cluster.verify()
 
 

@@ -15,7 +15,7 @@ from psycopg.types.numeric import Int8BinaryLoader
 
 from harness import Cluster, ports
 
-from . import queries
+from . import disguises, queries
 from .history import History
 from .oracle import YEAR_2000, Oracle, bits, values
 from .sql import commas
@@ -60,7 +60,7 @@ class Client:
     def ask(self, sql, parameters=None, **settings):
         """A setting of None is put back to its default."""
         changes = [
-            f"SET {'' if name == 'timezone' else 'trefoil.'}{name} = {'DEFAULT' if value is None else repr(value)}"
+            f"SET {'' if name in ('timezone', 'search_path') else 'trefoil.'}{name} = {'DEFAULT' if value is None else repr(value)}"
             for name, value in settings.items()
             if self._settings.get(name) != value
         ]
@@ -95,13 +95,16 @@ class Trial:
                 stack.enter_context(psycopg.connect(url, autocommit=True)) for url in self.urls
             ]
             self.writers[0].execute(self.table.create)
+            disguises.make(self.writers[0], self.table)
             yield self
+            disguises.drop(self.writers[0], self.table)
             self.writers[0].execute(f"DROP TABLE {self.table.name}")
 
     def run(self):
         with self.begun():
             for round in range(ROUNDS):
                 self.history.advance(self.writers, until=(round + 1) / ROUNDS)
+                disguises.copy(self.writers[0], self.table)
                 self.take_snapshot()
                 self.check_rows()
                 for number in range(round, QUERIES_IN_A_TRIAL, ROUNDS):
@@ -120,7 +123,7 @@ class Trial:
         written = bits([(time - YEAR_2000, *rest) for time, *rest in rows], ordered=False)
         sql = f"SELECT {commas(column.name for column in self.table.columns)} FROM {self.table.name}"
         for layout in LAYOUTS:
-            if bits(self.clients[0].ask(sql, layout=layout), ordered=False) != written:
+            if bits(self.clients[0].ask(sql, layout=layout, search_path=None), ordered=False) != written:
                 self.outcome.findings.append(
                     f"seed {self.seed}: layout {layout} has other rows than were written"
                 )
@@ -142,6 +145,8 @@ class Trial:
         # The third time, a node has a plan for it, and its replicas have what the second time left.
         ways += [ways[0] | {"shortcuts": "off" if ways[0]["shortcuts"] is None else None}]
         ways += [ways[0] | {"shortcuts": None, "distribute": None}]
+        ways = [way | {"search_path": None} for way in ways]
+        ways += [ways[-1] | {"layout": None, "search_path": disguises.any_schema(random, self.table)}]
 
         if problem := self.check(query, expected, stamp, ways):
             self.report(f"query {number}", zone, query, problem)

@@ -157,8 +157,7 @@ fn described(table: &Table) -> Schema {
         let name = stored.map_or(ty.to_string(), |it| it.ty.sql_name().into());
         let field =
             Field::new(column.name, ty.arrow(&zone), !column.not_null && !key.contains(&at));
-        portable_field(&field)
-            .with_metadata([("ARROW:FLIGHT:SQL:TYPE_NAME".into(), name)].into())
+        portable_field(&field).with_metadata([("ARROW:FLIGHT:SQL:TYPE_NAME".into(), name)].into())
     });
     Schema::new(Vec::from_iter(fields))
 }

@@ -13,7 +13,7 @@ use datafusion::common::ScalarValue;
 use trefoil_catalog::{Catalog, Change, EventKind, Redefinition};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_sql::statement::Definition;
+use trefoil_sql::statement::{Definition, Noun};
 
 pub(crate) use self::names::find;
 pub(crate) use self::uncommitted::Uncommitted;
@@ -53,6 +53,11 @@ impl Session {
             }
             Definition::Drop { noun, names, if_exists, cascade } => {
                 self.drop_tables(snapshot, *noun, names, *if_exists, *cascade)?.into()
+            }
+            Definition::CreateIndex { name, columns } => {
+                let table = &self.find_as(snapshot, name, Some(Noun::Table))?.table;
+                columns.iter().try_for_each(|column| table.declared_named(column).map(drop))?;
+                return Ok(done);
             }
             Definition::CreateSchema { name, if_not_exists } => {
                 create::schema(snapshot, name, *if_not_exists)?.into()

@@ -56,6 +56,11 @@ pub enum Definition {
         if_exists: bool,
         cascade: bool,
     },
+    /// An index that is not unique changes no answer, so it is only checked. pandas makes one for each table.
+    CreateIndex {
+        name: TableName,
+        columns: Vec<String>,
+    },
     /// `DISCARD TEMP`.
     DropTemporary,
 }
@@ -75,6 +80,7 @@ impl Definition {
         match self {
             Self::CreateTableAs { name, .. }
             | Self::CreateView { name, .. }
+            | Self::CreateIndex { name, .. }
             | Self::Alter { name, .. }
             | Self::Comment { name, .. } => std::slice::from_ref(name),
             Self::Drop { names, .. } => names,
@@ -101,6 +107,7 @@ impl Definition {
         match self {
             Self::CreateTableAs { .. } => "CREATE TABLE AS",
             Self::CreateView { .. } => "CREATE VIEW",
+            Self::CreateIndex { .. } => "CREATE INDEX",
             Self::Alter { noun: Noun::Table, .. } => "ALTER TABLE",
             Self::Alter { noun: Noun::View, .. } => "ALTER VIEW",
             Self::Drop { noun: Noun::Table, .. } => "DROP TABLE",
@@ -127,6 +134,12 @@ pub(super) fn parse(
                 return Err(unsupported("a schema with an owner or with contents"));
             }
             Definition::CreateSchema { name, if_not_exists }
+        }
+        "create" if lexer.keywords("index") => index(lexer)?,
+        "drop" if lexer.keywords("index if exists") => {
+            lexer.list(table_name)?;
+            cascade(lexer);
+            return Ok(Some(Command::ClearNothing("DROP INDEX")));
         }
         "create" => return create(lexer, allowance),
         "drop" if lexer.keywords("schema") => {
@@ -221,6 +234,19 @@ fn query_and_ending<'a>(lexer: &mut Lexer<'a>) -> Result<(&'a str, Option<&'stat
         }
         lexer.next()?;
     }
+}
+
+fn index(lexer: &mut Lexer) -> Result<Definition> {
+    lexer.keywords("if not exists");
+    if !lexer.keywords("on") {
+        lexer.name()?;
+        lexer.expect_keywords("on")?;
+    }
+    let name = table_name(lexer)?;
+    lexer.keywords("using btree");
+    let column = |lexer: &mut Lexer| lexer.name().inspect(|_| _ = lexer.any_of(&["asc", "desc"]));
+    let columns = lexer.group(column).ok().filter(|_| lexer.peek() == Ok(Token::End));
+    Ok(Definition::CreateIndex { name, columns: columns.ok_or_else(|| unsupported("this index"))? })
 }
 
 fn comment(lexer: &mut Lexer) -> Result<Definition> {
