@@ -4,6 +4,7 @@
 
 pub mod bits;
 pub mod bitset;
+pub mod lanes;
 pub mod rice;
 pub mod scale;
 pub mod varint;

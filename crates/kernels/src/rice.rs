@@ -23,7 +23,7 @@ use crate::varint::{Cursor, put_section, put_unsigned, unzigzag, zigzag};
 const UNARY_BITS: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Predictor {
+pub(crate) enum Predictor {
     /// The value before.
     Last,
     /// The mean of the two before, which suits a signal with noise on it.
@@ -38,9 +38,11 @@ const PREDICTORS: [Predictor; 4] =
     [Predictor::Last, Predictor::Mean, Predictor::Linear, Predictor::Centre];
 
 impl Predictor {
+    pub(crate) const ALL: [Self; 4] = PREDICTORS;
+
     /// The prediction that follows `before` and then `last`. Not for [`Centre`](Self::Centre).
     #[inline(always)]
-    fn predict(self, before: i64, last: i64) -> i64 {
+    pub(crate) fn predict(self, before: i64, last: i64) -> i64 {
         match self {
             Self::Mean => last.wrapping_add(before.wrapping_sub(last) >> 1),
             Self::Linear => last.wrapping_add(last.wrapping_sub(before)),
@@ -49,7 +51,8 @@ impl Predictor {
     }
 
     /// The values at the start of a sequence that have no residual.
-    fn unpredicted(self) -> usize {
+    #[inline(always)]
+    pub(crate) fn unpredicted(self) -> usize {
         usize::from(self != Self::Centre)
     }
 }
@@ -228,27 +231,38 @@ fn choose_parameter(residuals: &[u64]) -> (Option<u32>, bool) {
 pub struct Unpacker<'a> {
     heads: &'a [u8],
     widths: [u32; 2],
-    unary: &'a [u8],
-    low: &'a [u8],
+    pub(crate) unary: &'a [u8],
+    pub(crate) low: &'a [u8],
     /// Positions in those three streams.
     head_at: usize,
-    unary_at: usize,
+    pub(crate) unary_at: usize,
     low_at: usize,
     /// The unary parts from `unary_at` on that belong to values which were skipped.
-    skipped: usize,
+    pub(crate) skipped: usize,
     /// The residuals of the sequences so far.
-    residuals: usize,
+    pub(crate) residuals: usize,
     /// The next exception's position among the residuals, and the bytes that follow that.
     exception: usize,
     exceptions: Cursor<'a>,
 }
 
 /// How one sequence is coded, and where its first value and low bits begin.
-struct Head {
-    predictor: Predictor,
-    k: Option<u32>,
+pub(crate) struct Head {
+    pub(crate) predictor: Predictor,
+    pub(crate) k: Option<u32>,
     width: u32,
     low_at: usize,
+}
+
+impl Head {
+    /// The first value, and where the low bits begin after it, unless it is malformed.
+    #[inline(always)]
+    pub(crate) fn first(&self, low: &[u8]) -> Option<(i64, usize)> {
+        (self.width <= u64::BITS && self.k < Some(u64::BITS)).then_some(())?;
+        let rest = self.width.saturating_sub(1);
+        let first = load_wide(low, self.low_at, rest) | u64::from(self.width > 0) << rest;
+        Some((unzigzag(first), self.low_at + rest as usize))
+    }
 }
 
 impl<'a> Unpacker<'a> {
@@ -308,7 +322,7 @@ impl<'a> Unpacker<'a> {
     }
 
     #[inline(always)]
-    fn next_head(&mut self, len: usize) -> Head {
+    pub(crate) fn next_head(&mut self, len: usize) -> Head {
         let word = load(self.heads, self.head_at);
         let code = (word & mask(self.widths[0])) as u32;
         let width = (word >> self.widths[0] & mask(self.widths[1])) as u32;
@@ -318,6 +332,24 @@ impl<'a> Unpacker<'a> {
         self.low_at += width.saturating_sub(1) as usize + residuals * k.unwrap_or(0) as usize;
         self.residuals += residuals;
         Head { predictor, k, width, low_at }
+    }
+
+    /// Gives `visit` the exceptions among some residuals, each with its position in those.
+    #[inline(always)]
+    pub(crate) fn for_each_exception(
+        &mut self,
+        among: std::ops::Range<usize>,
+        mut visit: impl FnMut(usize, i64),
+    ) -> Option<()> {
+        while self.exception < among.end {
+            let residual = self.exceptions.signed()?;
+            if let Some(at) = self.exception.checked_sub(among.start) {
+                visit(at, residual);
+            }
+            let next = |gap| self.exception + 1 + gap;
+            self.exception = self.exceptions.size().map_or(usize::MAX, next);
+        }
+        Some(())
     }
 
     /// Moves past the unary parts of the values that were skipped.
@@ -364,16 +396,14 @@ impl<'a> Unpacker<'a> {
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 fn read_start(pack: &mut Unpacker, len: usize, out: &mut [i64]) -> Option<()> {
     let start = pack.residuals;
-    let Head { predictor, k, width, low_at } = pack.next_head(len);
-    (width <= u64::BITS && k < Some(u64::BITS)).then_some(())?;
-    let rest = width.saturating_sub(1);
-    let first = unzigzag(load_wide(pack.low, low_at, rest) | u64::from(width > 0) << rest);
+    let head @ Head { predictor, k, .. } = pack.next_head(len);
+    let (first, low_at) = head.first(pack.low)?;
 
     let unread = len - out.len();
     let residuals = &mut out[predictor.unpredicted()..];
     if let Some(k) = k {
         pack.catch_up()?;
-        let (low, mut at) = (pack.low, low_at + rest as usize);
+        let (low, mut at) = (pack.low, low_at);
         let mut next = || {
             at += k as usize;
             at - k as usize
@@ -387,13 +417,7 @@ fn read_start(pack: &mut Unpacker, len: usize, out: &mut [i64]) -> Option<()> {
     } else {
         residuals.fill(0);
     }
-    while pack.exception < start + residuals.len() {
-        let residual = pack.exceptions.signed()?;
-        if let Some(at) = pack.exception.checked_sub(start) {
-            residuals[at] = residual;
-        }
-        pack.exception = pack.exceptions.size().map_or(usize::MAX, |gap| pack.exception + 1 + gap);
-    }
+    pack.for_each_exception(start..start + residuals.len(), |at, it| residuals[at] = it)?;
 
     #[inline(always)]
     fn add_predictions(predictor: Predictor, first: i64, out: &mut [i64]) {

@@ -68,7 +68,23 @@ pub fn ladder(ty: ColumnType) -> &'static [Scale] {
     }
 }
 
+/// What an integer stands for, where every float is taken as a double.
+pub(crate) enum Meaning {
+    Itself,
+    SingleBits,
+    Decimal { places: u8, is_single: bool },
+}
+
 impl Scale {
+    #[inline(always)]
+    pub(crate) fn meaning(self, ty: ColumnType) -> Meaning {
+        match self.0 {
+            Form::Bits if ty != ColumnType::Float32 => Meaning::Itself,
+            Form::Bits | Form::WidenedBits => Meaning::SingleBits,
+            form => Meaning::Decimal { places: self.1, is_single: form != Form::Double },
+        }
+    }
+
     #[inline(always)]
     fn is_decimal(self) -> bool {
         matches!(self.0, Form::Double | Form::Widened | Form::Single)
