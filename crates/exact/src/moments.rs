@@ -68,6 +68,24 @@ impl Moments {
         scaled::split(self, rows, |own, rows| own.add_column(&rows, 0), |own, [x]| own.add(x));
     }
 
+    /// Counts so many values, whose sum and sum of squares are added apart.
+    #[inline]
+    pub fn add_count(&mut self, count: u64) {
+        self.count += count;
+    }
+
+    /// Adds a finite part of the sum of values that are [counted](Self::add_count) apart.
+    #[inline]
+    pub fn add_to_sum(&mut self, part: f64) {
+        self.sum.add(Number::finite(part).expect("it is finite"));
+    }
+
+    /// The same for the sum of their squares.
+    #[inline]
+    pub fn add_to_squares(&mut self, part: f64) {
+        self.squares.add(Number::finite(part).expect("it is finite"));
+    }
+
     #[inline]
     fn add_column<const N: usize>(&mut self, scaled: &Scaled<N>, at: usize) {
         self.count += scaled.rows.len() as u64;

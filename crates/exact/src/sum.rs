@@ -67,6 +67,20 @@ impl Sum {
         }
     }
 
+    /// Adds two values, of which the second is mostly far smaller.
+    #[inline]
+    pub fn add_pair(&mut self, high: f64, low: f64) {
+        let (sum, error) = two_sum(self.high, high);
+        let (lows, lost) = two_sum(self.low, low);
+        let (lows, also_lost) = two_sum(lows, error);
+        if (lost == 0.0) & (also_lost == 0.0) {
+            (self.high, self.low) = (sum, lows);
+        } else {
+            self.add(high);
+            self.add(low);
+        }
+    }
+
     #[cold]
     fn add_awkward(&mut self, value: f64) {
         let Some(number) = Number::finite(value) else {
@@ -106,8 +120,7 @@ impl Sum {
     /// Adds all that was added to `other`.
     #[inline]
     pub fn merge(&mut self, other: &Self) {
-        self.add(other.high);
-        self.add(other.low);
+        self.add_pair(other.high, other.low);
         if let Some(other) = &other.rest {
             let rest = self.rest.get_or_insert_default();
             rest.finite.merge(&other.finite);

@@ -36,13 +36,14 @@ mod replica;
 mod rowset;
 mod segment;
 mod series;
+mod strip;
 mod tombstone;
 mod value_column;
 mod version;
 mod write;
 
 pub use aggregate::{
-    Accumulator, Aggregate, Aggregation, Cache, Compiled, Known, Totals, Whole, declined,
+    Accumulator, Aggregate, Aggregation, Cache, Compiled, Known, Outline, Totals, Whole, declined,
 };
 pub use audit::Scrub;
 pub use files::checkpoint::{Checkpoint, MANIFEST_NAME, still_to_copy};
@@ -56,6 +57,7 @@ pub use read::scan::{Morsel, View};
 pub use replica::Replica;
 pub use segment::{Price, Reads};
 pub use series::{ListedValues, written_series_bytes};
+pub use trefoil_kernels::lanes::{Arithmetic, Isa, Step};
 pub use write::apply::Write;
 pub use write::delete::Delete;
 pub use write::writers::Verdict;

@@ -30,7 +30,7 @@ impl Avx2 {
 static MASKS: [[i64; 4]; 16] = {
     let (mut table, mut at) = ([[0; 4]; 16], 0);
     while at < 64 {
-        table[at / 4][at % 4] = -((at / 4 >> (at % 4) & 1) as i64);
+        table[at / 4][at % 4] = -(((at / 4) >> (at % 4) & 1) as i64);
         at += 1;
     }
     table

@@ -35,7 +35,8 @@ fn lanes_have_the_numbers_that_were_packed() {
     let mut sequences = Sequences::default();
     for _ in 0..1_500 {
         let rng = &mut rng;
-        let (ty, len) = (*[Float64, Float32, Int64].choose(rng).unwrap(), rng.random_range(1..350usize));
+        let (ty, len) =
+            (*[Float64, Float32, Int64].choose(rng).unwrap(), rng.random_range(1..350usize));
         let (mut packer, mut bytes, mut runs) = (Packer::default(), Vec::new(), Vec::new());
         for _ in 0..rng.random_range(1..=LANES) {
             let share = *[1.0, 0.95, 0.3].choose(rng).unwrap();

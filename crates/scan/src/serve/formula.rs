@@ -20,10 +20,10 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use trefoil_dialect::bounded::Footprint;
 use trefoil_model::{Formula, Grouping, Result};
 use trefoil_resources::{Cache, Share};
-use trefoil_store::{Accumulator, Aggregate, Compiled, declined};
+use trefoil_store::{Accumulator, Aggregate, Compiled, Outline, declined};
 
 use super::morsels::{ScanExec, relabel};
-use super::{footprint, fragment};
+use super::{footprint, fragment, outline};
 use crate::operators::coded;
 use crate::states::{States, ZoneStates};
 
@@ -112,6 +112,7 @@ struct Decoded {
     /// The expression, or the call's arguments and then the keys of its order.
     expressions: Arc<[PhysicalExprRef]>,
     call: Option<Arc<AggregateFunctionExpr>>,
+    outline: Option<Outline>,
     ty: DataType,
 }
 
@@ -125,14 +126,23 @@ impl Decoded {
             let order = call.order_bys().iter().map(|key| key.expr.clone());
             let expressions = call.expressions().into_iter().chain(order).collect();
             let ty = call.field().data_type().clone();
-            return Ok(Self { input, footprint, expressions, call: Some(call.clone()), ty });
+            let call = Some(call.clone());
+            return Ok(Self { input, footprint, expressions, call, outline: None, ty }.outlined());
         }
         let Some([only]) = plan.downcast_ref::<ProjectionExec>().map(ProjectionExec::expr) else {
             return Err(declined("it is not a formula"));
         };
         let (expressions, ty) =
             ([only.expr.clone()].into(), plan.schema().field(0).data_type().clone());
-        Ok(Self { input, footprint, expressions, call: None, ty })
+        Ok(Self { input, footprint, expressions, call: None, outline: None, ty }.outlined())
+    }
+
+    fn outlined(self) -> Self {
+        let is_of_doubles =
+            matches!(&self.input.fields()[..], [it] if *it.data_type() == DataType::Float64);
+        let outline =
+            outline::of(self.call.as_deref(), &self.expressions).filter(|_| is_of_doubles);
+        Self { outline, ..self }
     }
 
     fn evaluate_all(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<Vec<ArrayRef>> {
@@ -163,6 +173,10 @@ impl Compiled for Decoded {
     fn evaluate(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef> {
         let value = self.evaluate_all(columns, rows)?.pop();
         value.filter(|it| *it.data_type() == self.ty).ok_or_else(|| declined("a type has changed"))
+    }
+
+    fn outline(&self) -> Option<&Outline> {
+        self.outline.as_ref()
     }
 
     fn accumulator(&self) -> Result<Box<dyn Accumulator>> {

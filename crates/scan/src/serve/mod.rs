@@ -15,6 +15,7 @@ pub(crate) mod fragment;
 mod listings;
 mod loans;
 mod morsels;
+mod outline;
 mod past;
 mod quotes;
 mod scanner;

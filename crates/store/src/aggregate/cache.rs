@@ -13,7 +13,6 @@ use foldhash::HashSet;
 use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
 use trefoil_resources::Share;
 
-use super::excerpt::{Excerpt, Label};
 use super::groups::Resolved;
 use super::partial::Slab;
 use super::tiles::SECOND;
@@ -27,8 +26,6 @@ const KEY_BYTES: usize = 1 << 10;
 /// in this share of the cache.
 const CROWD: usize = 4096;
 const CROWDS_SHARE: u64 = 16;
-/// Excerpts save less for their size than slabs do, and must not push those out.
-const EXCERPTS_SHARE: u64 = 8;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
 const WHOLES_SHARE: u64 = 16;
 /// An entry has at most so many windows, and drops one that has not been asked for in so long.
@@ -45,7 +42,7 @@ pub struct Cache {
     tiles: Named<Key, Entry>,
     /// Each with the number of series that the replica had.
     crowds: Named<Key, (usize, Arc<Resolved>)>,
-    excerpts: Named<u64, Arc<Excerpt>>,
+
     wholes: Named<Whole, Totals>,
     has_tiles: bool,
 }
@@ -56,13 +53,11 @@ pub type Entry = Arc<[Arc<Window>]>;
 impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
-        let [crowds, excerpts, wholes] =
-            [CROWDS_SHARE, EXCERPTS_SHARE, WHOLES_SHARE].map(|share| bytes / share);
-        let tiles = bytes - crowds - excerpts - wholes;
+        let [crowds, wholes] = [CROWDS_SHARE, WHOLES_SHARE].map(|share| bytes / share);
+        let tiles = bytes - crowds - wholes;
         Self {
             tiles: Named::new("tiles", Share::Tiles, tiles, USUAL_BYTES),
             crowds: Named::new("selections", Share::Tiles, crowds, USUAL_BYTES),
-            excerpts: Named::new("edge_rows", Share::Tiles, excerpts, USUAL_BYTES),
             wholes: Named::new("partition_totals", Share::Tiles, wholes, USUAL_BYTES),
             has_tiles: true,
         }
@@ -79,7 +74,7 @@ impl Cache {
 
     /// The bytes that it holds.
     pub fn bytes(&self) -> u64 {
-        self.tiles.bytes() + self.crowds.bytes() + self.excerpts.bytes() + self.wholes.bytes()
+        self.tiles.bytes() + self.crowds.bytes() + self.wholes.bytes()
     }
 
     /// Keeps the totals of a whole replica.
@@ -125,12 +120,8 @@ impl Cache {
         self.tiles.peek(key).filter(|_| self.has_tiles)
     }
 
-    pub(super) fn excerpt(&self, label: Label) -> Option<Arc<Excerpt>> {
-        self.excerpts.get(&label.id)
-    }
-
-    /// Keeps a window and the excerpts that it names, in place of any that it follows.
-    pub(super) fn put(&self, key: Key, window: Window, excerpts: &[Arc<Excerpt>]) {
+    /// Keeps a window, in place of any that it follows.
+    pub(super) fn put(&self, key: Key, window: Window) {
         let before = self.tiles.peek(&key).unwrap_or_default();
         let stays = |old: &&Arc<Window>| {
             !window.follows(old) && window.now.saturating_sub(old.now) < MAX_IDLE
@@ -138,18 +129,6 @@ impl Cache {
         let mut windows: Vec<_> =
             before.iter().filter(stays).take(MAX_WINDOWS - 1).cloned().collect();
         windows.insert(0, Arc::new(window));
-
-        let names = |windows: &[Arc<Window>], label: &Label| {
-            windows.iter().any(|window| window.excerpts.contains(label))
-        };
-        for gone in before.iter().flat_map(|it| &it.excerpts).filter(|it| !names(&windows, it)) {
-            self.excerpts.remove(&gone.id);
-        }
-        for new in excerpts.iter().filter(|it| !names(&before, &it.label)) {
-            if let Some(bytes) = new.bytes() {
-                self.excerpts.insert(new.label.id, Arc::clone(new), (KEY_BYTES + bytes) as u64);
-            }
-        }
 
         let mut seen = HashSet::default();
         let slabs = windows.iter().flat_map(|window| window.slabs.iter().chain(&window.middle));
@@ -192,8 +171,6 @@ pub struct Window {
     pub slabs: Vec<Arc<Slab>>,
     /// Those of its [middle](super::tiles::middle) once more, merged, if it has no buckets.
     pub middle: Option<Arc<Slab>>,
-    /// Those for its edges. If the cache lacks one, no other is made until the edge has passed it.
-    pub excerpts: Vec<Label>,
 }
 
 impl Window {

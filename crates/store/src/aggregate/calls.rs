@@ -17,7 +17,7 @@ use crate::read::scan::bug;
 pub struct States(Vec<u8>);
 
 impl States {
-    fn push(&mut self, state: &[u8]) {
+    pub fn push(&mut self, state: &[u8]) {
         self.0.reserve(4 + state.len());
         self.0.extend((state.len() as u32).to_le_bytes());
         self.0.extend_from_slice(state);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, LargeBinaryArray};
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
+use trefoil_kernels::lanes::Arithmetic;
 use trefoil_model::{Error, ErrorKind, Grouping, Result, Stamp, TimeRange};
 
 /// A grouping, with its formulas ready to run.
@@ -40,6 +41,15 @@ impl From<Grouping> for Aggregate {
     }
 }
 
+/// A formula of one column of doubles, in terms that the store knows. For usual values, it gives the same.
+#[derive(Clone, Debug)]
+pub enum Outline {
+    /// An expression.
+    Value(Arithmetic),
+    /// A call whose state is the [`Moments`](trefoil_exact::Moments) of its argument, in postcard's encoding.
+    Moments(Arithmetic),
+}
+
 /// One formula. It is given the [columns that it reads](trefoil_model::Formula::columns), in order.
 pub trait Compiled: Send + Sync {
     /// The type of its result.
@@ -47,6 +57,11 @@ pub trait Compiled: Send + Sync {
 
     /// An expression's value in each of so many `rows`.
     fn evaluate(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef>;
+
+    /// How the store can work it out by itself, if it can.
+    fn outline(&self) -> Option<&Outline> {
+        None
+    }
 
     /// For a call of an aggregate function: an accumulator that has no groups yet.
     fn accumulator(&self) -> Result<Box<dyn Accumulator>>;

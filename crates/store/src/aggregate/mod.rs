@@ -16,17 +16,18 @@
 //!   [the same](sources) for hours and days.
 //! - A question that does not tell the series of a [cohort](crate::series::SeriesGrouping) apart takes one
 //!   summary for them all, from a segment or from the memtable.
-//! - The rows that an edge is about to pass are kept as an [excerpt], if they are few.
-//! - Anything else is added [row by row](rows).
+//! - Anything else is read as [strips] of 16 series side by side, and added with vector instructions.
+//! - What those cannot do is added [row by row](rows).
 //!
 //! A question about the last row of each group, or about which groups there are, is asked of the
 //! most recent times first, and ends when every group has been found.
 
+mod bands;
 mod cache;
 mod calls;
 mod cost;
 mod deleted;
-mod excerpt;
+
 mod finish;
 mod formulas;
 mod groups;
@@ -41,11 +42,13 @@ mod rows;
 mod sheet;
 mod sources;
 mod stretches;
+mod strips;
 mod summaries;
 mod sweep;
 mod tiles;
 mod totals;
 mod wholes;
+mod workspace;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -59,8 +62,8 @@ use crate::series::Selection;
 use crate::version::Version;
 pub use cache::Cache;
 use cache::{Entry, Key, Window};
-use excerpt::{Excerpt, Label};
-pub use formulas::{Accumulator, Aggregate, Compiled, Known, declined};
+
+pub use formulas::{Accumulator, Aggregate, Compiled, Known, Outline, declined};
 use groups::Resolved;
 use partial::{Partial, Slab, count_intervals, intervals};
 use question::Question;
@@ -93,7 +96,7 @@ enum Strategy {
     /// The sweep has covered the times after `earlier`, in so many rounds.
     Backwards { earlier: TimeRange, rounds: usize },
     /// The sweep covers those of the tiles that had no slab in the entry that was `found`.
-    Tiled { key: Key, found: Option<Entry>, tiles: Tiles, middle: Middle, edges: Edges },
+    Tiled { key: Key, found: Option<Entry>, tiles: Tiles, middle: Middle },
 }
 
 impl View {
@@ -177,7 +180,7 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     if count_intervals(time, grid) > most_intervals {
         return Err(declined("it has too many groups"));
     }
-    if let Some((found, key, cache)) = cached.filter(|it| !searches && it.2.has_tiles())
+    if let Some((found, key, _)) = cached.filter(|it| !searches && it.2.has_tiles())
         && let tiles =
             tiles::cover(filter.time, time, now, tiles::is_crowded(resolved.len(), groups))
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
@@ -191,8 +194,8 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
         let reusable = Reusable(windows.collect());
         let middle = tiles::middle(&tiles).filter(|_| grid.is_none());
         let middle = middle.map(|time| (time, reusable.middle_of(time).cloned()));
-        let (tiles, edges) = plan_tiles(&mut sweep, tiles, &reusable, cache);
-        return Ok((sweep, Strategy::Tiled { key, found, tiles, middle, edges }));
+        let tiles = plan_tiles(&mut sweep, tiles, &reusable);
+        return Ok((sweep, Strategy::Tiled { key, found, tiles, middle }));
     }
     sweep.partial.add_intervals(intervals(time, grid));
     if searches {
@@ -206,21 +209,10 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
 type Tiles = Vec<(Tile, Option<Arc<Slab>>)>;
 /// The same for the window's [middle](tiles::middle).
 type Middle = Option<(TimeRange, Option<Arc<Slab>>)>;
-/// The excerpts for a window's edges: the labels of all, and those that there are.
-type Edges = (Vec<Label>, Vec<Arc<Excerpt>>);
 
 /// Takes from the cache what it holds of each tile, and has `sweep` cover the rest.
-fn plan_tiles(
-    sweep: &mut Sweep,
-    tiles: Vec<Tile>,
-    reusable: &Reusable,
-    cache: &Cache,
-) -> (Tiles, Edges) {
+fn plan_tiles(sweep: &mut Sweep, tiles: Vec<Tile>, reusable: &Reusable) -> Tiles {
     let (grid, mut gaps) = (sweep.question.grouping().grid, Vec::new());
-    // Reading ahead of an edge pays only if the query comes again, so it begins at the second sight.
-    let edges =
-        tiles.iter().filter(|tile| !tile.lasts && !reusable.0.is_empty()).map(|tile| tile.time);
-    let edges = sweep.excerpts_for(edges, &reusable.excerpts(), cache);
     let plan = |tile: Tile| {
         if let Some(slab) = reusable.slab_of(tile.time) {
             return Some((tile, Some(Arc::clone(slab))));
@@ -238,8 +230,8 @@ fn plan_tiles(
         Some((tile, None))
     };
     let tiles = tiles.into_iter().filter_map(plan).collect();
-    sweep.cover_from(&gaps, &edges.1);
-    (tiles, edges)
+    sweep.cover(&gaps);
+    tiles
 }
 
 impl Aggregation {
@@ -324,8 +316,7 @@ impl Aggregation {
         self.sweep.finish()?;
         let (question, sweep) = (&*self.question, &self.sweep);
         let strategy = std::mem::replace(&mut self.strategy, Strategy::Whole);
-        let (Strategy::Tiled { key, tiles, middle, edges, .. }, Some(cache)) =
-            (strategy, &question.cache)
+        let (Strategy::Tiled { key, tiles, middle, .. }, Some(cache)) = (strategy, &question.cache)
         else {
             return Ok(Totals::of(&sweep.partial, question, &sweep.resolved));
         };
@@ -361,9 +352,8 @@ impl Aggregation {
             wanted: question.filter.time,
             slabs,
             middle,
-            excerpts: edges.0,
         };
-        cache.put(key, window, &edges.1);
+        cache.put(key, window);
         all.sheet.compact(&question.aggregate)?;
         Ok(Totals::of(&all, question, &sweep.resolved))
     }

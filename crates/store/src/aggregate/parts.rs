@@ -33,6 +33,13 @@ pub enum Kind {
     Call(usize),
 }
 
+impl Kind {
+    /// Whether a row may be added to it any number of times.
+    pub fn ignores_repeats(self) -> bool {
+        matches!(self, Self::Least | Self::Greatest | Self::First | Self::Last)
+    }
+}
+
 impl Part {
     /// What a measure is worked out from. A plain `count(*)` needs nothing, since each cell counts
     /// its rows. One that is null without values needs their count, which comes first.

@@ -9,6 +9,7 @@ use super::formulas::{Aggregate, Known};
 use super::parts::{self, Part};
 use super::totals::around;
 use crate::series::{Selection, SeriesGrouping};
+use crate::value_column::ValueColumn;
 use crate::version::Version;
 
 /// First and last values are read from the rows of the periods at each end of an interval, so that
@@ -65,6 +66,11 @@ impl Question {
     pub fn position_of(&self, column: usize) -> usize {
         let values = &self.version.table.values;
         self.values.iter().position(|&value| values[value] == column).expect("it is read")
+    }
+
+    /// An empty column for each of the values that are read.
+    pub fn blank_values(&self) -> Vec<ValueColumn> {
+        self.values.iter().map(|&at| ValueColumn::new(&self.version.table, at)).collect()
     }
 
     /// No write of the replica is stamped between the two, so the answer is the same at either.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use trefoil_model::{Grid, TimeRange};
 
 use super::cache::Window;
-use super::excerpt::Label;
+
 use super::partial::{Slab, intervals};
 
 /// Cached windows, each with the times in which its rows may differ from those at the query's stamp.
@@ -66,14 +66,5 @@ impl<'a> Reusable<'a> {
             next.time.first <= kept.time.last
         });
         pieces
-    }
-
-    pub fn excerpts(&self) -> Vec<Label> {
-        let true_ones = |(window, touched): &(&Window, Vec<TimeRange>)| {
-            Vec::from_iter(
-                window.excerpts.iter().filter(|it| is_untouched(it.time, touched)).copied(),
-            )
-        };
-        self.0.iter().flat_map(true_ones).collect()
     }
 }

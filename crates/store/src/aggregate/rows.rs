@@ -19,7 +19,7 @@ use super::groups::{Resolved, TagMask};
 use super::partial::Partial;
 use super::parts::{Kind, Part};
 use super::question::Question;
-use super::sheet::{Column, Latest};
+use super::sheet::{Column, Latest, Sheet};
 use super::stretches::Stretches;
 use crate::read::scan::bug;
 use crate::rowset::{RowSet, runs};
@@ -53,7 +53,7 @@ impl Adder {
         if rows.len() == 0 {
             return Ok(());
         }
-        let Self { question, resolved, running } = self;
+        let (question, resolved) = (&Arc::clone(&self.question), &self.resolved);
         let grouping = &*question.aggregate.grouping;
         let stretches = Stretches::of_places(rows, partial, &resolved.groups);
         let all = Batch { question, rows, picks: None, stretches };
@@ -71,18 +71,38 @@ impl Adder {
             all.stretches.count(&mut sheet.rows);
         }
 
-        let is_wanted = |part: &Part| {
-            !are_counted
-                || matches!(part.kind, Kind::Least | Kind::Greatest | Kind::First | Kind::Last)
-        };
+        let is_wanted = |at: usize| !are_counted || question.parts[at].kind.ignores_repeats();
+        self.add_batch(&all, sheet, is_wanted)
+    }
+
+    /// Adds rows that have passed the question's condition, and whose cells are known, to some of its parts.
+    pub fn add_to_parts(
+        &mut self,
+        rows: &RowSet,
+        stretches: Stretches,
+        partial: &mut Partial,
+        parts: &[usize],
+    ) -> Result<()> {
+        let all = Batch { question: &Arc::clone(&self.question), rows, picks: None, stretches };
+        self.add_batch(&all, &mut partial.sheet, |at| parts.contains(&at))
+    }
+
+    fn add_batch(
+        &mut self,
+        all: &Batch,
+        sheet: &mut Sheet,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        let Self { question, resolved, running } = self;
+        let grouping = question.grouping();
         let numbered: Vec<_> =
-            question.parts.iter().enumerate().filter(|it| is_wanted(it.1)).collect();
+            question.parts.iter().enumerate().filter(|it| is_wanted(it.0)).collect();
         for parts in numbered.chunk_by(|a, b| a.1.only == b.1.only) {
             let some = match parts[0].1.only {
                 None => None,
                 Some(at) => all.passing(&grouping.conditions[at], resolved.tests[at].as_ref())?,
             };
-            let batch @ Batch { stretches, .. } = some.as_ref().unwrap_or(&all);
+            let batch @ Batch { stretches, .. } = some.as_ref().unwrap_or(all);
             if batch.len() == 0 {
                 continue;
             }

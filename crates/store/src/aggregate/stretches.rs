@@ -12,6 +12,7 @@ use super::partial::Partial;
 use crate::rowset::RowSet;
 
 /// Each stretch's cell, and where it ends. None is empty.
+#[derive(Default)]
 pub struct Stretches(Vec<[u32; 2]>);
 
 impl Stretches {
@@ -65,7 +66,7 @@ impl Stretches {
 
     /// Gives the rows up to `end` a cell.
     #[inline]
-    fn extend(&mut self, cell: u32, end: usize) {
+    pub fn extend(&mut self, cell: u32, end: usize) {
         match self.0.last_mut() {
             Some(last) if last[0] == cell => last[1] = end as u32,
             _ => self.0.push([cell, end as u32]),

@@ -4,19 +4,20 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use trefoil_kernels::bitset::BitSet;
-use trefoil_model::{ColumnType, Cost, Result, Stamp, TimeRange};
+use trefoil_model::{Cost, Result, Stamp, TimeRange};
 
-use super::cache::Cache;
 use super::cost::operations;
 use super::deleted::Deleted;
-use super::excerpt::{Excerpt, Label};
+
 use super::groups::Resolved;
 use super::partial::Partial;
 use super::question::{Question, Shortcuts};
 use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
+use super::strips::StripAdder;
 use super::summaries::{Doubt, Skim, Summariser, Unsettled, Verdict, divide};
 use super::tiles::add_gaps;
+use super::workspace::Workspace;
 use crate::memtable::CONDENSATION;
 use crate::predicate::Predicate;
 use crate::read::estimate::{cost_of_chunk, share_of_series};
@@ -24,7 +25,7 @@ use crate::read::scan::Pruner;
 use crate::rowset::RowSet;
 use crate::segment::{Reader, Segment, Tier};
 use crate::series::{Selection, SeriesGrouping};
-use crate::value_column::ValueColumn;
+use crate::strip::{Strip, TimeOf};
 
 /// The blocks that one step reads. A page of summaries is about as large, and counts as one.
 const STEP_BLOCKS: usize = 64;
@@ -49,7 +50,6 @@ enum Work {
     Blocks(usize, Vec<u32>),
     /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
     Skim(Skim, u64),
-    Excerpt(Arc<Excerpt>),
 }
 
 impl Task {
@@ -58,7 +58,6 @@ impl Task {
             Work::Chunks(_) => 1,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
-            Work::Excerpt(excerpt) => excerpt.blocks(),
         }
     }
 }
@@ -90,9 +89,12 @@ pub struct Sweep {
     narrower: Option<Predicate>,
     shortcuts: Shortcuts,
     adder: Adder,
+    /// If the question suits strips, and may take shortcuts.
+    strips: Option<StripAdder>,
+    workspace: Option<Box<Workspace>>,
     tasks: VecDeque<Task>,
-    /// The position of the segment that is being read, and its reader.
-    reading: Option<(usize, Reader)>,
+    /// The position of the segment that is being read, and its reader unless it is read as strips.
+    reading: Option<(usize, Option<Box<Reader>>)>,
     /// They are looked into last, when the sheet has all else that could make them harmless.
     doubts: Vec<Doubt>,
     blocks: u64,
@@ -103,7 +105,7 @@ pub struct Sweep {
 
 impl Sweep {
     pub fn new(question: &Arc<Question>, resolved: &Arc<Resolved>) -> Self {
-        let Question { version, stamp, filter, parts, values, .. } = &**question;
+        let Question { stamp, filter, parts, .. } = &**question;
         let has_row_keys = !question.grouping().row_keys.is_empty();
         let series = resolved.series.clone();
         Self {
@@ -114,14 +116,14 @@ impl Sweep {
             narrower: None,
             shortcuts: question.shortcuts(),
             adder: Adder::new(question, resolved),
+            strips: question.cache.as_ref().and_then(|_| StripAdder::new(question, resolved)),
+            workspace: None,
             tasks: VecDeque::new(),
             reading: None,
             doubts: Vec::new(),
             blocks: 0,
             blocks_read: 0,
-            rows: RowSet::of(
-                values.iter().map(|&at| ValueColumn::new(&version.table, at)).collect(),
-            ),
+            rows: RowSet::of(question.blank_values()),
         }
     }
 
@@ -160,7 +162,6 @@ impl Sweep {
                 file.cost_of_summaries(*tier, rosters, periods.clone(), share)
                     + file.cost_of_blocks(*feared, share, time)
             }
-            Work::Excerpt(_) => Cost { blocks: task.blocks(), ..Cost::default() },
         };
         let cost: Cost = self.tasks.iter().map(cost).sum();
         Cost { rows: cost.rows * operations(self.question.grouping()), ..cost }
@@ -181,61 +182,11 @@ impl Sweep {
 
     /// The part of that which can grow with the rows.
     pub fn call_bytes(&self) -> usize {
-        self.adder.bytes()
+        self.adder.bytes() + self.strips.as_ref().map_or(0, StripAdder::bytes)
     }
 
     pub fn is_done(&self) -> bool {
         self.tasks.is_empty() && self.reading.is_none() && self.doubts.is_empty()
-    }
-
-    /// For the edges of a window, in order: the `known` excerpts that hold them, or else new ones.
-    /// They are in order too, and apart.
-    pub fn excerpts_for(
-        &self,
-        edges: impl Iterator<Item = TimeRange>,
-        known: &[Label],
-        cache: &Cache,
-    ) -> (Vec<Label>, Vec<Arc<Excerpt>>) {
-        let (mut labels, mut excerpts) = (Vec::<Label>::new(), Vec::new());
-        let (version, series) = (&self.question.version, self.resolved.len());
-        let mut pruner = self.predicate.pruner(version);
-        // An excerpt is bounded by its rows, and a text may have any length.
-        let has_text = self.rows.values.iter().any(|cells| cells.ty == ColumnType::Text);
-        for edge in edges.filter(|_| !has_text) {
-            let found = match known.iter().find(|label| label.time.intersect(edge) == edge) {
-                Some(&label) => Some((label, cache.excerpt(label))),
-                None => Excerpt::plan(
-                    version,
-                    (&mut pruner, series),
-                    edge,
-                    version.time_of(self.predicate.stamp),
-                )
-                .map(|(label, excerpt)| (label, excerpt.map(Arc::new))),
-            };
-            if let Some((label, excerpt)) = found
-                && labels.last().is_none_or(|before| before.time.last < label.time.first)
-            {
-                labels.push(label);
-                excerpts.extend(excerpt);
-            }
-        }
-        (labels, excerpts)
-    }
-
-    /// As [`cover`](Self::cover), but from `excerpts` as far as they go.
-    pub fn cover_from(&mut self, ranges: &[TimeRange], excerpts: &[Arc<Excerpt>]) {
-        let mut rest = Vec::new();
-        for &range in ranges {
-            let parts = excerpts.iter().map(|it| (it.label.time.intersect(range), it));
-            let parts = parts.filter(|(part, _)| !part.is_empty());
-            add_gaps(range, parts.clone().map(|(part, _)| part), &mut rest);
-            let task =
-                |(time, it)| Task { time, series: None, work: Work::Excerpt(Arc::clone(it)) };
-            self.tasks.extend(parts.map(task));
-        }
-        let is_used = |it: &&Arc<Excerpt>| ranges.iter().any(|range| range.overlaps(it.label.time));
-        self.blocks += excerpts.iter().filter(is_used).map(|it| it.blocks()).sum::<u64>();
-        self.cover(&rest);
     }
 
     /// Plans to add the rows of these ranges, which its intervals cover.
@@ -378,27 +329,27 @@ impl Sweep {
         while self.blocks_read < until && !self.has_batch() && !self.is_done() {
             self.read_next().inspect_err(|error| self.question.version.alarm.note(error))?;
         }
+        self.strips.iter_mut().for_each(|it| it.slow_rows = 0);
+        if self.reading.is_none() {
+            Workspace::give_back(self.workspace.take());
+        }
         self.add_rows(false)
     }
 
     fn has_batch(&self) -> bool {
-        self.rows.len() >= BATCH_ROWS || self.rows.bytes() >= BATCH_BYTES
+        let slow_rows = self.strips.as_ref().map_or(0, |it| it.slow_rows);
+        self.rows.len() + slow_rows >= BATCH_ROWS || self.rows.bytes() >= BATCH_BYTES
     }
 
     /// Completes the partial aggregate, once it is done.
     pub fn finish(&mut self) -> Result<()> {
+        self.strips.iter_mut().for_each(|it| it.finish(&mut self.partial));
         self.adder.finish(&mut self.partial)
     }
 
     fn read_next(&mut self) -> Result<()> {
-        let version = &*self.question.version;
-        if let Some((at, reader)) = &mut self.reading {
-            let predicate = self.narrower.as_ref().unwrap_or(&self.predicate);
-            match reader.read(&version.segments[*at], predicate, &mut self.rows)? {
-                true => self.blocks_read += 1,
-                false => self.reading = None,
-            }
-            return Ok(());
+        if self.reading.is_some() {
+            return self.read_block(false);
         }
         let Some(Task { time, series, work }) = self.tasks.pop_front() else {
             return self.settle_a_doubt();
@@ -415,20 +366,55 @@ impl Sweep {
                 }
                 self.blocks_read += 1;
             }
-            Work::Blocks(at, blocks) => {
-                let segment = &version.segments[at].data;
-                let reader = Reader::open(&segment.index, &segment.file.path, blocks, &self.rows)?;
-                self.reading = Some((at, reader));
-            }
-            Work::Excerpt(excerpt) => {
-                self.blocks_read += excerpt.blocks();
-                excerpt.read(version, &mut self.predicate, &mut self.rows)?;
-            }
+            Work::Blocks(at, blocks) => self.open(at, blocks)?,
             Work::Skim(skim, feared) => {
                 self.blocks -= feared;
                 self.blocks_read += skim.pages();
                 self.skim(skim)?;
             }
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, at: usize, blocks: Vec<u32>) -> Result<()> {
+        let segment = &*self.question.version.segments[at].data;
+        // Strips know nothing of stamps.
+        let reader = if self.strips.is_some() && segment.is_summarised_at(self.predicate.stamp) {
+            let workspace = self.workspace.get_or_insert_with(Workspace::take);
+            workspace.reader.open(segment, blocks, &self.rows.values)?;
+            None
+        } else {
+            Some(Box::new(Reader::open(&segment.index, &segment.file.path, blocks, &self.rows)?))
+        };
+        self.reading = Some((at, reader));
+        Ok(())
+    }
+
+    /// Reads the next block of the segment that is open, or else closes that.
+    fn read_block(&mut self, are_counted: bool) -> Result<()> {
+        let Self { question, partial, adder, reading: Some((at, reader)), .. } = self else {
+            return Ok(());
+        };
+        let segment = &question.version.segments[*at];
+        let predicate = self.narrower.as_ref().unwrap_or(&self.predicate);
+        let has_read = match (reader, &mut self.strips, self.workspace.as_deref_mut()) {
+            (Some(reader), ..) => reader.read(segment, predicate, &mut self.rows)?,
+            (None, Some(strips), Some(Workspace { reader, room })) => {
+                let add = &mut |strip: &mut Strip, time_of: TimeOf| {
+                    strips.add(
+                        (strip, time_of),
+                        (predicate.time, are_counted),
+                        (partial, adder),
+                        room,
+                    )
+                };
+                reader.read(segment, predicate, add)?
+            }
+            _ => unreachable!("it was opened for strips"),
+        };
+        match has_read {
+            true => self.blocks_read += 1,
+            false => self.reading = None,
         }
         Ok(())
     }
@@ -552,17 +538,19 @@ impl Sweep {
         if has_finer && segments.iter().all(fits) {
             return self.look_beneath(segments, &predicate);
         }
-        for segment in segments.into_iter().map(|at| &version.segments[at]) {
-            let Segment { index, file, .. } = &*segment.data;
-            let blocks = predicate.pruner(&version).blocks_of(&segment.data);
+        let mut pruner = predicate.pruner(&version);
+        let blocks =
+            Vec::from_iter(segments.iter().map(|&at| pruner.blocks_of(&version.segments[at].data)));
+        self.narrower = Some(predicate);
+        for (at, blocks) in segments.into_iter().zip(blocks) {
             self.blocks += blocks.len() as u64;
-            self.blocks_read += blocks.len() as u64;
-            let mut reader = Reader::open(index, &file.path, blocks, &self.rows)?;
-            while reader.read(segment, &predicate, &mut self.rows)? {
+            self.open(at, blocks)?;
+            while self.reading.is_some() {
+                self.read_block(true)?;
                 self.add_rows(true)?;
             }
         }
-        self.add_rows(true)
+        Ok(())
     }
 
     /// Adds the extremes that some segments' series have in the predicate's time, which their periods fit.

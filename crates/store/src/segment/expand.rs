@@ -14,7 +14,7 @@ use trefoil_model::{Result, Stamp, TimeRange};
 use super::column::Pick;
 use super::keys::{Gap, Keys, Place, Run, VectorRef};
 use super::read::Wanted;
-use super::vectors::{Page, PageRef};
+use super::vectors::{Page, PageRef, page_with};
 use super::{Index, malformed};
 use crate::predicate::Predicate;
 use crate::rowset::{RowSet, Visibility};
@@ -152,8 +152,7 @@ impl Expander {
         (index, (file, path), pages): Pages,
         with_stamps: bool,
     ) -> Result<(Arc<Page>, usize)> {
-        let page = pages[..pages.partition_point(|page| page.first <= number)].last();
-        let &PageRef { first, extent } = page.ok_or_else(|| malformed(path))?;
+        let PageRef { first, extent } = page_with(pages, number).ok_or_else(|| malformed(path))?;
         let at = number.wrapping_sub(first) as usize;
         if let Some(page) = self.held.get(&first) {
             return Ok((Arc::clone(page), at));

@@ -26,6 +26,14 @@ impl Hidden {
         Self { keys, series }
     }
 
+    /// The times of a series' hidden rows.
+    #[inline]
+    pub fn times_of(&self, series: u32) -> impl Iterator<Item = i64> {
+        let keys = if self.series.contains(series) { &self.keys[..] } else { &[] };
+        let from = &keys[keys.partition_point(|key| key.0 < series)..];
+        from.iter().take_while(move |key| key.0 == series).map(|key| key.1)
+    }
+
     /// The positions of the hidden rows in the runs of `rows` from `first_run` on, in order.
     pub fn among(&self, rows: &RowSet, first_run: usize) -> Vec<usize> {
         let mut found = Vec::new();

@@ -15,10 +15,12 @@
 //! the places of summaries are [cached] while they are in use. A file is open only while someone
 //! reads it, and the rest is left to the operating system's cache.
 
+mod beat;
 mod blocks;
 mod bounds;
 mod cached;
 pub(crate) mod census;
+mod clocks;
 mod column;
 mod cost;
 mod expand;
@@ -35,6 +37,7 @@ mod sharing;
 mod skim;
 mod sort;
 mod stored;
+mod strips;
 mod summary;
 mod tiers;
 mod vectors;
@@ -57,6 +60,7 @@ pub use reads::{Price, Reads};
 use serde::{Deserialize, Serialize};
 pub use skim::Skimmed;
 pub use sort::Ranks;
+pub use strips::StripReader;
 pub use summary::Summary;
 pub(crate) use tiers::Places;
 pub use tiers::{COHORT_PERIODS, Muster, Tier};

@@ -13,11 +13,13 @@ use super::expand::Expander;
 use super::hidden::Hidden;
 use super::keys::Keys;
 use super::reads::try_extend;
+use super::vectors::PageRef;
 use super::{Index, Segment, malformed, read_into};
 use crate::files::directory::unreadable;
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::RowSet;
+use crate::value_column::ValueColumn;
 
 /// Reads some blocks of one segment in turn. Every call must be to the same method, and pass the same
 /// segment, predicate and columns, since what it has learnt of replacements and time vectors is kept.
@@ -31,8 +33,8 @@ pub struct Reader {
 }
 
 /// The parts of the blocks, as they come from the file.
-struct Source {
-    path: PathBuf,
+pub struct Source {
+    pub path: PathBuf,
     file: File,
     lists: Lists,
     /// The blocks to read, and the position among them of the one after that at hand.
@@ -52,16 +54,7 @@ pub struct Wanted {
 impl Reader {
     /// For `blocks`, which are ascending positions in the index, and the values that `like` has.
     pub fn open(index: &Index, path: &Path, blocks: Vec<u32>, like: &RowSet) -> Result<Self> {
-        let stored = like.values.iter().map(|cells| cells.value).filter(|&it| it < index.values);
-        let last_part = stored.map(|value| part_with(value, index.values)).max().unwrap_or(0);
-        let source = Source {
-            path: path.into(),
-            file: File::open(path).map_err(unreadable(path))?,
-            lists: index.lists(path, &blocks)?,
-            blocks,
-            next: 0,
-            windows: vec![Default::default(); last_part + 1],
-        };
+        let source = Source::open(index, path, blocks, &like.values)?;
         let (keys, expander, decoder) = Default::default();
         Ok(Self { source, hidden: None, keys, expander, decoder })
     }
@@ -127,39 +120,23 @@ impl Reader {
         out: &mut RowSet,
     ) -> Result<bool> {
         let Self { source, keys, expander, decoder, .. } = self;
-        let Some(&at) = source.blocks.get(source.next) else { return Ok(false) };
-        source.next += 1;
-        let (block, first_part) = (*source.lists.block(at), source.fetch(0)?);
-        let mut bytes = Cursor(&source.windows[0].0[first_part.clone()]);
-        let mut decode_keys = || {
-            let known = (block.bounds.time.first, block.rows, index.series_bound);
-            keys.decode(bytes.section()?, known, |series| predicate.wants(series))?;
-            let visibilities = bytes.section()?;
-            if wanted.visibilities && !keys.runs.is_empty() {
-                keys.decode_visibilities(visibilities)
-            } else {
-                Some(())
-            }
+        let Some(after_keys) = source.next_keys(index, predicate, wanted.visibilities, keys)?
+        else {
+            return Ok(false);
         };
-        decode_keys().ok_or_else(|| malformed(&source.path))?;
-        let after_keys = first_part.end - bytes.0.len()..first_part.end;
-
-        let (file, pages) = ((&source.file, &*source.path), &source.lists.list(at).pages);
+        let (file, pages) = ((&source.file, &*source.path), source.pages());
         let picks = expander.expand((index, file, pages), keys, (predicate, wanted), out)?;
         if picks.is_empty() {
             return Ok(true);
         }
         for cells in &mut out.values {
-            // The column was added to the table after the segment was written.
-            if cells.value >= index.values {
+            let Some((part, range)) = source.fetch_value(index, cells.value, &after_keys)? else {
                 let added = cells.bits.len()..out.series.len();
                 cells.bits.resize(added.end, 0);
                 added.rev().for_each(|row| cells.set_null(row));
                 continue;
-            }
-            let part = part_with(cells.value, index.values);
-            let range = if part == 0 { after_keys.clone() } else { source.fetch(part)? };
-            let outcome = decoder.decode(&source.windows[part].0[range], &keys.runs, picks, cells);
+            };
+            let outcome = decoder.decode(source.bytes(part, range), &keys.runs, picks, cells);
             outcome.ok_or_else(|| malformed(&source.path))?;
         }
         Ok(true)
@@ -177,6 +154,77 @@ fn not_live_at(stamp: Stamp, rows: &RowSet, start: usize) -> impl Iterator<Item 
 }
 
 impl Source {
+    /// For `blocks`, which are ascending positions in the index, and these values.
+    pub fn open(
+        index: &Index,
+        path: &Path,
+        blocks: Vec<u32>,
+        like: &[ValueColumn],
+    ) -> Result<Self> {
+        let stored = like.iter().map(|cells| cells.value).filter(|&it| it < index.values);
+        let last_part = stored.map(|value| part_with(value, index.values)).max().unwrap_or(0);
+        Ok(Self {
+            path: path.into(),
+            file: File::open(path).map_err(unreadable(path))?,
+            lists: index.lists(path, &blocks)?,
+            blocks,
+            next: 0,
+            windows: vec![Default::default(); last_part + 1],
+        })
+    }
+
+    /// Moves on to the next block, unless there is none, and decodes its keys. Says where the bytes after
+    /// those are.
+    pub fn next_keys(
+        &mut self,
+        index: &Index,
+        predicate: &Predicate,
+        with_visibilities: bool,
+        keys: &mut Keys,
+    ) -> Result<Option<Range<usize>>> {
+        let Some(&at) = self.blocks.get(self.next) else { return Ok(None) };
+        self.next += 1;
+        let (block, first_part) = (*self.lists.block(at), self.fetch(0)?);
+        let mut bytes = Cursor(self.bytes(0, first_part.clone()));
+        let mut decode_keys = || {
+            let known = (block.bounds.time.first, block.rows, index.series_bound);
+            keys.decode(bytes.section()?, known, |series| predicate.wants(series))?;
+            let visibilities = bytes.section()?;
+            if with_visibilities && !keys.runs.is_empty() {
+                keys.decode_visibilities(visibilities)
+            } else {
+                Some(())
+            }
+        };
+        decode_keys().ok_or_else(|| malformed(&self.path))?;
+        Ok(Some(first_part.end - bytes.0.len()..first_part.end))
+    }
+
+    /// The pages of time vectors that the block at hand may use.
+    pub fn pages(&self) -> &[PageRef] {
+        &self.lists.list(self.blocks[self.next - 1]).pages
+    }
+
+    /// The part and the range that have a value of the block at hand, unless its column was added to the
+    /// table after the segment was written.
+    pub fn fetch_value(
+        &mut self,
+        index: &Index,
+        value: usize,
+        after_keys: &Range<usize>,
+    ) -> Result<Option<(usize, Range<usize>)>> {
+        Ok(match part_with(value, index.values) {
+            _ if value >= index.values => None,
+            0 => Some((0, after_keys.clone())),
+            part => Some((part, self.fetch(part)?)),
+        })
+    }
+
+    #[inline]
+    pub fn bytes(&self, part: usize, range: Range<usize>) -> &[u8] {
+        &self.windows[part].0[range]
+    }
+
     /// Brings a part of the block at hand into its window, checked, and says where in that it lies.
     /// The same part of the next blocks is read with it, as far as they are near.
     fn fetch(&mut self, part: usize) -> Result<Range<usize>> {

@@ -17,6 +17,7 @@ use trefoil_kernels::rice::{Packer, Unpacker};
 use trefoil_kernels::varint::{Cursor, put_section, put_signed, put_unsigned};
 
 use super::Extent;
+use super::beat::{Beat, Jump};
 use super::cached::Part;
 
 /// A vector with fewer times than this is not put in a page.
@@ -61,6 +62,11 @@ pub fn common_unit(values: impl Iterator<Item = i64>) -> i64 {
 pub struct PageRef {
     pub first: u32,
     pub extent: Extent,
+}
+
+/// The one of some pages, which are in order, that would have the vector of this number.
+pub fn page_with(pages: &[PageRef], number: u32) -> Option<PageRef> {
+    pages[..pages.partition_point(|page| page.first <= number)].last().copied()
 }
 
 /// Gathers vectors into pages.
@@ -118,6 +124,9 @@ pub struct Page {
     pub times: Vec<i64>,
     /// Empty, unless they were asked for.
     pub stamps: Vec<i64>,
+    /// That of each vector, unless stamps were asked for, and the jumps of all those.
+    pub beats: Vec<Option<Beat>>,
+    pub jumps: Vec<Jump>,
 }
 
 impl Page {
@@ -137,9 +146,12 @@ impl Page {
             if with_stamps {
                 page.stamps.resize(start + len, 0);
                 pack.read_start(len, &mut page.stamps[start..])?;
+            } else {
+                page.beats.push(Beat::find(&page.times[start..], &mut page.jumps));
             }
             page.ends.push(start + len);
         }
+        page.times.shrink_to_fit();
         Some(page)
     }
 
@@ -152,6 +164,10 @@ impl Page {
 
 impl Part for Page {
     fn bytes(&self) -> usize {
-        8 * (self.ends.capacity() + self.times.capacity() + self.stamps.capacity())
+        8 * (self.ends.capacity()
+            + self.times.capacity()
+            + self.stamps.capacity()
+            + self.jumps.capacity())
+            + self.beats.capacity() * size_of::<Option<Beat>>()
     }
 }

@@ -1,0 +1,66 @@
+//! Finding the formulas that the store can work out by itself, with vector instructions.
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
+use trefoil_store::{Arithmetic, Outline, Step};
+
+/// The functions whose state is the moments of their argument.
+const OF_MOMENTS: [&str; 4] = ["var_samp", "var_pop", "stddev", "stddev_pop"];
+
+/// For an expression, or a call with these arguments, that reads one column of doubles.
+pub(super) fn of(
+    call: Option<&AggregateFunctionExpr>,
+    expressions: &[PhysicalExprRef],
+) -> Option<Outline> {
+    let [only] = expressions else { return None };
+    match call {
+        None => arithmetic(only).map(Outline::Value),
+        Some(call) if OF_MOMENTS.contains(&call.fun().name()) && !call.is_distinct() => {
+            arithmetic(only).map(Outline::Moments)
+        }
+        Some(_) => None,
+    }
+}
+
+fn arithmetic(expr: &PhysicalExprRef) -> Option<Arithmetic> {
+    if expr.downcast_ref::<Column>().is_some() {
+        return Some(Arithmetic::default());
+    }
+    let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
+    (*call.return_type() == DataType::Float64).then_some(())?;
+    let constant = |expr: &PhysicalExprRef| match expr.downcast_ref::<Literal>()?.value() {
+        ScalarValue::Float64(value) => *value,
+        _ => None,
+    };
+    let (operand, steps) = match (call.name(), call.args()) {
+        ("abs", [operand]) => (operand, vec![Step::Absolute]),
+        ("subtract", [operand]) => (operand, vec![Step::Multiply(-1.0)]),
+        ("subtract", [operand, it]) if let Some(it) = constant(it) => {
+            (operand, vec![Step::Add(-it)])
+        }
+        ("subtract", [it, operand]) => {
+            (operand, vec![Step::Multiply(-1.0), Step::Add(constant(it)?)])
+        }
+        ("divide", [operand, it]) => (operand, vec![Step::Divide(constant(it)?)]),
+        (name, [first, second]) => {
+            // Of two zeros, `greatest` and `least` take the first.
+            let (operand, it) = match constant(second) {
+                Some(it) => (first, it),
+                None => (second, constant(first).filter(|&it| it != 0.0)?),
+            };
+            let step = match name {
+                "add" => Step::Add(it),
+                "multiply" => Step::Multiply(it),
+                "greatest" => Step::AtLeast(it),
+                "least" => Step::AtMost(it),
+                _ => return None,
+            };
+            (operand, vec![step])
+        }
+        _ => return None,
+    };
+    steps.into_iter().try_fold(arithmetic(operand)?, Arithmetic::then)
+}

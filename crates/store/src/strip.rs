@@ -1,0 +1,73 @@
+//! Rows of up to 16 series side by side, as [vector kernels](trefoil_kernels::lanes) take them.
+//!
+//! Each series is a *lane*. A *row* of a strip has a reading of each lane, or a gap, from about the same
+//! time. So a bucket of time is a range of rows, and no reading needs a time of its own, unless a bucket or
+//! the window ends within its row.
+
+use trefoil_kernels::lanes::{Row, lanes_in};
+use trefoil_model::{ColumnType, Result, TimeRange};
+
+use crate::value_column::ValueColumn;
+
+/// The time of a reading, given its row and its lane. Those of one lane rise.
+pub type TimeOf<'a> = &'a dyn Fn(usize, usize) -> i64;
+/// Whatever takes strips.
+pub type Visit<'a> = &'a mut dyn FnMut(&mut Strip, TimeOf) -> Result<()>;
+
+#[derive(Default)]
+pub struct Strip {
+    /// That of each lane.
+    pub series: Vec<u32>,
+    /// For each row, the lanes that have a reading, and a range around the times of those.
+    pub present: Vec<u16>,
+    pub spans: Vec<TimeRange>,
+    /// The values that are read, none of which is text.
+    pub columns: Vec<Numbers>,
+}
+
+/// One value of each reading: an integer, or any float as a double.
+pub struct Numbers {
+    pub value: usize,
+    pub ty: ColumnType,
+    /// There may be more than the strip has.
+    pub rows: Vec<Row>,
+    /// For each row, the lanes that are null. It is empty if none is.
+    pub nulls: Vec<u16>,
+}
+
+impl Strip {
+    /// Has it take these values from now on, in the memory that it has.
+    pub fn set_values(&mut self, like: &[ValueColumn]) {
+        let mut old = std::mem::take(&mut self.columns).into_iter();
+        self.columns.extend(like.iter().map(|&ValueColumn { value, ty, .. }| {
+            let rows = old.next().map_or_else(Vec::new, |it| it.rows);
+            Numbers { value, ty, rows, nulls: Vec::new() }
+        }));
+    }
+
+    /// Takes out the readings that some lanes have in a range of time.
+    pub fn hide(&mut self, lanes: u16, time: TimeRange, time_of: TimeOf) {
+        for (row, (present, span)) in self.present.iter_mut().zip(&self.spans).enumerate() {
+            if span.overlaps(time) {
+                let hidden =
+                    lanes_in(*present & lanes).filter(|&it| time.contains(time_of(row, it)));
+                hidden.for_each(|lane| *present &= !(1 << lane));
+            }
+        }
+    }
+}
+
+impl Numbers {
+    /// Makes room for so many rows, which have any numbers and no nulls.
+    #[inline]
+    pub fn reset(&mut self, rows: usize) {
+        self.rows.resize(self.rows.len().max(rows), Row::default());
+        self.nulls.clear();
+    }
+
+    /// Marks some lanes of a row as null, in a strip of so many rows.
+    pub fn set_nulls(&mut self, row: usize, lanes: u16, rows: usize) {
+        self.nulls.resize(rows, 0);
+        self.nulls[row] |= lanes;
+    }
+}
