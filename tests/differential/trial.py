@@ -6,6 +6,7 @@ import tempfile
 from collections import Counter
 from dataclasses import dataclass, field
 from itertools import product
+from pathlib import Path
 from random import Random
 
 import duckdb
@@ -26,10 +27,11 @@ ROUNDS = 4
 #: Most tables are small. Some pass DataFusion's batches of 8,192 rows, and blocks of the usual size.
 SIZES = [300] * 12 + [1000] * 20 + [2000] * 7 + [20_000]
 
-#: No two nodes share a number of threads, or cut their rows into the same blocks and segments.
+HAS_AVX2 = Path("/proc/cpuinfo").exists() and " avx2 " in Path("/proc/cpuinfo").read_text()
+#: No two nodes share a number of threads or their vector instructions, or cut their rows into the same blocks and segments.
 NODES = [
-    {"threads": 1, "block_rows": 24, "buffer": "8KiB"},
-    {"threads": 3, "block_rows": 100, "buffer": "32KiB"},
+    {"threads": 1, "block_rows": 24, "buffer": "8KiB", "vectors": "portable"},
+    {"threads": 3, "block_rows": 100, "buffer": "32KiB", "vectors": "avx2" if HAS_AVX2 else "portable"},
     {"threads": 8},
 ]
 

@@ -19,6 +19,7 @@ use trefoil_gateway::{Listeners, Security};
 use trefoil_model::{Error, ErrorKind};
 use trefoil_node::{Config, NewEngine, Node, finish_retiring};
 use trefoil_query::{Engine, WorkerCommand};
+use trefoil_store::Isa;
 
 use crate::settings::{Ports, Service, Settings};
 use crate::signal::{StopRequests, block_broken_pipes};
@@ -61,6 +62,7 @@ pub async fn run(options: Options) -> Result<()> {
     let (security, ports) = (settings.security()?, settings.ports()?);
     let config = Config { tls: security.tls.clone(), ..settings.config()? };
     memory::budget(&settings.tuning)?.install();
+    settings.tuning.isa()?.into_iter().for_each(Isa::choose);
     memory::start_governor()?;
 
     let Some(data_dir) = claim::directory(&config.data_dir).await? else {

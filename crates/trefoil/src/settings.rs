@@ -17,6 +17,7 @@ use trefoil_auth::{Limits, Tls};
 use trefoil_gateway::Security;
 use trefoil_model::NodeId;
 use trefoil_node::{Addresses, Config};
+use trefoil_store::Isa;
 
 use crate::logging::LogFormat;
 
@@ -112,6 +113,11 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_MEMORY", value_name = "SIZE")]
     pub memory: Option<Size>,
 
+    /// The vector instructions to use: avx512, avx2 or portable. All give the same answers [default: the
+    /// quickest that the processor has]
+    #[arg(long, env = "TREFOIL_VECTORS", value_name = "SET")]
+    pub vectors: Option<String>,
+
     /// How long a query takes to be logged as slow [default: 250ms for a panel, and 10s for an analyst's]
     #[arg(long, env = "TREFOIL_SLOW_QUERY", value_name = "TIME")]
     pub slow_query: Option<Span>,
@@ -194,10 +200,21 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// The vector instructions that it names, if this processor has them.
+    pub fn isa(&self) -> Result<Option<Isa>> {
+        let Some(name) = &self.vectors else { return Ok(None) };
+        let isa = Isa::all().find(|isa| isa.name() == name).with_context(|| {
+            let names = Vec::from_iter(Isa::all().map(Isa::name)).join(", ");
+            format!("--vectors cannot be {name} on this processor, which has {names}")
+        });
+        isa.map(Some)
+    }
+
     fn or(self, fallback: Self) -> Self {
         Self {
             threads: self.threads.or(fallback.threads),
             memory: self.memory.or(fallback.memory),
+            vectors: self.vectors.or(fallback.vectors),
             slow_query: self.slow_query.or(fallback.slow_query),
             log_format: self.log_format.or(fallback.log_format),
             max_connections: self.max_connections.or(fallback.max_connections),

@@ -16,4 +16,5 @@ mod random;
 mod rollups;
 mod runs;
 mod salvage;
+mod strips;
 mod tiles;
