@@ -22,6 +22,7 @@
 //! A question about the last row of each group, or about which groups there are, is asked of the
 //! most recent times first, and ends when every group has been found.
 
+mod backlog;
 mod bands;
 mod cache;
 mod calls;

@@ -5,6 +5,7 @@
 //! are mostly of one cell, so each state is updated once for each [stretch](super::stretches) of them.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
@@ -87,13 +88,30 @@ impl Adder {
         self.add_batch(&all, &mut partial.sheet, |at| parts.contains(&at))
     }
 
+    /// The same for rows that have passed the parts' own condition too, and have only what their operand reads.
+    pub fn add_passed(
+        &mut self,
+        rows: &RowSet,
+        stretches: Stretches,
+        partial: &mut Partial,
+        parts: Range<usize>,
+    ) -> Result<()> {
+        let question = &Arc::clone(&self.question);
+        let numbered = Vec::from_iter(parts.map(|at| (at, &question.parts[at])));
+        self.add_operand(
+            &Batch { question, rows, picks: None, stretches },
+            &numbered,
+            &mut partial.sheet,
+        )
+    }
+
     fn add_batch(
         &mut self,
         all: &Batch,
         sheet: &mut Sheet,
         is_wanted: impl Fn(usize) -> bool,
     ) -> Result<()> {
-        let Self { question, resolved, running } = self;
+        let (question, resolved) = (all.question, Arc::clone(&self.resolved));
         let grouping = question.grouping();
         let numbered: Vec<_> =
             question.parts.iter().enumerate().filter(|it| is_wanted(it.0)).collect();
@@ -102,33 +120,45 @@ impl Adder {
                 None => None,
                 Some(at) => all.passing(&grouping.conditions[at], resolved.tests[at].as_ref())?,
             };
-            let batch @ Batch { stretches, .. } = some.as_ref().unwrap_or(all);
+            let batch = some.as_ref().unwrap_or(all);
             if batch.len() == 0 {
                 continue;
             }
             for parts in parts.chunk_by(|a, b| a.1.of == b.1.of) {
-                let (at, first) = parts[0];
-                match (&mut sheet.columns[at], first.of) {
-                    (Column::Counts(counts), Operand::Row) => stretches.count(counts),
-                    (Column::Members(sets), _) => {
-                        let (values, series) = (resolved.members(at), batch.series());
-                        for (cell, rows) in stretches.iter() {
-                            for run in runs(&series[rows.clone()]) {
-                                sets[cell].add([values.of(series[rows.start + run.start]); 2]);
-                            }
-                        }
+                self.add_operand(batch, parts, sheet)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds to some parts, each given with its position, that have one operand.
+    fn add_operand(
+        &mut self,
+        batch: &Batch,
+        parts: &[(usize, &Part)],
+        sheet: &mut Sheet,
+    ) -> Result<()> {
+        let (Self { question, resolved, running }, stretches) = (self, &batch.stretches);
+        let (at, first) = parts[0];
+        match (&mut sheet.columns[at], first.of) {
+            (Column::Counts(counts), Operand::Row) => stretches.count(counts),
+            (Column::Members(sets), _) => {
+                let (values, series) = (resolved.members(at), batch.series());
+                for (cell, rows) in stretches.iter() {
+                    for run in runs(&series[rows.clone()]) {
+                        sets[cell].add([values.of(series[rows.start + run.start]); 2]);
                     }
-                    (&mut Column::Calls(call, _), _) => {
-                        let running = match &mut running[at] {
-                            Some(running) => running,
-                            none => none.insert(Running::new(&*question.aggregate.formulas[call])?),
-                        };
-                        let lengths = stretches.iter().map(|(cell, rows)| (cell, rows.len()));
-                        running.add(batch.columns_of(call)?, lengths)?;
-                    }
-                    _ => batch.add_values(parts, &mut sheet.columns)?,
                 }
             }
+            (&mut Column::Calls(call, _), _) => {
+                let running = match &mut running[at] {
+                    Some(running) => running,
+                    none => none.insert(Running::new(&*question.aggregate.formulas[call])?),
+                };
+                let lengths = stretches.iter().map(|(cell, rows)| (cell, rows.len()));
+                running.add(batch.columns_of(call)?, lengths)?;
+            }
+            _ => batch.add_values(parts, &mut sheet.columns)?,
         }
         Ok(())
     }

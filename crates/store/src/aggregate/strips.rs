@@ -14,6 +14,7 @@ use trefoil_kernels::lanes::{
 };
 use trefoil_model::{ColumnType, Condition, Operand, Result, TimeRange};
 
+use super::backlog::Backlog;
 use super::bands::Bands;
 use super::formulas::Outline;
 use super::groups::{Groups, Resolved};
@@ -43,6 +44,8 @@ enum Input {
     Keys,
     /// One of the values that are read, after some arithmetic.
     Value(usize, Arithmetic),
+    /// One of the values that are read, which is all that some other formula reads.
+    Formula(usize, Backlog),
     /// What only [`Adder`] can work out.
     Rows,
 }
@@ -78,8 +81,8 @@ impl StripAdder {
     /// Nothing, if each row of the question needs a formula before it has a cell.
     pub fn new(question: &Arc<Question>, resolved: &Arc<Resolved>) -> Option<Self> {
         let (table, grouping) = (&*question.version.table, question.grouping());
-        let input = |part: &Part| match (part.kind, part.of) {
-            _ if part.only.is_some_and(|at| grouping.conditions[at].on_rows.is_some()) => {
+        let input = |parts: &[Part]| match (parts[0].kind, parts[0].of) {
+            _ if parts[0].only.is_some_and(|at| grouping.conditions[at].on_rows.is_some()) => {
                 Input::Rows
             }
             (Kind::Members, _) | (_, Operand::Row) => Input::Keys,
@@ -88,23 +91,28 @@ impl StripAdder {
                 Input::Value(question.position_of(column), Arithmetic::default())
             }
             (_, Operand::Formula(at)) => {
-                match (
-                    question.aggregate.formulas[at].outline(),
-                    &grouping.formulas[at].columns[..],
-                ) {
-                    (Some(Outline::Value(it) | Outline::Moments(it)), &[column])
-                        if table.values.contains(&column) =>
-                    {
-                        Input::Value(question.position_of(column), it.clone())
+                let &[column] = &grouping.formulas[at].columns[..] else { return Input::Rows };
+                if table.columns[column].ty != ColumnType::Float64
+                    || !table.values.contains(&column)
+                {
+                    return Input::Rows;
+                }
+                let value = question.position_of(column);
+                match question.aggregate.formulas[at].outline() {
+                    Some(Outline::Value(it) | Outline::Moments(it)) => {
+                        Input::Value(value, it.clone())
                     }
-                    _ => Input::Rows,
+                    None if parts.iter().any(|it| matches!(it.kind, Kind::First | Kind::Last)) => {
+                        Input::Rows
+                    }
+                    None => Input::Formula(value, Backlog::default()),
                 }
             }
         };
         let mut start = 0;
         let job = |parts: &[Part]| {
             start += parts.len();
-            Job { parts: start - parts.len()..start, only: parts[0].only, input: input(&parts[0]) }
+            Job { parts: start - parts.len()..start, only: parts[0].only, input: input(parts) }
         };
         let jobs = Vec::from_iter(
             question.parts.chunk_by(|a, b| (a.only, a.of) == (b.only, b.of)).map(job),
@@ -126,7 +134,11 @@ impl StripAdder {
 
     /// About the memory that its own states take.
     pub fn bytes(&self) -> usize {
-        self.moments.iter().map(|all| 4 * size_of_val(&all[..])).sum()
+        let waiting = self.jobs.iter().map(|job| match &job.input {
+            Input::Formula(_, backlog) => backlog.bytes(),
+            _ => 0,
+        });
+        waiting.chain(self.moments.iter().map(|all| 4 * size_of_val(&all[..]))).sum()
     }
 
     /// Adds the readings that a strip has in `time`, which the intervals of `partial` cover. If they
@@ -155,7 +167,7 @@ impl StripAdder {
         }
 
         left.clear();
-        for Job { parts, only, input } in &*jobs {
+        for Job { parts, only, input } in &mut *jobs {
             let is_wanted = |&at: &usize| !are_counted || question.parts[at].kind.ignores_repeats();
             let parts = parts.clone().filter(is_wanted);
             if matches!(input, Input::Rows) || parts.clone().next().is_none() {
@@ -175,6 +187,14 @@ impl StripAdder {
                 masks.extend(passing.iter().map(|mask| mask & lanes));
                 keep_passing(question, &grouping.conditions[at], strip, masks);
                 passing = masks;
+            }
+            if let Input::Formula(at, backlog) = input {
+                let numbers = &strip.columns[*at];
+                match numbers.nulls.is_empty() && !are_counted {
+                    true => backlog.push(bands, &numbers.rows[..len], passing),
+                    false => left.extend(parts),
+                }
+                continue;
             }
             let (mut rows, mut nulls, mut ty) = (&[][..], &[][..], ColumnType::Timestamp);
             if let Input::Value(at, arithmetic) = input {
@@ -256,6 +276,26 @@ impl StripAdder {
         if !left.is_empty() {
             self.add_by_rows((strip, time_of), room, (partial, adder))?;
         }
+        self.drain_backlogs(Backlog::is_full, partial, adder)
+    }
+
+    fn drain_backlogs(
+        &mut self,
+        is_due: fn(&Backlog) -> bool,
+        partial: &mut Partial,
+        adder: &mut Adder,
+    ) -> Result<()> {
+        for Job { parts, input, .. } in &mut self.jobs {
+            if let Input::Formula(at, backlog) = input
+                && is_due(backlog)
+            {
+                let blank = RowSet::of(self.question.blank_values());
+                backlog.drain((blank, *at), |rows, stretches| {
+                    self.slow_rows += stretches.rows();
+                    adder.add_passed(rows, stretches, partial, parts.clone())
+                })?;
+            }
+        }
         Ok(())
     }
 
@@ -310,8 +350,8 @@ impl StripAdder {
         Ok(())
     }
 
-    /// Moves its own states into `partial`.
-    pub fn finish(&mut self, partial: &mut Partial) {
+    /// Moves its own states into `partial`, and gives `adder` the values that wait.
+    pub fn finish(&mut self, partial: &mut Partial, adder: &mut Adder) -> Result<()> {
         let mut bytes = Vec::new();
         for (all, column) in self.moments.drain(..).zip(&mut partial.sheet.columns) {
             let Column::Calls(_, cells) = column else { continue };
@@ -321,6 +361,7 @@ impl StripAdder {
                 states.push(&bytes);
             }
         }
+        self.drain_backlogs(|_| true, partial, adder)
     }
 }
 

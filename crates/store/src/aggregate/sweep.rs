@@ -18,7 +18,7 @@ use super::strips::StripAdder;
 use super::summaries::{Doubt, Skim, Summariser, Unsettled, Verdict, divide};
 use super::tiles::add_gaps;
 use super::workspace::Workspace;
-use crate::memtable::CONDENSATION;
+use crate::memtable::take_frames;
 use crate::predicate::Predicate;
 use crate::read::estimate::{cost_of_chunk, share_of_series};
 use crate::read::scan::Pruner;
@@ -46,16 +46,25 @@ struct Task {
 enum Work {
     /// The chunks at these positions of the memtable, which count as one block.
     Chunks(Vec<usize>),
+    /// The same for frames that make strips together.
+    Frames(Vec<usize>),
     /// Some blocks of the segment at this position.
     Blocks(usize, Vec<u32>),
     /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
     Skim(Skim, u64),
 }
 
+/// What is being read. Segments are named by their positions.
+enum Reading {
+    Rows(usize, Box<Reader>),
+    Strips(usize),
+    Frames,
+}
+
 impl Task {
     fn blocks(&self) -> u64 {
         match &self.work {
-            Work::Chunks(_) => 1,
+            Work::Chunks(_) | Work::Frames(_) => 1,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
         }
@@ -63,13 +72,6 @@ impl Task {
 }
 
 impl Shortcuts {
-    /// What to condense chunks by.
-    fn grain(self) -> Option<SeriesGrouping> {
-        self.stems
-            .then_some(SeriesGrouping::Stem)
-            .or(self.cohorts.then_some(SeriesGrouping::Cohort))
-    }
-
     /// The tiers of a file that can be used at `stamp`, the quickest to read first.
     pub(super) fn tiers(self, file: &Segment, stamp: Stamp) -> impl Iterator<Item = Tier> {
         let cohorts = file.index.cohorts.iter().copied().filter(move |_| self.cohorts);
@@ -93,8 +95,7 @@ pub struct Sweep {
     strips: Option<StripAdder>,
     workspace: Option<Box<Workspace>>,
     tasks: VecDeque<Task>,
-    /// The position of the segment that is being read, and its reader unless it is read as strips.
-    reading: Option<(usize, Option<Box<Reader>>)>,
+    reading: Option<Reading>,
     /// They are looked into last, when the sheet has all else that could make them harmless.
     doubts: Vec<Doubt>,
     blocks: u64,
@@ -147,11 +148,11 @@ impl Sweep {
         let version = &*self.question.version;
         let share = share_of_series(version, &self.predicate);
         let cost = |task @ &Task { time, .. }: &Task| match &task.work {
-            // Condensed chunks have a row for each set of series.
-            Work::Chunks(chunks) if self.shortcuts.grain().is_some() => {
+            // Frames know how many rows each stem has.
+            Work::Chunks(chunks) if self.shortcuts.stems => {
                 Cost { blocks: chunks.len() as u64, ..Cost::default() }
             }
-            Work::Chunks(chunks) => {
+            Work::Chunks(chunks) | Work::Frames(chunks) => {
                 chunks.iter().map(|&at| cost_of_chunk(&version.memtable[at], share, time)).sum()
             }
             Work::Blocks(at, _) => {
@@ -216,12 +217,19 @@ impl Sweep {
                     self.plan_deleted(deleted, &mut tasks);
                 }
             }
-            let wanted = |&at: &usize| {
-                version.memtable[at].time.overlaps(time)
-                    && version.memtable[at].may_match(predicate)
-            };
-            let chunks: Vec<usize> = (0..version.memtable.len()).filter(wanted).collect();
-            let at_once = self.shortcuts.grain().map_or(1, |_| CONDENSATION);
+            let all = &version.memtable[..];
+            let mut chunks =
+                Vec::from_iter((0..all.len()).filter(|&at| all[at].time.overlaps(time)));
+            if self.strips.is_some() && !self.shortcuts.stems {
+                let lists = take_frames(all, &mut chunks, predicate).into_iter();
+                tasks.extend(lists.map(|frames| Task {
+                    time,
+                    series: None,
+                    work: Work::Frames(frames),
+                }));
+            }
+            chunks.retain(|&at| all[at].may_match(predicate));
+            let at_once = if self.shortcuts.stems { 8 } else { 1 };
             let task =
                 |some: &[usize]| Task { time, series: None, work: Work::Chunks(some.into()) };
             tasks.extend(chunks.chunks(at_once).map(task));
@@ -326,7 +334,10 @@ impl Sweep {
     /// Reads at most one batch of rows, since formulas may take long over it.
     pub fn step(&mut self) -> Result<()> {
         let until = self.blocks_read + STEP_BLOCKS as u64;
-        while self.blocks_read < until && !self.has_batch() && !self.is_done() {
+        for _ in 0..STEP_BLOCKS {
+            if self.blocks_read >= until || self.has_batch() || self.is_done() {
+                break;
+            }
             self.read_next().inspect_err(|error| self.question.version.alarm.note(error))?;
         }
         self.strips.iter_mut().for_each(|it| it.slow_rows = 0);
@@ -343,7 +354,9 @@ impl Sweep {
 
     /// Completes the partial aggregate, once it is done.
     pub fn finish(&mut self) -> Result<()> {
-        self.strips.iter_mut().for_each(|it| it.finish(&mut self.partial));
+        if let Some(strips) = &mut self.strips {
+            strips.finish(&mut self.partial, &mut self.adder)?;
+        }
         self.adder.finish(&mut self.partial)
     }
 
@@ -366,6 +379,16 @@ impl Sweep {
                 }
                 self.blocks_read += 1;
             }
+            Work::Frames(frames) => {
+                let reader = &mut self.workspace.get_or_insert_with(Workspace::take).frames;
+                reader.open(
+                    &self.question.version.memtable,
+                    frames,
+                    &self.predicate,
+                    &self.rows.values,
+                );
+                self.reading = Some(Reading::Frames);
+            }
             Work::Blocks(at, blocks) => self.open(at, blocks)?,
             Work::Skim(skim, feared) => {
                 self.blocks -= feared;
@@ -379,27 +402,30 @@ impl Sweep {
     fn open(&mut self, at: usize, blocks: Vec<u32>) -> Result<()> {
         let segment = &*self.question.version.segments[at].data;
         // Strips know nothing of stamps.
-        let reader = if self.strips.is_some() && segment.is_summarised_at(self.predicate.stamp) {
+        let reading = if self.strips.is_some() && segment.is_summarised_at(self.predicate.stamp) {
             let workspace = self.workspace.get_or_insert_with(Workspace::take);
-            workspace.reader.open(segment, blocks, &self.rows.values)?;
-            None
+            workspace.blocks.open(segment, blocks, &self.rows.values)?;
+            Reading::Strips(at)
         } else {
-            Some(Box::new(Reader::open(&segment.index, &segment.file.path, blocks, &self.rows)?))
+            let reader = Reader::open(&segment.index, &segment.file.path, blocks, &self.rows)?;
+            Reading::Rows(at, Box::new(reader))
         };
-        self.reading = Some((at, reader));
+        self.reading = Some(reading);
         Ok(())
     }
 
-    /// Reads the next block of the segment that is open, or else closes that.
+    /// Reads a little more of what is open, or else closes that.
     fn read_block(&mut self, are_counted: bool) -> Result<()> {
-        let Self { question, partial, adder, reading: Some((at, reader)), .. } = self else {
+        let Self { question, partial, adder, reading: Some(reading), .. } = self else {
             return Ok(());
         };
-        let segment = &question.version.segments[*at];
-        let predicate = self.narrower.as_ref().unwrap_or(&self.predicate);
-        let has_read = match (reader, &mut self.strips, self.workspace.as_deref_mut()) {
-            (Some(reader), ..) => reader.read(segment, predicate, &mut self.rows)?,
-            (None, Some(strips), Some(Workspace { reader, room })) => {
+        let (version, predicate) =
+            (&*question.version, self.narrower.as_ref().unwrap_or(&self.predicate));
+        let has_more = match (&mut *reading, &mut self.strips, self.workspace.as_deref_mut()) {
+            (Reading::Rows(at, reader), ..) => {
+                reader.read(&version.segments[*at], predicate, &mut self.rows)?
+            }
+            (reading, Some(strips), Some(Workspace { blocks, frames, room })) => {
                 let add = &mut |strip: &mut Strip, time_of: TimeOf| {
                     strips.add(
                         (strip, time_of),
@@ -408,14 +434,15 @@ impl Sweep {
                         room,
                     )
                 };
-                reader.read(segment, predicate, add)?
+                match reading {
+                    Reading::Strips(at) => blocks.read(&version.segments[*at], predicate, add)?,
+                    _ => frames.read(&version.memtable, add)?,
+                }
             }
             _ => unreachable!("it was opened for strips"),
         };
-        match has_read {
-            true => self.blocks_read += 1,
-            false => self.reading = None,
-        }
+        self.blocks_read += u64::from(has_more != matches!(reading, Reading::Frames));
+        self.reading.take_if(|_| !has_more);
         Ok(())
     }
 
@@ -484,23 +511,19 @@ impl Sweep {
     fn read_chunk(&mut self, at: usize) {
         let Self { question, resolved, predicate, partial, .. } = self;
         let chunk = &question.version.memtable[at];
-        let condense = |grain| chunk.condensed(grain, &question.version.dictionary, predicate);
-        let Some(sets) = self.shortcuts.grain().and_then(condense) else {
-            return chunk.read(predicate, &mut self.rows);
-        };
         let (summariser, mut interval) = (Summariser::new(question, resolved), 0);
-        sets.for_each(predicate, |time, leader, set| {
-            // Sets are used only where no condition is on a value.
-            let Verdict::Passes(passed) = summariser.judge(leader, sets.rows(set), &[]) else {
-                return;
-            };
+        let add = |time, id, rows| {
+            // Stems are used only where no value is.
+            let Verdict::Passes(passed) = summariser.judge(id, rows, &[]) else { return };
             if !partial.intervals[interval].contains(time) {
                 interval = partial.interval_at(time);
             }
-            let cell = interval * partial.groups + resolved.groups.of(leader) as usize;
-            let summary = |at: usize| sets.summary(set, question.values[at]);
-            summariser.add(partial, cell, (leader, sets.rows(set), passed), summary);
-        });
+            let cell = interval * partial.groups + resolved.groups.of(id) as usize;
+            summariser.add(partial, cell, (id, rows, passed), |_| unreachable!("no value is read"));
+        };
+        if !(self.shortcuts.stems && chunk.count_by_stem(predicate, add)) {
+            chunk.read(predicate, &mut self.rows);
+        }
     }
 
     /// Drops the doubts that do not matter, and reads the rows of one period for the others there.

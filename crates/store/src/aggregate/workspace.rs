@@ -4,11 +4,13 @@
 use std::cell::Cell;
 
 use super::strips::Room;
+use crate::memtable::FrameReader;
 use crate::segment::StripReader;
 
 #[derive(Default)]
 pub struct Workspace {
-    pub reader: StripReader,
+    pub blocks: StripReader,
+    pub frames: FrameReader,
     pub room: Room,
 }
 
