@@ -115,7 +115,6 @@ impl Chunk {
 
     /// One of the table's values, unless it is null in all the rows. A frame has zero in a slot without a row.
     #[inline]
-
     pub fn column(&self, value: usize) -> Option<&ValueColumn> {
         find(&self.values, value)
     }
