@@ -4,7 +4,9 @@
 //! no series is put in its group and no block is looked for, since a query asks this of three replicas
 //! and will read only one. The rows that are left over cost their share of what a [scan](crate::read::estimate) would.
 
-use trefoil_model::{Cost, Estimate, Filter, Function, Grouping, Result, TimeRange};
+use trefoil_model::{
+    Cost, Estimate, Filter, Function, Grouping, Measure, Operand, Result, TimeRange,
+};
 
 use super::question::Question;
 use super::sources::{Source, Taken};
@@ -20,6 +22,9 @@ use crate::value_column::ValueColumn;
 const SETTLED: f64 = 0.5;
 /// A search for the latest rows reads about this share of its window.
 const SEARCHED: f64 = 1.0 / 16.0;
+/// Strips decode and add so many values in the time of one that is by itself.
+const STRIP_VALUES: u64 = 4;
+const STRIP_ROWS: u64 = 12;
 
 impl View {
     /// As [`estimate`](Self::estimate), but with the cost of an aggregate, which may use summaries if
@@ -35,6 +40,9 @@ impl View {
         let predicate = Predicate::new(&question.version, Visibility::NEVER, filter);
         let survey = Survey::of(&question.version, &predicate, &question.values, BLOCKS);
         let mut estimate = survey.estimate();
+        let of_rows = |cost| question.cost_of_rows(cost);
+        (estimate.in_files, estimate.in_buffer) =
+            (of_rows(estimate.in_files), of_rows(estimate.in_buffer));
         if estimate.blocks > 0 && cache.is_some() && question.needs_only_latest() {
             estimate.in_files = estimate.in_files.scaled(SEARCHED);
         } else if estimate.blocks > 0
@@ -42,18 +50,35 @@ impl View {
         {
             estimate.in_files = cost;
         }
-        for cost in [&mut estimate.in_files, &mut estimate.in_buffer] {
-            cost.rows = cost.rows.saturating_mul(operations(question.grouping()));
-        }
         Ok(estimate)
     }
 }
 
-/// About how many simple operations it takes to aggregate one row.
-pub(super) fn operations(grouping: &Grouping) -> u64 {
-    let calls = grouping.measures.iter().filter(|it| matches!(it.function, Function::Call { .. }));
-    let dear = calls.count() + grouping.row_keys.len();
-    (1 + grouping.measures.len() / 2 + grouping.formulas.len() + 4 * dear) as u64
+impl Question {
+    /// What it takes to aggregate rows, given what it takes to read them one by one.
+    pub(super) fn cost_of_rows(&self, cost: Cost) -> Cost {
+        let Grouping { measures, formulas, row_keys, .. } = self.grouping();
+        let is_outlined = |formula: usize| self.aggregate.formulas[formula].outline().is_some();
+        let in_strips = self.suits_strips();
+        // Those that are worked out row by row, in simple operations.
+        let is_dear = |it: &&Measure| matches!((it.function, it.of), (Function::Call { .. }, Operand::Formula(at)) if !(in_strips && is_outlined(at)));
+        let calls = measures.iter().filter(is_dear).count() + row_keys.len();
+        let (plain, rows) =
+            (1 + measures.len() as u64 / 2, |each: u64| cost.rows.saturating_mul(each));
+        if !in_strips {
+            return Cost { rows: rows(plain + (formulas.len() + 4 * calls) as u64), ..cost };
+        }
+        let reads_values = |&at: &usize| {
+            formulas[at].columns.iter().any(|it| !self.version.table.tags.contains(it))
+        };
+        let others =
+            (0..formulas.len()).filter(reads_values).filter(|&at| !is_outlined(at)).count();
+        Cost {
+            values: cost.values / STRIP_VALUES,
+            rows: rows(plain + STRIP_ROWS * (others + calls) as u64) / STRIP_ROWS,
+            ..cost
+        }
+    }
 }
 
 /// That of the files, unless summaries are of no use.
@@ -77,7 +102,7 @@ fn cost_with_summaries(
     for source in Source::all_in(version, window, Some(predicate)) {
         let file = source.file(version);
         let of_rows = |time| match source {
-            Source::Segment(at) => survey.cost_in(at, time),
+            Source::Segment(at) => question.cost_of_rows(survey.cost_in(at, time)),
             Source::Rollup(_) => Cost::default(),
         };
         for time in taken.left_to(source, version, window) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{Filter, Function, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnType, Filter, Function, Grouping, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
 use super::formulas::{Aggregate, Known};
@@ -58,6 +58,12 @@ impl Question {
         })
     }
 
+    /// The question of its inner groups alone, in some of its time.
+    pub fn inner(&self, time: TimeRange) -> Result<Self> {
+        let asked = (&Filter { time, ..self.filter.clone() }, &self.aggregate.inner());
+        Self::new(Arc::clone(&self.version), self.stamp, asked, self.cache.as_ref())
+    }
+
     pub fn grouping(&self) -> &Grouping {
         &self.aggregate.grouping
     }
@@ -108,6 +114,21 @@ impl Question {
         measures.iter().all(|measure| is_latest(measure.function) && measure.only.is_none())
             && grid.is_none()
             && row_keys.is_empty()
+    }
+
+    /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before
+    /// any formula has seen it.
+    pub fn suits_strips(&self) -> bool {
+        let (table, grouping) = (&*self.version.table, self.grouping());
+        let has =
+            |column: &usize, ty| table.values.contains(column) && table.columns[*column].ty == ty;
+        // Making a double of a float can change its NaN, which a formula might show.
+        let mut read = grouping.formulas.iter().flat_map(|it| &it.columns);
+        self.cache.is_some()
+            && grouping.row_keys.is_empty()
+            && grouping.condition.on_rows.is_none()
+            && !self.values.iter().any(|&at| has(&table.values[at], ColumnType::Text))
+            && !read.any(|column| has(column, ColumnType::Float32))
     }
 
     pub fn shortcuts(&self) -> Shortcuts {

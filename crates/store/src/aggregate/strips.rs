@@ -78,8 +78,8 @@ pub struct Room {
 }
 
 impl StripAdder {
-    /// Nothing, if each row of the question needs a formula before it has a cell.
-    pub fn new(question: &Arc<Question>, resolved: &Arc<Resolved>) -> Option<Self> {
+    /// For a question that [suits](Question::suits_strips) them.
+    pub fn new(question: &Arc<Question>, resolved: &Arc<Resolved>) -> Self {
         let (table, grouping) = (&*question.version.table, question.grouping());
         let input = |parts: &[Part]| match (parts[0].kind, parts[0].of) {
             _ if parts[0].only.is_some_and(|at| grouping.conditions[at].on_rows.is_some()) => {
@@ -118,18 +118,13 @@ impl StripAdder {
             question.parts.chunk_by(|a, b| (a.only, a.of) == (b.only, b.of)).map(job),
         );
 
-        let reads = |ty| question.values.iter().any(|&at| table.columns[table.values[at]].ty == ty);
-        // Making a double of a float can change its NaN, which a formula might show.
-        let loses_bits =
-            reads(ColumnType::Float32) && jobs.iter().any(|it| matches!(it.input, Input::Rows));
-        let has_cells = grouping.row_keys.is_empty() && grouping.condition.on_rows.is_none();
-        (has_cells && !loses_bits && !reads(ColumnType::Text)).then(|| Self {
+        Self {
             question: Arc::clone(question),
             resolved: Arc::clone(resolved),
             jobs,
             moments: Vec::new(),
             slow_rows: 0,
-        })
+        }
     }
 
     /// About the memory that its own states take.

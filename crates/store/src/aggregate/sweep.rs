@@ -6,7 +6,6 @@ use std::sync::Arc;
 use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{Cost, Result, Stamp, TimeRange};
 
-use super::cost::operations;
 use super::deleted::Deleted;
 
 use super::groups::Resolved;
@@ -117,7 +116,7 @@ impl Sweep {
             narrower: None,
             shortcuts: question.shortcuts(),
             adder: Adder::new(question, resolved),
-            strips: question.cache.as_ref().and_then(|_| StripAdder::new(question, resolved)),
+            strips: question.suits_strips().then(|| StripAdder::new(question, resolved)),
             workspace: None,
             tasks: VecDeque::new(),
             reading: None,
@@ -147,25 +146,25 @@ impl Sweep {
     pub fn cost(&self) -> Cost {
         let version = &*self.question.version;
         let share = share_of_series(version, &self.predicate);
+        let of_rows = |cost| self.question.cost_of_rows(cost);
         let cost = |task @ &Task { time, .. }: &Task| match &task.work {
             // Frames know how many rows each stem has.
             Work::Chunks(chunks) if self.shortcuts.stems => {
                 Cost { blocks: chunks.len() as u64, ..Cost::default() }
             }
-            Work::Chunks(chunks) | Work::Frames(chunks) => {
-                chunks.iter().map(|&at| cost_of_chunk(&version.memtable[at], share, time)).sum()
-            }
+            Work::Chunks(chunks) | Work::Frames(chunks) => of_rows(
+                chunks.iter().map(|&at| cost_of_chunk(&version.memtable[at], share, time)).sum(),
+            ),
             Work::Blocks(at, _) => {
-                version.segments[*at].data.cost_of_blocks(task.blocks(), share, time)
+                of_rows(version.segments[*at].data.cost_of_blocks(task.blocks(), share, time))
             }
             Work::Skim(Skim { source, tier, rosters, periods, .. }, feared) => {
                 let file = source.file(version);
                 file.cost_of_summaries(*tier, rosters, periods.clone(), share)
-                    + file.cost_of_blocks(*feared, share, time)
+                    + of_rows(file.cost_of_blocks(*feared, share, time))
             }
         };
-        let cost: Cost = self.tasks.iter().map(cost).sum();
-        Cost { rows: cost.rows * operations(self.question.grouping()), ..cost }
+        self.tasks.iter().map(cost).sum()
     }
 
     pub fn blocks_left(&self) -> u64 {
