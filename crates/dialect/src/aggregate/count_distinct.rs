@@ -81,6 +81,7 @@ impl Set {
         }
         self.keys.sort();
         self.keys.dedup();
+        self.keys.shrink_to(2 * self.keys.len());
         self.sorted = self.keys.len();
     }
 }

@@ -63,7 +63,8 @@ enum Reading {
 impl Task {
     fn blocks(&self) -> u64 {
         match &self.work {
-            Work::Chunks(_) | Work::Frames(_) => 1,
+            Work::Chunks(_) => 1,
+            Work::Frames(frames) => frames.len() as u64,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
         }
@@ -379,6 +380,7 @@ impl Sweep {
                 self.blocks_read += 1;
             }
             Work::Frames(frames) => {
+                self.blocks_read += frames.len() as u64;
                 let reader = &mut self.workspace.get_or_insert_with(Workspace::take).frames;
                 reader.open(
                     &self.question.version.memtable,
@@ -440,7 +442,7 @@ impl Sweep {
             }
             _ => unreachable!("it was opened for strips"),
         };
-        self.blocks_read += u64::from(has_more != matches!(reading, Reading::Frames));
+        self.blocks_read += u64::from(has_more && !matches!(reading, Reading::Frames));
         self.reading.take_if(|_| !has_more);
         Ok(())
     }
