@@ -144,7 +144,7 @@ impl Engine {
     /// Fails if one of these queries does not parse.
     pub async fn check_syntax(&self, mut queries: Vec<&Query>, settings: &Settings) -> Result<()> {
         let slot = |query: &Query| self.plans.get(&Key::new(query.shape.as_ref()?, settings, &[])?);
-        queries.retain(|query| !matches!(slot(query), Some(Slot::Rehearsed(_) | Slot::Ready(_))));
+        queries.retain(|query| matches!(slot(query), None | Some(Slot::Unfit)));
         if queries.is_empty() {
             return Ok(());
         }
@@ -165,7 +165,10 @@ impl Engine {
             let declaration = shape.map(|shape| Declaration::new(shape, settings, declared));
             if let Some(description) =
                 declaration.as_ref().and_then(|it| self.plans.description(it))
-                && let Some(prepared) = description.at(&self.snapshot(settings).await?)
+                && let Some(prepared) = match description.for_ever() {
+                    None => description.at(&self.snapshot(settings).await?),
+                    lasting => lasting,
+                }
             {
                 return Ok(prepared);
             }
@@ -292,8 +295,14 @@ impl Engine {
         let Some((shape, key)) = start.keyed.as_ref().filter(|_| is_small) else { return Ok(None) };
         let (slot, rewrites) = (self.plans.get(key), Rewrites::allowed_by(settings));
         start.rehearse = slot.is_none().then_some(rewrites);
-        if matches!(slot, None | Some(Slot::Unfit)) {
-            return Ok(None);
+        match slot {
+            None | Some(Slot::Unfit) => return Ok(None),
+            Some(Slot::Constant(rows)) => {
+                statement.note_cached();
+                let (schema, batches) = (rows.schema(), stream::iter([Ok(rows)]).boxed());
+                return Ok(Some(Answer { schema, batches }));
+            }
+            _ => {}
         }
         let snapshot = statement.wait(Phase::Snapshot, self.snapshot(settings)).await?;
         let template = match slot {
@@ -374,7 +383,14 @@ impl Engine {
                 }
                 (Some(Report::Planned { columns }), _) => {
                     let schema = worker::decode_schema(&columns)?;
-                    return Ok(Answer { schema, batches: batches_of(job) });
+                    let (engine, columns) = (self.clone(), schema.clone());
+                    let key = keyed.as_ref().map(|(_, key)| key.clone());
+                    let keep = move |rows: RecordBatch| {
+                        if let Some((key, rows)) = key.zip(rows.with_schema(columns).ok()) {
+                            engine.plans.insert(key, Slot::Constant(rows));
+                        }
+                    };
+                    return Ok(Answer { schema, batches: batches_of(job, keep) });
                 }
                 _ => return Err(out_of_turn()),
             }
@@ -459,14 +475,25 @@ struct Start<'a> {
 }
 
 /// The rows that a worker sends. A task takes them, so that a short answer frees its worker whether
-/// or not the client is reading.
-fn batches_of(mut job: Job) -> BoxStream<'static, Result<RecordBatch>> {
+/// or not the client is reading. An answer that turns out to be constant is also given to `keep`.
+fn batches_of(
+    mut job: Job,
+    keep: impl FnOnce(RecordBatch) + Send + 'static,
+) -> BoxStream<'static, Result<RecordBatch>> {
     pools::produce_whole(&Handle::current(), |output| async move {
+        let mut last = Bytes::new();
         while let Some(report) = job.next().await? {
-            let Report::Batch(batch) = report else { return Err(out_of_turn()) };
+            match report {
+                Report::Batch(batch) => last = batch,
+                Report::IsConstant => {
+                    keep(worker::decode_batch(&last)?);
+                    return job.finish().await;
+                }
+                _ => return Err(out_of_turn()),
+            }
             tokio::select! {
                 biased;
-                _ = output.send(worker::decode_batch(&batch)) => {}
+                _ = output.send(worker::decode_batch(&last)) => {}
                 error = job.evicted() => return Err(error),
             }
         }

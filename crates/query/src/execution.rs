@@ -540,7 +540,7 @@ impl Cursor {
 }
 
 /// Whether another run would give other rows.
-fn draws_lots(plan: &LogicalPlan) -> bool {
+pub(crate) fn draws_lots(plan: &LogicalPlan) -> bool {
     let walk = plan.apply_with_subqueries(|node| {
         let is_volatile = node.expressions().iter().any(Expr::is_volatile);
         Ok(if is_volatile { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })

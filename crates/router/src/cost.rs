@@ -40,9 +40,28 @@ pub struct Quote {
     /// Whether this shows what the replica's own order is worth. It does not while most of the rows are
     /// in the buffer, where every layout costs the same, or are still in the order of another replica.
     pub is_settled: bool,
+    /// Whether some of the replica's files are in another's order, whatever the scan selects.
+    pub is_unsorted: bool,
 }
 
 impl Quote {
+    /// What a replica is likely to say that is like those which said these. Any that are sorted speak alone.
+    pub fn mean(mut all: Vec<Self>) -> Self {
+        if all.iter().any(|quote| !quote.is_unsorted) {
+            all.retain(|quote| !quote.is_unsorted);
+        }
+        let count = all.len().max(1) as u32;
+        let mean = |of: fn(&Self) -> u64| all.iter().map(|it| of(it).div_ceil(count.into())).sum();
+        Self {
+            blocks: mean(|quote| quote.blocks),
+            rows: mean(|quote| quote.rows),
+            cold: all.iter().map(|quote| quote.cold / count).sum(),
+            cached: all.iter().map(|quote| quote.cached / count as f32).sum(),
+            is_settled: all.iter().all(|quote| quote.is_settled),
+            is_unsorted: false,
+        }
+    }
+
     /// The price of the next run.
     pub fn price(&self) -> Duration {
         self.price_over(1)

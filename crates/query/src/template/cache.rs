@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_cluster::{Settings, Snapshot};
@@ -58,6 +59,8 @@ pub(crate) enum Slot {
     /// for the next before it does the same.
     Rehearsed(Arc<Rehearsal>),
     Ready(Arc<Template>),
+    /// They are all the same query, which reads nothing and always has this answer.
+    Constant(RecordBatch),
 }
 
 /// All that a statement's types depend on, but for the definitions of its tables.
@@ -88,6 +91,11 @@ pub(crate) struct Description {
 }
 
 impl Description {
+    /// The types, if they hold at any snapshot.
+    pub fn for_ever(&self) -> Option<PreparedQuery> {
+        self.tables.is_empty().then(|| self.prepared.clone())
+    }
+
     pub fn at(&self, snapshot: &Snapshot) -> Option<PreparedQuery> {
         super::are_current(&self.tables, snapshot).then(|| self.prepared.clone())
     }
@@ -115,7 +123,12 @@ impl PlanCache {
     }
 
     pub fn insert(&self, key: Key, slot: Slot) {
-        let bytes = key.bytes() + if let Slot::Ready(it) = &slot { it.bytes() } else { 0 };
+        let bytes = key.bytes()
+            + match &slot {
+                Slot::Ready(template) => template.bytes(),
+                Slot::Constant(rows) => rows.get_array_memory_size() as u64,
+                Slot::Unfit | Slot::Rehearsed(_) => 0,
+            };
         self.templates.insert(key, slot, bytes);
     }
 

@@ -67,6 +67,8 @@ pub(crate) enum Report {
     /// See [`deletion::of`](trefoil_plan::deletion::of).
     Deletion(trefoil_model::Deletion, bool),
     Batch(Bytes),
+    /// The one batch that it has sent is what any query of this shape gives, whenever it is run.
+    IsConstant,
     End(Result<()>),
     /// After the end: nothing of the statement is left, so the worker can take another.
     Idle,

@@ -15,8 +15,8 @@ use trefoil_model::{ErrorKind, Result};
 use trefoil_pgcatalog::Database;
 use trefoil_plan::joins::Rewrites;
 use trefoil_plan::logical::{Needs, Planner};
-use trefoil_plan::statement::{self, Admitted};
-use trefoil_plan::{deletion, pg_catalog};
+use trefoil_plan::statement::{self, Admitted, Wanted};
+use trefoil_plan::{deletion, pg_catalog, table};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::from_datafusion;
 use trefoil_sql::statement::{discreet, long_names, parse_query, with_cut_names};
@@ -25,8 +25,11 @@ use trefoil_sql::{Query, Shape};
 use super::columns::{decode_scalars, decode_types, encode_schema, encode_types, next_piece};
 use super::messages::{Freshness, Report, Task};
 use super::remote::Remote;
-use crate::execution::Execution;
+use crate::execution::{Execution, draws_lots};
 use crate::template::{self, Arguments, Declined, Draft, Rehearsal, Run};
+
+/// A node keeps no longer answer than this of a query that is [constant](Planning::is_constant).
+const MAX_CONSTANT_BYTES: usize = 4 << 10;
 
 struct Planning<'a> {
     node: Arc<Remote>,
@@ -134,6 +137,7 @@ impl Planning<'_> {
         let Planned { mut plan, snapshot, first_uses, .. } =
             self.plan(admitted, declared, None).await?;
         let planner = self.planner(snapshot.as_ref());
+        let is_constant = snapshot.is_none() && self.is_constant(admitted, &plan);
         let parameters =
             parameters::infer(&plan, declared, &first_uses).map_err(from_datafusion)?;
         let types: Vec<_> = parameters.into_iter().map(Some).collect();
@@ -142,8 +146,8 @@ impl Planning<'_> {
         }
         let plan = planner.analyze(plan).map_err(from_datafusion)?;
         let columns = encode_schema(&admitted.wanted.schema(&plan))?;
-        let (parameters, tables) = (encode_types(&types)?, template::tables_of(&plan));
-        self.report(Report::Described { parameters, columns, tables }).await
+        let tables = if is_constant { Some(Vec::new()) } else { template::tables_of(&plan) };
+        self.report(Report::Described { parameters: encode_types(&types)?, columns, tables }).await
     }
 
     async fn run(
@@ -157,7 +161,7 @@ impl Planning<'_> {
         let types = parameters::types_of(parameters);
         let evaluate = |query: &_, database| pg_catalog::answer(query, parameters, database);
         if let Some(answer) = self.if_of_catalog(admitted, &types, evaluate).await? {
-            return self.send(answer).await;
+            return self.send(answer).await.map(drop);
         }
         let mut execution = Execution {
             host: self.node.clone(),
@@ -177,20 +181,39 @@ impl Planning<'_> {
             let snapshot =
                 execution.snapshot.insert(self.snapshot(Freshness::AsSet).await?).clone();
             match self.rehearse(shape, parameters, &snapshot, &mut execution).await? {
-                Rehearsed::Answer(answer) => return self.send(answer).await,
+                Rehearsed::Answer(answer) => return self.send(answer).await.map(drop),
                 Rehearsed::Declined => {}
                 Rehearsed::Unfit => unfit_at = Some(snapshot.stamp),
             }
         }
         let Planned { plan, snapshot, .. } =
             self.plan(admitted, &types, execution.snapshot.take()).await?;
+        let is_constant =
+            snapshot.is_none() && parameters.is_empty() && self.is_constant(admitted, &plan);
         let plan = parameters::bind(plan, parameters).map_err(from_datafusion)?;
         // Only now is it known that this was not for want of a table, which may yet be created.
         if unfit_at.is_some() && unfit_at == snapshot.as_ref().map(|it| it.stamp) {
             self.report(Report::Rehearsed(None)).await?;
         }
         let answer = Execution { snapshot, ..execution }.answer(plan).await?;
-        self.send(answer).await
+        match self.send(answer).await? {
+            (1, ..=MAX_CONSTANT_BYTES) if is_constant => self.report(Report::IsConstant).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a query such as `SELECT 1`, with which pools test their connections, gives the same rows to
+    /// every client at every time. It does if it is planned just so without a connection and a snapshot.
+    fn is_constant(&self, admitted: Admitted<'_>, plan: &LogicalPlan) -> bool {
+        let is_plain = |shape: &Shape| shape.literals.is_empty() && shape.parameters.is_empty();
+        let planner =
+            Planner::new(&self.states, &*self.node, None).generic(self.settings.conventions);
+        self.query.shape.as_ref().is_some_and(is_plain)
+            && admitted.wanted == Wanted::Rows
+            && table::scans_of(plan).is_empty()
+            && !draws_lots(plan)
+            && planner.plan(admitted.query, &[]).is_ok_and(|generic| generic == *plan)
+            && planner.needs() == Needs::Nothing
     }
 
     async fn plan_deletion(&self, parameters: &[ScalarValue]) -> Result<()> {
@@ -210,7 +233,7 @@ impl Planning<'_> {
             states: self.states.clone(),
             distribute: self.settings.distribute,
             snapshot: snapshot.clone(),
-            wanted: statement::Wanted::Rows,
+            wanted: Wanted::Rows,
             push_aggregates: true,
             rewrites: Rewrites::allowed_by(&self.settings),
             one_lane: false,
@@ -260,15 +283,19 @@ impl Planning<'_> {
         }
     }
 
-    async fn send(&self, mut answer: Answer) -> Result<()> {
+    /// Returns how many batches it has sent, and their bytes.
+    async fn send(&self, mut answer: Answer) -> Result<(usize, usize)> {
+        let (mut pieces, mut bytes) = (0, 0);
         let columns = encode_schema(&answer.schema)?;
         self.report(Report::Planned { columns }).await?;
         while let Some(mut batch) = answer.batches.try_next().await? {
             while batch.num_rows() > 0 {
-                self.report(Report::Batch(next_piece(&mut batch)?)).await?;
+                let piece = next_piece(&mut batch)?;
+                (pieces, bytes) = (pieces + 1, bytes + piece.len());
+                self.report(Report::Batch(piece)).await?;
             }
         }
-        Ok(())
+        Ok((pieces, bytes))
     }
 
     /// Plans a query, at a snapshot only if it needs one: `SELECT 1` works without a majority.

@@ -28,6 +28,7 @@ use super::sample::Sample;
 use super::savings::Savings;
 use super::stats::StatsRegistry;
 use super::target::{Choice, FIRST_WAIT, Target};
+use super::unsorted::Unsorted;
 use crate::messages::{Patience, Piece, Read, Scan, Subject, Work};
 use crate::serve::Scanner;
 
@@ -44,6 +45,7 @@ pub struct Dispatcher {
     pub(super) scanner: Arc<Scanner>,
     pub(super) directory: Directory,
     pub(super) remembered: Remembered,
+    pub(super) unsorted: Unsorted,
     pub(super) health: ReplicaHealth,
     /// What each layout has been worth to this node's queries.
     pub savings: Savings,
@@ -68,6 +70,7 @@ impl Dispatcher {
             cluster,
             directory: Directory::default(),
             remembered: Remembered::default(),
+            unsorted: Unsorted::default(),
             health: ReplicaHealth::new(options),
             scanner: Arc::new(scanner),
             savings: Savings::default(),
@@ -130,9 +133,8 @@ impl Dispatcher {
         let subject =
             Subject { filter: filter.clone(), grouping: grouping.cloned(), shortcuts, tiles };
         let time = self.cluster.catalog().time.at(stamp);
-        let Quoted { partitions: known, fingerprint, is_refresh } =
-            self.quotes(&sample.asked, &subject, time, is_explained).await;
-        let estimates = sample.spread(known);
+        let Quoted { partitions: estimates, fingerprint, is_refresh } =
+            self.quotes(&sample, &subject, time, is_explained).await;
 
         self.health.note_loads(self.cluster.node(), self.scanner.load());
         // With no processor to spare, another replica's cold cache is paid for in full, and by all.
@@ -174,7 +176,7 @@ impl Dispatcher {
                     .error(message)
                     .with_hint("RESET trefoil.layout."));
             }
-            let (partition, is_long_ago) = (partition.id, !sample.has(targets.len()));
+            let (partition, is_long_ago) = (partition.id, sample.is_long_ago(targets.len()));
             targets.push(Target { partition, threshold, replicas, is_long_ago });
         }
         let mut prices = BTreeMap::<NodeId, Duration>::new();

@@ -20,6 +20,7 @@ use trefoil_router::{Agreement, FilterFingerprint, Quote, is_refresh};
 
 use super::dispatcher::Dispatcher;
 use super::inquiry::{ByNode, PATIENCE};
+use super::sample::Sample;
 use crate::messages::Subject;
 
 /// A large load that has yet to be flushed costs the same in every layout, but not for long. So
@@ -27,8 +28,8 @@ use crate::messages::Subject;
 const MAX_UNSETTLED_PRICE: Duration = Duration::from_millis(5);
 /// A scan that is this dear, and is no dashboard's refresh, is worth quotes of its own.
 const WORTH_ASKING: Duration = Duration::from_millis(50);
-/// About the memory that is kept for one scan, and for each of its partitions.
-const BYTES: (u64, u64) = (256, 320);
+/// About the memory that is kept for one scan, for each partition's quotes, and for each replica that is warm.
+const BYTES: (usize, usize, usize) = (512, 240, 64);
 
 /// When quotes are renewed.
 #[derive(Clone, Copy)]
@@ -57,7 +58,7 @@ struct Memory {
     /// The window of the last scan, and when that was.
     last: Option<(TimeRange, Instant)>,
     is_refreshed: bool,
-    /// The partitions that its weight in the cache allows for.
+    /// Its weight in the cache.
     weighed: usize,
 }
 
@@ -76,18 +77,24 @@ pub(super) struct Quoted {
 
 impl Default for Remembered {
     fn default() -> Self {
-        Self(Cache::new("quotes", Share::Plans, Share::Plans.bytes() / 4, BYTES.0 + 8 * BYTES.1))
+        Self(Cache::new("quotes", Share::Plans, Share::Plans.bytes() / 4, 2 << 10))
     }
 }
 
 impl Remembered {
-    fn of(&self, key: (TableId, FilterFingerprint), partitions: usize) -> Shared {
+    /// What is known of a scan that has so many partitions, of which it will have so many quoted.
+    fn of(
+        &self,
+        key: (TableId, FilterFingerprint),
+        (partitions, quoted): (usize, usize),
+    ) -> Shared {
         let memory = self.0.get(&key).unwrap_or_default();
         let mut known = memory.lock();
-        let partitions = partitions.max(known.quotes.len()).max(known.cached.len() / 2);
-        if partitions > known.weighed {
-            known.weighed = partitions;
-            self.0.insert(key, memory.clone(), BYTES.0 + BYTES.1 * partitions as u64);
+        let (quoted, warm) = (quoted.max(known.quotes.len()), partitions.max(known.cached.len()));
+        let bytes = BYTES.0 + BYTES.1 * quoted + BYTES.2 * warm;
+        if bytes > known.weighed {
+            known.weighed = bytes;
+            self.0.insert(key, memory.clone(), bytes as u64);
         }
         drop(known);
         memory
@@ -189,23 +196,69 @@ impl Dispatcher {
     /// Quotes for each partition of a scan that reads at `time`.
     pub(super) async fn quotes(
         self: &Arc<Self>,
-        partitions: &[Arc<Partition>],
+        sample: &Sample<'_>,
         subject: &Subject,
         time: i64,
         is_explained: bool,
     ) -> Quoted {
-        let Some(first) = partitions.first().filter(|_| !is_explained) else {
-            let partitions = self.inquire(partitions, subject).wait(PATIENCE).await;
+        let Some(first) = sample.asked.first().filter(|_| !is_explained) else {
+            let partitions =
+                sample.spread(self.inquire(&sample.asked, subject).wait(PATIENCE).await);
             return Quoted { partitions, fingerprint: None, is_refresh: false };
         };
         let Subject { filter, grouping, shortcuts, tiles } = subject;
-        let ((exact, general), now) =
-            (FilterFingerprint::of(filter, (grouping, shortcuts, tiles), time), Instant::now());
+        let (exact, general) = FilterFingerprint::of(filter, (grouping, shortcuts, tiles), time);
+        let thinned = sample.thinned(|partitions| self.are_unsorted(partitions));
+        let mut chosen = thinned.as_ref().unwrap_or(sample);
         let memories = Memories {
-            exact: self.remembered.of((first.table, exact), partitions.len()),
-            general: self.remembered.of((first.table, general), 1),
+            exact: self
+                .remembered
+                .of((first.table, exact), (sample.asked.len(), chosen.asked.len())),
+            general: self.remembered.of((first.table, general), (0, 1)),
         };
-        let is_refresh = memories.exact.lock().note_scan(filter.time, now);
+        let is_refresh = memories.exact.lock().note_scan(filter.time, Instant::now());
+        let scan = (subject, (exact, general), is_refresh);
+        let mut known = self.recall_or_ask(&chosen.asked, scan, &memories).await;
+        // A witness without rows shows that the partitions differ, and says nothing of those that have some.
+        let is_empty = |known: &ByNode| known.values().all(|quote| quote.blocks == 0);
+        if thinned.is_some() && known.iter().any(is_empty) {
+            chosen = sample;
+            known = self.recall_or_ask(&chosen.asked, scan, &memories).await;
+        }
+
+        let window = filter.time.last.min(time).saturating_sub(filter.time.first).max(1) as f32;
+        let (memory, now) = (memories.exact.lock(), Instant::now());
+        let note_cached = |partitions: &[Arc<Partition>], known: &mut [ByNode], is_guess: bool| {
+            for (partition, known) in partitions.iter().zip(known) {
+                for (&node, quote) in known {
+                    let left = |&(share, at): &(f32, Instant)| {
+                        share - (now - at).as_micros() as f32 / window
+                    };
+                    let otherwise = if is_guess { quote.cached } else { 0.0 };
+                    quote.cached =
+                        memory.cached.get(&(partition.id, node)).map_or(otherwise, left).max(0.0);
+                }
+            }
+        };
+        note_cached(&chosen.asked, &mut known, false);
+        let mut partitions = chosen.spread(known);
+        if chosen.asked.len() < sample.asked.len() {
+            note_cached(sample.all, &mut partitions, true);
+        }
+        Quoted { partitions, fingerprint: Some(exact), is_refresh }
+    }
+
+    async fn recall_or_ask(
+        self: &Arc<Self>,
+        partitions: &[Arc<Partition>],
+        (subject, (exact, general), is_refresh): (
+            &Subject,
+            (FilterFingerprint, FilterFingerprint),
+            bool,
+        ),
+        memories: &Memories,
+    ) -> Vec<ByNode> {
+        let now = Instant::now();
         let is_shared = memories.general.lock().agreement.holds();
         let (memory, fingerprint, life) = match is_shared {
             true => (&memories.general, general, GENERAL),
@@ -235,20 +288,10 @@ impl Dispatcher {
         let unknown = partitions.iter().zip(&recalled).filter(|(_, known)| known.is_none());
         let unknown: Vec<_> = unknown.map(|(partition, _)| partition.clone()).collect();
         let mut fresh = self.learn(unknown, subject, memories.clone()).await.into_iter();
-
-        let window = filter.time.last.min(time).saturating_sub(filter.time.first).max(1) as f32;
-        let (memory, now) = (memories.exact.lock(), Instant::now());
-        let complete = |(partition, known): (&Arc<Partition>, Option<ByNode>)| {
-            let mut known = known.or_else(|| fresh.next()).unwrap_or_default();
-            for (&node, quote) in &mut known {
-                let left =
-                    |&(share, at): &(f32, Instant)| share - (now - at).as_micros() as f32 / window;
-                quote.cached = memory.cached.get(&(partition.id, node)).map_or(0.0, left).max(0.0);
-            }
-            known
-        };
-        let partitions = partitions.iter().zip(recalled).map(complete).collect();
-        Quoted { partitions, fingerprint: Some(exact), is_refresh }
+        recalled
+            .into_iter()
+            .map(|known| known.or_else(|| fresh.next()).unwrap_or_default())
+            .collect()
     }
 
     /// What is remembered of a partition. If the caller is to renew that, it is added to `due`.

@@ -2,7 +2,8 @@
 //!
 //! The [`Dispatcher`] gives each scan a [`Route`]: for each partition that its `directory` of tags does not
 //! rule out a [`Target`], with its replicas in the order in which to ask them. That order goes by their quotes (`inquiry`), of which it keeps
-//! `estimates`, and by their `health`. A scan of many windows is estimated from a `sample` of them.
+//! `estimates`, and by their `health`. A scan of many partitions is estimated from a `sample` of them,
+//! which includes any that are `unsorted`.
 //!
 //! `fetch` sends one request to each chosen node (`calls`), and turns to the next replica if that
 //! fails. A request that is overdue gets a `hedge`. The gateway keeps a chart's finished [`Buckets`],
@@ -27,6 +28,7 @@ mod sample;
 mod savings;
 mod stats;
 mod target;
+mod unsorted;
 
 pub use buckets::Buckets;
 pub use cancellation::CancellationId;

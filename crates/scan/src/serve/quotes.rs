@@ -30,6 +30,9 @@ impl Scanner {
         });
         let quote = |view: Result<View>| async move {
             let view = view.ok()?;
+            if quoter.subject.filter.time.is_empty() {
+                return Some(Quote { is_unsorted: view.is_unsorted(), ..Quote::default() });
+            }
             tag_tests::evaluate(&quoter.subject.filter, &view).await;
             if view.is_at_hand() {
                 return quoter.quote(&view).ok();
@@ -70,6 +73,7 @@ impl Quoter {
             cached: tiled
                 .map_or(0.0, |(grouping, cache)| view.cached_share(filter, grouping, cache)),
             is_settled: estimate.unsorted_blocks == 0 && (estimate.blocks == 0 || is_flushed),
+            is_unsorted: view.is_unsorted(),
         })
     }
 }

@@ -137,6 +137,13 @@ impl<'a> Survey<'a> {
     }
 }
 
+impl View {
+    /// Whether some of its segments are in another layout's order.
+    pub fn is_unsorted(&self) -> bool {
+        self.0.segments.iter().any(|segment| is_foreign(&segment.data, &self.0))
+    }
+}
+
 fn is_foreign(segment: &Segment, version: &Version) -> bool {
     *segment.index.layout.order != *version.order
 }
