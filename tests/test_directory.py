@@ -72,3 +72,30 @@ def test_late_rows_in_sealed_partitions_are_seen_even_if_the_catalog_has_a_new_l
         if rows:
             leader.kill()
         assert eventually(lambda: count(reader, "turbine = 'late'")) == rows + 1
+
+
+def test_a_search_for_the_latest_rows_stops_at_the_newest_window_that_settles_it(up):
+    cluster = up(3)
+    cluster.sql(readings.create(shards=2))
+    rows = grid([-day * DAY for day in range(40)], turbines=4, sensors=2)
+    # One sensor fell silent long ago, and another has lately sent only nulls.
+    rows += [row(-30 * DAY, turbine=1, sensor=7, value=7.0)]
+    rows += [row(-day * DAY, turbine=2, sensor=8, value=None if day < 3 else day) for day in range(5)]
+    readings.copy(cluster, rows)
+    node = cluster.node(1)
+    for query, is_settled_early in [
+        ("SELECT last(value, time) FROM readings WHERE turbine = 't001' AND sensor = 'x001'", True),
+        ("SELECT last(value, time), max(time) FROM readings WHERE turbine = 't001' AND sensor = 'x007'", False),
+        ("SELECT last(value, time) FROM readings WHERE sensor = 'x008'", False),
+        ("SELECT last(value, time) FROM readings WHERE value = 7 AND sensor > 'x001'", False),
+        ("SELECT sensor, last(value, time) FROM readings WHERE turbine = 't001' GROUP BY 1 ORDER BY 1", True),
+        ("SELECT DISTINCT sensor FROM readings ORDER BY 1", True),
+        ("SELECT DISTINCT site FROM readings ORDER BY 1", True),
+        ("SELECT DISTINCT turbine, sensor FROM readings ORDER BY 1, 2", False),
+        ("SELECT * FROM readings WHERE turbine = 't003' AND sensor = 'x000' ORDER BY time DESC LIMIT 1", False),
+    ]:
+        asked(node, "turbine = 't001'")
+        assert node.sql(query, tiles="off") == node.sql(query, shortcuts="off"), query
+        if is_settled_early:
+            plan = "\n".join(line for (line,) in node.sql(f"EXPLAIN ANALYZE {query}", tiles="off"))
+            assert int(re.search(r"blocks read: (\d+)", plan)[1]) < 10, plan

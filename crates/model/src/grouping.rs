@@ -69,6 +69,16 @@ impl Grouping {
         self.fits_summaries_but_for_ends() && !self.has_ends()
     }
 
+    /// Whether the latest rows of each group are all that it needs, and the groups are known beforehand.
+    pub fn needs_only_latest(&self) -> bool {
+        let is_latest = |function| {
+            matches!(function, Function::Last | Function::Call { needs_only_latest: true })
+        };
+        self.measures.iter().all(|measure| is_latest(measure.function) && measure.only.is_none())
+            && self.grid.is_none()
+            && self.row_keys.is_empty()
+    }
+
     /// Whether it asks for a first or a last value. Summaries tell only which period holds that.
     pub fn has_ends(&self) -> bool {
         self.measures.iter().any(|it| matches!(it.function, Function::First | Function::Last))

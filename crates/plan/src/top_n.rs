@@ -35,7 +35,7 @@ pub struct TopNByTime {
 impl TopNByTime {
     /// The top N that an optimised plan wants, if it wants no more, of a scan that is large.
     pub fn of(mut plan: &LogicalPlan, route: &Route) -> Option<Self> {
-        if route.rows < LARGE_ROWS {
+        if route.rows < LARGE_ROWS && !has_many_windows(route) {
             return None;
         }
         loop {
@@ -53,7 +53,11 @@ impl TopNByTime {
 
     /// The numbers of rows to aim for, in turn. Together they are well under a whole scan.
     pub fn goals(&self, route: &Route) -> impl Iterator<Item = u64> + use<> {
-        let (first, most) = (self.rows.saturating_mul(4).max(FIRST_GOAL), route.rows / GROWTH);
+        let first = match route.rows < LARGE_ROWS {
+            true => self.rows.max(1),
+            false => self.rows.saturating_mul(4).max(FIRST_GOAL),
+        };
+        let most = route.rows / GROWTH;
         std::iter::successors(Some(first), |goal| goal.checked_mul(GROWTH))
             .take_while(move |&goal| goal <= most)
     }
@@ -62,8 +66,15 @@ impl TopNByTime {
     pub async fn find_cut(&self, route: &Route, goal: u64) -> i64 {
         let TimeRange { first, last } = route.times;
         let (mut near, mut far) = if self.latest { (last, first) } else { (first, last) };
+        // A window that is asked must be woken, so those far from the wanted end are tried last.
+        let mut reach = route.entry.table.time_window.as_micros() as u64;
         while near.abs_diff(far) > PRECISION {
-            let cut = near.midpoint(far);
+            let cut = match (reach <= near.abs_diff(far) / 2, self.latest) {
+                (true, true) => near.saturating_sub_unsigned(reach - 1),
+                (true, false) => near.saturating_add_unsigned(reach - 1),
+                (false, _) => near.midpoint(far),
+            };
+            reach = reach.saturating_mul(2);
             let time = route.filter.time.intersect(self.beyond(cut));
             match route.estimate_rows(&Filter { time, ..route.filter.clone() }).await {
                 rows if rows < goal => near = cut,
@@ -104,6 +115,11 @@ impl TopNByTime {
         scan.filters.push(if self.latest { time.gt_eq(cut) } else { time.lt_eq(cut) });
         LogicalPlan::TableScan(scan)
     }
+}
+
+/// Each window costs something to open, however few rows it has.
+fn has_many_windows(route: &Route) -> bool {
+    route.targets.iter().any(|target| target.is_long_ago)
 }
 
 /// If a node needs only the rows with the least or the greatest of some key: the key, whether the

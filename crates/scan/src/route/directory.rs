@@ -54,10 +54,17 @@ pub(super) struct Listing {
     tags: Vec<Option<Arc<List>>>,
 }
 
-struct List {
+pub(super) struct List {
     /// No other list of this process has had the same.
-    id: u64,
-    values: ListedValues,
+    pub id: u64,
+    pub values: ListedValues,
+}
+
+impl Listing {
+    /// The values of one of the table's tags, if they are known.
+    pub fn list(&self, tag: usize) -> Option<&List> {
+        self.tags.get(tag)?.as_deref()
+    }
 }
 
 impl Default for Directory {
@@ -127,7 +134,7 @@ impl Dispatcher {
         let (mut matching, mut judged) = (Vec::new(), HashMap::default());
         'partitions: for (partition, listing) in partitions.into_iter().zip(listings) {
             for &(tag, &column) in &tags {
-                let list = listing.as_ref().and_then(|it| it.tags.get(tag)?.as_ref());
+                let list = listing.as_ref().and_then(|it| it.list(tag));
                 let Some(list) = list else { continue };
                 let may_match = match judged.get(&(list.id, tag)) {
                     Some(&known) => known,
@@ -173,7 +180,7 @@ impl Dispatcher {
     }
 
     /// The listing of each partition that has one which is whole at `stamp`. The others are asked for theirs.
-    async fn listings(
+    pub(super) async fn listings(
         self: &Arc<Self>,
         partitions: &[Arc<Partition>],
         stamp: Stamp,

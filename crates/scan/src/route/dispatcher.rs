@@ -221,8 +221,13 @@ impl Dispatcher {
     }
 
     /// About how many of a table's rows would pass a filter.
-    pub(super) async fn count(self: &Arc<Self>, entry: &TableEntry, filter: &Filter) -> u64 {
-        let partitions = entry.partitions_matching(filter);
+    pub(super) async fn count(self: &Arc<Self>, route: &Route, filter: &Filter) -> u64 {
+        let (table, mut partitions) =
+            (&*route.entry.table, route.entry.partitions_matching(filter));
+        if route.shortcuts {
+            partitions =
+                self.those_that_may_match(partitions, (table, filter), route.stamp, false).await;
+        }
         let sample = Sample::of(&partitions);
         let subject =
             Subject { filter: filter.clone(), grouping: None, shortcuts: false, tiles: false };

@@ -9,6 +9,8 @@
 //! fails. A request that is overdue gets a `hedge`. The gateway keeps a chart's finished [`Buckets`],
 //! and asks only for the others.
 //!
+//! A search for the latest rows reads the `newest` windows first, and stops when it has them.
+//!
 //! A plan that runs in a worker reaches all of this through its node, behind [`Replicas`].
 
 pub mod batches;
@@ -22,6 +24,7 @@ mod fetch;
 mod health;
 mod hedge;
 mod inquiry;
+mod newest;
 mod replicas;
 mod routed;
 mod sample;

@@ -27,7 +27,7 @@ impl Replicas for Dispatcher {
         route: &'a Route,
         filter: &'a Filter,
     ) -> BoxFuture<'a, u64> {
-        Box::pin(async move { self.count(&route.entry, filter).await })
+        Box::pin(async move { self.count(route, filter).await })
     }
 
     fn groups<'a>(
@@ -52,7 +52,7 @@ impl Replicas for Dispatcher {
                     stats: route.stats.clone(),
                     batches: None,
                 };
-                let totals = match fetch.run(route.targets.clone()).await {
+                let totals = match fetch.totals(route, grouping).await {
                     Err(error) if error.kind == ErrorKind::TooLarge => return Ok(None),
                     totals => totals?,
                 };

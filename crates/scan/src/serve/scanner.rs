@@ -227,7 +227,7 @@ impl Scanner {
         read: &Read,
         begin: impl Fn(View) -> Result<T>,
     ) -> Result<Vec<(PartitionId, T)>, Failure> {
-        // Sealed replicas may be thousands, and nearly always have nothing to wait for.
+        // Most have nothing to wait for. But to ask about a bare stamp may send for a fence.
         let (mut ready, mut awaited) = (Vec::new(), Vec::new());
         // A view of a replica that is awake keeps its series, even once the replica has let go of them to make
         // room for the next one that is awaited. So only a few are held meanwhile, and the others taken again.
@@ -239,7 +239,7 @@ impl Scanner {
         };
         for one @ &(partition, threshold, _) in &read.partitions {
             let at_once = || self.cluster.view(partition, Some(threshold)).now_or_never();
-            match matches!(threshold, Threshold::Fence(_)).then(at_once).flatten() {
+            match (!matches!(threshold, Threshold::Stamp(_))).then(at_once).flatten() {
                 Some(view) => ready.push((partition, threshold, Ok(view.map(hold)))),
                 None => awaited.push(one),
             }

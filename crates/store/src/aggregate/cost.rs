@@ -35,7 +35,7 @@ impl View {
         let predicate = Predicate::new(&question.version, Visibility::NEVER, filter);
         let survey = Survey::of(&question.version, &predicate, &question.values, BLOCKS);
         let mut estimate = survey.estimate();
-        if estimate.blocks > 0 && cache.is_some() && question.needs_only_latest() {
+        if estimate.blocks > 0 && cache.is_some() && question.grouping().needs_only_latest() {
             estimate.in_files = estimate.in_files.scaled(SEARCHED);
         } else if estimate.blocks > 0
             && let Some(cost) = cost_with_summaries(&question, &predicate, &survey)

@@ -113,7 +113,8 @@ impl View {
         self.0.check_columns(aggregate.grouping.columns())?;
         let question = Arc::new(Question::new(self.0.awake()?, stamp, (filter, aggregate), cache)?);
         question.version.check_tests(stamp, filter)?;
-        let (sweep, strategy) = plan(&question, cache.is_some() && question.needs_only_latest())?;
+        let (sweep, strategy) =
+            plan(&question, cache.is_some() && question.grouping().needs_only_latest())?;
         let mut aggregation = Aggregation { question, sweep, strategy, blocks_wasted: 0 };
         aggregation.search_further();
         Ok(aggregation)

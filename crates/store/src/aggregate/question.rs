@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{Filter, Function, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
 use super::formulas::{Aggregate, Known};
@@ -91,17 +91,6 @@ impl Question {
                 [before, after].map(|side| Some(side.intersect(time)))
             });
         sides.into_iter().flatten().filter(|side| !side.is_empty())
-    }
-
-    /// Whether the latest rows of each group are all that it needs, and the groups are known beforehand.
-    pub fn needs_only_latest(&self) -> bool {
-        let Grouping { measures, grid, row_keys, .. } = self.grouping();
-        let is_latest = |function| {
-            matches!(function, Function::Last | Function::Call { needs_only_latest: true })
-        };
-        measures.iter().all(|measure| is_latest(measure.function) && measure.only.is_none())
-            && grid.is_none()
-            && row_keys.is_empty()
     }
 
     pub fn shortcuts(&self) -> Shortcuts {

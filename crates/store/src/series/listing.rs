@@ -1,7 +1,7 @@
 //! The distinct values of each of a replica's tags, by which other nodes tell that a scan would find nothing in it.
 
 use std::hash::BuildHasher;
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
@@ -86,15 +86,30 @@ impl ListedValues {
     }
 
     fn may_have_one_in(&self, range: &TagRange) -> bool {
-        let first = match range {
+        match range {
             (Bound::Included(low), Bound::Included(high)) if low == high => {
-                return self.hashes.contains(&hash_of(low));
+                self.hashes.contains(&hash_of(low))
             }
-            (Bound::Included(low), _) => self.sorted.partition_point(|value| value < low),
-            (Bound::Excluded(low), _) => self.sorted.partition_point(|value| value <= low),
-            (Bound::Unbounded, _) => 0,
+            _ => !self.run_of(range).is_empty(),
+        }
+    }
+
+    /// The values that are in a set, or all of them. One comes twice if two of its intervals have it.
+    pub fn within(&self, set: Option<&TagSet>) -> Vec<&Tag> {
+        match set {
+            Some(set) => set.0.iter().flat_map(|range| self.run_of(range)).collect(),
+            None => self.sorted.iter().collect(),
+        }
+    }
+
+    fn run_of(&self, range: &TagRange) -> &[Tag] {
+        let first = match &range.0 {
+            Bound::Included(low) => self.sorted.partition_point(|value| value < low),
+            Bound::Excluded(low) => self.sorted.partition_point(|value| value <= low),
+            Bound::Unbounded => 0,
         };
-        self.sorted.get(first).is_some_and(|value| std::ops::RangeBounds::contains(range, value))
+        let rest = &self.sorted[first..];
+        &rest[..rest.partition_point(|value| range.contains(value))]
     }
 
     /// For each few values in turn, whether a test of this tag alone passes one. An error counts as a pass,
