@@ -17,6 +17,13 @@ pub fn is_float(ty: ColumnType) -> bool {
     matches!(ty, ColumnType::Float32 | ColumnType::Float64)
 }
 
+/// Whether a cell is a float that no decimal stands for.
+#[inline(always)]
+pub fn is_odd(ty: ColumnType, bits: u64) -> bool {
+    let value = float(ty, bits);
+    is_float(ty) & (!value.is_finite() | (value.to_bits() == (-0.0f64).to_bits()))
+}
+
 /// An integer that sorts as a cell's number does, and gives it back.
 #[inline(always)]
 pub fn key(ty: ColumnType, bits: u64) -> i64 {
@@ -89,6 +96,12 @@ impl ValueColumn {
     /// The cell, unless it is null or text.
     pub fn number(&self, row: usize) -> Option<u64> {
         (self.ty != ColumnType::Text && !self.is_null(row)).then(|| self.bits[row])
+    }
+
+    /// Whether a scale can stand for the cell: it is not null, text, NaN, infinite or -0.
+    #[inline]
+    pub fn is_plain(&self, row: usize) -> bool {
+        self.number(row).is_some_and(|bits| !is_odd(self.ty, bits))
     }
 
     pub fn text(&self, row: usize) -> &[u8] {
@@ -170,6 +183,27 @@ impl ValueColumn {
             true => self.extend(other, rows),
             false => self.bits.extend_from_slice(&other.bits[rows]),
         }
+    }
+
+    /// A column of `len` cells, with `some` rows of this one each in its slot, and zero in the others.
+    pub fn scattered(
+        &self,
+        some: impl Iterator<Item = Range<usize>>,
+        slots: &[u16],
+        len: usize,
+    ) -> Self {
+        let mut out = Self { bits: vec![0; len], ..self.emptied() };
+        for rows in some {
+            if self.ty == ColumnType::Text || self.has_nulls() {
+                rows.for_each(|row| out.copy_from(slots[row].into(), self, row));
+                continue;
+            }
+            let cells = &mut out.bits[..];
+            for (&slot, &bits) in slots[rows.clone()].iter().zip(&self.bits[rows]) {
+                cells[usize::from(slot)] = bits;
+            }
+        }
+        out
     }
 
     /// Takes out the rows at these ascending positions. Their text stays behind, unused.
