@@ -104,7 +104,7 @@ pub async fn collect(
         if rows > MAX_ROWS || bytes > MAX_BYTES {
             return Ok(None);
         }
-        batches.push(batch);
+        batches.push(trefoil_scan::operators::coded::without_codes(batch).map_err(from_arrow)?);
     }
     concat_batches(&super::nullable(schema), &batches).map(Some).map_err(from_arrow)
 }

@@ -28,11 +28,12 @@ use trefoil_plan::statement::Wanted;
 use trefoil_resources::Share;
 use trefoil_router::{Class, QueryFingerprint};
 use trefoil_scan::memory::QueryMemory;
+use trefoil_scan::operators::coded;
 use trefoil_scan::pools::{self, ScanPools};
 use trefoil_scan::route::{Buckets, Dispatcher};
 use trefoil_scan::serve::Scanner;
 use trefoil_scan::states::States;
-use trefoil_sql::failure::contain;
+use trefoil_sql::failure::{contain, from_arrow};
 use trefoil_sql::{Query, Shape};
 use trefoil_store::Cache;
 
@@ -212,6 +213,29 @@ impl Engine {
 
     /// The same, for a query that is listed already.
     pub async fn run_as(
+        self: &Arc<Self>,
+        running: Arc<Running>,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+        settings: &Settings,
+    ) -> Result<Answer> {
+        let Answer { schema, batches } = self.start(running, query, parameters, settings).await?;
+        let plain = batches.map(|batch| coded::without_codes(batch?).map_err(from_arrow));
+        Ok(Answer { schema, batches: plain.boxed() })
+    }
+
+    /// As [`run`](Self::run), but in a long batch a column of text may be [`coded`], whatever the schema says.
+    pub async fn run_coded(
+        self: &Arc<Self>,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+        settings: &Settings,
+    ) -> Result<Answer> {
+        let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
+        self.start(running, query, parameters, settings).await
+    }
+
+    async fn start(
         self: &Arc<Self>,
         running: Arc<Running>,
         query: &Query,

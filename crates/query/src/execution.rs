@@ -16,7 +16,7 @@ use datafusion::common::{DataFusionError, ScalarValue};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, lit};
-use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::physical_plan::ExecutionPlan;
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -37,7 +37,7 @@ use trefoil_plan::{aggregate_pushdown, low_memory, subqueries, tag_lookup};
 use trefoil_router::{Class, Kind};
 use trefoil_scan::leaf::TotalsExec;
 use trefoil_scan::memory;
-use trefoil_scan::operators::with_stand_ins;
+use trefoil_scan::operators::{coded, with_stand_ins};
 use trefoil_scan::pools::{self, ScanPools};
 use trefoil_scan::route::{FEW_GROUPS, Route};
 use trefoil_scan::states::ZoneStates;
@@ -569,7 +569,7 @@ fn with_key_to_draws(plan: &LogicalPlan) -> Option<(LogicalPlan, Vec<usize>)> {
 
 fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {
     let (plan, task) = (attempt.plan.clone(), attempt.task.clone());
-    let batches = stream::once(async { execute_stream(plan, task) }).try_flatten();
+    let batches = stream::once(async move { coded::execute_all(&plan, task) }).try_flatten();
     let mut batches = batches.map_err(from_datafusion).boxed();
     if attempt.class == Class::Panel && groups <= FEW_GROUPS {
         return batches;

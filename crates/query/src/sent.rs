@@ -17,13 +17,10 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::row::{RowConverter, SortField};
 use datafusion::execution::SpillFile;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
-use trefoil_dialect::bounded::expanded_bytes;
-use trefoil_exact::Digest;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_sql::failure::{from_arrow, from_datafusion};
 
@@ -39,9 +36,6 @@ const MEMORY_SHARE: usize = 8;
 const PAGE: usize = 128;
 /// An answer's notes may take this fraction of the room that is left on the disk, which the log is on too.
 const DISK_SHARE: u64 = 16;
-/// Rows are copied to be hashed: at most so many at a time, and so many bytes unless one has more.
-const STEP_ROWS: usize = 256;
-const STEP_BYTES: usize = 1 << 20;
 /// The bit of a note that is set once a later run has come to its row.
 const MET: u128 = 1;
 
@@ -193,7 +187,8 @@ impl Record {
 
     fn hash(&mut self) -> Result<()> {
         while let Some(batch) = self.unhashed.last() {
-            self.unwritten.extend(hashes(batch)?.into_iter().flat_map(u128::to_le_bytes));
+            let notes = Vec::from_iter(hashes(batch)?.into_iter().map(u128::to_le_bytes));
+            self.unwritten.extend_from_slice(notes.as_flattened());
             self.unhashed.pop();
         }
         Ok(())
@@ -303,28 +298,8 @@ impl Awaited {
     }
 }
 
-/// Equal rows have equal hashes, however their columns are coded and their batches cut.
 fn hashes(batch: &RecordBatch) -> Result<Vec<u128>> {
-    let rows = batch.num_rows();
-    if batch.num_columns() == 0 {
-        return Ok(vec![0; rows]);
-    }
-    let fields = batch.columns().iter().map(|column| SortField::new(column.data_type().clone()));
-    let converter = RowConverter::new(fields.collect()).map_err(from_arrow)?;
-    // Many rows may share one long value in the batch, but each gets its own copy here.
-    let bytes = |part: &RecordBatch| {
-        part.columns().iter().map(expanded_bytes).fold(0, usize::saturating_add)
-    };
-    let mut hashes = Vec::with_capacity(rows);
-    while hashes.len() < rows {
-        let mut part = batch.slice(hashes.len(), STEP_ROWS.min(rows - hashes.len()));
-        while part.num_rows() > 1 && bytes(&part) > STEP_BYTES {
-            part = part.slice(0, part.num_rows() / 2);
-        }
-        let encoded = converter.convert_columns(part.columns()).map_err(from_arrow)?;
-        hashes.extend(encoded.iter().map(|row| Digest::of(row.data()).0 & !MET));
-    }
-    Ok(hashes)
+    Ok(crate::row_hashes::of(batch)?.into_iter().map(|hash| hash & !MET).collect())
 }
 
 #[cfg(test)]

@@ -476,7 +476,7 @@ impl Session {
     async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
         let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
         let settings = self.at_held_snapshot(self.variables.settings_for(&query.text));
-        let mut answer = self.engine.run(&answered.query, parameters, &settings).await;
+        let mut answer = self.engine.run_coded(&answered.query, parameters, &settings).await;
         if settings.snapshot.is_none() {
             answer = answer.map_err(recency::for_unpinned).map(|Answer { schema, batches }| {
                 Answer { schema, batches: batches.map_err(recency::for_unpinned).boxed() }

@@ -74,7 +74,7 @@ pub fn purge() {
 
 /// For how many milliseconds free memory is kept.
 #[allow(unsafe_code)]
-pub fn purge_delay() -> c_long {
+fn purge_delay() -> c_long {
     // SAFETY: it reads a number.
     unsafe { mi_option_get(PURGE_DELAY) }
 }

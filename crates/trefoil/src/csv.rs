@@ -103,7 +103,9 @@ pub fn unquoted(field: &[u8]) -> Cow<'_, [u8]> {
 
 /// The same row, with quotes around each field whose spaces could be taken for padding.
 pub fn with_spaces_quoted(row: &[u8]) -> Cow<'_, [u8]> {
-    if !fields(row, b',').any(is_padded) {
+    let is_edge = |at: usize| row.get(at).is_none_or(|byte| b",\n".contains(byte));
+    let mut spaces = memchr::memchr3_iter(b' ', b'\t', b'\x0c', row);
+    if !spaces.any(|at| is_edge(at.wrapping_sub(1)) || is_edge(at + 1)) {
         return row.into();
     }
     let quoted = |it: &[u8]| if is_padded(it) { [b"\"", it, b"\""].concat() } else { it.into() };

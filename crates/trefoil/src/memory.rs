@@ -27,14 +27,17 @@ pub fn budget(tuning: &Tuning) -> Result<Budget> {
     Ok(budget)
 }
 
+/// For how long free memory is kept while there is room. The allocator's own second is just how often sites write, so
+/// their buffers would be unmapped, and faulted in again, each time.
+const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+
 /// Starts the thread that keeps the process within the budget that it has installed.
 pub fn start_governor() -> std::io::Result<()> {
     let mut governor = Governor::new(Budget::current());
-    let usual_delay = allocator::purge_delay();
     let govern = move || {
         loop {
             let pause = governor.step(|| resident_memory().unwrap_or(0), allocator::purge);
-            allocator::set_purge_delay(if governor.is_tight() { 0 } else { usual_delay });
+            allocator::set_purge_delay(if governor.is_tight() { 0 } else { PURGE_DELAY_MS });
             std::thread::sleep(pause);
         }
     };

@@ -28,6 +28,10 @@ use super::status;
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, MESSAGE_STALL, message_too_large, unsent};
 
 const PREFIX_BYTES: usize = 5;
+/// That of the widest of Arrow's values.
+const ALIGNMENT: usize = 16;
+/// A message of up to this size is seldom moved as it grows.
+const USUAL_BATCH_BYTES: usize = 512 << 10;
 /// A command and a schema that come to no more are covered by the limit on calls.
 const FREE_OPENING_BYTES: usize = 16 << 10;
 /// Up to this size, as for a wide table, they have a pool of their own, so that long uploads hold up no message.
@@ -154,13 +158,16 @@ fn flight_data(message: Bytes) -> Result<FlightData> {
 #[derive(Default)]
 struct Framing {
     message: Vec<u8>,
+    /// The bytes before its prefix. They align its end, and so its body, whose arrays then need no second copy.
+    padding: usize,
 }
 
 impl Framing {
     /// Takes bytes up to the end of the message, and gives that once it is whole.
     fn advance(&mut self, bytes: &mut Bytes) -> Result<Option<Bytes>> {
         self.take_up_to(PREFIX_BYTES, bytes);
-        let Some(mut prefix) = self.message.get(..PREFIX_BYTES) else { return Ok(None) };
+        let prefix = self.message.get(self.padding..self.padding + PREFIX_BYTES);
+        let Some(mut prefix) = prefix else { return Ok(None) };
         if prefix.get_u8() != 0 {
             return Err(ErrorKind::Unsupported.error("gRPC's compression is not supported"));
         }
@@ -168,9 +175,13 @@ impl Framing {
         if length > MAX_MESSAGE_BYTES {
             return Err(message_too_large());
         }
-        let end = PREFIX_BYTES + length;
+        let end = (PREFIX_BYTES + length).next_multiple_of(ALIGNMENT);
+        let padding = end - PREFIX_BYTES - length;
+        self.message.splice(..0, std::iter::repeat_n(0, padding - self.padding));
+        self.padding = padding;
         self.take_up_to(end, bytes);
-        Ok((self.message.len() == end).then(|| std::mem::take(&mut self.message).into()))
+        let whole = (self.message.len() == end).then(|| std::mem::take(self));
+        Ok(whole.map(|it| Bytes::from(it.message).slice(padding..)))
     }
 
     /// Memory is taken as bytes arrive, never as they are announced.
@@ -178,7 +189,10 @@ impl Framing {
         let held = self.message.len();
         let more = bytes.split_to(end.saturating_sub(held).min(bytes.len()));
         if self.message.capacity() < held + more.len() {
-            self.message.reserve_exact((4 * (held + more.len())).min(end) - held);
+            let needed = held + more.len();
+            self.message.reserve_exact(
+                (4 * needed).max(USUAL_BATCH_BYTES.min(64 * needed)).min(end) - held,
+            );
         }
         self.message.extend_from_slice(&more);
     }
@@ -219,7 +233,7 @@ mod tests {
                 messages.extend(framing.advance(&mut chunk)?);
             }
         }
-        Ok((messages, framing.message.len()))
+        Ok((messages, framing.message.len() - framing.padding))
     }
 
     #[test]
@@ -228,6 +242,7 @@ mod tests {
         for piece in 1..=bytes.len() {
             let (whole, rest) = messages(bytes, piece).unwrap();
             assert_eq!(whole, [&bytes[..7], &bytes[7..12]]);
+            assert!(whole.iter().all(|it| it.as_ptr_range().end.addr().is_multiple_of(ALIGNMENT)));
             assert_eq!(rest, PREFIX_BYTES + 3);
         }
         assert_eq!(messages(b"\0\x7f\0\0\0", 5).unwrap_err().kind, ErrorKind::TooLarge);

@@ -12,12 +12,17 @@ use arrow::error::ArrowError;
 use arrow_flight::FlightData;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+
 use tonic::Status;
 use trefoil_cluster::Answer;
+use trefoil_dialect::bounded::expanded_bytes;
 
 use super::status;
 use crate::unsent;
+
+/// Clients take messages of up to 4 MiB by default.
+const MESSAGE_BYTES: usize = 2 << 20;
 
 /// The schema of a statement's answer. Clients insist that it is the same when the statement is described and when it
 /// is run, and the planner may know only then that a column has no nulls.
@@ -47,14 +52,25 @@ pub(super) fn portable_type(ty: &DataType) -> DataType {
 pub(super) fn messages(answer: Answer) -> impl Stream<Item = Result<FlightData, Status>> + Send {
     let schema = answer.schema;
     let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
+    // It would cut batches by the size of their buffers, and count one that they share once for each column.
+    let encoder = encoder.with_max_flight_data_size(usize::MAX);
     let batches = answer.batches.map(move |batch| match batch {
         Ok(batch) => portable(&batch, &schema).map_err(FlightError::from),
         Err(error) => Err(status(&error).into()),
     });
+    let batches = batches.map_ok(|batch| stream::iter(pieces(batch)).map(Ok)).try_flatten();
     // The last of them may wait long after the answer has ended.
     let counted =
         |data: FlightData| FlightData { data_body: unsent::chunk(data.data_body), ..data };
     encoder.build(batches).map_ok(counted).map_err(Status::from)
+}
+
+fn pieces(batch: RecordBatch) -> Vec<RecordBatch> {
+    let rows = batch.num_rows();
+    if rows <= 1 || batch.columns().iter().map(expanded_bytes).sum::<usize>() <= MESSAGE_BYTES {
+        return vec![batch];
+    }
+    [batch.slice(0, rows / 2), batch.slice(rows / 2, rows - rows / 2)].map(pieces).concat()
 }
 
 fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {

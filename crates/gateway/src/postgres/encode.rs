@@ -7,7 +7,8 @@ use std::fmt::Write;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{
-    Array, ArrayRef, AsArray, PrimitiveArray, StringArray, TimestampMicrosecondArray,
+    Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringArray,
+    TimestampMicrosecondArray,
 };
 use arrow::buffer::NullBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
@@ -36,7 +37,7 @@ macro_rules! put {
 }
 
 /// One column of a batch, ready to be written in one format.
-pub(crate) struct Column {
+pub(super) struct Column {
     nulls: Option<NullBuffer>,
     write: Writer,
 }
@@ -64,6 +65,12 @@ impl Column {
         Ok(Self { nulls: array.logical_nulls(), write })
     }
 
+    /// Writes a value that is not null.
+    #[inline(always)]
+    pub fn write(&self, row: usize, out: &mut BytesMut) {
+        (self.write)(row, out)
+    }
+
     /// Writes a value after its length, or -1 for null.
     pub fn write_with_length(&self, row: usize, out: &mut BytesMut) {
         if self.is_null(row) {
@@ -88,6 +95,48 @@ impl Column {
     }
 }
 
+/// Some short texts that are written many times each.
+pub(super) struct Spellings {
+    /// One after another, and then padding.
+    text: BytesMut,
+    /// Where each begins, and where the last ends.
+    starts: Vec<usize>,
+}
+
+impl Spellings {
+    /// A copy of a fixed length takes no call.
+    const COPIED: usize = 32;
+
+    pub fn of<T>(
+        values: impl IntoIterator<Item = T>,
+        mut write: impl FnMut(T, &mut BytesMut),
+    ) -> Self {
+        let (mut text, mut starts) = (BytesMut::new(), vec![0]);
+        for value in values {
+            write(value, &mut text);
+            starts.push(text.len());
+        }
+        text.put_bytes(0, Self::COPIED);
+        Self { text, starts }
+    }
+
+    #[inline(always)]
+    pub fn write(&self, at: usize, out: &mut BytesMut) {
+        let (text, length) = (&self.text[self.starts[at]..], self.starts[at + 1] - self.starts[at]);
+        match text.first_chunk::<{ Self::COPIED }>() {
+            Some(padded) if length <= Self::COPIED => put_start(padded, length, out),
+            _ => out.put_slice(&text[..length]),
+        }
+    }
+}
+
+#[inline(always)]
+fn put_start<const N: usize>(padded: &[u8; N], length: usize, out: &mut BytesMut) {
+    let end = out.len() + length;
+    out.extend_from_slice(padded);
+    out.truncate(end);
+}
+
 fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowError> {
     match *ty {
         Type::BOOL => Ok(booleans(array, *b"ft")),
@@ -107,23 +156,27 @@ fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowErr
             out.put_slice(b"\\x");
             bytes.iter().for_each(|byte| put!(out, "{byte:02x}"));
         }),
-        _ => strings(array, |text, out| out.put_slice(text.as_bytes())),
+        _ => texts(array),
     }
 }
 
 fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
     match *ty {
         Type::BOOL => Ok(booleans(array, [0, 1])),
-        Type::INT2 => each::<Int16Type>(array, |value, out| out.put_i16(value)),
-        Type::INT4 => each::<Int32Type>(array, |value, out| out.put_i32(value)),
-        Type::INT8 => each::<Int64Type>(array, |value, out| out.put_i64(value)),
+        Type::INT2 => each::<Int16Type>(array, |it, out| out.extend_from_slice(&it.to_be_bytes())),
+        Type::INT4 => each::<Int32Type>(array, |it, out| out.extend_from_slice(&it.to_be_bytes())),
+        Type::INT8 => each::<Int64Type>(array, |it, out| out.extend_from_slice(&it.to_be_bytes())),
         Type::OID => each::<UInt32Type>(array, |value, out| out.put_u32(value)),
         Type::INT2_VECTOR => strings(array, |text, out| vector(text, &Type::INT2, out)),
         Type::OID_VECTOR => strings(array, |text, out| vector(text, &Type::OID, out)),
         Type::REGTYPE => strings(array, |name, out| out.put_u32(types::named(name).oid())),
         Type::CHAR => strings(array, |text, out| out.put_u8(text.bytes().next().unwrap_or(0))),
-        Type::FLOAT4 => each::<Float32Type>(array, |value, out| out.put_f32(value)),
-        Type::FLOAT8 => each::<Float64Type>(array, |value, out| out.put_f64(value)),
+        Type::FLOAT4 => {
+            each::<Float32Type>(array, |it, out| out.extend_from_slice(&it.to_be_bytes()))
+        }
+        Type::FLOAT8 => {
+            each::<Float64Type>(array, |it, out| out.extend_from_slice(&it.to_be_bytes()))
+        }
         Type::DATE => each::<Date32Type>(array, |days, out| {
             let from = if time::is_finite(date(days)) { (POSTGRES_EPOCH / DAY) as i32 } else { 0 };
             out.put_i32(days.saturating_sub(from));
@@ -133,7 +186,7 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
             let times = micros(array)?;
             Ok(Box::new(move |row, out| {
                 let from = if time::is_finite(times.value(row)) { POSTGRES_EPOCH } else { 0 };
-                out.put_i64(times.value(row).saturating_sub(from))
+                out.extend_from_slice(&times.value(row).saturating_sub(from).to_be_bytes())
             }))
         }
         Type::INTERVAL => intervals(array, |Interval { months, days, micros }, out| {
@@ -143,7 +196,7 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
         }),
         Type::BYTEA => bytes(array, |bytes, out| out.put_slice(bytes)),
         Type::NUMERIC => strings(array, numeric::write),
-        _ => strings(array, |text, out| out.put_slice(text.as_bytes())),
+        _ => texts(array),
     }
 }
 
@@ -243,13 +296,16 @@ fn micros(array: &ArrayRef) -> Result<TimestampMicrosecondArray, ArrowError> {
 
 /// Many rows in a row share a time, which is then spelt once.
 fn timestamps(array: &ArrayRef, zone: Option<Zone>) -> Result<Writer, ArrowError> {
-    let (mut text, mut places) = (BytesMut::new(), Vec::with_capacity(array.len()));
-    for equal in micros(array)?.values().chunk_by(|a, b| a == b) {
-        let start = text.len();
-        written(time::write_timestamp(equal[0], zone, &mut text));
-        places.extend(std::iter::repeat_n(start..text.len(), equal.len()));
-    }
-    Ok(Box::new(move |row, out| out.put_slice(&text[places[row].clone()])))
+    let (times, mut codes) = (micros(array)?, Vec::with_capacity(array.len()));
+    let mut speller = time::TimestampWriter::new(zone);
+    let spellings = Spellings::of(
+        (0_u32..).zip(times.values().chunk_by(|a, b| a == b)),
+        |(code, equal), out| {
+            codes.extend(std::iter::repeat_n(code, equal.len()));
+            speller.write(equal[0], |padded, length| put_start(padded, length, out));
+        },
+    );
+    Ok(Box::new(move |row, out| spellings.write(codes[row] as usize, out)))
 }
 
 fn intervals(array: &ArrayRef, write: fn(Interval, &mut BytesMut)) -> Result<Writer, ArrowError> {
@@ -270,6 +326,19 @@ fn intervals(array: &ArrayRef, write: fn(Interval, &mut BytesMut)) -> Result<Wri
 fn bytes(array: &ArrayRef, write: fn(&[u8], &mut BytesMut)) -> Result<Writer, ArrowError> {
     let array = cast(array, &DataType::LargeBinary)?.as_binary::<i64>().clone();
     Ok(Box::new(move |row, out| write(array.value(row), out)))
+}
+
+/// The same as [`strings`] that are left as they are.
+fn texts(array: &ArrayRef) -> Result<Writer, ArrowError> {
+    let Some(array) = array.as_string_view_opt().cloned() else {
+        return strings(array, |text, out| out.put_slice(text.as_bytes()));
+    };
+    Ok(Box::new(move |row, out| match array.views()[row] {
+        view if view as u32 <= MAX_INLINE_VIEW_LEN => {
+            put_start(&(view >> u32::BITS).to_le_bytes(), view as u32 as usize, out);
+        }
+        _ => out.extend_from_slice(array.value(row).as_bytes()),
+    }))
 }
 
 /// Text as it is, and anything else as Arrow displays it.

@@ -8,7 +8,8 @@
 mod batch;
 mod cancel;
 mod connection;
-pub(crate) mod encode;
+mod encode;
+pub(crate) mod fields;
 #[cfg(test)]
 mod fuzz;
 mod inbox;
@@ -20,7 +21,7 @@ mod outbox;
 pub(crate) mod parameter;
 mod portal;
 mod request;
-pub(crate) mod results;
+mod results;
 mod spelling;
 mod startup;
 pub(crate) mod types;

@@ -1,6 +1,6 @@
 //! Gathers messages for a client, so that a whole answer usually takes one write.
 
-use bytes::{BufMut, BytesMut};
+use bytes::BytesMut;
 use pgwire::messages::Message;
 use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
 use tokio::io::AsyncWriteExt;
@@ -29,7 +29,7 @@ impl Outbox {
 
     /// Sends a message whose body is written in place, as rows are.
     pub fn send_with(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
-        self.buffer.put_u8(tag);
+        self.buffer.extend_from_slice(&[tag]);
         with_length(&mut self.buffer, 4, body);
     }
 
@@ -88,9 +88,10 @@ impl Outbox {
 }
 
 /// Writes what `body` does, after a word that holds its length plus `extra`.
+#[inline(always)]
 pub(super) fn with_length(out: &mut BytesMut, extra: usize, body: impl FnOnce(&mut BytesMut)) {
     let start = out.len();
-    out.put_u32(0);
+    out.extend_from_slice(&[0; 4]);
     body(out);
     let length = (out.len() - start - 4 + extra) as u32;
     out[start..start + 4].copy_from_slice(&length.to_be_bytes());

@@ -13,7 +13,7 @@ use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_sql::statement::{CopyFormat, Delimited};
 
-use super::encode::Column;
+use super::fields::{self, Fields, Framing};
 use super::outbox::Outbox;
 use super::request::Formats;
 use super::types;
@@ -56,7 +56,7 @@ pub(super) struct Cursor {
     batch: RecordBatch,
     rows: std::ops::Range<usize>,
     /// Its columns, ready to be written in these formats.
-    columns: Option<(Formats, Vec<Column>)>,
+    columns: Option<(Formats, Vec<Fields>)>,
     /// The rows that have been sent or skipped.
     pub position: usize,
 }
@@ -112,7 +112,7 @@ impl Cursor {
         limit: Option<usize>,
     ) -> Result<usize> {
         formats.check_count(self.types.len())?;
-        self.send_as(b'D', formats, counted_fields, outbox, limit).await
+        self.send_as(b'D', (formats, None), counted_fields, outbox, limit).await
     }
 
     /// Passes over rows up to `limit`, and returns their number.
@@ -140,8 +140,8 @@ impl Cursor {
     async fn send_as(
         &mut self,
         tag: u8,
-        formats: &Formats,
-        mut write: impl FnMut(&[Column], usize, &mut BytesMut),
+        (formats, delimited): (&Formats, Option<&Delimited>),
+        mut write: impl FnMut(&[Fields], usize, &mut BytesMut),
         outbox: &mut Outbox,
         limit: Option<usize>,
     ) -> Result<usize> {
@@ -151,7 +151,13 @@ impl Cursor {
                 Some(ready) => self.columns.insert(ready),
                 None => {
                     let column = |(at, ty)| {
-                        Column::new(self.batch.column(at), ty, formats.is_binary(at), self.zone)
+                        let counted = Framing::Counted { binary: formats.is_binary(at) };
+                        Fields::new(
+                            self.batch.column(at),
+                            ty,
+                            delimited.map_or(counted, Framing::Delimited),
+                            self.zone,
+                        )
                     };
                     let columns =
                         self.types.iter().enumerate().map(column).collect::<Result<_>>()?;
@@ -173,9 +179,11 @@ impl Cursor {
 }
 
 /// A count, and each field after its length: both a `DataRow` and a row of binary `COPY`.
-fn counted_fields(columns: &[Column], row: usize, out: &mut BytesMut) {
-    out.put_u16(columns.len() as u16);
-    columns.iter().for_each(|column| column.write_with_length(row, out));
+fn counted_fields(columns: &[Fields], row: usize, out: &mut BytesMut) {
+    out.extend_from_slice(&(columns.len() as u16).to_be_bytes());
+    for column in columns {
+        column.write(row, out);
+    }
 }
 
 /// Sends a whole answer as `COPY` data, and returns the number of rows.
@@ -194,75 +202,26 @@ pub(super) async fn copy_out(
         CopyFormat::Binary => {
             // Drivers expect the header in the same message as what follows it.
             let mut header = [CopyFormat::SIGNATURE, &[0; 8]].concat();
-            let row = |columns: &[Column], row, out: &mut BytesMut| {
-                out.put_slice(&std::mem::take(&mut header));
+            let row = |columns: &[Fields], row, out: &mut BytesMut| {
+                if !header.is_empty() {
+                    out.put_slice(&std::mem::take(&mut header));
+                }
                 counted_fields(columns, row, out);
             };
-            let rows = cursor.send_as(b'd', formats, row, outbox, None).await?;
+            let rows = cursor.send_as(b'd', (formats, None), row, outbox, None).await?;
             outbox.send_with(b'd', |out| out.put_slice(&[&header[..], &[0xff; 2]].concat()));
             rows
         }
         CopyFormat::Delimited(format) => {
             if format.header {
-                let name = |at: usize, out: &mut BytesMut| {
-                    delimited_field(schema.field(at).name().as_bytes(), format, out);
-                };
-                outbox.send_with(b'd', |out| line(width, format, out, name));
+                outbox.send_with(b'd', |out| fields::header(&schema, format, out));
             }
-            let mut text = BytesMut::new();
-            let row = |columns: &[Column], row, out: &mut BytesMut| {
-                line(width, format, out, |at, out| match columns[at].text(row, &mut text) {
-                    Some(text) => delimited_field(text, format, out),
-                    None => out.put_slice(format.null.as_bytes()),
-                });
+            let row = |columns: &[Fields], row, out: &mut _| {
+                fields::line(columns, row, format.delimiter, out)
             };
-            cursor.send_as(b'd', formats, row, outbox, None).await?
+            cursor.send_as(b'd', (formats, Some(format)), row, outbox, None).await?
         }
     };
     outbox.send(CopyDone::new());
     Ok(rows)
-}
-
-fn line(
-    width: usize,
-    format: &Delimited,
-    out: &mut BytesMut,
-    mut field: impl FnMut(usize, &mut BytesMut),
-) {
-    for at in 0..width {
-        if at > 0 {
-            out.put_u8(format.delimiter);
-        }
-        field(at, out);
-    }
-    out.put_u8(b'\n');
-}
-
-/// Writes text so that reading it back gives the same text, and never null or the end mark.
-pub(crate) fn delimited_field(text: &[u8], format: &Delimited, out: &mut BytesMut) {
-    let Some(quoting) = &format.quoting else {
-        for &byte in text {
-            match byte {
-                b'\n' => out.put_slice(b"\\n"),
-                b'\r' => out.put_slice(b"\\r"),
-                b'\t' => out.put_slice(b"\\t"),
-                _ if byte == b'\\' || byte == format.delimiter => out.put_slice(&[b'\\', byte]),
-                _ => out.put_u8(byte),
-            }
-        }
-        return;
-    };
-    let special = [format.delimiter, quoting.quote, b'\n', b'\r'];
-    let ambiguous = text == format.null.as_bytes() || text == b"\\.";
-    if !ambiguous && !text.iter().any(|byte| special.contains(byte)) {
-        return out.put_slice(text);
-    }
-    out.put_u8(quoting.quote);
-    for &byte in text {
-        if byte == quoting.quote || byte == quoting.escape {
-            out.put_u8(quoting.escape);
-        }
-        out.put_u8(byte);
-    }
-    out.put_u8(quoting.quote);
 }

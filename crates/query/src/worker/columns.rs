@@ -114,6 +114,10 @@ fn compact_views(column: &ArrayRef) -> Result<ArrayRef> {
     Ok(match column.data_type() {
         DataType::Utf8View => Arc::new(column.as_string_view().gc()),
         DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        DataType::Dictionary(..) => {
+            let coded = column.as_any_dictionary();
+            coded.with_values(compact_views(coded.values())?)
+        }
         ty if ty.is_nested() => {
             let data = column.to_data();
             let child = |child: &arrow::array::ArrayData| {

@@ -98,7 +98,7 @@ pub fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str) -> Result<F> {
 /// Writes the fewest digits that read back as the same float.
 pub fn write_float<F>(value: F, out: &mut impl Write) -> fmt::Result
 where
-    F: ryu::Float + LowerExp + Into<f64>,
+    F: zmij::Float + LowerExp + Into<f64>,
 {
     let (wide, large) = (value.into(), if size_of::<F>() == 4 { 1e6 } else { 1e15 });
     let small = if size_of::<F>() == 4 { 1e-4f32.into() } else { 1e-4 };
@@ -107,11 +107,11 @@ where
     } else if wide.is_infinite() {
         out.write_str(if wide < 0.0 { "-Infinity" } else { "Infinity" })
     } else if wide == 0.0 || (small..large).contains(&wide.abs()) {
-        let mut buffer = ryu::Buffer::new();
+        let mut buffer = zmij::Buffer::new();
         let digits = buffer.format_finite(value);
         out.write_str(digits.strip_suffix(".0").unwrap_or(digits))
     } else {
-        let mut text = with_exponent(ryu::Buffer::new().format_finite(value));
+        let mut text = with_exponent(zmij::Buffer::new().format_finite(value));
         while let Some(digits) = digits_if_half_way(&text, wide.abs(), size_of::<F>()) {
             text = format!("{value:.digits$e}");
         }
@@ -121,8 +121,8 @@ where
     }
 }
 
-/// Ryu's text of a float other than zero, with one digit before the point and an exponent. Of two
-/// shortest texts that are equally near, Ryu and PostgreSQL take the even one, and `{:e}` does not.
+/// Zmij's text of a float other than zero, with one digit before the point and an exponent. Of two
+/// shortest texts that are equally near, it and PostgreSQL take the even one, and `{:e}` does not.
 fn with_exponent(text: &str) -> String {
     let (is_negative, text) = split_sign(text);
     let (mantissa, exponent) = text.split_once('e').unwrap_or((text, "0"));
@@ -130,7 +130,7 @@ fn with_exponent(text: &str) -> String {
     let padded = [whole, fraction].concat();
     let digits = padded.trim_start_matches('0');
     let shift = digits.len() as i32 - fraction.len() as i32 - 1;
-    let exponent = exponent.parse::<i32>().expect("Ryu wrote it") + shift;
+    let exponent = exponent.parse::<i32>().expect("Zmij wrote it") + shift;
     let (first, rest) = digits.trim_end_matches('0').split_at(1);
     let (sign, point) =
         (if is_negative { "-" } else { "" }, if rest.is_empty() { "" } else { "." });

@@ -28,7 +28,7 @@ pub(crate) use picture::{Subject, write_by_picture};
 pub(crate) use scan::read_by_picture;
 pub use trefoil_model::DateOrder;
 use trefoil_model::{Error, ErrorKind, Result};
-pub use write::{write_clock, write_date, write_interval, write_timestamp};
+pub use write::{TimestampWriter, write_clock, write_date, write_interval, write_timestamp};
 pub use zone::{Place, Zone};
 
 /// The microseconds in a second.

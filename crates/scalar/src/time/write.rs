@@ -2,7 +2,7 @@
 
 use std::fmt::{Result, Write};
 
-use super::{Civil, Interval, SECOND, Zone, is_finite};
+use super::{Civil, DAY, Interval, SECOND, Zone, is_finite};
 
 /// A number, after as many zeros as make it `width` long.
 fn padded(number: u64, width: usize, out: &mut impl Write) -> Result {
@@ -53,21 +53,79 @@ pub fn write_timestamp(time: i64, zone: Option<Zone>, out: &mut impl Write) -> R
     })
 }
 
+/// Writes many timestamps as [`write_timestamp`] does. While the day and the offset stay, it spells only the clock anew.
+pub struct TimestampWriter {
+    zone: Option<Zone>,
+    /// Those of the last timestamp.
+    day_and_offset: Option<(i64, i64)>,
+    /// Its text, up to the length of what came before the clock.
+    text: [u8; Self::LONGEST],
+    date: usize,
+    /// What followed the clock, and its length.
+    suffix: ([u8; 16], usize),
+}
+
+impl TimestampWriter {
+    /// Room for any text, and for padding.
+    pub const LONGEST: usize = 48;
+
+    /// For timestamps in this zone, if they have one.
+    pub fn new(zone: Option<Zone>) -> Self {
+        Self { zone, day_and_offset: None, text: [0; _], date: 0, suffix: Default::default() }
+    }
+
+    /// Gives `put` some bytes, and how many of the first of them are the text.
+    #[inline]
+    pub fn write(&mut self, time: i64, put: impl FnOnce(&[u8; Self::LONGEST], usize)) {
+        let offset = self.zone.filter(|_| is_finite(time)).map_or(0, |zone| zone.offset_at(time));
+        let local = time.saturating_add(offset);
+        let day_and_offset = is_finite(time).then_some((local.div_euclid(DAY), offset));
+        let (clock, length) = clock_bytes(local.rem_euclid(DAY) as u64);
+        if day_and_offset.is_some() && day_and_offset == self.day_and_offset {
+            self.text[self.date..][..clock.len()].copy_from_slice(&clock);
+            self.text[self.date + length..][..16].copy_from_slice(&self.suffix.0);
+            return put(&self.text, self.date + length + self.suffix.1);
+        }
+        let mut text = String::with_capacity(Self::LONGEST);
+        write_timestamp(time, self.zone, &mut text).expect("a string takes any text");
+        self.text[..text.len()].copy_from_slice(text.as_bytes());
+        self.day_and_offset = day_and_offset;
+        if let Some((date, rest)) = text.split_once(' ') {
+            (self.date, self.suffix.1) = (date.len() + 1, rest.len() - length);
+            self.suffix.0[..self.suffix.1].copy_from_slice(&rest.as_bytes()[length..]);
+        }
+        put(&self.text, text.len());
+    }
+}
+
+/// The text of a clock of under a hundred hours, with padding, and its length.
+#[inline]
+fn clock_bytes(micros: u64) -> ([u8; 16], usize) {
+    let (seconds, fraction) = ((micros / SECOND as u64) as u32, (micros % SECOND as u64) as u32);
+    let mut text = *b"00:00:00.000000 ";
+    let mut put = |at: usize, number: u32| {
+        (text[at], text[at + 1]) = (b'0' + (number / 10) as u8, b'0' + (number % 10) as u8);
+    };
+    put(0, seconds / 3600);
+    put(3, seconds / 60 % 60);
+    put(6, seconds % 60);
+    if fraction == 0 {
+        return (text, 8);
+    }
+    put(9, fraction / 10_000);
+    put(11, fraction / 100 % 100);
+    put(13, fraction % 100);
+    (text, 15 - text[..15].iter().rev().take_while(|&&digit| digit == b'0').count())
+}
+
 /// Writes hours, minutes and seconds.
 pub fn write_clock(micros: u64, out: &mut impl Write) -> Result {
-    let (seconds, mut fraction) = (micros / SECOND as u64, micros % SECOND as u64);
-    padded(seconds / 3600, 2, out)?;
-    two_digits(':', seconds / 60 % 60, out)?;
-    two_digits(':', seconds % 60, out)?;
-    if fraction == 0 {
-        return Ok(());
+    const HUNDRED_HOURS: u64 = 360_000 * SECOND as u64;
+    if micros >= HUNDRED_HOURS {
+        padded(micros / HUNDRED_HOURS, 0, out)?;
     }
-    let mut width = 6;
-    while fraction % 10 == 0 {
-        (fraction, width) = (fraction / 10, width - 1);
-    }
-    out.write_char('.')?;
-    padded(fraction, width, out)
+    let (text, length) = clock_bytes(micros % HUNDRED_HOURS);
+    out.write_str(str::from_utf8(&text[..length]).expect("it is ASCII"))
 }
 
 /// Writes an interval such as `1 year 2 mons -3 days +04:05:06`. A plus is written only after a
@@ -87,4 +145,30 @@ pub fn write_interval(Interval { months, days, micros }: Interval, out: &mut imp
         write_clock(micros.unsigned_abs(), out)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::{EARLIEST, LATEST};
+
+    #[test]
+    fn many_timestamps_are_spelt_as_each_is_by_itself() {
+        let autumn = 1_761_440_400 * SECOND - DAY;
+        let steps = |from: i64, by: i64| (0..300).map(move |step| from + step * by);
+        let times = steps(autumn, 600 * SECOND)
+            .chain(steps(autumn, 250_010))
+            .chain([LATEST, LATEST, EARLIEST, 0]);
+        let times = Vec::from_iter(
+            times.chain(steps(-800_000 * DAY, 999 * SECOND + 1)).chain(steps(LATEST - 999, 1)),
+        );
+        for zone in [None, Some(Zone::UTC), Some(Zone::named("Europe/Paris").unwrap())] {
+            let mut writer = TimestampWriter::new(zone);
+            for &time in &times {
+                let mut alone = String::new();
+                write_timestamp(time, zone, &mut alone).unwrap();
+                writer.write(time, |text, length| assert_eq!(&text[..length], alone.as_bytes()));
+            }
+        }
+    }
 }

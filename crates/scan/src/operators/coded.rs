@@ -2,7 +2,8 @@
 //!
 //! A replica holds a tag as a code of four bytes. As text it takes sixteen, and each operator would
 //! have to find a number for it again. So scans, leaves and stand-ins hand one another *coded*
-//! batches, whatever their schemas say, and make them plain for any other operator.
+//! batches, whatever their schemas say, and make them plain for any other operator. A long answer stays coded
+//! all the way to its client's door.
 
 use std::sync::Arc;
 
@@ -11,13 +12,19 @@ use arrow::compute::take;
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, UInt32Type};
 use arrow::error::ArrowError;
 use datafusion::common::Result;
-use datafusion::execution::SendableRecordBatchStream;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::utils::collect_columns;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::stream::{RecordBatchReceiverStream, RecordBatchStreamAdapter};
 use futures::StreamExt;
 
+use super::stand_in::{self, Plan};
+
 pub(super) type Batches = SendableRecordBatchStream;
+
+/// A batch of an answer stays coded if it has so many rows, and its dictionaries no more than so many bytes each.
+const LEAST_ROWS: usize = 256;
+const MOST_DICTIONARY_BYTES: usize = 256 << 10;
 
 /// The array, if it is a dictionary of texts.
 pub(crate) fn as_codes(array: &dyn Array) -> Option<&DictionaryArray<UInt32Type>> {
@@ -63,6 +70,57 @@ pub fn all_plain(batches: Batches) -> Batches {
         move |batch| plain_where(&batch?, &schema, |_| true)
     });
     Box::pin(RecordBatchStreamAdapter::new(schema, plain))
+}
+
+/// The same batch, in which no column is coded.
+pub fn without_codes(rows: RecordBatch) -> Result<RecordBatch, ArrowError> {
+    keeping_codes(rows, |_| false)
+}
+
+fn keeping_codes(
+    rows: RecordBatch,
+    keeps: impl Fn(&DictionaryArray<UInt32Type>) -> bool,
+) -> Result<RecordBatch, ArrowError> {
+    if rows.columns().iter().all(|column| as_codes(column).is_none_or(&keeps)) {
+        return Ok(rows);
+    }
+    let (options, (schema, mut columns, count)) = (RecordBatchOptions::new(), rows.into_parts());
+    let mut fields = schema.fields().to_vec();
+    for (field, column) in fields.iter_mut().zip(&mut columns) {
+        if let Some(codes) = as_codes(column).filter(|codes| !keeps(codes)) {
+            *column = take(codes.values(), codes.keys(), None)?;
+            Arc::make_mut(field).set_data_type(DataType::Utf8View);
+        }
+    }
+    let options = options.with_row_count(Some(count));
+    RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &options)
+}
+
+/// All the lanes of a query's plan, in no order. A column stays coded where that is clearly smaller.
+pub fn execute_all(plan: &Plan, task: Arc<TaskContext>) -> Result<Batches> {
+    let is_smaller = |codes: &DictionaryArray<UInt32Type>| {
+        codes.len() >= LEAST_ROWS.max(2 * codes.values().len())
+            && codes.values().as_string_view().total_buffer_bytes_used() <= MOST_DICTIONARY_BYTES
+    };
+    let lane = |lane| -> Result<_> {
+        let batches = stand_in::execute(plan, lane, task.clone())?;
+        Ok(batches.map(move |batch| Ok(keeping_codes(batch?, is_smaller)?)))
+    };
+    let lanes = plan.properties().output_partitioning().partition_count();
+    if lanes == 1 {
+        return Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), lane(0)?)));
+    }
+    let mut all = RecordBatchReceiverStream::builder(plan.schema(), lanes.max(1));
+    for batches in (0..lanes).map(lane) {
+        let (mut batches, output) = (batches?, all.tx());
+        all.spawn(async move {
+            while let Some(batch) = batches.next().await.transpose()?
+                && output.send(Ok(batch)).await.is_ok()
+            {}
+            Ok(())
+        });
+    }
+    Ok(all.build())
 }
 
 /// The batch, with those columns plain that the expressions read.

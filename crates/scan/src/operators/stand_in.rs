@@ -7,10 +7,14 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties,
     ReplaceChildrenOptions,
 };
+use futures::StreamExt;
 
 use super::coded::{self, Batches};
 use crate::barrier;
@@ -93,7 +97,21 @@ pub(crate) fn execute(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Resul
         scan.read(true)
     } else if barrier::only_forgets(plan) {
         execute(plan.children()[0], lane, task)
+    } else if let Some(picked) = picked_columns(plan) {
+        let schema = plan.schema();
+        let batches = execute(plan.children()[0], lane, task)?.map(move |batch| {
+            let batch = batch?;
+            let columns = picked.iter().map(|&at| batch.column(at).clone());
+            Ok(coded::batch(&schema, columns.collect(), batch.num_rows())?)
+        });
+        Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches)))
     } else {
         plan.execute(lane, task)
     }
+}
+
+/// The input's columns that an operator gives, if it is a projection that computes nothing.
+fn picked_columns(plan: &Plan) -> Option<Vec<usize>> {
+    let outputs = plan.downcast_ref::<ProjectionExec>()?.expr().iter();
+    outputs.map(|output| Some(output.expr.downcast_ref::<Column>()?.index())).collect()
 }

@@ -153,6 +153,12 @@ fn row_with_zero_byte(array: &ArrayRef) -> Option<usize> {
         text.as_bytes().contains(&0) && texts.is_valid(at)
     };
     let Some(dictionary) = array.as_any_dictionary_opt() else {
+        // Most arrays have none anywhere. A slice's buffer may be far longer than its own texts.
+        if let Some(texts) = array.as_string_opt::<i32>()
+            && let [first, .., end] = *texts.value_offsets()
+        {
+            memchr::memchr(0, &texts.value_data()[first as usize..end as usize])?;
+        }
         return (0..array.len()).find(|&row| has_zero(array, row));
     };
     // One dictionary may serve any number of batches, so of a large one only what the rows name is read.
