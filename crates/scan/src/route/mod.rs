@@ -2,11 +2,14 @@
 //!
 //! The [`Dispatcher`] gives each scan a [`Route`]: for each partition that its `directory` of tags does not
 //! rule out a [`Target`], with its replicas in the order in which to ask them. That order goes by their quotes (`inquiry`), of which it keeps
-//! `estimates`, and by their `health`. A scan of many windows is estimated from a `sample` of them.
+//! `estimates`, and by their `health`. A scan of many partitions is estimated from a `sample` of them,
+//! which includes any that are `unsorted`.
 //!
 //! `fetch` sends one request to each chosen node (`calls`), and turns to the next replica if that
 //! fails. A request that is overdue gets a `hedge`. The gateway keeps a chart's finished [`Buckets`],
 //! and asks only for the others. For an aggregate of aggregates, it checks the `sharing` of groups.
+//!
+//! A search for the latest rows reads the `newest` windows first, and stops when it has them.
 //!
 //! A plan that runs in a worker reaches all of this through its node, behind [`Replicas`].
 
@@ -21,6 +24,7 @@ mod fetch;
 mod health;
 mod hedge;
 mod inquiry;
+mod newest;
 mod replicas;
 mod routed;
 mod sample;
@@ -28,6 +32,7 @@ mod savings;
 mod sharing;
 mod stats;
 mod target;
+mod unsorted;
 
 pub use buckets::Buckets;
 pub use cancellation::CancellationId;

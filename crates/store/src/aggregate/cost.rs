@@ -43,7 +43,7 @@ impl View {
         let of_rows = |cost| question.cost_of_rows(cost);
         (estimate.in_files, estimate.in_buffer) =
             (of_rows(estimate.in_files), of_rows(estimate.in_buffer));
-        if estimate.blocks > 0 && cache.is_some() && question.needs_only_latest() {
+        if estimate.blocks > 0 && cache.is_some() && question.grouping().needs_only_latest() {
             estimate.in_files = estimate.in_files.scaled(SEARCHED);
         } else if estimate.blocks > 0
             && let Some(cost) = cost_with_summaries(&question, &predicate, &survey)

@@ -234,7 +234,13 @@ impl Aggregation {
             let first = nested.as_mut().map_or(Ok(None), |it| it.next_slice())?;
             (first.unwrap_or_else(|| (Sweep::new(question, &resolved), Strategy::Whole)), nested)
         } else {
-            (plan(question, question.cache.is_some() && question.needs_only_latest())?, None)
+            (
+                plan(
+                    question,
+                    question.cache.is_some() && question.grouping().needs_only_latest(),
+                )?,
+                None,
+            )
         };
         let mut aggregation = Self { sweep, strategy, nested, blocks_before: 0 };
         aggregation.search_further();
