@@ -42,7 +42,7 @@ for every one of those minutes. Ten seconds later the next refresh did the same 
 | a quicker reader | Not built. Its cost is spread over opening, reading, expanding, pages and picking, and none is half of it. |
 | tiles of one second for every panel | Not built. The edge falls inside one of those too, so the block would still be read. |
 | a cache of decoded blocks | Not built. It would hold every series of a block, where a panel wants few. |
-| **keep the rows that the edge will pass next** | An [excerpt](../crates/store/src/aggregate/excerpt.rs): up to five minutes or about 8,192 rows, of the panel's own series. |
+| **keep the rows that the edge will pass next** | An excerpt: up to five minutes or about 8,192 rows, of the panel's own series. |
 
 An excerpt is voided by the same record of touches as a tile is. It is made only if it takes at most three times the blocks of the edge
 alone, so a layout in which minutes are dear is read as before. Excerpts have an eighth of the cache to themselves, since a tile saves more

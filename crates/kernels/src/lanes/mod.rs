@@ -1,7 +1,7 @@
 //! Kernels that work on 16 sequences side by side, each in one *lane* of a vector.
 //!
 //! A [`Row`] has a number of each lane, and a mask of 16 bits says which of those count. Each kernel is
-//! written once, against the operations of [`Simd`](simd::Simd), and an [`Isa`] runs it with the
+//! written once, against the operations of one trait, and an [`Isa`] runs it with the
 //! instructions that the processor has. All give the same bits.
 
 /// Defines a method of [`Isa`] that runs a generic function with that set's operations.
