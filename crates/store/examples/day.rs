@@ -14,8 +14,8 @@ use anyhow::Result;
 use arrow::array::Float64Array;
 use cpu_time::ThreadTime;
 use trefoil_model::{
-    Column, ColumnType, Filter, Function, Grid, Grouping, LogIndex, LogPosition, Measure, Rows,
-    Stamp, Table, TableDefinition, Tag, TagColumn, TagSet, Term, WriteId,
+    Column, ColumnType, Filter, Function, Grid, Grouping, Keys, LogIndex, LogPosition, Measure,
+    Rows, Stamp, Table, TableDefinition, Tag, TagColumn, TagSet, Term, WriteId,
 };
 use trefoil_store::{Cache, Options, Replica, Write};
 
@@ -106,12 +106,6 @@ fn write(report: i64, turbines: u32) -> Write {
     let value = |id: u32| (i64::from(id) + report * report % 31) as f64 / 10.0;
     let values = Arc::new(Float64Array::from_iter_values(all.clone().map(value)));
     let id = WriteId { writer: 1, sequence: report as u64, settled_below: report as u64 };
-    let rows = Rows {
-        times: vec![time; all.len()],
-        tags,
-        values: vec![values],
-        on_conflict: Default::default(),
-        rounded: Default::default(),
-    };
+    let rows = Rows::new(Keys::new(&vec![time; all.len()], tags), vec![values]);
     Write { id, stamp: Stamp(time + 1), rows }
 }

@@ -76,9 +76,9 @@ fn show_tail(entries: Vec<(LogIndex, GivenUp)>, as_json: bool) -> Result<()> {
 
 /// A row's time, tags and values.
 fn cells(rows: &Rows, row: usize) -> Vec<Option<String>> {
-    let time = arrow::temporal_conversions::timestamp_us_to_datetime(rows.times[row]);
-    let tags =
-        rows.tags.iter().map(|tag| Some(tag.dictionary[tag.codes[row] as usize].to_string()));
+    let (keys, burst) = (&rows.keys, rows.keys.burst_of(row));
+    let time = arrow::temporal_conversions::timestamp_us_to_datetime(keys.times[burst]);
+    let tags = (0..keys.tags.len()).map(|tag| Some(keys.tag(tag, (burst, row)).to_string()));
     let values = rows
         .values
         .iter()

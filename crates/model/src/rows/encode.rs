@@ -1,7 +1,7 @@
 //! Rows as they travel to a leader and lie in its log.
 //!
 //! The gateway encodes them once and each replica decodes them once; in between they are opaque.
-//! Times and codes are [`steps`], and doubles are [`narrow`] if they can be. A column that is all null is
+//! The bursts' ends, times and codes are [`steps`], and doubles are [`narrow`] if they can be. A column that is all null is
 //! only its type. Those of a large part may be [`coded`], and the others are an Arrow IPC stream. All but the narrow
 //! doubles go through LZ4. A hash covers the whole way, network included.
 //!
@@ -21,7 +21,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Nulls, OnConflict, Rounded, Rows, TagColumn, arrow_failure, coded, is_all_null, narrow, steps,
+    Keys, Nulls, OnConflict, Rounded, Rows, Tag, TagColumn, arrow_failure, coded, is_all_null,
+    narrow, steps,
 };
 use crate::{Column, ColumnType, Error, ErrorKind, Result, decode_untrusted};
 
@@ -99,12 +100,11 @@ impl Rows {
         let others = pack(others.map_err(arrow_failure)?);
 
         let mut plain = Vec::new();
-        put(&mut plain, &(self.len(), self.tags.len()));
-        steps::put(&mut plain, &self.times);
-        for tag in &self.tags {
-            put(&mut plain, &tag.dictionary);
-            steps::put(&mut plain, &tag.codes);
-        }
+        let Keys { ends, times, tags } = &self.keys;
+        put(&mut plain, &(Vec::from_iter(tags.iter().map(|tag| &tag.dictionary)), ends.len()));
+        steps::put(&mut plain, ends);
+        steps::put(&mut plain, times);
+        tags.iter().for_each(|tag| steps::put(&mut plain, &tag.codes));
         let rounded = (!self.rounded.is_empty()).then(|| {
             let mut numbers = Vec::new();
             steps::put(&mut numbers, &self.rounded.numbers);
@@ -133,7 +133,14 @@ impl EncodedRows {
 
     /// Whether a collision among them has their write refused whole. It decodes no row.
     pub fn may_be_refused_for_collisions(&self) -> bool {
-        matches!(take_sections(&self.bytes), Some((.., Some((false, _)))))
+        matches!(take_sections(&self.bytes), Some((.., Some((_, Some((false, _)))))))
+    }
+
+    /// The distinct values of each tag, of rows that are not of format 12. It decodes no row.
+    pub fn dictionaries(&self) -> Option<Vec<Vec<Tag>>> {
+        self.check().ok()?;
+        let (keys, .., Some(_)) = take_sections(&self.bytes)? else { return None };
+        take(&mut &unpack(keys)?[..])
     }
 
     /// The rows again, bit for bit.
@@ -176,24 +183,41 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     Some(part)
 }
 
-/// The keys, the stream, the forms, the rule, and what was rounded.
-type Sections<'a> = (&'a [u8], &'a [u8], Vec<Form<&'a [u8]>>, OnConflict, Option<(bool, &'a [u8])>);
+/// The keys, the stream and the forms. Then, unless they are of format 12, the rule and what was rounded.
+type Sections<'a> = (&'a [u8], &'a [u8], Vec<Form<&'a [u8]>>, Option<Rules<'a>>);
+type Rules<'a> = (OnConflict, Option<(bool, &'a [u8])>);
 
 fn take_sections(mut bytes: &[u8]) -> Option<Sections<'_>> {
     let (keys, others, forms) = take(&mut bytes)?;
-    let (rule, rounded) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
-    Some((keys, others, forms, rule, rounded))
+    Some((keys, others, forms, if bytes.is_empty() { None } else { Some(take(&mut bytes)?) }))
+}
+
+fn take_keys(bytes: &mut &[u8]) -> Option<Keys> {
+    let (dictionaries, bursts): (Vec<Vec<Tag>>, u32) = take(bytes)?;
+    let (bursts, count) = (bursts as usize, dictionaries.len());
+    let (ends, times) = (steps::take(bytes, bursts)?, steps::take(bytes, bursts)?);
+    let mut keys = Keys { ends, times, tags: Vec::new() };
+    for dictionary in dictionaries {
+        let len = if keys.tags.len() + 1 == count { keys.len() } else { bursts };
+        keys.tags.push(TagColumn { dictionary, codes: steps::take(bytes, len)? });
+    }
+    Some(keys)
+}
+
+/// Format 12 has a time and all the codes for each row.
+fn take_keys_of_12(bytes: &mut &[u8]) -> Option<Keys> {
+    let (len, tags): (u32, usize) = take(bytes)?;
+    let times = steps::take(bytes, len as usize)?;
+    let tag =
+        |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes, times.len())? });
+    Some(Keys::new(&times, (0..tags).map(tag).collect::<Option<_>>()?))
 }
 
 fn take_rows(bytes: &[u8]) -> Option<Rows> {
-    let (keys, others, forms, on_conflict, rounded) = take_sections(bytes)?;
-    let plain = unpack(keys)?;
-    let bytes = &mut &plain[..];
-    let (len, tags): (u32, usize) = take(bytes)?;
-    let len = len as usize;
-    let times = steps::take(bytes, len)?;
-    let tag = |_| Some(TagColumn { dictionary: take(bytes)?, codes: steps::take(bytes, len)? });
-    let tags = (0..tags).map(tag).collect::<Option<_>>()?;
+    let (keys, others, forms, rules) = take_sections(bytes)?;
+    let take_keys = if rules.is_some() { take_keys } else { take_keys_of_12 };
+    let keys = take_keys(&mut &unpack(keys)?[..]).filter(Keys::is_sound)?;
+    let (len, (on_conflict, rounded)) = (keys.len(), rules.unwrap_or_default());
 
     let stream = |packed: &[u8]| {
         let bytes = Buffer::from_vec(unpack(packed)?);
@@ -213,7 +237,7 @@ fn take_rows(bytes: &[u8]) -> Option<Rows> {
     let rounded = rounded.map_or(Some(Rounded::default()), |(skips_collisions, numbers)| {
         Some(Rounded { numbers: steps::take(&mut &unpack(numbers)?[..], len)?, skips_collisions })
     })?;
-    Some(Rows { times, tags, values, on_conflict, rounded })
+    Some(Rows { keys, values, on_conflict, rounded })
 }
 
 fn encode_values(values: Vec<&ArrayRef>) -> arrow::error::Result<Vec<u8>> {
@@ -253,17 +277,27 @@ mod tests {
 
     #[test]
     fn rows_of_format_12_replace_whole_rows_and_later_ones_say_what_they_do() {
-        let values = vec![Nulls::new(1).of(&ColumnType::Text.arrow())];
+        let values = vec![Nulls::new(3).of(&ColumnType::Text.arrow())];
         let on_conflict = OnConflict::Update([Assignment::Old].into());
-        let rounded = Rounded { numbers: vec![7], skips_collisions: true };
-        let rows = Rows { times: vec![5], tags: Vec::new(), values, on_conflict, rounded };
-        let bytes = rows.encode().unwrap().bytes;
-        assert_eq!(take_rows(&bytes).as_ref(), Some(&rows));
+        let rounded = Rounded { numbers: vec![7, 0, 0], skips_collisions: true };
+        let tag = |value: &str| TagColumn { dictionary: vec![value.into()], codes: vec![0; 3] };
+        let (times, tags) = ([5, 5, 6], vec![tag("a"), tag("b")]);
+        let rows = Rows { keys: Keys::new(&times, tags.clone()), values, on_conflict, rounded };
+        let encoded = rows.encode().unwrap();
+        assert_eq!(encoded.decode().as_ref(), Ok(&rows));
+        assert_eq!(encoded.dictionaries(), Some(vec![vec!["a".into()], vec!["b".into()]]));
 
-        let of_12: (Bytes, Bytes, Vec<Form<Bytes>>) = take(&mut &bytes[..]).unwrap();
-        let replacing =
-            Rows { on_conflict: OnConflict::Replace, rounded: Rounded::default(), ..rows };
-        assert_eq!(take_rows(&encode_exactly(&of_12)), Some(replacing));
+        let (_, stream, forms): (Bytes, Bytes, Vec<Form<Bytes>>) =
+            take(&mut &encoded.bytes[..]).unwrap();
+        let mut plain = Vec::new();
+        put(&mut plain, &(times.len(), tags.len()));
+        steps::put(&mut plain, &times);
+        for tag in &tags {
+            put(&mut plain, &tag.dictionary);
+            steps::put(&mut plain, &tag.codes);
+        }
+        let of_12 = encode_exactly(&(pack(plain), stream, forms));
+        assert_eq!(take_rows(&of_12), Some(Rows::new(rows.keys, rows.values)));
     }
 
     #[test]
@@ -276,8 +310,7 @@ mod tests {
             let on_conflict = OnConflict::Update([Assignment::NewUnlessNull].into());
             let rounded = Rounded { numbers: vec![1, 0, 3], skips_collisions: false };
             let rows = Rows {
-                times: vec![5, 6, 9],
-                tags: vec![tag.clone()],
+                keys: Keys::new(&[5, 5, 9], vec![tag.clone(), tag.clone()]),
                 values,
                 on_conflict,
                 rounded,

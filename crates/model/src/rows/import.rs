@@ -1,13 +1,14 @@
 //! From Arrow batches to [`Rows`].
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, RecordBatch, StringViewArray, downcast_dictionary_array,
+    Array, ArrayRef, AsArray, RecordBatch, StringViewArray, UInt32Array, downcast_dictionary_array,
 };
 use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{ArrowNativeType, DataType, Int64Type, TimestampMicrosecondType};
 use foldhash::HashMap;
 
-use super::{Nulls, OnConflict, Rows, Tag, TagColumn, arrow_failure, is_all_null};
+use super::keys::{Breaks, ends_of};
+use super::{Keys, Nulls, Rows, Tag, TagColumn, arrow_failure, is_all_null};
 use crate::{ErrorKind, Result, Table};
 
 /// A dictionary is taken whole unless it has over so many values for each row.
@@ -20,17 +21,14 @@ impl Rows {
     /// Fails on a null key, naming its row (from 1) and column.
     pub fn from_batches(table: &Table, batches: &[RecordBatch]) -> Result<Self> {
         let rows = batches.iter().map(RecordBatch::num_rows).sum();
-        let mut times = Vec::with_capacity(rows);
+        let mut keys = Keys::default();
         let mut tags: Vec<TagCoder> = table.tags.iter().map(|_| TagCoder::default()).collect();
-        tags.iter_mut().for_each(|coder| coder.column.codes.reserve_exact(rows));
+        tags.last_mut().into_iter().for_each(|coder| coder.column.codes.reserve_exact(rows));
         for batch in batches {
-            check(table, batch, times.len())?;
-            let time = batch.column(table.time).as_primitive::<TimestampMicrosecondType>();
-            times.extend_from_slice(time.values());
-            for (coder, &column) in tags.iter_mut().zip(&table.tags) {
-                coder.append(batch.column(column))?;
-            }
+            check(table, batch, keys.len())?;
+            append_bursts(table, batch, &mut keys, &mut tags)?;
         }
+        keys.tags = tags.into_iter().map(|coder| coder.column).collect();
 
         let mut nulls = Nulls::new(rows);
         let value = |&column: &usize| -> Result<ArrayRef> {
@@ -41,14 +39,52 @@ impl Rows {
             }
             concat(&parts).map_err(arrow_failure)
         };
-        Ok(Self {
-            times,
-            tags: tags.into_iter().map(|coder| coder.column).collect(),
-            values: table.values.iter().map(value).collect::<Result<_>>()?,
-            on_conflict: OnConflict::Replace,
-            rounded: Default::default(),
-        })
+        Ok(Self::new(keys, table.values.iter().map(value).collect::<Result<_>>()?))
     }
+}
+
+/// Finds the bursts in the columns as they are, so that only the first row of each is coded.
+fn append_bursts(
+    table: &Table,
+    batch: &RecordBatch,
+    keys: &mut Keys,
+    tags: &mut [TagCoder],
+) -> Result<()> {
+    let times = batch.column(table.time).as_primitive::<TimestampMicrosecondType>().values();
+    let (mut breaks, stem) = (Breaks::new(times.len()), tags.len().saturating_sub(1));
+    breaks.add(times);
+    let arrays = Vec::from_iter(table.tags.iter().map(|&column| batch.column(column)));
+    for (coder, &array) in tags.iter_mut().zip(&arrays[..stem]) {
+        downcast_dictionary_array!(
+            array => breaks.add(array.keys().values()),
+            // Equal texts may lie in different places, so each row is coded.
+            _ => {
+                coder.append(array)?;
+                breaks.add(&coder.column.codes[keys.ends.len()..]);
+            }
+        );
+    }
+    let starts = UInt32Array::from(breaks.starts());
+    for (coder, &array) in tags.iter_mut().zip(&arrays[..stem]) {
+        if array.as_any_dictionary_opt().is_some() {
+            coder.append(&take(array, &starts, None).map_err(arrow_failure)?)?;
+        } else {
+            let codes = &mut coder.column.codes[keys.ends.len()..];
+            starts
+                .values()
+                .iter()
+                .enumerate()
+                .for_each(|(at, &row)| codes[at] = codes[row as usize]);
+            coder.column.codes.truncate(keys.ends.len() + starts.len());
+        }
+    }
+    if let Some((coder, array)) = tags.last_mut().zip(arrays.last()) {
+        coder.append(array)?;
+    }
+    let before = keys.len() as u32;
+    keys.ends.extend(ends_of(starts.values(), times.len()).map(|end| before + end));
+    keys.times.extend(starts.values().iter().map(|&row| times[row as usize]));
+    Ok(())
 }
 
 /// A row of the wrong shape would stop every replica that applied it, so none gets past here.
@@ -97,9 +133,9 @@ impl TagCoder {
         }
         if array.data_type().is_integer() {
             let wide = cast(array, &DataType::Int64).map_err(arrow_failure)?;
-            for &integer in wide.as_primitive::<Int64Type>().values() {
-                let code = self.integer(integer);
-                self.column.codes.push(code);
+            for run in wide.as_primitive::<Int64Type>().values().chunk_by(PartialEq::eq) {
+                let code = self.integer(run[0]);
+                self.column.codes.extend(std::iter::repeat_n(code, run.len()));
             }
             return Ok(());
         }

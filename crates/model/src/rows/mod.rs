@@ -1,12 +1,13 @@
 //! Rows on their way in: from a client's Arrow batch, through the log, to a replica.
 //!
-//! Tags repeat heavily, so each tag column is a short dictionary and a code for each row. Splitting
-//! by shard, and finding a row's series, then look at each distinct string once.
+//! Tags repeat heavily, so each tag column is a short dictionary and codes, and most have only one code for a
+//! whole [burst](keys) of rows. Splitting by shard, and finding a row's series, look at each distinct string once.
 
 mod coded;
 mod conflict;
 mod encode;
 mod import;
+mod keys;
 mod narrow;
 mod parts;
 mod rounded;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use conflict::{Assignment, MAX_KEPT_TEXT_BYTES, OnConflict};
 pub use encode::{EncodedRows, decode_sharing};
+pub use keys::{Keys, TagColumn};
 pub use parts::{Gathered, MAX_ENCODED_BYTES, Parts, too_large_for_the_log};
 pub use rounded::{Collisions, Rounded, Saved};
 pub use size::{DISTINCT_TAG_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, PART_BYTES, row_too_large};
@@ -55,30 +57,11 @@ impl std::fmt::Display for Tag {
     }
 }
 
-/// One tag of many rows.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TagColumn {
-    /// Distinct values, in no particular order.
-    pub dictionary: Vec<Tag>,
-    /// Each row's position in the dictionary.
-    pub codes: Vec<u32>,
-}
-
-impl TagColumn {
-    /// How many rows, from this one on, have its code.
-    #[inline]
-    pub fn run_at(&self, row: usize) -> usize {
-        steps::repeats(&self.codes[row..])
-    }
-}
-
 /// Rows of one table, in the order in which they were sent. A key may repeat.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rows {
-    /// Each row's time.
-    pub times: Vec<i64>,
-    /// One column for each of [`Table::tags`](crate::Table::tags).
-    pub tags: Vec<TagColumn>,
+    /// Their times and tags.
+    pub keys: Keys,
     /// One array for each of [`Table::values`](crate::Table::values), of that column's Arrow type.
     /// A column that was left out is null.
     pub values: Vec<ArrayRef>,
@@ -89,14 +72,19 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// Rows that replace those with their keys, and of which none was rounded.
+    pub fn new(keys: Keys, values: Vec<ArrayRef>) -> Self {
+        Self { keys, values, on_conflict: OnConflict::Replace, rounded: Rounded::default() }
+    }
+
     /// The number of rows.
     pub fn len(&self) -> usize {
-        self.times.len()
+        self.keys.len()
     }
 
     /// Whether there are no rows.
     pub fn is_empty(&self) -> bool {
-        self.times.is_empty()
+        self.keys.is_empty()
     }
 }
 

@@ -8,8 +8,12 @@
 //! decimals | a word for each value | a bit for each value | (position, value) of the others ...
 //! ```
 
+use multiversion::multiversion;
+
 /// The decimals that are tried.
 const POWERS: [f64; 7] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6];
+/// The values whose bits make a word.
+const BLOCK: usize = 64;
 /// The values that choose among them.
 const SAMPLE: usize = 128;
 /// Beyond one in so many, the values that are listed whole outweigh the saving.
@@ -47,22 +51,24 @@ pub(super) fn put(values: &[f64]) -> Option<Vec<u8>> {
     put_with(values, if is_best(&misfits[decimals]) { decimals } else { fewest })
 }
 
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn put_with(values: &[f64], decimals: usize) -> Option<Vec<u8>> {
     let (power, len) = (POWERS[decimals], values.len());
     let mut out = vec![0; 1 + 4 * len + len.div_ceil(8)];
     out[0] = decimals as u8;
     let (words, kinds) = out[1..].split_at_mut(4 * len);
     let mut whole = Vec::new();
-    let eights = values.chunks(8).zip(words.chunks_mut(32)).zip(kinds);
-    for (first, ((values, words), kinds)) in (0u32..).step_by(8).zip(eights) {
-        let mut all_fit = true;
+    let blocks = values.chunks(BLOCK).zip(words.chunks_mut(4 * BLOCK)).zip(kinds.chunks_mut(8));
+    for (first, ((values, words), kinds)) in (0u32..).step_by(BLOCK).zip(blocks) {
+        let (mut all_fit, mut are_decimals) = (true, 0u64);
         for (at, (&value, word)) in values.iter().zip(words.as_chunks_mut().0).enumerate() {
             let ((decimal, is_decimal), float) = (as_decimal(value, power), value as f32);
             *word =
                 std::hint::select_unpredictable(is_decimal, decimal, float.to_bits()).to_le_bytes();
-            *kinds |= u8::from(is_decimal) << at;
+            are_decimals |= u64::from(is_decimal) << at;
             all_fit &= is_decimal | is_float(value);
         }
+        kinds.iter_mut().zip(are_decimals.to_le_bytes()).for_each(|(kinds, own)| *kinds = own);
         if !all_fit {
             for (at, &value) in (first..).zip(values) {
                 if !as_decimal(value, power).1 && !is_float(value) {
@@ -80,22 +86,22 @@ fn put_with(values: &[f64], decimals: usize) -> Option<Vec<u8>> {
 }
 
 /// The `len` values that `bytes` were made from.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub(super) fn take(bytes: &[u8], len: usize) -> Option<Vec<f64>> {
     let (&decimals, bytes) = bytes.split_first()?;
     let power = *POWERS.get(usize::from(decimals))?;
     let (words, bytes) = bytes.split_at_checked(4 * len)?;
     let (kinds, whole) = bytes.split_at_checked(len.div_ceil(8))?;
 
-    let mut values = Vec::with_capacity(len + 8);
-    let (eights, rest) = words.as_chunks::<32>();
-    let mut last = [0; 32];
-    last[..rest.len()].copy_from_slice(rest);
-    for (words, kinds) in eights.iter().chain([&last]).zip(kinds) {
-        let word = |at: usize| u32::from_le_bytes(words.as_chunks().0[at]);
-        let value = |at: usize| widen(word(at), kinds & 1 << at != 0, power);
-        values.extend(std::array::from_fn::<_, 8, _>(value));
+    let mut values = Vec::with_capacity(len);
+    for (words, kinds) in words.chunks(4 * BLOCK).zip(kinds.chunks(8)) {
+        let kinds = kinds.iter().rev().fold(0, |all, &some| all << 8 | u64::from(some));
+        let mut block = [0.0; BLOCK];
+        for (at, (value, &word)) in block.iter_mut().zip(words.as_chunks().0).enumerate() {
+            *value = widen(u32::from_le_bytes(word), kinds >> at & 1 == 1, power);
+        }
+        values.extend_from_slice(&block[..words.len() / 4]);
     }
-    values.truncate(len);
     for listed in whole.chunks(12) {
         let (at, value) = listed.split_first_chunk()?;
         *values.get_mut(u32::from_le_bytes(*at) as usize)? =

@@ -64,11 +64,11 @@ impl Rows {
     /// About the memory that they take in a replica, where no cell is shared or left out.
     pub fn bytes(&self) -> usize {
         let mut bytes = self.len() * self.row_bytes() + self.text_bytes();
-        for tag in &self.tags {
+        for (at, tag) in self.keys.tags.iter().enumerate() {
             bytes += tag.dictionary.iter().map(Tag::bytes_once).sum::<usize>();
             if tag.dictionary.iter().any(|value| value.bytes_in_each_row() > 0) {
-                let of_row = |&code: &u32| tag.dictionary[code as usize].bytes_in_each_row();
-                bytes += tag.codes.iter().map(of_row).sum::<usize>();
+                let of_row = |place| self.keys.tag(at, place).bytes_in_each_row();
+                bytes += self.keys.rows().map(of_row).sum::<usize>();
             }
         }
         bytes
@@ -101,12 +101,13 @@ impl Rows {
     pub fn cuts(&self) -> Result<Vec<Range<usize>>> {
         let texts = Vec::from_iter(self.texts());
         // For each distinct tag, where the last range that has it begins.
-        let mut seen = Vec::from_iter(self.tags.iter().map(|it| vec![None; it.dictionary.len()]));
+        let mut seen =
+            Vec::from_iter(self.keys.tags.iter().map(|it| vec![None; it.dictionary.len()]));
         let fixed = self.row_bytes();
-        let mut bytes_of = |row: usize, start: usize| {
+        let mut bytes_of = |(burst, row): (usize, usize), start: usize| {
             let text = texts.iter().map(|it| it.views()[row] as u32 as usize).sum::<usize>();
-            let tags = self.tags.iter().zip(&mut seen).map(|(tag, seen)| {
-                let code = tag.codes[row] as usize;
+            let tags = self.keys.tags.iter().zip(&mut seen).enumerate().map(|(at, (tag, seen))| {
+                let code = self.keys.code(at, (burst, row)) as usize;
                 let (value, is_new) = (&tag.dictionary[code], seen[code] != Some(start));
                 seen[code] = Some(start);
                 value.bytes_in_each_row() + if is_new { value.bytes_once() } else { 0 }
@@ -115,11 +116,11 @@ impl Rows {
         };
 
         let (mut cuts, mut start, mut bytes) = (Vec::new(), 0, 0);
-        for row in 0..self.len() {
-            bytes += bytes_of(row, start);
+        for (burst, row) in self.keys.rows() {
+            bytes += bytes_of((burst, row), start);
             if bytes > PART_BYTES && row > start {
                 cuts.push(start..row);
-                (start, bytes) = (row, bytes_of(row, row));
+                (start, bytes) = (row, bytes_of((burst, row), row));
             }
             if bytes > MAX_PART_BYTES {
                 return Err(row_too_large());
@@ -131,14 +132,14 @@ impl Rows {
 
     /// Their [size](Self::bytes), if every replica can apply them as one part.
     pub(super) fn checked_bytes(&self) -> Result<usize> {
-        let mut tags = self.tags.iter().flat_map(|tag| &tag.dictionary);
+        let mut tags = self.keys.tags.iter().flat_map(|tag| &tag.dictionary);
         tags.try_for_each(|tag| Tag::check_length(tag.text_bytes()))?;
         Some(self.bytes()).filter(|&bytes| bytes <= MAX_PART_BYTES).ok_or_else(row_too_large)
     }
 
     fn row_bytes(&self) -> usize {
         let values = self.values.iter().map(|array| cell_bytes(array.data_type()));
-        key_bytes(self.tags.len()) + values.sum::<usize>()
+        key_bytes(self.keys.tags.len()) + values.sum::<usize>()
     }
 }
 
@@ -163,17 +164,11 @@ mod tests {
     use arrow::array::{ArrayRef, StringViewArray, UInt32Array, new_null_array};
 
     use super::*;
-    use crate::TagColumn;
+    use crate::{Keys, TagColumn};
 
     fn rows(count: usize, tag: &str, values: Vec<ArrayRef>) -> Rows {
         let tag = TagColumn { dictionary: vec![tag.into()], codes: vec![0; count] };
-        Rows {
-            times: (0..count as i64).collect(),
-            tags: vec![tag],
-            values,
-            on_conflict: Default::default(),
-            rounded: Default::default(),
-        }
+        Rows::new(Keys::new(&Vec::from_iter(0..count as i64), vec![tag]), values)
     }
 
     /// One text of so many bytes, which every row shares.

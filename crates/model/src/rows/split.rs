@@ -6,7 +6,7 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, AsArray, UInt32Array};
 use arrow::compute::take;
 
-use super::{Nulls, Rows, TagColumn, is_all_null};
+use super::{Nulls, Rows, is_all_null};
 use crate::{ColumnRole, ShardKey, ShardMap, Table, TimeRange};
 
 impl Rows {
@@ -14,7 +14,7 @@ impl Rows {
     pub fn windows(&self, table: &Table) -> Vec<TimeRange> {
         let mut windows = BTreeMap::new();
         let mut current: Option<TimeRange> = None;
-        for &time in &self.times {
+        for &time in &self.keys.times {
             if !current.is_some_and(|window| window.contains(time)) {
                 let window = *current.insert(table.window_of(time));
                 windows.insert(window.first, window);
@@ -30,61 +30,60 @@ impl Rows {
         table: &Table,
         shards_of: impl Fn(i64) -> (u32, &'a ShardMap),
     ) -> Vec<((i64, u32), Self)> {
+        let (keys, mut partitions) = (&self.keys, BTreeMap::<_, Vec<Range<u32>>>::new());
         let tag = |column: &usize| match table.role(*column) {
-            ColumnRole::Tag(tag) => &self.tags[tag],
+            ColumnRole::Tag(tag) => tag,
             _ => unreachable!("only tags pick a shard"),
         };
-        let key_at = |columns: &[usize], row: usize| {
-            let tags = columns.iter().map(tag);
-            ShardKey::of(tags.map(|tag| &tag.dictionary[tag.codes[row] as usize]))
+        let key_at = |columns: &[usize], place| {
+            ShardKey::of(columns.iter().map(|column| keys.tag(tag(column), place)))
         };
-        let shard_by: Vec<&TagColumn> = table.shard_by.iter().map(tag).collect();
-
-        let mut partitions: BTreeMap<(i64, u32), Vec<Range<u32>>> = BTreeMap::new();
-        // Where each tag next changes.
-        let (mut start, mut changes) = (0, vec![0; shard_by.len()]);
-        while start < self.len() {
-            for (change, tag) in changes.iter_mut().zip(&shard_by) {
-                if *change == start {
-                    *change += tag.run_at(start);
-                }
-            }
-            let window = table.window_of(self.times[start]);
-            let ((shards, map), key) = (shards_of(window.first), key_at(&table.shard_by, start));
-            let mut end = changes.iter().copied().min().unwrap_or(self.len());
-            if map.is_split(key) {
-                let differs = |row: &usize| {
-                    map.split_by.iter().map(tag).any(|tag| tag.codes[*row] != tag.codes[start])
-                        || !window.contains(self.times[*row])
+        // The tags that picked the last row's partition, each with its code there.
+        let (mut picked_by, mut place) = (Vec::new(), (0, 0));
+        while place.1 < self.len() {
+            let window = table.window_of(keys.times[place.0]);
+            let ((shards, map), key) = (shards_of(window.first), key_at(&table.shard_by, place));
+            let shard = map.shard(key, || key_at(&map.split_by, place), shards);
+            let split_by = if map.is_split(key) { &map.split_by[..] } else { &[] };
+            picked_by.clear();
+            picked_by.extend(
+                table.shard_by.iter().chain(split_by).map(tag).map(|it| (it, keys.code(it, place))),
+            );
+            let (start, is_by_row) = (place.1, picked_by.iter().any(|&(tag, _)| keys.is_last(tag)));
+            while place.1 < self.len()
+                && window.contains(keys.times[place.0])
+                && picked_by.iter().all(|&(tag, code)| keys.code(tag, place) == code)
+            {
+                let end = keys.ends[place.0] as usize;
+                place = if is_by_row && place.1 + 1 < end {
+                    (place.0, place.1 + 1)
+                } else {
+                    (place.0 + 1, end)
                 };
-                end = (start..end).find(differs).unwrap_or(end);
             }
-            let times = &self.times[start..end];
-            let end = start + times.iter().take_while(|&&time| window.contains(time)).count();
-            let shard = map.shard(key, || key_at(&map.split_by, start), shards);
-            partitions.entry((window.first, shard)).or_default().push(start as u32..end as u32);
-            start = end;
+            partitions.entry((window.first, shard)).or_default().push(start as u32..place.1 as u32);
         }
 
         if let (1, Some(&only)) = (partitions.len(), partitions.keys().next()) {
             return vec![(only, self)];
         }
-        partitions.into_iter().map(|(partition, rows)| (partition, self.take(rows))).collect()
+        partitions.into_iter().map(|(partition, rows)| (partition, self.take(&rows))).collect()
     }
 
     /// Some consecutive rows.
     pub fn slice(&self, rows: Range<usize>) -> Self {
-        self.take(std::iter::once(rows.start as u32..rows.end as u32).collect())
-    }
-
-    fn take(&self, ranges: Vec<Range<u32>>) -> Self {
-        self.select(ranges.into_iter().flatten().collect())
+        self.take(std::slice::from_ref(&(rows.start as u32..rows.end as u32)))
     }
 
     /// The rows at these positions.
     pub fn select(&self, rows: Vec<u32>) -> Self {
-        let times = rows.iter().map(|&row| self.times[row as usize]).collect();
-        let tags = self.tags.iter().map(|tag| tag.take(&rows)).collect();
+        let ranges = rows.chunk_by(|row, next| row + 1 == *next);
+        self.take(&Vec::from_iter(ranges.map(|rows| rows[0]..rows[0] + rows.len() as u32)))
+    }
+
+    fn take(&self, ranges: &[Range<u32>]) -> Self {
+        let (keys, mut rows) = (self.keys.take(ranges), Vec::new());
+        ranges.iter().for_each(|range| rows.extend(range.clone()));
         let rounded = self.rounded.select(&rows);
         let (mut nulls, rows) = (Nulls::new(rows.len()), UInt32Array::from(rows));
         let value = |array: &ArrayRef| -> ArrayRef {
@@ -99,22 +98,6 @@ impl Rows {
             }
         };
         let values = self.values.iter().map(value).collect();
-        Self { times, tags, values, on_conflict: self.on_conflict.clone(), rounded }
-    }
-}
-
-impl TagColumn {
-    /// These rows, with a dictionary of only what they use.
-    fn take(&self, rows: &[u32]) -> Self {
-        let mut dictionary = Vec::new();
-        let mut recoded = vec![None; self.dictionary.len()];
-        let code = |&row: &u32| {
-            let old = self.codes[row as usize] as usize;
-            *recoded[old].get_or_insert_with(|| {
-                dictionary.push(self.dictionary[old].clone());
-                dictionary.len() as u32 - 1
-            })
-        };
-        Self { codes: rows.iter().map(code).collect(), dictionary }
+        Self { keys, values, on_conflict: self.on_conflict.clone(), rounded }
     }
 }

@@ -1,8 +1,8 @@
 //! A column of integers as stretches that each go up by one step.
 //!
-//! Times and broad tags stay the same for many rows, and the narrowest tag counts through its
-//! dictionary. So a stretch (where it begins, its step and its length) holds tens to thousands of
-//! rows, and expanding it is one loop that the compiler vectorises. At worst it holds two.
+//! Times and broad tags stay the same from one burst to the next, and the narrow tags count through their
+//! dictionaries. So a stretch (where it begins, its step and its length) holds tens to thousands of
+//! items, and expanding it is one loop that the compiler vectorises. At worst it holds two.
 
 /// An integer whose differences wrap around, so that every column has some.
 pub(super) trait Stepped: Copy + Default + Eq {
@@ -11,20 +11,24 @@ pub(super) trait Stepped: Copy + Default + Eq {
 }
 
 impl Stepped for i64 {
+    #[inline]
     fn since(self, before: Self) -> i64 {
         self.wrapping_sub(before)
     }
 
+    #[inline]
     fn plus(self, step: i64) -> Self {
         self.wrapping_add(step)
     }
 }
 
 impl Stepped for u32 {
+    #[inline]
     fn since(self, before: Self) -> i64 {
         (self.wrapping_sub(before) as i32).into()
     }
 
+    #[inline]
     fn plus(self, step: i64) -> Self {
         self.wrapping_add(step as u32)
     }
@@ -45,12 +49,6 @@ fn stretch<T: Stepped>(items: &[T], step: i64) -> usize {
     }
     let rest = items[len.saturating_sub(1)..].iter().zip(&items[len..]);
     len + rest.take_while(|&pair| follows(pair)).count()
-}
-
-/// How many of `codes`, from the first on, are the same.
-#[inline]
-pub(super) fn repeats(codes: &[u32]) -> usize {
-    stretch(codes, 0)
 }
 
 /// Appends a column.
@@ -76,19 +74,27 @@ pub(super) fn take<T: Stepped>(bytes: &mut &[u8], len: usize) -> Option<Vec<T>> 
             left = left.checked_sub(count?)?;
         }
     }
-    let mut items: Vec<T> = Vec::with_capacity(len);
-    while items.len() < len {
+    // A stretch is written in whole strides, since the end of a loop is mispredicted. The next overwrites the excess.
+    let (mut items, mut end, mut last) = (vec![T::default(); len + STRIDE], 0, T::default());
+    while end < len {
         let count = usize::try_from(take_varint(bytes)?).ok()?;
-        (1..=len - items.len()).contains(&count).then_some(())?;
-        let mut next =
-            items.last().copied().unwrap_or_default().plus(unzigzag(take_varint(bytes)?));
+        (1..=len - end).contains(&count).then_some(())?;
+        let first = last.plus(unzigzag(take_varint(bytes)?));
         let step = unzigzag(take_varint(bytes)?);
-        items.extend((0..count).map(move |_| {
-            let item = next;
-            next = item.plus(step);
-            item
-        }));
+        last = first.plus(step.wrapping_mul(count as i64 - 1));
+        if count <= 2 {
+            (items[end], items[end + 1]) = (first, last);
+        } else {
+            let mut next: [T; STRIDE] =
+                std::array::from_fn(|at| first.plus(step.wrapping_mul(at as i64)));
+            for stride in &mut items[end..].as_chunks_mut().0[..count.div_ceil(STRIDE)] {
+                *stride = next;
+                next = next.map(|item| item.plus(step.wrapping_mul(STRIDE as i64)));
+            }
+        }
+        end += count;
     }
+    items.truncate(len);
     Some(items)
 }
 

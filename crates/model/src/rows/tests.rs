@@ -46,15 +46,12 @@ fn batch(rows: &[Row], site: ArrayRef) -> RecordBatch {
 }
 
 fn listed(rows: &Rows) -> Vec<Row> {
-    let tag = |tag: usize, row: usize| {
-        rows.tags[tag].dictionary[rows.tags[tag].codes[row] as usize].to_string()
+    let tag = |tag: usize, place| rows.keys.tag(tag, place).to_string();
+    let values = rows.values[0].as_primitive::<Float64Type>().iter();
+    let row = |(at, value): ((usize, usize), Option<f64>)| {
+        (rows.keys.times[at.0], tag(0, at), tag(1, at).parse().unwrap(), value.map(f64::to_bits))
     };
-    let values = rows.values[0].as_primitive::<Float64Type>().iter().enumerate();
-    values
-        .map(|(at, value)| {
-            (rows.times[at], tag(0, at), tag(1, at).parse().unwrap(), value.map(f64::to_bits))
-        })
-        .collect()
+    rows.keys.rows().zip(values).map(row).collect()
 }
 
 proptest! {
@@ -65,6 +62,11 @@ proptest! {
             0..60,
         ),
     ) {
+        // Half of the rows are in the burst of the row before.
+        let mut sent: Vec<Row> = sent;
+        for at in (1..sent.len()).filter(|at| at % 6 < 3) {
+            (sent[at].0, sent[at].1) = (sent[at - 1].0, sent[at - 1].1.clone());
+        }
         let table = table();
         let (first, second) = sent.split_at(sent.len() / 2);
         let coded: DictionaryArray<Int8Type> = first.iter().map(|row| row.1.as_str()).collect();

@@ -27,7 +27,7 @@ const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
 /// Whether rows that are written at `now` are worth looking up before they are logged.
 pub(crate) fn may_be_duplicates(rows: &Rows, now: i64) -> bool {
     let old = now - LEAST_AGE.as_micros() as i64;
-    rows.len() >= LEAST_ROWS && rows.times.last().is_some_and(|&time| time < old)
+    rows.len() >= LEAST_ROWS && rows.keys.times.last().is_some_and(|&time| time < old)
 }
 
 impl Replica {

@@ -95,7 +95,7 @@ pub async fn tell(world: &'static World, clients: Clients) {
         };
         write(POISONED, second).await.expect("the log takes it");
     } else if wanted == "garbled" {
-        let short_tag = |rows: &mut Rows| rows.tags.push(TagColumn::default());
+        let short_tag = |rows: &mut Rows| rows.keys.tags.push(TagColumn::default());
         write(POISONED, short_tag).await.expect("the log takes it");
     } else {
         let floats = |rows: &mut Rows| {

@@ -12,8 +12,8 @@ use arrow::array::{
 };
 use foldhash::HashMap;
 use trefoil_model::{
-    ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Nulls, Result, Rows, Table, Tag,
-    TagColumn,
+    ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Keys, Nulls, Result, Rows, Table,
+    Tag, TagColumn,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
@@ -395,13 +395,8 @@ impl RowsBuilder {
             Some(builder) => builder.finish(),
             None => nulls.of(&table.columns[column].ty.arrow()),
         };
-        Rows {
-            values: values.into_iter().zip(&table.values).map(array).collect(),
-            tags: tags.into_iter().map(|tag| tag.column).collect(),
-            times,
-            on_conflict: Default::default(),
-            rounded: Default::default(),
-        }
+        let keys = Keys::new(&times, tags.into_iter().map(|tag| tag.column).collect());
+        Rows::new(keys, values.into_iter().zip(&table.values).map(array).collect())
     }
 }
 

@@ -22,16 +22,17 @@ pub(super) struct Trace {
 pub(super) fn tracer(rows: &Rows) -> impl Fn(usize, usize, i16) -> Trace {
     let state = FixedState::default();
     let hashes = Vec::from_iter(
-        rows.tags
+        rows.keys
+            .tags
             .iter()
             .map(|tag| Vec::from_iter(tag.dictionary.iter().map(|value| state.hash_one(value)))),
     );
     move |row, number, nanoseconds| {
-        let mut series = state.build_hasher();
-        for (tag, hashes) in rows.tags.iter().zip(&hashes) {
-            series.write_u64(hashes[tag.codes[row] as usize]);
+        let (mut series, burst) = (state.build_hasher(), rows.keys.burst_of(row));
+        for (tag, hashes) in hashes.iter().enumerate() {
+            series.write_u64(hashes[rows.keys.code(tag, (burst, row)) as usize]);
         }
-        Trace { key: (rows.times[row], series.finish()), number: number as u32, nanoseconds }
+        Trace { key: (rows.keys.times[burst], series.finish()), number: number as u32, nanoseconds }
     }
 }
 

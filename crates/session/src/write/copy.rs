@@ -246,8 +246,8 @@ mod tests {
                 let rows = decode(options, data, piece).unwrap();
                 let values: Vec<_> = rows.values[0].as_string_view().iter().collect();
                 assert_eq!(values, expected, "{options}, in pieces of {piece}");
-                assert_eq!(rows.times, vec![0; expected.len()]);
-                assert_eq!(rows.tags[0].dictionary, ["k".into()]);
+                assert_eq!(rows.keys.times_of_rows(), vec![0; expected.len()]);
+                assert_eq!(rows.keys.tags[0].dictionary, ["k".into()]);
             }
         };
         check(
@@ -279,7 +279,7 @@ mod tests {
         for piece in 1..=data.len() {
             let rows = decode("BINARY", &data, piece).unwrap();
             assert_eq!(
-                (rows.times, &rows.tags[0].codes[..]),
+                (rows.keys.times_of_rows(), &rows.keys.tags[0].codes[..]),
                 (vec![0, 0, 0, 1, 1], &[0, 0, 1, 1, 2][..])
             );
         }

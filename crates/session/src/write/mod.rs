@@ -269,7 +269,8 @@ impl Load {
         let own = self.held.earlier.size() + size_of_val(&self.traces[..]);
         self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
-        self.check_times(&rows.times, self.next_row())
+        let Some((burst, error)) = self.first_bad_time(&rows.keys.times) else { return Ok(()) };
+        Err(self.numbering.locate(error, self.next_row() + rows.keys.rows_of(burst).start))
     }
 
     /// Takes the rows that it is to be given next.
@@ -321,8 +322,8 @@ impl Load {
             return Ok(());
         }
         self.admit(&mut rows).await?;
-        let numbered = rows.times.iter().copied().zip(self.next_row()..);
-        self.oldest = numbered.chain(self.oldest).min();
+        let number = |(burst, &time)| (time, self.next_row() + rows.keys.rows_of(burst).start);
+        self.oldest = rows.keys.times.iter().enumerate().map(number).chain(self.oldest).min();
         off_the_reactor(usize::MAX, || self.held.push(&self.table, &rows))?;
         // Nothing else here need wait, and a time-out must be seen.
         tokio::task::yield_now().await;

@@ -163,12 +163,14 @@ fn load(
     age: Duration,
     mut live: Option<&mut Live>,
 ) -> Result<()> {
-    let [mut applying, mut flushing, mut merging] = [Duration::ZERO; 3];
+    let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
     let mut flushed = workload.writes[0].stamp;
     for (index, write) in (1..).zip(&workload.writes) {
         let position = LogPosition { index: LogIndex(index), term: Term(1) };
         live.iter_mut().try_for_each(|live| live.refresh(replica, write.stamp))?;
-        timed(&mut applying, || replica.apply(position, Some(write)))?;
+        let encoded = timed(&mut encoding, || write.rows.encode())?;
+        let decoded = Write { rows: timed(&mut decoding, || encoded.decode())?, ..*write };
+        timed(&mut applying, || replica.apply(position, Some(&decoded)))?;
         if replica.wants_flush() || write.stamp >= flushed.plus(age) {
             flushed = write.stamp;
             timed(&mut flushing, || replica.flush())?;
@@ -188,8 +190,11 @@ fn load(
         stats.segments,
         stats.bytes as f64 / (stats.rows - stats.buffered_rows) as f64,
     );
-    let [applying, flushing, merging] = [applying, flushing, merging].map(each);
-    println!("  ns a row: apply {applying:.0}, flush {flushing:.0}, merge {merging:.0}");
+    let [encoding, decoding, applying] = [encoding, decoding, applying].map(each);
+    let stored = |time| each(time) * stats.rows as f64 / (stats.rows - stats.buffered_rows) as f64;
+    let [flushing, merging] = [flushing, merging].map(stored);
+    print!("  ns a row: encode {encoding:.1}, decode {decoding:.1}, apply {applying:.1}, ");
+    println!("flush {flushing:.1}, merge {merging:.1}");
     Ok(())
 }
 

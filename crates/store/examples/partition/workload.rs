@@ -6,8 +6,8 @@ use anyhow::Result;
 use arrow::array::Float64Array;
 use trefoil_fleet::data::{Fleet, MODELS, Outbox, REGIONS};
 use trefoil_model::{
-    Assignment, Column, ColumnType, Filter, Function, Grid, Grouping, Measure, OnConflict, Rows,
-    Stamp, Table, TableDefinition, Tag, TagColumn, TagSet, TimeRange, WriteId,
+    Assignment, Column, ColumnType, Filter, Function, Grid, Grouping, Keys, Measure, OnConflict,
+    Rows, Stamp, Table, TableDefinition, Tag, TagColumn, TagSet, TimeRange, WriteId,
 };
 use trefoil_store::{Aggregate, Write};
 
@@ -104,8 +104,7 @@ fn rows(fleet: &Fleet, at: usize, outbox: &mut Outbox, now: i64) -> Rows {
     ];
     let on_conflict = OnConflict::Update([Assignment::New].into());
     Rows {
-        times: sent.times,
-        tags,
+        keys: Keys::new(&sent.times, tags),
         values: vec![Arc::new(Float64Array::from(sent.values))],
         on_conflict,
         rounded: Default::default(),

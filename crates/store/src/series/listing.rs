@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
-use trefoil_model::{ColumnType, EncodedRows, Result, Tag, TagColumn, TagRange, TagSet, TagTest};
+use trefoil_model::{ColumnType, EncodedRows, Result, Tag, TagRange, TagSet, TagTest};
 
 use super::{TagValues, array_of};
 use crate::View;
@@ -37,12 +37,12 @@ impl View {
 
     /// Whether it is quick to see that a write would leave the [`tag_values`](Self::tag_values) as they are.
     pub fn lists_tags_of(&self, parts: &[EncodedRows]) -> bool {
-        let has_all = |(known, sent): (&TagValues, &TagColumn)| {
-            !known.is_listed() || sent.dictionary.iter().all(|it| known.codes.contains_key(it))
+        let has_all = |(known, sent): (&TagValues, &Vec<Tag>)| {
+            !known.is_listed() || sent.iter().all(|it| known.codes.contains_key(it))
         };
         let lists = |part: &EncodedRows| {
-            part.decode()
-                .is_ok_and(|rows| self.0.dictionary.read().tags.iter().zip(&rows.tags).all(has_all))
+            part.dictionaries()
+                .is_some_and(|sent| self.0.dictionary.read().tags.iter().zip(&sent).all(has_all))
         };
         let bytes: usize = parts.iter().map(EncodedRows::decoded_bytes).sum();
         !self.0.dictionary.is_empty() && bytes <= MAX_WRITE_BYTES && parts.iter().all(lists)

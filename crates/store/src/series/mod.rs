@@ -167,9 +167,9 @@ impl Dictionary {
     /// each new series and tag that earlier rows have brought.
     pub fn growth(&self, rows: &Rows, counted: &mut HashSet<u64>) -> u64 {
         let (series, state) = (self.read(), foldhash::quality::FixedState::default());
-        let unknown = series.find(rows).into_iter().enumerate().filter(|&(_, id)| id == UNKNOWN);
+        let unknown = rows.keys.rows().zip(series.find(rows)).filter(|&(_, id)| id == UNKNOWN);
         let (mut bytes, mut hashes) = (0, Vec::<Vec<u64>>::new());
-        for (tag, (known, column)) in series.tags.iter().zip(&rows.tags).enumerate() {
+        for (tag, (known, column)) in series.tags.iter().zip(&rows.keys.tags).enumerate() {
             let own = column.dictionary.iter().map(|value| state.hash_one((tag, value)));
             for (value, &hash) in column.dictionary.iter().zip(&*hashes.push_mut(own.collect())) {
                 if known.code(value) == UNKNOWN && counted.insert(hash) {
@@ -178,15 +178,15 @@ impl Dictionary {
             }
         }
         drop(series);
-        let key_hash = |(row, _): (usize, u32)| {
+        let key_hash = |(place, _)| {
             let mut hasher = state.build_hasher();
-            for (tag, hashes) in rows.tags.iter().zip(&hashes) {
-                hasher.write_u64(hashes[tag.codes[row] as usize]);
+            for (tag, hashes) in hashes.iter().enumerate() {
+                hasher.write_u64(hashes[rows.keys.code(tag, place) as usize]);
             }
             hasher.finish()
         };
         let new = unknown.map(key_hash).filter(|&hash| counted.insert(hash)).count();
-        (bytes + new * (SERIES_BYTES + TAG_BYTES * rows.tags.len())) as u64
+        (bytes + new * (SERIES_BYTES + TAG_BYTES * rows.keys.tags.len())) as u64
     }
 
     /// Says whether its replica takes writes, and so cannot let go of it.
@@ -199,7 +199,7 @@ impl Dictionary {
     pub fn intern(&self, rows: &Rows) -> Vec<u32> {
         let mut ids = self.read().find(rows);
         for (start, ids) in (0..).step_by(TILE).zip(ids.chunks_mut(TILE)) {
-            if ids.contains(&UNKNOWN) {
+            if ids.iter().fold(false, |any, &id| any | (id == UNKNOWN)) {
                 self.series.write().intern_unknown(rows, start, ids);
             }
         }
@@ -309,32 +309,23 @@ impl Series {
         let own_codes = |(tag, column): (&TagValues, &TagColumn)| -> Vec<u32> {
             column.dictionary.iter().map(|value| tag.code(value)).collect()
         };
-        let own: Vec<Vec<u32>> = self.tags.iter().zip(&rows.tags).map(own_codes).collect();
-        let Some((last, stem_tags)) = rows.tags.split_last() else {
+        let own: Vec<Vec<u32>> = self.tags.iter().zip(&rows.keys.tags).map(own_codes).collect();
+        let Some((last, stem_tags)) = rows.keys.tags.split_last() else {
             return vec![if self.len() == 0 { UNKNOWN } else { 0 }; rows.len()];
         };
         let own_last = &own[stem_tags.len()][..];
-
-        // The stem of the current run, and the row at which each of its tags next changes.
-        let (mut stem, mut changes) = (vec![0; stem_tags.len()], vec![0; stem_tags.len()]);
+        let (mut stem, mut members) = (vec![UNKNOWN; stem_tags.len()], None);
         let mut ids = Vec::with_capacity(rows.len());
-        while let start = ids.len()
-            && start < rows.len()
-        {
-            for (tag, column) in stem_tags.iter().enumerate() {
-                if changes[tag] == start {
-                    stem[tag] = own[tag][column.codes[start] as usize];
-                    changes[tag] += column.run_at(start);
-                }
+        for (burst, &end) in rows.keys.ends.iter().enumerate() {
+            let mut is_new = burst == 0;
+            for ((code, column), own) in stem.iter_mut().zip(stem_tags).zip(&own) {
+                is_new |= std::mem::replace(code, own[column.codes[burst] as usize]) != *code;
             }
-            let end = changes.iter().copied().min().unwrap_or(rows.len());
-            match self.stems.members(&stem) {
-                Some(members) => ids.extend(
-                    last.codes[start..end]
-                        .iter()
-                        .map(|&sent| members.find(own_last[sent as usize])),
-                ),
-                None => ids.resize(end, UNKNOWN),
+            members = if is_new { self.stems.members(&stem) } else { members };
+            let codes = last.codes[ids.len()..end as usize].iter();
+            match members {
+                Some(members) => members.find_all(codes.map(|&it| own_last[it as usize]), &mut ids),
+                None => ids.resize(end as usize, UNKNOWN),
             }
         }
         ids
@@ -342,10 +333,15 @@ impl Series {
 
     /// `ids` are those of the rows from `start` on.
     fn intern_unknown(&mut self, rows: &Rows, start: usize, ids: &mut [u32]) {
-        let mut key = vec![0; self.tags.len()];
+        let (mut key, mut burst) = (vec![0; self.tags.len()], rows.keys.burst_of(start));
+        // The code in the write that each of those stands for.
+        let mut sent = vec![UNKNOWN; self.tags.len()];
         for (row, id) in (start..).zip(ids).filter(|(_, id)| **id == UNKNOWN) {
-            for ((code, tag), column) in key.iter_mut().zip(&mut self.tags).zip(&rows.tags) {
-                *code = tag.intern(&column.dictionary[column.codes[row] as usize]);
+            burst += rows.keys.ends[burst..].iter().take_while(|&&end| end as usize <= row).count();
+            for (at, tag) in self.tags.iter_mut().enumerate() {
+                if std::mem::replace(&mut sent[at], rows.keys.code(at, (burst, row))) != sent[at] {
+                    key[at] = tag.intern(rows.keys.tag(at, (burst, row)));
+                }
             }
             *id = self.intern(&key);
         }

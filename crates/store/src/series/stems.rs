@@ -29,23 +29,70 @@ pub struct Stems {
     series: Vec<(u32, u32)>,
 }
 
-/// The last code and the id of each series that has one stem, sorted.
-#[derive(Default)]
-pub struct Members(Vec<(u32, u32)>);
+/// The series that have one stem, by their last codes.
+pub enum Members {
+    /// The series of each code from the first on, or [`UNKNOWN`], and how many there are.
+    Dense { first: u32, ids: Vec<u32>, count: u32 },
+    /// Codes and series, sorted.
+    Sparse(Vec<(u32, u32)>),
+}
 
 impl Members {
+    /// Appends the series of each of some last codes.
     #[inline]
-    pub fn find(&self, last: u32) -> u32 {
-        // It is here unless the stem lacks some code between its first and this one.
-        let guess = last.wrapping_sub(self.0.first().map_or(0, |first| first.0));
-        match self.0.get(guess as usize) {
-            Some(&(code, id)) if code == last => id,
-            _ => self.place(last).map_or(UNKNOWN, |at| self.0[at].1),
+    pub fn find_all(&self, codes: impl Iterator<Item = u32>, out: &mut Vec<u32>) {
+        match self {
+            &Self::Dense { first, ref ids, .. } => {
+                let ids = &ids[..];
+                out.extend(codes.map(|code| find_dense(first, ids, code)));
+            }
+            Self::Sparse(pairs) => out.extend(codes.map(|code| find_sparse(pairs, code))),
         }
     }
 
-    fn place(&self, last: u32) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&last, |&(code, _)| code)
+    fn find(&self, code: u32) -> u32 {
+        match self {
+            Self::Dense { first, ids, .. } => find_dense(*first, ids, code),
+            Self::Sparse(pairs) => find_sparse(pairs, code),
+        }
+    }
+
+    /// They become dense once they have half of the codes in their range, and stay so while they have a quarter.
+    fn insert(&mut self, code: u32, id: u32) {
+        if let Self::Dense { first, ids, count } = self {
+            let at = code.wrapping_sub(*first) as usize;
+            if code >= *first && at < ids.len().max(4 * *count as usize) {
+                ids.resize(ids.len().max(at + 1), UNKNOWN);
+                (ids[at], *count) = (id, *count + 1);
+                return;
+            }
+            let pairs = (*first..).zip(ids.iter().copied()).filter(|&(_, id)| id != UNKNOWN);
+            *self = Self::Sparse(pairs.collect());
+        }
+        let Self::Sparse(pairs) = self else { unreachable!("they have just been made so") };
+        pairs.insert(pairs.partition_point(|pair| pair.0 < code), (code, id));
+        let (first, count) = (pairs[0].0, pairs.len() as u32);
+        let range = pairs[pairs.len() - 1].0 - first + 1;
+        // Each code below the first makes them sparse again, so many are seldom copied.
+        if range / 2 <= count && (count <= 256 || count.is_power_of_two()) {
+            let mut ids = vec![UNKNOWN; range as usize];
+            pairs.iter().for_each(|&(code, id)| ids[(code - first) as usize] = id);
+            *self = Self::Dense { first, ids, count };
+        }
+    }
+}
+
+#[inline]
+fn find_dense(first: u32, ids: &[u32], code: u32) -> u32 {
+    ids.get(code.wrapping_sub(first) as usize).copied().unwrap_or(UNKNOWN)
+}
+
+#[inline]
+fn find_sparse(pairs: &[(u32, u32)], code: u32) -> u32 {
+    // It is here unless the stem lacks some code between its first and this one.
+    match pairs.get(code.wrapping_sub(pairs.first().map_or(0, |first| first.0)) as usize) {
+        Some(&(own, id)) if own == code => id,
+        _ => pairs.binary_search_by_key(&code, |pair| pair.0).map_or(UNKNOWN, |at| pairs[at].1),
     }
 }
 
@@ -86,12 +133,11 @@ impl Stems {
         let (stem, last) = (&key[..self.width], key.last().copied().unwrap_or(0));
         let stem = self.find(stem).unwrap_or_else(|| self.add(stem));
         let members = &mut self.members[stem as usize];
-        let at = members.place(last).unwrap_or_else(|at| {
-            members.0.insert(at, (last, self.series.len() as u32));
+        if members.find(last) == UNKNOWN {
+            members.insert(last, self.series.len() as u32);
             self.series.push((stem, last));
-            at
-        });
-        members.0[at].1
+        }
+        members.find(last)
     }
 
     fn find(&self, stem: &[u32]) -> Option<u32> {
@@ -102,7 +148,7 @@ impl Stems {
 
     fn add(&mut self, stem: &[u32]) -> u32 {
         let (at, width) = (self.members.len() as u32, self.width);
-        self.members.push(Members::default());
+        self.members.push(Members::Sparse(Vec::new()));
         self.leaders.push(self.series.len() as u32);
         self.codes.extend(stem);
         let hash_of = |&at: &u32| self.hasher.hash_one(&self.codes[at as usize * width..][..width]);

@@ -188,20 +188,21 @@ impl Applier {
 
     /// The position and the series of each row whose key may be stored.
     fn that_may_exist(&self, version: &Version, rows: &Rows) -> impl Iterator<Item = (u32, u32)> {
-        let may_exist = |row: u32, id: &u32| {
-            self.last_times.get(*id as usize).is_some_and(|&last| rows.times[row as usize] <= last)
+        let may_exist = |burst: usize, id: &u32| {
+            self.last_times.get(*id as usize).is_some_and(|&last| rows.keys.times[burst] <= last)
         };
-        (0..)
-            .zip(version.dictionary.find_each(rows))
-            .filter_map(move |(row, id)| Some((row, id.filter(|id| may_exist(row, id))?)))
+        let all = rows.keys.rows().zip(version.dictionary.find_each(rows));
+        all.filter_map(move |((burst, row), id)| {
+            Some((row as u32, id.filter(|id| may_exist(burst, id))?))
+        })
     }
 
     /// The rows that are not the latest of their series so far.
     fn suspects(&mut self, rows: &RowSet, series: usize) -> Vec<u32> {
         self.last_times.resize(series, i64::MIN);
-        let mut suspects = Vec::new();
+        let (mut suspects, last_times) = (Vec::new(), &mut self.last_times[..]);
         for (row, (&id, &time)) in rows.series.iter().zip(&rows.times).enumerate() {
-            let last = &mut self.last_times[id as usize];
+            let last = &mut last_times[id as usize];
             if time > *last {
                 *last = time;
             } else {
@@ -322,7 +323,7 @@ fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
         cells.extend_from_arrow(array);
         cells
     });
-    RowSet { series, times: rows.times.clone(), ..RowSet::of(cells.collect()) }
+    RowSet { series, times: rows.keys.times_of_rows(), ..RowSet::of(cells.collect()) }
 }
 
 /// Leaves out the rows that are `dropped`, if that says anything.
@@ -347,12 +348,7 @@ pub fn check_order(last: Stamp, stamp: Stamp) -> Result<()> {
 }
 
 fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
-    let tags_fit = rows.tags.len() == table.tags.len()
-        && rows.tags.iter().all(|tag| {
-            let bound = tag.dictionary.len() as u32;
-            tag.codes.len() == rows.len()
-                && tag.codes.iter().fold(true, |all, &code| all & (code < bound))
-        });
+    let tags_fit = rows.keys.tags.len() == table.tags.len() && rows.keys.is_sound();
     let values_fit = rows.values.len() <= table.values.len()
         && rows.values.iter().zip(&table.values).all(|(array, &column)| {
             array.len() == rows.len() && *array.data_type() == table.columns[column].ty.arrow()

@@ -175,7 +175,7 @@ fn a_write_that_breaks_the_rules_is_refused_and_changes_nothing() {
 
     let mut bad = [(); 3].map(|()| model.log[1].clone());
     bad[0].stamp = model.log[0].stamp;
-    bad[1].rows.tags[0].codes[0] = 7;
+    bad[1].rows.keys.tags[0].codes[0] = 7;
     bad[2].rows.values.swap(0, 1);
     for write in &bad {
         assert_eq!(replica.apply(position(2), Some(write)).unwrap_err().kind, ErrorKind::Internal);

@@ -9,7 +9,7 @@ use arrow::array::*;
 use arrow::datatypes::*;
 use trefoil_exact::rank;
 use trefoil_model::{
-    Assignment, Column, ColumnRole, ColumnType, Deletion, Filter, LogIndex, LogPosition,
+    Assignment, Column, ColumnRole, ColumnType, Deletion, Filter, Keys, LogIndex, LogPosition,
     OnConflict, Result, Rows, Stamp, Table, TableChanges, TableDefinition, Tag, TagColumn, Term,
     ValueRange, WriteId,
 };
@@ -328,18 +328,12 @@ fn merged(old: &Row, new: &Row, first: usize, on_conflict: &OnConflict) -> Row {
 }
 
 fn to_rows(table: &Table, rows: &[Row], on_conflict: OnConflict) -> Rows {
-    let mut out = Rows {
-        times: Vec::new(),
-        tags: Vec::new(),
-        values: Vec::new(),
-        on_conflict,
-        rounded: Default::default(),
-    };
+    let (mut times, mut columns, mut values) = (Vec::new(), Vec::new(), Vec::new());
     for (column, Column { ty, .. }) in table.columns.iter().enumerate() {
         let cells = rows.iter().map(|row| &row[column]);
         match table.role(column) {
-            ColumnRole::Time => out.times = cells.filter_map(Cell::integer).collect(),
-            ColumnRole::Value(_) => out.values.push(array(*ty, cells)),
+            ColumnRole::Time => times = cells.filter_map(Cell::integer).collect(),
+            ColumnRole::Value(_) => values.push(array(*ty, cells)),
             ColumnRole::Tag(_) => {
                 let mut codes = BTreeMap::new();
                 let mut tags = TagColumn::default();
@@ -349,11 +343,11 @@ fn to_rows(table: &Table, rows: &[Row], on_conflict: OnConflict) -> Rows {
                         tags.dictionary.len() as u32 - 1
                     }));
                 }
-                out.tags.push(tags);
+                columns.push(tags);
             }
         }
     }
-    out
+    Rows { on_conflict, ..Rows::new(Keys::new(&times, columns), values) }
 }
 
 fn array<'a>(ty: ColumnType, cells: impl Iterator<Item = &'a Cell> + Clone) -> ArrayRef {

@@ -137,7 +137,7 @@ fn a_donor_with_other_rows_is_found_out_by_the_digest() {
     other.log = partition.model.log.clone();
     other.log[..56]
         .iter_mut()
-        .for_each(|write| write.rows.times.iter_mut().for_each(|time| *time ^= 1));
+        .for_each(|write| write.rows.keys.times.iter_mut().for_each(|time| *time ^= 1));
     let dir = tempfile::tempdir().unwrap();
     partition.replicas[1] = open(dir.path(), &other.table, 1, &partition.options).unwrap();
     for (index, write) in (1..).zip(&other.log) {

@@ -1,6 +1,6 @@
 use arrow::array::Float64Array;
 use rand::prelude::*;
-use trefoil_model::{Column, ColumnType, Rows, Table, TableDefinition, Tag, TagColumn};
+use trefoil_model::{Column, ColumnType, Keys, Rows, Table, TableDefinition, Tag, TagColumn};
 
 use super::*;
 use crate::predicate::Predicate;
@@ -47,13 +47,8 @@ impl Source {
         };
         let values = Float64Array::from_iter_values((0..keys.len()).map(|row| row as f64));
         let times = Vec::from_iter(keys.iter().map(|key| key.0));
-        let sent = Rows {
-            times: times.clone(),
-            tags: vec![tag(|key| key.1), tag(|key| key.2)],
-            values: Vec::new(),
-            on_conflict: Default::default(),
-            rounded: Default::default(),
-        };
+        let sent =
+            Rows::new(Keys::new(&times, vec![tag(|key| key.1), tag(|key| key.2)]), Vec::new());
         let mut rows =
             RowSet { series: self.dictionary.intern(&sent), times, ..RowSet::new(&self.table) };
         rows.values[0].extend_from_arrow(&values);
