@@ -84,7 +84,7 @@ impl Dispatcher {
                 stats: route.stats.clone(),
                 batches: None,
             };
-            let totals = fetch.run(route.targets.clone()).await?;
+            let totals = fetch.totals(route, grouping).await?;
             match refresh.as_mut().zip(Totals::changed_in(&totals)) {
                 Some((refresh, changed)) => refresh.give_up(changed),
                 None => return Ok(totals),
@@ -117,7 +117,7 @@ impl Replicas for Dispatcher {
         route: &'a Route,
         filter: &'a Filter,
     ) -> BoxFuture<'a, u64> {
-        Box::pin(async move { self.count(&route.entry, filter).await })
+        Box::pin(async move { self.count(route, filter).await })
     }
 
     fn groups<'a>(
