@@ -15,19 +15,20 @@
 //!   falls in one cell and its least and greatest value settle the conditions. Rollups do
 //!   [the same](sources) for hours and days.
 //! - A question that does not tell the series of a [cohort](crate::series::SeriesGrouping) apart takes one
-//!   summary for them all, from a segment or from the memtable.
-//! - The rows that an edge is about to pass are kept as an [excerpt], if they are few.
-//! - Anything else is added [row by row](rows).
+//!   summary for them all.
+//! - Anything else is read as [strips] of 16 series side by side, and added with vector instructions.
+//! - What those cannot do is added [row by row](rows).
 //!
 //! A question about the last row of each group, or about which groups there are, is asked of the
 //! most recent times first, and ends when every group has been found. An aggregate over a chart's
 //! groups is [nested]: those are finished here, and only the outer ones are kept.
 
+mod backlog;
+mod bands;
 mod cache;
 mod calls;
 mod cost;
 mod deleted;
-mod excerpt;
 mod finish;
 mod fold;
 mod formulas;
@@ -44,12 +45,14 @@ mod rows;
 mod sheet;
 mod sources;
 mod stretches;
+mod strips;
 mod summaries;
 mod sweep;
 mod tiles;
 mod tiling;
 mod totals;
 mod wholes;
+mod workspace;
 
 use std::sync::Arc;
 
@@ -61,7 +64,7 @@ use crate::series::Selection;
 use crate::version::Version;
 pub use cache::Cache;
 use cache::{Entry, Key};
-pub use formulas::{Accumulator, Aggregate, Compiled, Known, declined};
+pub use formulas::{Accumulator, Aggregate, Compiled, Known, Outline, declined};
 use groups::Resolved;
 use nested::Nested;
 use partial::{Partial, count_intervals, intervals};
@@ -189,7 +192,7 @@ impl Start {
 
 /// The work for a question that has no outer aggregate.
 fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
-    let Question { version, stamp, filter, aggregate, cache, .. } = &**question;
+    let Question { version, stamp, filter, aggregate, .. } = &**question;
     let (now, grid) = (version.time_of(*stamp), aggregate.grouping.grid);
     let Start { resolved, time, cached } = Start::of(question)?;
     // If there are tiles, an earlier search has failed, and this one would most likely fail too.
@@ -201,7 +204,7 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     if count_intervals(time, grid) > most_intervals {
         return Err(declined("it has too many groups"));
     }
-    if let Some(((key, found), cache)) = cached.filter(|_| !searches).zip(cache.as_ref())
+    if let Some((key, found)) = cached.filter(|_| !searches)
         && let tiles =
             tiles::cover(filter.time, time, now, tiles::is_crowded(resolved.len(), groups))
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
@@ -209,14 +212,9 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
             <= most_intervals
     {
         let reusable = Reusable::of(found.as_ref(), question, resolved.series.as_ref());
-        // Reading ahead of an edge pays only if the query comes again, so it begins at the second sight.
-        let edges =
-            tiles.iter().filter(|tile| !tile.lasts && !reusable.0.is_empty()).map(|tile| tile.time);
-        let edges = sweep.excerpts_for(edges, &reusable.excerpts(), cache);
-        let (mut tiling, gaps) =
+        let (tiling, gaps) =
             Tiling::new(question, (key, found.clone()), (tiles, &reusable), &mut sweep.partial);
-        sweep.cover_from(&gaps, &edges.1);
-        tiling.edges = edges;
+        sweep.cover(&gaps);
         return Ok((sweep, Strategy::Tiled(tiling)));
     }
     sweep.partial.add_intervals(intervals(time, grid));
@@ -236,7 +234,13 @@ impl Aggregation {
             let first = nested.as_mut().map_or(Ok(None), |it| it.next_slice())?;
             (first.unwrap_or_else(|| (Sweep::new(question, &resolved), Strategy::Whole)), nested)
         } else {
-            (plan(question, question.cache.is_some() && question.needs_only_latest())?, None)
+            (
+                plan(
+                    question,
+                    question.cache.is_some() && question.grouping().needs_only_latest(),
+                )?,
+                None,
+            )
         };
         let mut aggregation = Self { sweep, strategy, nested, blocks_before: 0 };
         aggregation.search_further();
