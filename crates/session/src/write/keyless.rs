@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use trefoil_model::{Rows, Stamp, TableId, Tag};
+use trefoil_model::{Keys, Rows, Stamp, TableId, Tag, TagColumn};
 
 /// The time from one row to the next. Replicas cut their segments by time, and one window has room for 3e11 rows.
 const STEP_MICROS: i64 = 1000;
@@ -43,8 +43,8 @@ pub(super) fn reserve(table: TableId, rows: usize, now: Stamp) -> (u64, u64) {
 
 /// Gives rows their keys.
 pub(super) fn number(rows: &mut Rows, (writer, first): (u64, u64)) {
-    for (row, time) in (0..).zip(&mut rows.times) {
-        *time = (first.wrapping_add(row) % MOST_ROWS) as i64 * STEP_MICROS;
-    }
-    rows.tags[0].dictionary = vec![Tag::Integer(writer as i64)];
+    let time = |row| (first.wrapping_add(row) % MOST_ROWS) as i64 * STEP_MICROS;
+    let name =
+        TagColumn { dictionary: vec![Tag::Integer(writer as i64)], codes: vec![0; rows.len()] };
+    rows.keys = Keys::new(&Vec::from_iter((0..rows.len() as u64).map(time)), vec![name]);
 }
