@@ -20,10 +20,10 @@ const NEAR: u64 = 2_000_000;
 /// A box around some rows of a write. The rows that they replace have the same keys, so it is around
 /// those too.
 #[derive(Clone, Copy)]
-struct Touch {
-    time: TimeRange,
+pub struct Touch {
+    pub time: TimeRange,
     /// The least and the greatest.
-    series: [u32; 2],
+    pub series: [u32; 2],
 }
 
 impl Touch {
@@ -103,14 +103,9 @@ impl Changes {
         recent.touches = VecDeque::new();
     }
 
-    /// Times outside which these series have the same rows at both stamps, if that is known. Neither
+    /// Boxes outside which these series have the same rows at both stamps, if that is known. Neither
     /// stamp is beyond the last write that was applied.
-    pub fn between(
-        &self,
-        a: Stamp,
-        b: Stamp,
-        series: Option<&Selection>,
-    ) -> Option<Vec<TimeRange>> {
+    pub fn between(&self, a: Stamp, b: Stamp, series: Option<&Selection>) -> Option<Vec<Touch>> {
         let (earlier, later) = (a.min(b), a.max(b));
         let recent = self.recent.read();
         if earlier < later && recent.since.is_none_or(|since| earlier < since) {
@@ -119,6 +114,6 @@ impl Changes {
         let after = |stamp: Stamp| recent.touches.partition_point(|(at, _)| *at <= stamp);
         let touches = recent.touches.range(after(earlier)..after(later)).map(|(_, touch)| touch);
         let ours = |touch: &&Touch| series.is_none_or(|series| series.any_in(touch.series));
-        Some(touches.filter(ours).map(|touch| touch.time).collect())
+        Some(touches.filter(ours).copied().collect())
     }
 }

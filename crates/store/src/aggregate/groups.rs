@@ -2,6 +2,8 @@
 //!
 //! A formula of tags is worked out once for each combination of them that the wanted series have.
 
+use std::sync::Arc;
+
 use arrow::array::{ArrayRef, AsArray};
 use arrow::row::{RowConverter, SortField};
 use foldhash::HashMap;
@@ -26,11 +28,11 @@ const UNSEEN: u32 = u32::MAX;
 pub struct Resolved {
     /// Those that pass its filter and its condition on tags, unless all do.
     pub series: Option<Selection>,
-    pub groups: Groups,
+    pub groups: Arc<Groups>,
     /// For each of the measures' conditions, its part on tags.
-    pub tests: Vec<Option<TagMask>>,
+    pub tests: Arc<[Option<TagMask>]>,
     /// For each part that counts the values of a tag, those values.
-    members: Vec<Option<Groups>>,
+    members: Arc<[Option<Groups>]>,
 }
 
 impl Resolved {
@@ -53,11 +55,29 @@ impl Resolved {
         };
         Ok(Self {
             groups: Groups::new(version, series.as_ref(), &grouping.tags)
-                .joined_by_keys(question)?,
+                .joined_by_keys(question)?
+                .into(),
             tests: tests.collect::<Result<_>>()?,
             members: question.parts.iter().map(members).collect(),
             series,
         })
+    }
+
+    /// The same, for only some of its series.
+    pub fn narrowed(&self, series: Selection) -> Self {
+        let (groups, tests, members) =
+            (self.groups.clone(), self.tests.clone(), self.members.clone());
+        Self { series: Some(series), groups, tests, members }
+    }
+
+    /// The groups of its series from one to another, both included.
+    pub fn groups_between(&self, [first, last]: [u32; 2]) -> Vec<u32> {
+        let is_ours = |&id: &u32| self.series.as_ref().is_none_or(|series| series.contains(id));
+        let ids = (first..=last).take_while(|&id| (id as usize) < self.groups.series_bound);
+        let mut groups = Vec::from_iter(ids.filter(is_ours).map(|id| self.groups.of(id)));
+        groups.sort_unstable();
+        groups.dedup();
+        groups
     }
 
     /// How many series it is of.
@@ -79,7 +99,7 @@ impl Resolved {
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
         let tests = self.tests.iter().flatten().map(|test| &test.classes);
-        let all = tests.chain(self.members.iter().flatten()).chain([&self.groups]);
+        let all = tests.chain(self.members.iter().flatten()).chain([&*self.groups]);
         let selection = self.series.as_ref().map_or(0, |some| 4 * some.len());
         selection + self.groups.series_bound / 8 + all.map(Groups::bytes).sum::<usize>()
     }

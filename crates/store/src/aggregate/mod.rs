@@ -38,6 +38,7 @@ mod nested;
 mod packed;
 mod partial;
 mod parts;
+mod patches;
 mod question;
 mod reuse;
 mod rows;
@@ -89,7 +90,9 @@ pub struct Aggregation {
     strategy: Strategy,
     /// If there is an outer aggregate, the sweep is of one slice of its inner groups.
     nested: Option<Box<Nested>>,
-    /// By earlier slices, or by a search that was given up.
+    /// A range around what has changed in the buckets that the asker knows.
+    changed: Option<TimeRange>,
+    /// By earlier slices or patches, or by a search that was given up.
     blocks_before: u64,
 }
 
@@ -144,7 +147,8 @@ impl View {
         };
         let inner = || grouping.outer.as_ref().and_then(|_| peek(&Arc::new(grouping.inner())));
         let (entry, grid) = peek(grouping).or_else(inner).unwrap_or_default();
-        let reusable = Reusable(entry.iter().map(|window| (&**window, Vec::new())).collect());
+        let reusable =
+            Reusable(entry.iter().map(|window| (&**window, Default::default())).collect());
         let mut gaps = Vec::new();
         if !time.is_empty() {
             let pieces = reusable.pieces_of(filter.time, grid);
@@ -202,19 +206,24 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
         return Err(declined("it has too many groups"));
     }
     if let Some(((key, found), cache)) = cached.filter(|_| !searches).zip(cache.as_ref())
-        && let tiles =
-            tiles::cover(filter.time, time, now, tiles::is_crowded(resolved.len(), groups))
+        && let asked = found.as_ref().and_then(|it| it.first()).map(|window| window.now)
+        && let is_crowded = tiles::is_crowded(resolved.len(), groups, asked.map(|it| now - it))
+        && let tiles = tiles::cover(filter.time, time, now, is_crowded)
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
             .saturating_add(tiles.len() as u64)
             <= most_intervals
     {
-        let reusable = Reusable::of(found.as_ref(), question, resolved.series.as_ref());
+        let reusable = Reusable::of(found.as_ref(), question, &resolved);
         // Reading ahead of an edge pays only if the query comes again, so it begins at the second sight.
         let edges =
             tiles.iter().filter(|tile| !tile.lasts && !reusable.0.is_empty()).map(|tile| tile.time);
         let edges = sweep.excerpts_for(edges, &reusable.excerpts(), cache);
-        let (mut tiling, gaps) =
-            Tiling::new(question, (key, found.clone()), (tiles, &reusable), &mut sweep.partial);
+        let (mut tiling, gaps) = Tiling::new(
+            (question, &resolved),
+            (key, found.clone()),
+            (tiles, &reusable),
+            &mut sweep.partial,
+        );
         sweep.cover_from(&gaps, &edges.1);
         tiling.edges = edges;
         return Ok((sweep, Strategy::Tiled(tiling)));
@@ -244,7 +253,8 @@ impl Aggregation {
                 None,
             )
         };
-        let mut aggregation = Self { sweep, strategy, nested, blocks_before: 0 };
+        let changed = question.changed(sweep.resolved.series.as_ref());
+        let mut aggregation = Self { sweep, strategy, nested, changed, blocks_before: 0 };
         aggregation.search_further();
         Ok(aggregation)
     }
@@ -308,14 +318,15 @@ impl Aggregation {
         if !self.sweep.is_done() {
             return Ok(None);
         }
-        let partial = self.finish_sweep()?;
+        self.sweep.finish()?;
+        if self.begin_a_patch() {
+            return Ok(None);
+        }
+        let (partial, changed) = (self.cells()?, self.changed);
         let Some(mut nested) = self.nested.take() else {
             let Sweep { question, resolved, .. } = &self.sweep;
             let totals = Totals::of_cells(&partial, partial.occupied(), question, resolved);
-            return Ok(Some(Totals {
-                changed: question.changed(resolved.series.as_ref()),
-                ..totals
-            }));
+            return Ok(Some(Totals { changed, ..totals }));
         };
         nested.add(&partial, &self.sweep)?;
         drop(partial);
@@ -324,7 +335,6 @@ impl Aggregation {
             (self.sweep, self.strategy) = next;
             return Ok(None);
         }
-        let changed = nested.question.changed(nested.resolved.series.as_ref());
         Ok(Some(Totals { changed, ..nested.finish()? }))
     }
 
@@ -351,9 +361,19 @@ impl Aggregation {
         }
     }
 
-    /// The cells of the sweep's question, once it is done.
-    fn finish_sweep(&mut self) -> Result<Partial> {
-        self.sweep.finish()?;
+    /// Hands the cells of a finished sweep to another for the next patch, if there is one.
+    fn begin_a_patch(&mut self) -> bool {
+        let Strategy::Tiled(tiling) = &mut self.strategy else { return false };
+        let Some((resolved, times)) = tiling.patches.pop() else { return false };
+        let mut sweep = Sweep::new(&self.sweep.question, &resolved);
+        std::mem::swap(&mut sweep.partial, &mut self.sweep.partial);
+        sweep.cover(&times);
+        (self.blocks_before, self.sweep) = (self.blocks_read(), sweep);
+        true
+    }
+
+    /// The cells of the sweep's question, once it has finished.
+    fn cells(&mut self) -> Result<Partial> {
         let Sweep { question, partial, .. } = &mut self.sweep;
         match (std::mem::replace(&mut self.strategy, Strategy::Whole), &question.cache) {
             (Strategy::Tiled(tiling), Some(cache)) => tiling.finish(question, partial, cache),

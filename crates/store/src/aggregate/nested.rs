@@ -34,7 +34,7 @@ const WIDE: i64 = 600 * SECOND;
 
 pub struct Nested {
     pub question: Arc<Question>,
-    pub resolved: Arc<Resolved>,
+    resolved: Arc<Resolved>,
     grid: Grid,
     fold: Fold,
     groups: Groups,
@@ -87,9 +87,13 @@ impl Nested {
             Some((key, found)) if claims.len() == targets.len() => {
                 let now = version.time_of(question.stamp);
                 let tiles = tiles_of(grid, (filter.time, time, now), own);
-                let reusable = Reusable::of(found.as_ref(), question, resolved.series.as_ref());
-                let (tiling, gaps) =
-                    Tiling::new(question, (key, found.clone()), (tiles, &reusable), &mut partial);
+                let reusable = Reusable::of(found.as_ref(), question, &resolved);
+                let (tiling, gaps) = Tiling::new(
+                    (question, &resolved),
+                    (key, found.clone()),
+                    (tiles, &reusable),
+                    &mut partial,
+                );
                 (Some(tiling), gaps)
             }
             _ => {

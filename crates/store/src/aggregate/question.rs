@@ -83,7 +83,7 @@ impl Question {
         let (Known { stamp, time }, version) = (self.aggregate.known?, &self.version);
         let since = stamp.min(version.applied.stamp);
         match version.changes.between(since, self.effective_stamp(), series) {
-            Some(touched) => around(touched.into_iter().map(|it| it.intersect(time))),
+            Some(touched) => around(touched.into_iter().map(|it| it.time.intersect(time))),
             None => Some(time),
         }
     }

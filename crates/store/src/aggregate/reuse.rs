@@ -2,76 +2,123 @@
 //!
 //! A tile is best served by a slab of just its time. Failing that, it is put together from the
 //! intervals of any slabs: smaller ones that it has outgrown, a larger one that the window's edge has
-//! entered, or its own earlier slab less the buckets that a correction touched.
+//! entered, or its own earlier slab less the buckets that a correction touched. If that was of only a few
+//! groups, the rest of those buckets is kept too, and is [patched](super::patches).
 
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
-use trefoil_model::{Grid, TimeRange};
+use trefoil_model::{Grid, Grouping, TimeRange};
 
 use super::cache::{Entry, Window};
 use super::excerpt::Label;
+use super::groups::Resolved;
 use super::partial::{Slab, intervals};
 use super::question::Question;
-use crate::series::Selection;
+use crate::changes::Touch;
 
-/// Cached windows, each with the times in which its rows may differ from those at the query's stamp.
-pub struct Reusable<'a>(pub Vec<(&'a Window, Vec<TimeRange>)>);
+/// A write spoils single cells if it spans at most so many series, in at most one in so many groups.
+const NARROW_SERIES: u32 = 1024;
+const NARROW_SHARE: usize = 4;
+/// Each patch opens its files again, so beyond this many spoilt groups whole intervals are read.
+const MAX_SPOILT: usize = 256;
+
+/// Cached windows, each with where its rows may differ from those at the query's stamp.
+pub struct Reusable<'a>(pub Vec<(&'a Window, Touched)>);
+
+#[derive(Default)]
+pub struct Touched {
+    /// The times in which any group may differ.
+    times: Vec<TimeRange>,
+    /// Those in which one may.
+    groups: Vec<(TimeRange, u32)>,
+}
 
 /// Neighbouring intervals of a slab.
 pub struct Piece<'a> {
     pub slab: &'a Slab,
     pub intervals: Range<usize>,
     pub time: TimeRange,
+    /// Its cells are wrong for these groups, if it has any of their times.
+    pub spoilt: &'a [(TimeRange, u32)],
 }
 
-fn is_untouched(time: TimeRange, touched: &[TimeRange]) -> bool {
-    !touched.iter().any(|other| other.overlaps(time))
+impl Touched {
+    /// What has been written to a question's series since a window was true, if that is known.
+    fn since(window: &Window, question: &Question, resolved: &Resolved) -> Option<Self> {
+        let (changes, stamp) = (&question.version.changes, question.effective_stamp());
+        let Grouping { row_keys, outer, .. } = question.grouping();
+        let (can_patch, mut touched) = (row_keys.is_empty() && outer.is_none(), Self::default());
+        let last = window.slabs.last().map_or(i64::MIN, |slab| slab.time.last);
+        let touches = changes.between(window.stamp, stamp, resolved.series.as_ref())?;
+        for Touch { time, series } in touches.into_iter().filter(|it| it.time.first <= last) {
+            let most =
+                (resolved.groups.len() / NARROW_SHARE).min(MAX_SPOILT - touched.groups.len());
+            let is_narrow = can_patch && most > 0 && series[1] - series[0] < NARROW_SERIES;
+            match is_narrow.then(|| resolved.groups_between(series)).filter(|it| it.len() <= most) {
+                Some(groups) => touched.groups.extend(groups.into_iter().map(|it| (time, it))),
+                None => touched.times.push(time),
+            }
+        }
+        Some(touched)
+    }
+
+    fn spares_some(&self, time: TimeRange) -> bool {
+        !self.times.iter().any(|other| other.overlaps(time))
+    }
+
+    fn spares_all(&self, time: TimeRange) -> bool {
+        self.spares_some(time) && !self.groups.iter().any(|it| it.0.overlaps(time))
+    }
 }
 
 impl<'a> Reusable<'a> {
     /// The windows of an entry, as far as it is known what has been written to these series since.
-    pub fn of(entry: Option<&'a Entry>, question: &Question, series: Option<&Selection>) -> Self {
-        let (changes, stamp) = (&question.version.changes, question.effective_stamp());
+    pub fn of(entry: Option<&'a Entry>, question: &Question, resolved: &Resolved) -> Self {
         let windows = entry.into_iter().flat_map(|entry| entry.iter());
-        let with_touches = |window: &'a Arc<Window>| {
-            Some((&**window, changes.between(window.stamp, stamp, series)?))
-        };
+        let with_touches =
+            |it: &'a Arc<Window>| Some((&**it, Touched::since(it, question, resolved)?));
         Self(windows.filter_map(with_touches).collect())
     }
 
     /// The slabs that have some of `time`, each with what has been touched since it was true.
-    fn within(&self, time: TimeRange) -> impl Iterator<Item = (&'a Arc<Slab>, &[TimeRange])> {
+    fn within(&self, time: TimeRange) -> impl Iterator<Item = (&'a Arc<Slab>, &Touched)> {
         self.0.iter().flat_map(move |&(Window { slabs, .. }, ref touched)| {
             let from = &slabs[slabs.partition_point(|slab| slab.time.last < time.first)..];
             let some = from.iter().take_while(move |slab| slab.time.first <= time.last);
-            some.map(|slab| (slab, &touched[..]))
+            some.map(move |slab| (slab, touched))
         })
     }
 
     pub fn slab_of(&self, tile: TimeRange) -> Option<&'a Arc<Slab>> {
         let mut found = self.within(tile);
-        Some(found.find(|(slab, touched)| slab.time == tile && is_untouched(tile, touched))?.0)
+        Some(found.find(|(slab, touched)| slab.time == tile && touched.spares_all(tile))?.0)
     }
 
     pub fn middle_of(&self, time: TimeRange) -> Option<&'a Arc<Slab>> {
-        let windows = self.0.iter().filter(|(_, touched)| is_untouched(time, touched));
+        let windows = self.0.iter().filter(|(_, touched)| touched.spares_all(time));
         windows.filter_map(|&(window, _)| window.middle.as_ref()).find(|slab| slab.time == time)
     }
 
     /// Pieces that lie within a tile, in order and apart.
-    pub fn pieces_of(&self, tile: TimeRange, grid: Option<Grid>) -> Vec<Piece<'a>> {
+    pub fn pieces_of(&self, tile: TimeRange, grid: Option<Grid>) -> Vec<Piece<'_>> {
         let mut pieces = Vec::new();
         for (slab, touched) in self.within(tile) {
-            let is_usable = |time| tile.intersect(time) == time && is_untouched(time, touched);
+            let is_usable = |time| tile.intersect(time) == time && touched.spares_some(time);
             let usable = intervals(slab.time, grid).enumerate().filter(|it| is_usable(it.1));
-            pieces.extend(usable.map(|(at, time)| Piece { slab, intervals: at..at + 1, time }));
+            pieces.extend(usable.map(|(at, time)| Piece {
+                slab,
+                intervals: at..at + 1,
+                time,
+                spoilt: &touched.groups,
+            }));
         }
         pieces.sort_by_key(|piece| (piece.time.first, Reverse(piece.time.last)));
         pieces.dedup_by(|next, kept| {
-            let continues =
-                std::ptr::eq(next.slab, kept.slab) && next.intervals.start == kept.intervals.end;
+            let continues = std::ptr::eq(next.slab, kept.slab)
+                && std::ptr::eq(next.spoilt, kept.spoilt)
+                && next.intervals.start == kept.intervals.end;
             if continues {
                 (kept.intervals.end, kept.time.last) = (next.intervals.end, next.time.last);
             }
@@ -81,10 +128,8 @@ impl<'a> Reusable<'a> {
     }
 
     pub fn excerpts(&self) -> Vec<Label> {
-        let true_ones = |(window, touched): &(&Window, Vec<TimeRange>)| {
-            Vec::from_iter(
-                window.excerpts.iter().filter(|it| is_untouched(it.time, touched)).copied(),
-            )
+        let true_ones = |(window, touched): &(&Window, Touched)| {
+            Vec::from_iter(window.excerpts.iter().filter(|it| touched.spares_all(it.time)).copied())
         };
         self.0.iter().flat_map(true_ones).collect()
     }

@@ -44,6 +44,19 @@ impl Column {
         }
     }
 
+    fn clear(&mut self, cell: usize) {
+        match self {
+            Self::Counts(counts) => counts[cell] = 0,
+            Self::Sums(sums) => sums[cell] = Sum::default(),
+            Self::IntegerSums(sums) => sums[cell] = 0,
+            Self::Least(keys) => keys[cell] = i64::MAX,
+            Self::Greatest(keys) => keys[cell] = i64::MIN,
+            Self::Latest(pairs) => pairs[cell] = NEVER,
+            Self::Members(sets) => sets[cell] = Members::default(),
+            Self::Calls(_, states) => states[cell] = States::default(),
+        }
+    }
+
     /// A copy of these cells.
     pub fn select(&self, cells: impl Iterator<Item = usize>) -> Self {
         fn pick<T: Clone>(states: &[T], cells: impl Iterator<Item = usize>) -> Vec<T> {
@@ -135,6 +148,12 @@ impl Sheet {
     pub fn grow(&mut self, len: usize) {
         self.rows.resize(len, 0);
         self.columns.iter_mut().for_each(|column| column.grow(len));
+    }
+
+    /// Takes all rows out of a cell.
+    pub fn clear(&mut self, cell: usize) {
+        self.rows[cell] = 0;
+        self.columns.iter_mut().for_each(|column| column.clear(cell));
     }
 
     /// A copy of these cells.

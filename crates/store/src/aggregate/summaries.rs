@@ -328,7 +328,7 @@ impl<'a> Summariser<'a> {
         }
         let mut passed = 0;
         for (at, (condition, test)) in
-            grouping.conditions.iter().zip(&self.resolved.tests).enumerate()
+            grouping.conditions.iter().zip(&*self.resolved.tests).enumerate()
         {
             match self.settle(condition, test.as_ref(), (series, rows, summaries)) {
                 Some(passes) => passed |= u64::from(passes) << at,

@@ -19,7 +19,8 @@ pub const SECOND: i64 = 1_000_000;
 const LADDER: [i64; 8] = [1, 10, 60, 300, 1_800, 3_600, 21_600, 86_400];
 /// The same in buckets, where a tile may not cut one.
 const LADDER_OF_BUCKETS: [i64; 3] = [1, 6, 36];
-/// Tiles of one second are for so many series at least, and so many in a group.
+/// Tiles of one second are for so many series at least, and so many in a group, that are asked for so often.
+const OFTEN: i64 = 3 * SECOND;
 const CROWD: usize = 512;
 const CROWDED_GROUP: usize = 8;
 /// The coarsest tile is at most this share of its window. As the window leaves one, the rest of it
@@ -36,9 +37,10 @@ pub struct Tile {
     pub lasts: bool,
 }
 
-/// Whether a second of so many series in so many groups is likely to be worth a tile.
-pub fn is_crowded(series: usize, groups: usize) -> bool {
-    series >= CROWD.max(CROWDED_GROUP * groups)
+/// Whether a second of so many series in so many groups is likely to be worth a tile, if the
+/// aggregate was last asked for so long ago.
+pub fn is_crowded(series: usize, groups: usize, idle: Option<i64>) -> bool {
+    series >= CROWD.max(CROWDED_GROUP * groups) && idle.is_some_and(|idle| idle <= OFTEN)
 }
 
 /// Tiles within `wanted` that cover `held`, which is the part of it that can have rows. None that
@@ -98,7 +100,9 @@ pub fn middle(tiles: &[Tile]) -> Option<TimeRange> {
     let length = |tile: &Tile| tile.lasts.then(|| tile.time.last - tile.time.first);
     let runs = tiles.chunk_by(|a, b| length(a) == length(b)).filter(|run| run[0].lasts);
     let (_, earlier) = runs.max_by_key(|run| length(&run[0]))?.split_last()?;
-    (earlier.len() > 2).then(|| span(earlier.iter().copied()))
+    // The middle of shorter tiles would be another at each refresh.
+    (earlier.len() > 2 && length(&earlier[0]) >= Some(50 * SECOND))
+        .then(|| span(earlier.iter().copied()))
 }
 
 /// All the time of some tiles.

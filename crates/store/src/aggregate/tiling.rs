@@ -8,7 +8,9 @@ use trefoil_model::{Result, TimeRange};
 
 use super::cache::{Cache, Entry, Key, Window};
 use super::excerpt::{Excerpt, Label};
+use super::groups::Resolved;
 use super::partial::{Partial, Slab, count_intervals, intervals};
+use super::patches::{Patch, Patches};
 use super::question::Question;
 use super::reuse::Reusable;
 use super::tiles::{self, Tile};
@@ -16,6 +18,8 @@ use super::tiles::{self, Tile};
 pub struct Tiling {
     key: Key,
     found: Option<Entry>,
+    /// What must still be added once the gaps have been.
+    pub patches: Vec<Patch>,
     /// Each with its slab, if that was cached.
     tiles: Vec<(Tile, Option<Arc<Slab>>)>,
     /// The same for the window's [middle](tiles::middle).
@@ -28,7 +32,7 @@ impl Tiling {
     /// Gives `partial` the intervals of each tile that has no slab, and what the cache holds of those.
     /// Returns the gaps that are left too, in order.
     pub fn new(
-        question: &Question,
+        (question, resolved): (&Question, &Resolved),
         (key, found): (Key, Option<Entry>),
         (tiles, reusable): (Vec<Tile>, &Reusable),
         partial: &mut Partial,
@@ -36,6 +40,7 @@ impl Tiling {
         let (grid, mut gaps) = (question.grouping().answer().grid, Vec::new());
         let middle = tiles::middle(&tiles).filter(|_| grid.is_none());
         let middle = middle.map(|time| (time, reusable.middle_of(time).cloned()));
+        let mut patches = Patches::default();
         let plan = |tile: Tile| {
             if let Some(slab) = reusable.slab_of(tile.time) {
                 return Some((tile, Some(Arc::clone(slab))));
@@ -49,11 +54,22 @@ impl Tiling {
             for piece in &pieces {
                 partial.add_slab(piece.slab, piece.intervals.clone(), piece.time.first);
             }
+            patches.add(&pieces, partial);
             tiles::add_gaps(tile.time, pieces.iter().map(|piece| piece.time), &mut gaps);
             Some((tile, None))
         };
         let tiles = tiles.into_iter().filter_map(plan).collect();
-        (Self { key, found, tiles, middle, edges: Default::default() }, gaps)
+        (
+            Self {
+                key,
+                found,
+                patches: patches.plan(resolved),
+                tiles,
+                middle,
+                edges: Default::default(),
+            },
+            gaps,
+        )
     }
 
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.

@@ -83,6 +83,25 @@ fn a_correction_spoils_only_the_bucket_that_it_falls_in() {
 }
 
 #[test]
+fn a_correction_of_one_group_has_only_that_groups_rows_read_again() {
+    let mut hour = Hour::new();
+    let all = (0..300).flat_map(|at| (2..40).map(move |series| reading(at, series, at as f64)));
+    hour.model.write(1, &Vec::from_iter(all));
+    hour.model.catch_up(&hour.replica);
+    hour.replica.flush().unwrap();
+    for (grid, value) in [(None, 1e3), (Some(Grid { width: 7 * SECOND, origin: 0 }), -1e3)] {
+        let measures = [Function::Mean, Function::Max, Function::First];
+        let grouping = by(vec![1], grid, measures.map(|it| Measure::of(it, 2)).into());
+        let first_sight = hour.blocks(&grouping, seconds(0, 300));
+        for at in (3..300).step_by(10) {
+            hour.model.write(1, &[reading(at, 2 + at % 7, value)]);
+        }
+        let again = hour.blocks(&grouping, seconds(0, 300));
+        assert!(again < first_sight / 4, "{again} of {first_sight}");
+    }
+}
+
+#[test]
 fn least_and_greatest_settle_a_condition_on_the_value_except_where_it_changes() {
     let hour = Hour::new();
     let on_values = vec![ValueSet { column: 2, keys: vec![[rank(0.5), i64::MAX]] }];
@@ -108,9 +127,11 @@ fn a_few_silent_series_are_searched_for_by_themselves() {
     let mut hour = Hour::new();
     hour.model.write(SECOND, &Vec::from_iter((1..40).map(|series| reading(4_000, series, 1.0))));
     for measures in [vec![], vec![Measure::of(Function::Last, 2)]] {
-        assert!(hour.blocks(&by(vec![1], None, measures), TimeRange::default()) < 100);
+        let grouping = by(vec![1], None, measures);
+        assert!(hour.blocks(&grouping, TimeRange::default()) < 100);
+        let view = hour.replica.view();
+        assert_eq!(view.cached_share(&Filter::default(), &grouping.into(), &hour.cache), 0.0);
     }
-    assert_eq!(hour.cache.bytes(), 0);
 }
 
 #[test]
