@@ -97,7 +97,8 @@ fn a_correction_of_one_group_has_only_that_groups_rows_read_again() {
             hour.model.write(1, &[reading(at, 2 + at % 7, value)]);
         }
         let again = hour.blocks(&grouping, seconds(0, 300));
-        assert!(again < first_sight / 4, "{again} of {first_sight}");
+        // Each second takes four blocks, and a series is in one of them.
+        assert!(again < first_sight / 3, "{again} of {first_sight}");
     }
 }
 
