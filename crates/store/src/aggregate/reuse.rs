@@ -12,7 +12,6 @@ use std::sync::Arc;
 use trefoil_model::{Grid, Grouping, TimeRange};
 
 use super::cache::{Entry, Window};
-use super::excerpt::Label;
 use super::groups::Resolved;
 use super::partial::{Slab, intervals};
 use super::question::Question;
@@ -125,12 +124,5 @@ impl<'a> Reusable<'a> {
             next.time.first <= kept.time.last
         });
         pieces
-    }
-
-    pub fn excerpts(&self) -> Vec<Label> {
-        let true_ones = |(window, touched): &(&Window, Touched)| {
-            Vec::from_iter(window.excerpts.iter().filter(|it| touched.spares_all(it.time)).copied())
-        };
-        self.0.iter().flat_map(true_ones).collect()
     }
 }

@@ -10,6 +10,7 @@ mod roster;
 mod runs;
 mod seating;
 mod stretches;
+mod strips;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use list::{Instant, List};
 pub use roster::{Roster, VACANT};
 pub use runs::read_runs;
 pub use seating::Seating;
+pub use strips::{FrameReader, take_frames};
 use trefoil_exact::Digest;
 use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{Result, Stamp, TimeRange};
@@ -113,7 +115,6 @@ impl Chunk {
 
     /// One of the table's values, unless it is null in all the rows. A frame has zero in a slot without a row.
     #[inline]
-    #[allow(dead_code, reason = "for readers of whole frames")]
     pub fn column(&self, value: usize) -> Option<&ValueColumn> {
         find(&self.values, value)
     }
