@@ -1,15 +1,17 @@
 //! Cells as the cache keeps them.
 //!
 //! A ranking has a cell for every machine in every tile, and those are most of the cache. Nearly always
-//! no value is null, so that each count is the cell's rows, and each sum fits two doubles. Such cells
-//! take three fifths of the room as plain words, and one allocation instead of several.
+//! no value is null, so that each count is the cell's rows, and each sum fits two doubles. Such columns
+//! are kept as [`Words`], in only the bytes in which their cells differ. That takes a mean's cell from
+//! 40 bytes to 11, and a tile from several allocations to one.
 
 use super::sheet::{Column, NEVER, Sheet};
 
 pub struct Packed {
     cells: usize,
-    /// The [`Form`] of each column, the rows of each cell, and then each column that is kept as words.
-    words: Box<[u64]>,
+    /// The [`Form`] of each column, the rows of each cell, each column that is kept as words, and then
+    /// room to read a whole word at the end.
+    bytes: Box<[u8]>,
     /// The other columns.
     whole: Box<[Column]>,
 }
@@ -23,75 +25,116 @@ enum Form {
     Whole,
 }
 
+/// A word for each cell: what it has above the least, without the low bits that are zero in all of those.
+#[derive(Clone, Copy)]
+struct Words<'a> {
+    least: u64,
+    shift: u8,
+    width: usize,
+    mask: u64,
+    bytes: &'a [u8],
+}
+
+impl<'a> Words<'a> {
+    /// The least word, the shift and the width.
+    const HEAD: usize = 10;
+
+    fn append(words: impl Iterator<Item = u64> + Clone, bytes: &mut Vec<u8>) {
+        let least = words.clone().min().unwrap_or(0);
+        let (count, bits) = words.clone().fold((0, 0), |it, word| (it.0 + 1, it.1 | (word - least)));
+        let shift = bits.trailing_zeros() % u64::BITS;
+        let width = (u64::BITS - (bits >> shift).leading_zeros()).div_ceil(8) as usize;
+        bytes.extend(least.to_le_bytes());
+        bytes.extend([shift as u8, width as u8]);
+        let start = bytes.len();
+        bytes.resize(start + count * width + size_of::<u64>(), 0);
+        for (word, at) in words.zip(0..) {
+            let to = &mut bytes[start + at * width..][..size_of::<u64>()];
+            to.copy_from_slice(&((word - least) >> shift).to_le_bytes());
+        }
+        bytes.truncate(start + count * width);
+    }
+
+    /// Takes the words of so many cells off the start of `rest`.
+    fn take(rest: &mut &'a [u8], cells: usize) -> Self {
+        let (&[ref least @ .., shift, width], bytes) =
+            rest.split_first_chunk::<{ Words::HEAD }>().expect("it has a head");
+        let width = usize::from(width);
+        *rest = &bytes[cells * width..];
+        let mask = u64::MAX.checked_shr(u64::BITS - 8 * width as u32).unwrap_or(0);
+        Self { least: u64::from_le_bytes(*least), shift, width, mask, bytes }
+    }
+
+    #[inline]
+    fn get(&self, cell: usize) -> u64 {
+        let word = self.bytes[cell * self.width..].first_chunk().expect("there is room at the end");
+        self.least + ((u64::from_le_bytes(*word) & self.mask) << self.shift)
+    }
+}
+
 impl Packed {
     /// A copy of some of a sheet's cells.
     pub fn of(sheet: &Sheet, cells: impl ExactSizeIterator<Item = usize> + Clone) -> Self {
         let (forms, len) = (sheet.columns.len(), cells.len());
-        let (mut words, mut whole) =
-            (Vec::with_capacity(forms + len * (1 + 2 * forms)), Vec::new());
-        words.resize(forms, Form::Words as u64);
-        words.extend(cells.clone().map(|cell| sheet.rows[cell]));
+        let most = forms + (1 + 2 * forms) * (Words::HEAD + 8 * len) + size_of::<u64>();
+        let (mut bytes, mut whole) = (Vec::with_capacity(most), Vec::new());
+        bytes.resize(forms, Form::Words as u8);
+        Words::append(cells.clone().map(|cell| sheet.rows[cell]), &mut bytes);
         for (at, column) in sheet.columns.iter().enumerate() {
-            let before = words.len();
             if matches!(column, Column::Counts(own) if cells.clone().all(|it| own[it] == sheet.rows[it]))
             {
-                words[at] = Form::Rows as u64;
-            } else if add_words(column, cells.clone(), &mut words).is_none() {
-                words.truncate(before);
-                words[at] = Form::Whole as u64;
+                bytes[at] = Form::Rows as u8;
+            } else if add_words(column, cells.clone(), &mut bytes).is_none() {
+                bytes[at] = Form::Whole as u8;
                 whole.push(column.select(cells.clone()));
             }
         }
-        Self { cells: len, words: words[..].into(), whole: whole.into() }
+        bytes.extend([0; size_of::<u64>()]);
+        Self { cells: len, bytes: bytes[..].into(), whole: whole.into() }
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.words) + self.whole.iter().map(Column::bytes).sum::<usize>()
+        self.bytes.len() + self.whole.iter().map(Column::bytes).sum::<usize>()
     }
 
     /// For each pair of cells, merges the second, which is its own, into the first, which is of a
     /// sheet with the same parts.
     pub fn add_to(&self, pairs: impl Iterator<Item = (usize, usize)> + Clone, sheet: &mut Sheet) {
-        let (forms, mut rest) = self.words.split_at(sheet.columns.len());
-        let mut take = |width: usize| rest.split_off(..width * self.cells).expect("it has those");
-        let (rows, mut whole) = (take(1), self.whole.iter());
-        pairs.clone().for_each(|(to, from)| sheet.rows[to] += rows[from]);
+        let (forms, mut rest) = self.bytes.split_at(sheet.columns.len());
+        let mut take = || Words::take(&mut rest, self.cells);
+        let (rows, mut whole) = (take(), self.whole.iter());
+        pairs.clone().for_each(|(to, from)| sheet.rows[to] += rows.get(from));
         for (column, &form) in sheet.columns.iter_mut().zip(forms) {
             let pairs = pairs.clone();
-            if form == Form::Whole as u64 {
+            if form == Form::Whole as u8 {
                 column.merge(pairs, whole.next().expect("it has one for each such form"));
                 continue;
             }
+            let own = if form == Form::Rows as u8 { rows } else { take() };
+            let key = |cell: usize| own.get(cell) as i64;
             match column {
-                Column::Counts(counts) => {
-                    let own = if form == Form::Rows as u64 { rows } else { take(1) };
-                    pairs.for_each(|(to, from)| counts[to] += own[from]);
-                }
+                Column::Counts(counts) => pairs.for_each(|(to, from)| counts[to] += own.get(from)),
                 Column::Sums(sums) => {
-                    let own = take(2).as_chunks::<2>().0;
+                    let lows = take();
                     pairs.for_each(|(to, from)| {
-                        own[from].iter().for_each(|&bits| sums[to].add(f64::from_bits(bits)));
+                        sums[to].add(f64::from_bits(own.get(from)));
+                        sums[to].add(f64::from_bits(lows.get(from)));
                     });
                 }
                 Column::IntegerSums(sums) => {
-                    let own = take(2).as_chunks::<2>().0;
+                    let lows = take();
                     pairs.for_each(|(to, from)| {
-                        sums[to] +=
-                            i128::from(own[from][0] as i64) << 64 | i128::from(own[from][1]);
+                        sums[to] += i128::from(key(from)) << 64 | i128::from(lows.get(from));
                     });
                 }
-                Column::Least(keys) => {
-                    let own = take(1);
-                    pairs.for_each(|(to, from)| keys[to] = keys[to].min(own[from] as i64));
-                }
+                Column::Least(keys) => pairs.for_each(|(to, from)| keys[to] = keys[to].min(key(from))),
                 Column::Greatest(keys) => {
-                    let own = take(1);
-                    pairs.for_each(|(to, from)| keys[to] = keys[to].max(own[from] as i64));
+                    pairs.for_each(|(to, from)| keys[to] = keys[to].max(key(from)));
                 }
                 Column::Latest(latest) => {
-                    let own = take(2).as_chunks::<2>().0;
+                    let keys = take();
                     pairs.for_each(|(to, from)| {
-                        let [time, key] = own[from].map(|word| word as i64);
+                        let (time, key) = (key(from), keys.get(from) as i64);
                         latest[to] = latest[to].max((time, (time != NEVER.0).then_some(key)));
                     });
                 }
@@ -104,29 +147,59 @@ impl Packed {
 /// Appends these cells of a column as words, unless one of them does not fit.
 fn add_words(
     column: &Column,
-    mut cells: impl Iterator<Item = usize>,
-    words: &mut Vec<u64>,
+    cells: impl Iterator<Item = usize> + Clone,
+    bytes: &mut Vec<u8>,
 ) -> Option<()> {
-    match column {
-        Column::Counts(counts) => words.extend(cells.map(|cell| counts[cell])),
-        Column::Sums(sums) => cells.try_for_each(|cell| {
+    let pair = |cell: usize| match column {
+        Column::Sums(sums) => {
             let (high, low) = sums[cell].pair().filter(|(high, low)| (high + low).is_finite())?;
-            words.extend([high.to_bits(), low.to_bits()]);
-            Some(())
-        })?,
-        Column::IntegerSums(sums) => {
-            words.extend(cells.flat_map(|cell| [(sums[cell] >> 64) as u64, sums[cell] as u64]));
+            Some([high.to_bits(), low.to_bits()])
         }
-        Column::Least(keys) | Column::Greatest(keys) => {
-            words.extend(cells.map(|cell| keys[cell] as u64));
-        }
-        Column::Latest(latest) => cells.try_for_each(|cell| {
+        Column::IntegerSums(sums) => Some([(sums[cell] >> 64) as u64, sums[cell] as u64]),
+        Column::Latest(latest) => {
             let (time, key) = latest[cell];
-            (key.is_some() == (time != NEVER.0)).then_some(())?;
-            words.extend([time as u64, key.unwrap_or(0) as u64]);
-            Some(())
-        })?,
+            (key.is_some() == (time != NEVER.0)).then_some([time as u64, key.unwrap_or(0) as u64])
+        }
+        _ => None,
+    };
+    match column {
+        Column::Counts(counts) => Words::append(cells.map(|cell| counts[cell]), bytes),
+        Column::Least(keys) | Column::Greatest(keys) => {
+            Words::append(cells.map(|cell| keys[cell] as u64), bytes);
+        }
         Column::Members(_) | Column::Calls(..) => return None,
+        Column::Sums(_) | Column::IntegerSums(_) | Column::Latest(_) => {
+            let mut pairs = Vec::with_capacity(cells.size_hint().0);
+            for cell in cells {
+                pairs.push(pair(cell)?);
+            }
+            (0..2).for_each(|half| Words::append(pairs.iter().map(|pair| pair[half]), bytes));
+        }
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_come_back_from_only_the_bytes_in_which_they_differ() {
+        let cases: [(&[u64], usize); 6] = [
+            (&[], 0),
+            (&[7, 7, 7], 0),
+            (&[290, 300, 45], 1),
+            (&[0, 3 << 52, 1 << 63], 2),
+            (&[0, u64::MAX], 8),
+            (&[1 << 63, 0], 1),
+        ];
+        for (words, width) in cases {
+            let mut bytes = Vec::new();
+            Words::append(words.iter().copied(), &mut bytes);
+            assert_eq!(bytes.len(), Words::HEAD + width * words.len());
+            bytes.extend([0xff; 8]);
+            let packed = Words::take(&mut &bytes[..], words.len());
+            assert_eq!(Vec::from_iter((0..words.len()).map(|at| packed.get(at))), words);
+        }
+    }
 }
