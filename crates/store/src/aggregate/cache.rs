@@ -7,25 +7,26 @@
 //! An entry is for one aggregate of one replica, and holds the tiles of the last few *windows* that it
 //! was asked over. A query may take tiles from all of them, and replaces only the one that it follows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use trefoil_model::{Filter, Grouping, Outer, Result, Stamp, TimeRange};
+use trefoil_model::{Filter, Grouping, Outer, Result, Stamp, TagSet, TagTest, TimeRange};
 use trefoil_resources::Share;
 
-use super::groups::Resolved;
 use super::partial::Slab;
+use super::scope::Scope;
 use super::tiles::SECOND;
 use super::{Totals, Whole};
 use crate::version::Version;
 
 /// What an entry is expected to weigh, and what it weighs besides its cells and its key's texts.
-const USUAL_BYTES: u64 = 16 << 10;
+const USUAL_BYTES: u64 = 8 << 10;
 const KEY_BYTES: usize = 1 << 10;
-/// Finding the groups of so many series takes longer than looking them up, so they are kept, in this
+/// Finding the groups of so many series takes longer than looking them up, so their scope is kept, in this
 /// share of the cache.
 const CROWD: usize = 32;
-const CROWDS_SHARE: u64 = 6;
+const SCOPES_SHARE: u64 = 5;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
 const WHOLES_SHARE: u64 = 16;
 /// An entry has at most so many windows, and drops one that has not been asked for in so long.
@@ -40,9 +41,7 @@ type Named<K, V> = trefoil_resources::Cache<K, V>;
 #[derive(Clone)]
 pub struct Cache {
     tiles: Named<Key, Entry>,
-    /// Each with the number of series that the replica had.
-    crowds: Named<Key, (usize, Arc<Resolved>)>,
-
+    scopes: Named<Series, Scope>,
     wholes: Named<Whole, Totals>,
     has_tiles: bool,
 }
@@ -53,11 +52,11 @@ pub type Entry = Arc<[Arc<Window>]>;
 impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
-        let [crowds, wholes] = [CROWDS_SHARE, WHOLES_SHARE].map(|share| bytes / share);
-        let tiles = bytes - crowds - wholes;
+        let [scopes, wholes] = [SCOPES_SHARE, WHOLES_SHARE].map(|share| bytes / share);
+        let tiles = bytes - scopes - wholes;
         Self {
             tiles: Named::new("tiles", Share::Tiles, tiles, USUAL_BYTES),
-            crowds: Named::new("selections", Share::Tiles, crowds, USUAL_BYTES),
+            scopes: Named::new("selections", Share::Tiles, scopes, USUAL_BYTES),
             wholes: Named::new("partition_totals", Share::Tiles, wholes, USUAL_BYTES),
             has_tiles: true,
         }
@@ -74,7 +73,7 @@ impl Cache {
 
     /// The bytes that it holds.
     pub fn bytes(&self) -> u64 {
-        self.tiles.bytes() + self.crowds.bytes() + self.wholes.bytes()
+        self.tiles.bytes() + self.scopes.bytes() + self.wholes.bytes()
     }
 
     /// Keeps the totals of a whole replica.
@@ -88,24 +87,23 @@ impl Cache {
         self.wholes.get(whole).filter(|_| self.has_tiles)
     }
 
-    /// What `resolve` gives for a key whose filter at `most` so many series pass, or what it gave since
-    /// the last new series came.
-    pub(super) fn resolved(
+    /// What `resolve` makes of the scope of a key, whose filter at `most` so many series pass. That is kept
+    /// until a new series comes.
+    pub(super) fn in_scope<T>(
         &self,
-        (version, key): (&Version, &Key),
+        (version, filter, key): (&Version, &Filter, &Key),
         most: usize,
-        resolve: impl FnOnce() -> Result<Resolved>,
-    ) -> Result<Arc<Resolved>> {
-        if most < CROWD {
-            return resolve().map(Arc::new);
+        resolve: impl FnOnce(&mut Scope) -> Result<T>,
+    ) -> Result<T> {
+        let known = (most >= CROWD).then(|| self.scopes.get(&key.series)).flatten();
+        let known = known.filter(|known| known.bound == version.dictionary.len());
+        let before = known.as_ref().map(Scope::bytes);
+        let mut scope = known.unwrap_or_else(|| Scope::of(version, filter));
+        let resolved = resolve(&mut scope)?;
+        if most >= CROWD && before != Some(scope.bytes()) {
+            let bytes = key.series.bytes() + scope.bytes();
+            self.scopes.insert(key.series.clone(), scope, bytes as u64);
         }
-        let series = version.dictionary.len();
-        if let Some((_, known)) = self.crowds.get(key).filter(|known| known.0 == series) {
-            return Ok(known);
-        }
-        let resolved = Arc::new(resolve()?);
-        let bytes = key.bytes() + resolved.bytes();
-        self.crowds.insert(key.clone(), (series, Arc::clone(&resolved)), bytes as u64);
         Ok(resolved)
     }
 
@@ -139,16 +137,32 @@ impl Cache {
 /// An aggregate of one replica, but for its window and its stamp.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Key {
-    replica: u64,
-    filter: Filter,
+    series: Series,
     grouping: Arc<Grouping>,
 }
 
+/// Names the series of a replica that pass a filter. Of a test it has only the digest, since the rest may
+/// list thousands of machines.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Series {
+    replica: u64,
+    tags: Arc<BTreeMap<usize, TagSet>>,
+    tests: Vec<u128>,
+}
+
+impl Series {
+    fn bytes(&self) -> usize {
+        let texts = postcard::experimental::serialized_size(&*self.tags).unwrap_or(0);
+        KEY_BYTES + texts + self.tags.values().map(|set| size_of_val(&set.0[..])).sum::<usize>()
+    }
+}
+
 impl Key {
+    /// The filter's value ranges only prune. The grouping has the conditions that they came from.
     pub fn new(version: &Version, filter: &Filter, grouping: &Arc<Grouping>) -> Self {
-        // Value ranges only prune. The grouping has the conditions that they came from.
-        let filter =
-            Filter { time: TimeRange::default(), value_ranges: Vec::new(), ..filter.clone() };
+        let tests = filter.tests.iter().map(TagTest::digest).collect();
+        let series =
+            Series { replica: version.changes.id, tags: filter.tags.clone().into(), tests };
         // A replica that has any shared group keeps no tiles, and to the others those make no difference.
         let grouping = match grouping.outer.as_deref() {
             Some(outer) if !outer.shared.is_empty() => {
@@ -157,14 +171,12 @@ impl Key {
             }
             _ => Arc::clone(grouping),
         };
-        Self { replica: version.changes.id, filter, grouping }
+        Self { series, grouping }
     }
 
     fn bytes(&self) -> usize {
-        let texts = postcard::experimental::serialized_size(&self.filter).unwrap_or(0);
-        let ranges = self.filter.tags.values().map(|set| size_of_val(&set.0[..]));
         let formulas = self.grouping.formulas.iter().map(|it| it.code.len() + it.text.len());
-        KEY_BYTES + texts + ranges.chain(formulas).sum::<usize>()
+        self.series.bytes() + formulas.sum::<usize>()
     }
 }
 
@@ -174,6 +186,8 @@ pub struct Window {
     /// The time of that stamp, and the times that the query asked for.
     pub now: i64,
     pub wanted: TimeRange,
+    /// When an asker last lacked any of its old buckets.
+    pub needed: i64,
     pub slabs: Vec<Arc<Slab>>,
     /// Those of its [middle](super::tiles::middle) once more, merged, if it has no buckets.
     pub middle: Option<Arc<Slab>>,

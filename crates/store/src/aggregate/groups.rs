@@ -7,13 +7,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::row::{RowConverter, SortField};
 use foldhash::HashMap;
-use trefoil_kernels::bitset::{BitSet, CountedBitSet};
 use trefoil_model::{ColumnRole, Operand, Result, ShardKey, Tag};
 
 use super::formulas::declined;
 use super::names::Names;
 use super::parts::{Kind, Part};
 use super::question::Question;
+use super::scope::Scope;
 use crate::read::scan::bug;
 use crate::series::Selection;
 use crate::version::Version;
@@ -32,35 +32,34 @@ pub struct Resolved {
     /// For each of the measures' conditions, its part on tags.
     pub tests: Arc<[Option<TagMask>]>,
     /// For each part that counts the values of a tag, those values.
-    members: Arc<[Option<Groups>]>,
+    members: Arc<[Option<Arc<Groups>>]>,
 }
 
 impl Resolved {
-    /// `series` are those that pass the question's filter.
-    pub fn new(question: &Question, mut series: Option<Selection>) -> Result<Self> {
+    /// `scope` is that of the question's filter.
+    pub fn new(question: &Question, scope: &mut Scope) -> Result<Self> {
         let (version, grouping) = (&*question.version, question.grouping());
+        let (mut narrower, mut scope) = (None, scope);
         if let Some(formula) = grouping.condition.on_tags {
-            let bound = version.dictionary.len();
-            let all = series.unwrap_or_else(|| Selection::of(bound, (0..bound as u32).collect()));
-            let test = TagMask::new(question, Some(&all), formula)?;
-            series = Some(all.only(|&id| test.passes(id)));
+            let test = TagMask::new(question, scope, formula)?;
+            let bound = test.classes.series_bound;
+            let all = || Selection::of(bound, (0..bound as u32).collect());
+            let series = scope.series.clone().unwrap_or_else(all).only(|&id| test.passes(id));
+            scope = narrower.insert(Scope::with(Some(series)));
         }
-        let test = |formula| TagMask::new(question, series.as_ref(), formula);
-        let tests = grouping.conditions.iter().map(|it| it.on_tags.map(test).transpose());
+        let mut test = |formula| TagMask::new(question, scope, formula);
+        let tests = grouping.conditions.iter().map(|it| it.on_tags.map(&mut test).transpose());
+        let tests = tests.collect::<Result<_>>()?;
         let members = |part: &Part| match (part.kind, part.of) {
-            (Kind::Members, Operand::Column(tag)) => {
-                Some(Groups::new(version, series.as_ref(), &[tag]))
-            }
+            (Kind::Members, Operand::Column(tag)) => Some(scope.groups(version, &[tag])),
             _ => None,
         };
-        Ok(Self {
-            groups: Groups::new(version, series.as_ref(), &grouping.tags)
-                .joined_by_keys(question)?
-                .into(),
-            tests: tests.collect::<Result<_>>()?,
-            members: question.parts.iter().map(members).collect(),
-            series,
-        })
+        let members = question.parts.iter().map(members).collect();
+        let mut groups = scope.groups(version, &grouping.tags);
+        if !grouping.tag_keys.is_empty() && groups.len() > 1 {
+            Arc::make_mut(&mut groups).join_by_keys(question)?;
+        }
+        Ok(Self { series: scope.series.clone(), groups, tests, members })
     }
 
     /// The same, for only some of its series.
@@ -92,29 +91,21 @@ impl Resolved {
 
     /// The names of the values that each such part counts.
     pub fn names_of_members(&self, version: &Version) -> Vec<Names> {
-        let names = |all: &Groups| all.names_of(version, 0..all.len() as u32);
+        let names = |all: &Arc<Groups>| all.names_of(version, 0..all.len() as u32);
         self.members.iter().flatten().map(names).collect()
-    }
-
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        let tests = self.tests.iter().flatten().map(|test| &test.classes);
-        let all = tests.chain(self.members.iter().flatten()).chain([&*self.groups]);
-        let selection = self.series.as_ref().map_or(0, |some| 4 * some.len());
-        selection + self.groups.series_bound / 8 + all.map(Groups::bytes).sum::<usize>()
     }
 }
 
 /// Whether a formula of tags is true of each series.
 pub struct TagMask {
-    classes: Groups,
+    classes: Arc<Groups>,
     results: Vec<bool>,
 }
 
 impl TagMask {
-    fn new(question: &Question, series: Option<&Selection>, formula: usize) -> Result<Self> {
+    fn new(question: &Question, scope: &mut Scope, formula: usize) -> Result<Self> {
         let columns = &question.grouping().formulas[formula].columns;
-        let classes = Groups::new(&question.version, series, columns);
+        let classes = scope.groups(&question.version, columns);
         if classes.len() == 0 {
             return Ok(Self { classes, results: Vec::new() });
         }
@@ -133,6 +124,7 @@ impl TagMask {
 ///
 /// Groups are numbered in the order of their first series. A dictionary only grows, so a group
 /// keeps its number from one query to the next, and cached cells need not name theirs.
+#[derive(Clone)]
 pub struct Groups {
     /// Positions in [`Table::tags`](trefoil_model::Table::tags).
     tags: Vec<usize>,
@@ -144,12 +136,48 @@ pub struct Groups {
 }
 
 /// The group of each series.
+#[derive(Clone)]
 enum Lookup {
     OnlyOne,
     /// Of each from the first that is given on.
     Table(u32, Vec<u32>),
-    /// Of each member in turn, where they are too far apart for a table to be worth filling.
-    Members(CountedBitSet, Vec<u32>),
+    /// Where the series are too far apart for a table to be worth filling.
+    Runs(Runs),
+}
+
+/// Runs of series that are in one group, if they are in any.
+#[derive(Clone)]
+struct Runs {
+    /// The last series of each, in order, and its group.
+    ends: Vec<[u32; 2]>,
+    /// For each block of `1 << shift` series, the first run that does not end before it.
+    starts: Vec<u32>,
+    shift: u32,
+}
+
+impl Runs {
+    /// For series in order, of which there is at least one, and the group of each.
+    fn new(ids: &[u32], groups: &[u32]) -> Self {
+        let is_end = |&at: &usize| groups.get(at + 1) != Some(&groups[at]);
+        let mut ends =
+            Vec::from_iter((0..ids.len()).filter(is_end).map(|at| [ids[at], groups[at]]));
+        ends.shrink_to_fit();
+        let last = ids[ids.len() - 1];
+        let (shift, mut at) = ((last / ends.len() as u32).max(1).ilog2(), 0);
+        let start = |block: u32| {
+            at += ends[at..].iter().take_while(|end| end[0] < block << shift).count();
+            at as u32
+        };
+        Self { starts: (0..=last >> shift).map(start).collect(), ends, shift }
+    }
+
+    #[inline]
+    fn group_of(&self, series: u32) -> u32 {
+        let block = (series >> self.shift) as usize;
+        let first = self.starts[block] as usize;
+        let last = self.starts.get(block + 1).map_or(self.ends.len() - 1, |&it| it as usize);
+        self.ends[first + self.ends[first..last].partition_point(|end| end[0] < series)][1]
+    }
 }
 
 impl Groups {
@@ -194,10 +222,7 @@ impl Groups {
                     ids.iter().zip(groups).for_each(|(id, of)| table[(id - first) as usize] = of);
                     Lookup::Table(first, table)
                 }
-                _ => Lookup::Members(
-                    BitSet::of(last as usize + 1, ids.iter().copied()).counted(),
-                    groups,
-                ),
+                _ => Lookup::Runs(Runs::new(ids, &groups)),
             },
             _ => Lookup::OnlyOne,
         };
@@ -216,19 +241,19 @@ impl Groups {
         question.aggregate.formulas[formula].evaluate(columns.collect::<Result<_>>()?, self.len())
     }
 
-    /// Makes one group of those that agree in the question's keys of tags, if it has any.
-    fn joined_by_keys(mut self, question: &Question) -> Result<Self> {
+    /// Makes one group of those that agree in the question's keys of tags.
+    fn join_by_keys(&mut self, question: &Question) -> Result<()> {
         let keys = &question.grouping().tag_keys;
-        if keys.is_empty() || self.len() < 2 {
-            return Ok(self);
-        }
         let keys = keys.iter().map(|&key| self.evaluate(question, key));
         let (numbers, firsts) = number_alike(&keys.collect::<Result<Vec<_>>>()?)?;
         self.leaders = firsts.iter().map(|&first| self.leaders[first as usize]).collect();
-        if let Lookup::Table(_, groups) | Lookup::Members(_, groups) = &mut self.of {
-            groups.iter_mut().for_each(|group| *group = numbers[*group as usize]);
+        let renumber = |group: &mut u32| *group = numbers[*group as usize];
+        match &mut self.of {
+            Lookup::OnlyOne => {}
+            Lookup::Table(_, groups) => groups.iter_mut().for_each(renumber),
+            Lookup::Runs(runs) => runs.ends.iter_mut().map(|end| &mut end[1]).for_each(renumber),
         }
-        Ok(self)
+        Ok(())
     }
 
     pub fn len(&self) -> usize {
@@ -240,9 +265,9 @@ impl Groups {
         let lookup = match &self.of {
             Lookup::OnlyOne => 0,
             Lookup::Table(_, groups) => size_of_val(&groups[..]),
-            Lookup::Members(_, groups) => size_of_val(&groups[..]) + self.series_bound / 4,
+            Lookup::Runs(runs) => size_of_val(&runs.ends[..]) + size_of_val(&runs.starts[..]),
         };
-        size_of_val(&self.leaders[..]) + lookup
+        size_of::<Self>() + size_of::<u32>() * self.leaders.capacity() + lookup
     }
 
     /// The group of one of the series that they were made for.
@@ -251,7 +276,7 @@ impl Groups {
         match &self.of {
             Lookup::OnlyOne => 0,
             Lookup::Table(first, groups) => groups[(series - first) as usize],
-            Lookup::Members(members, groups) => groups[members.before(series)],
+            Lookup::Runs(runs) => runs.group_of(series),
         }
     }
 

@@ -43,6 +43,7 @@ mod patches;
 mod question;
 mod reuse;
 mod rows;
+mod scope;
 mod sheet;
 mod sources;
 mod stretches;
@@ -71,6 +72,7 @@ use nested::Nested;
 use partial::{Partial, count_intervals, intervals};
 use question::Question;
 use reuse::Reusable;
+use scope::Scope;
 use sweep::Sweep;
 use tiles::SECOND;
 use tiling::Tiling;
@@ -176,18 +178,21 @@ impl Start {
         let Question { version, filter, aggregate, cache, .. } = question;
         // Most replicas that are asked about one value of a tag do not have it.
         let most = Selection::most_matching(&version.dictionary, filter);
-        let resolve = || match most {
-            0 => Resolved::new(question, Some(Selection::of(0, Vec::new()))),
-            _ => Resolved::new(question, Selection::matching(&version.dictionary, filter)),
-        };
+        let resolve = |scope: &mut Scope| Resolved::new(question, scope).map(Arc::new);
         let (resolved, cached) = match cache.as_ref().filter(|_| most > 0) {
             Some(cache) => {
                 let key = Key::new(version, filter, &aggregate.grouping);
                 // The slabs are taken before the series are, so that they hold no series unknown to us.
                 let found = cache.has_tiles().then(|| cache.get(&key));
-                (cache.resolved((version, &key), most, resolve)?, found.map(|found| (key, found)))
+                (
+                    cache.in_scope((version, filter, &key), most, resolve)?,
+                    found.map(|found| (key, found)),
+                )
             }
-            None => (Arc::new(resolve()?), None),
+            None if most == 0 => {
+                (resolve(&mut Scope::with(Some(Selection::of(0, Vec::new()))))?, None)
+            }
+            None => (resolve(&mut Scope::of(version, filter))?, None),
         };
         let time = (resolved.groups.len() > 0).then(|| filter.time.intersect(times_held(version)));
         Ok(Self { resolved, time: time.filter(|time| !time.is_empty()), cached })

@@ -41,7 +41,8 @@ impl<'a> Words<'a> {
 
     fn append(words: impl Iterator<Item = u64> + Clone, bytes: &mut Vec<u8>) {
         let least = words.clone().min().unwrap_or(0);
-        let (count, bits) = words.clone().fold((0, 0), |it, word| (it.0 + 1, it.1 | (word - least)));
+        let (count, bits) =
+            words.clone().fold((0, 0), |it, word| (it.0 + 1, it.1 | (word - least)));
         let shift = bits.trailing_zeros() % u64::BITS;
         let width = (u64::BITS - (bits >> shift).leading_zeros()).div_ceil(8) as usize;
         bytes.extend(least.to_le_bytes());
@@ -127,7 +128,9 @@ impl Packed {
                         sums[to] += i128::from(key(from)) << 64 | i128::from(lows.get(from));
                     });
                 }
-                Column::Least(keys) => pairs.for_each(|(to, from)| keys[to] = keys[to].min(key(from))),
+                Column::Least(keys) => {
+                    pairs.for_each(|(to, from)| keys[to] = keys[to].min(key(from)))
+                }
                 Column::Greatest(keys) => {
                     pairs.for_each(|(to, from)| keys[to] = keys[to].max(key(from)));
                 }

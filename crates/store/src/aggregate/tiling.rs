@@ -12,11 +12,18 @@ use super::partial::{Partial, Slab, count_intervals, intervals};
 use super::patches::{Patch, Patches};
 use super::question::Question;
 use super::reuse::Reusable;
-use super::tiles::{self, Tile};
+use super::tiles::{self, SECOND, Tile};
+
+/// An asker keeps a chart's finished buckets, and asks again for those of its last minutes, which late
+/// rows may change. Older ones are dropped here, once no asker has lacked any for a while.
+const OLD: i64 = 660 * SECOND;
+const UNNEEDED: i64 = 60 * SECOND;
 
 pub struct Tiling {
     key: Key,
     found: Option<Entry>,
+    /// For its [window](Window::needed).
+    needed: i64,
     /// What must still be added once the gaps have been.
     pub patches: Vec<Patch>,
     /// Each with its slab, if that was cached.
@@ -38,7 +45,14 @@ impl Tiling {
         let middle = tiles::middle(&tiles).filter(|_| grid.is_none());
         let middle = middle.map(|time| (time, reusable.middle_of(time).cloned()));
         let mut patches = Patches::default();
+        let (now, old) = (question.version.time_of(question.stamp), old_and_known(question));
+        let before = found.as_ref().and_then(|entry| entry.first()).filter(|_| old.is_some());
+        let needed = before.map_or(now, |window| window.needed);
+        let dropped = old.filter(|_| now - needed > UNNEEDED);
         let plan = |tile: Tile| {
+            if dropped.is_some_and(|time| time.intersect(tile.time) == tile.time) {
+                return None;
+            }
             if let Some(slab) = reusable.slab_of(tile.time) {
                 return Some((tile, Some(Arc::clone(slab))));
             }
@@ -56,7 +70,7 @@ impl Tiling {
             Some((tile, None))
         };
         let tiles = tiles.into_iter().filter_map(plan).collect();
-        (Self { key, found, patches: patches.plan(resolved), tiles, middle }, gaps)
+        (Self { key, found, needed, patches: patches.plan(resolved), tiles, middle }, gaps)
     }
 
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
@@ -74,7 +88,8 @@ impl Tiling {
     /// Caches the new tiles, once `partial` has its gaps too. Returns the cells of all tiles, as far as
     /// the asker does not know them.
     pub fn finish(self, question: &Question, partial: &Partial, cache: &Cache) -> Result<Partial> {
-        let (Self { key, tiles, middle, .. }, aggregate) = (self, question.aggregate.answer());
+        let (Self { key, needed, tiles, middle, .. }, aggregate) =
+            (self, question.aggregate.answer());
         let (grid, mut all) = (aggregate.grouping.grid, partial.emptied());
         let span = tiles::span(tiles.iter().map(|it| it.0));
         all.add_intervals(question.unknown_in(span).flat_map(|time| intervals(time, grid)));
@@ -102,6 +117,7 @@ impl Tiling {
             stamp: question.effective_stamp(),
             now: question.version.time_of(question.stamp),
             wanted: question.filter.time,
+            needed,
             slabs,
             middle,
         };
@@ -109,4 +125,14 @@ impl Tiling {
         all.sheet.compact(aggregate)?;
         Ok(all)
     }
+}
+
+/// The time of a chart's old buckets, if the asker knows them all. Those of an outer aggregate are small
+/// and dear, and are never dropped.
+fn old_and_known(question: &Question) -> Option<TimeRange> {
+    let (known, wanted) = (question.aggregate.known?.time, question.filter.time);
+    let grid = question.grouping().grid.filter(|_| question.grouping().outer.is_none())?;
+    let last = wanted.last.min(question.version.time_of(question.stamp)).saturating_sub(OLD);
+    let old = grid.whole_buckets(TimeRange { last, ..wanted });
+    (known.intersect(old) == old).then_some(old)
 }

@@ -13,13 +13,13 @@ use super::{Dictionary, Ranking, TagValues};
 /// So many runs of a posting are read in the time that finding one series' code takes.
 const RUNS_PER_LOOKUP: usize = 8;
 
-/// Some series, but in general not all.
+/// Some series, but in general not all. It is cheap to clone.
 #[derive(Clone)]
 pub struct Selection {
-    ids: Vec<u32>,
-    members: BitSet,
+    ids: Arc<[u32]>,
+    members: Arc<BitSet>,
     /// Tags, each with the codes that a member can have there.
-    allowed: Vec<(usize, BitSet)>,
+    allowed: Arc<[(usize, BitSet)]>,
 }
 
 impl Selection {
@@ -35,7 +35,8 @@ impl Selection {
         verdicts.iter().any(|it| it.has_failures()).then_some(())?;
         let allowed = Self::matching_with(dictionary, filter, Failures::Include);
         let series = dictionary.read();
-        let mut ids = allowed.map_or_else(|| (0..series.len() as u32).collect(), |it| it.ids);
+        let mut ids =
+            allowed.map_or_else(|| (0..series.len() as u32).collect(), |it| it.ids.to_vec());
         ids.retain(|&id| verdicts.iter().any(|it| it.fails_on(&series, id)));
         (!ids.is_empty()).then(|| Self::of(series.len(), ids))
     }
@@ -78,7 +79,8 @@ impl Selection {
                 ids.retain(|&id| codes.contains(series.code(id, *tag)));
             }
         }
-        (ids.len() < series.len()).then(|| Self { allowed, ..Self::of(series.len(), ids) })
+        (ids.len() < series.len())
+            .then(|| Self { allowed: allowed.into(), ..Self::of(series.len(), ids) })
     }
 
     /// A bound on how many series pass `filter`, which is quicker to find than they are.
@@ -96,7 +98,8 @@ impl Selection {
     /// These series, out of `total`.
     pub fn of(total: usize, ids: Vec<u32>) -> Self {
         let total = if ids.is_empty() { 0 } else { total };
-        Self { members: BitSet::of(total, ids.iter().copied()), ids, allowed: Vec::new() }
+        let members = BitSet::of(total, ids.iter().copied()).into();
+        Self { members, ids: ids.into(), allowed: Arc::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -119,10 +122,10 @@ impl Selection {
     }
 
     /// Those of the members that are wanted.
-    pub fn only(mut self, is_wanted: impl Fn(&u32) -> bool) -> Self {
-        self.ids.retain(is_wanted);
-        let bound = self.ids.iter().max().map_or(0, |&id| id as usize + 1);
-        Self { allowed: self.allowed, ..Self::of(bound, self.ids) }
+    pub fn only(self, is_wanted: impl Fn(&u32) -> bool) -> Self {
+        let ids = Vec::from_iter(self.ids.iter().copied().filter(is_wanted));
+        let bound = ids.iter().max().map_or(0, |&id| id as usize + 1);
+        Self { allowed: self.allowed, ..Self::of(bound, ids) }
     }
 
     /// Whether each of the 64 series from `first` on is a member, lowest bit first.

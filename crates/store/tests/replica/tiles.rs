@@ -136,6 +136,27 @@ fn a_few_silent_series_are_searched_for_by_themselves() {
 }
 
 #[test]
+fn old_buckets_are_dropped_once_the_asker_has_known_them_for_a_minute() {
+    let mut hour = Hour::new();
+    let filter = Filter { time: seconds(0, 3_600), ..Filter::default() };
+    hour.blocks(&chart(), filter.time);
+    let mut share_after = |passed: i64| {
+        let known = Known { stamp: hour.model.stamp(), time: seconds(0, 3_500) };
+        hour.model.write(passed * SECOND, &[reading(3_599, 0, 2.0)]);
+        hour.model.catch_up(&hour.replica);
+        let (view, asked) =
+            (hour.replica.view(), Aggregate { known: Some(known), ..chart().into() });
+        let mut work =
+            view.aggregate(hour.model.stamp(), &filter, &asked, Some(&hour.cache)).unwrap();
+        while work.step().unwrap().is_none() {}
+        view.cached_share(&filter, &asked.grouping, &hour.cache)
+    };
+    assert!(share_after(30) > 0.9);
+    assert!((0.15..0.3).contains(&share_after(40)));
+    assert!(hour.blocks(&chart(), filter.time) > 500);
+}
+
+#[test]
 fn known_buckets_are_neither_read_nor_sent_but_a_change_in_them_is_reported() {
     let mut hour = Hour::new();
     let known = Known { stamp: hour.model.stamp(), time: seconds(10, 2_990) };
