@@ -148,7 +148,10 @@ class Trial:
         ways += [ways[0] | {"shortcuts": "off" if ways[0]["shortcuts"] is None else None}]
         ways += [ways[0] | {"shortcuts": None, "distribute": None}]
         ways = [way | {"search_path": None} for way in ways]
-        ways += [ways[-1] | {"layout": None, "search_path": disguises.any_schema(random, self.table)}]
+        # Only a LIMIT straight from a table takes the earliest rows.
+        if not re.search("LIMIT|OFFSET|FETCH", query.sql):
+            schema = disguises.any_schema(random, self.table)
+            ways += [ways[-1] | {"layout": None, "search_path": schema}]
 
         if problem := self.check(query, expected, stamp, ways):
             self.report(f"query {number}", zone, query, problem)
