@@ -16,7 +16,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use clap::Parser;
 use cpu_time::ThreadTime;
-use trefoil_model::{Filter, Layout, LogIndex, LogPosition, Stamp, Term, TimeRange, WriteId};
+use trefoil_model::{Filter, Layout, LogIndex, LogPosition, ReplicaStats, Stamp, Term, TimeRange, WriteId};
 use trefoil_store::{Cache, Options, Replica, View, Write};
 
 use crate::live::Live;
@@ -72,6 +72,9 @@ struct Arguments {
     /// Only apply, flush and merge
     #[arg(long)]
     load_only: bool,
+    /// Instead of scanning, write everything again with other values
+    #[arg(long)]
+    correct: bool,
     /// Instead of scanning, rebuild each other layout from each one
     #[arg(long)]
     rebuild: bool,
@@ -103,9 +106,12 @@ fn main() -> Result<()> {
         };
         let (mut live, age) =
             (arguments.live.map(live), Duration::from_secs(arguments.flush_seconds));
-        load(&replica, layout, &workload, age, live.as_mut())?;
+        load(&replica, layout, &workload.writes, age, live.as_mut())?;
+        if arguments.correct {
+            load(&replica, layout, &corrections(&workload), age, None)?;
+        }
         live.iter().for_each(|live| live.print(shards));
-        if arguments.load_only || live.is_some() {
+        if arguments.load_only || arguments.correct || live.is_some() {
             continue;
         }
         if arguments.rebuild {
@@ -159,13 +165,13 @@ fn quickest<T>(repeats: usize, work: impl Fn() -> Result<T>) -> Result<(Duration
 fn load(
     replica: &Replica,
     layout: &Layout,
-    workload: &Workload,
+    writes: &[Write],
     age: Duration,
     mut live: Option<&mut Live>,
 ) -> Result<()> {
     let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
-    let mut flushed = workload.writes[0].stamp;
-    for (index, write) in (1..).zip(&workload.writes) {
+    let mut flushed = writes[0].stamp;
+    for (index, write) in (replica.applied().index.0 + 1..).zip(writes) {
         let position = LogPosition { index: LogIndex(index), term: Term(1) };
         live.iter_mut().try_for_each(|live| live.refresh(replica, write.stamp))?;
         let encoded = timed(&mut encoding, || write.rows.encode())?;
@@ -177,25 +183,32 @@ fn load(
             while timed(&mut merging, || replica.merge())? {}
         }
     }
+    timed(&mut flushing, || replica.flush())?;
     replica.come_to_rest();
     while timed(&mut merging, || replica.merge())? {}
     let stats = replica.stats();
     let each = |time: Duration| time.as_nanos() as f64 / stats.rows as f64;
-    println!(
-        "{}: {} rows ({} buffered), {} series, {} segments, {:.3} bytes a row",
-        layout.name,
-        stats.rows,
-        stats.buffered_rows,
-        stats.series,
-        stats.segments,
-        stats.bytes as f64 / (stats.rows - stats.buffered_rows) as f64,
-    );
-    let [encoding, decoding, applying] = [encoding, decoding, applying].map(each);
-    let stored = |time| each(time) * stats.rows as f64 / (stats.rows - stats.buffered_rows) as f64;
-    let [flushing, merging] = [flushing, merging].map(stored);
+    let bytes = stats.bytes as f64 / stats.rows as f64;
+    let ReplicaStats { rows, series, segments, .. } = stats;
+    println!("{}: {rows} rows, {series} series, {segments} segments, {bytes:.3} bytes a row", layout.name);
+    let [encoding, decoding, applying, flushing, merging] =
+        [encoding, decoding, applying, flushing, merging].map(each);
     print!("  ns a row: encode {encoding:.1}, decode {decoding:.1}, apply {applying:.1}, ");
     println!("flush {flushing:.1}, merge {merging:.1}");
     Ok(())
+}
+
+/// All the writes again, a millisecond apart, with every value changed.
+fn corrections(workload: &Workload) -> Vec<Write> {
+    let last = workload.writes[workload.writes.len() - 1].stamp;
+    let correct = |(sequence, write): (u64, &Write)| {
+        let (mut rows, stamp) = (write.rows.clone(), Stamp(last.0 + 1000 * sequence as i64));
+        let changed = |value: f64| if value == 0.0 { 1.0 } else { 2.0 * value };
+        let values = rows.values[0].as_primitive::<Float64Type>();
+        rows.values[0] = Arc::new(values.unary::<_, Float64Type>(changed));
+        Write { id: WriteId { writer: 2, sequence, settled_below: sequence }, stamp, rows }
+    };
+    (1..).zip(&workload.writes).map(correct).collect()
 }
 
 /// Sends some old writes again as they were, and then others with every value changed.

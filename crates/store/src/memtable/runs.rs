@@ -13,18 +13,18 @@ use crate::value_column::is_odd;
 
 /// The frames of a reel are the bits of a mask.
 const MAX_FRAMES: usize = u64::BITS as usize;
-/// Shorter runs cost more than their rows would, one by one.
-const MIN_FRAMES: usize = 4;
+/// Runs that are shorter on average cost more than their rows would, one by one.
+const MIN_FRAMES: usize = 3;
 /// A frame may continue any of the last so many reels. Corrections have the same times as the rows that they replace.
 const OPEN_REELS: usize = 4;
 
 type Held<'a> = &'a WithReplacements<Chunk>;
 
 /// Adds the rows that have the predicate's times and series, as they were known at its stamp. It gives up, and says so,
-/// once `out` takes more than so many bytes.
+/// once `out` takes more than so many bytes. Runs end with the periods of the `grain`, where whole frames allow that.
 pub fn read_runs(
     chunks: &[Held],
-    predicate: &Predicate,
+    (predicate, grain): (&Predicate, i64),
     out: &mut Runs,
     most_bytes: usize,
 ) -> Result<bool> {
@@ -40,11 +40,15 @@ pub fn read_runs(
     }
     frames.sort_by_key(|(chunk, frame)| (frame.roster.id, chunk.time.first));
     for alike in frames.chunk_by(|(_, a), (_, b)| a.roster.id == b.roster.id) {
+        let period = |(chunk, _): &(Held, &Frame)| chunk.time.first.div_euclid(grain);
+        let reels = Vec::from_iter(alike.chunk_by(|a, b| period(a) == period(b)).flat_map(reels));
+        if alike.len() < MIN_FRAMES * reels.len() {
+            loose.extend(alike.iter().map(|&(chunk, _)| chunk));
+            continue;
+        }
         let wanted = alike[0].1.roster.select(predicate.series.as_ref());
-        for reel in reels(alike) {
-            if reel.frames.len() < MIN_FRAMES {
-                loose.extend(reel.frames.iter().map(|&(chunk, _)| chunk));
-            } else if !reel.read(predicate, wanted.as_ref(), out, most_bytes)? {
+        for reel in reels {
+            if !reel.read(predicate, wanted.as_ref(), out, most_bytes)? {
                 return Ok(false);
             }
         }
