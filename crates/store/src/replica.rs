@@ -31,7 +31,7 @@ use crate::files::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, fa
 use crate::files::export;
 use crate::files::manifest::Manifest;
 use crate::files::salvage::{Damage, Sources};
-use crate::replacements::{Gauge, Replacement, WithReplacements};
+use crate::replacements::{Gauge, WithReplacements};
 use crate::segment::Segment;
 use crate::version::{SeriesFile, Version};
 use crate::write::apply::{Applier, Change, check_order};
@@ -636,7 +636,7 @@ impl Replica {
         let _merging = self.merging.lock();
         let before = Arc::new(Version { memtable: Vec::new(), ..Version::clone(&self.version()) });
         let bytes = |it: &WithReplacements<Segment>| -> u64 {
-            it.replacements.as_of(before.flushed.stamp).map(Replacement::bytes).sum()
+            it.replacements.as_of(before.flushed.stamp).bytes()
         };
         match before.segments.iter().map(bytes).zip(0..).max() {
             Some((1.., at)) => self.rewrite(&*before.awake()?, &[at]).map(|()| true),
@@ -884,7 +884,7 @@ impl Replica {
         let candidate = |segment: &WithReplacements<Segment>| {
             let index = &segment.data.index;
             let all_expired = index.last_replaced <= stamp.horizon();
-            let replacements = segment.replacements.as_of(stamp).count() as u64;
+            let replacements = segment.replacements.as_of(stamp).len() as u64;
             Candidate {
                 stray: index.stray,
                 time: index.time,

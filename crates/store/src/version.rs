@@ -14,7 +14,7 @@ use crate::changes::Changes;
 use crate::compaction::rollup::Rollup;
 use crate::files::directory::{StoredFile, corrupt};
 use crate::memtable::Chunk;
-use crate::replacements::{Replacement, Replacements, WithReplacements};
+use crate::replacements::{Replacements, WithReplacements};
 use crate::rowset::Visibility;
 use crate::segment::Segment;
 use crate::series::{Dictionary, Handle, Reading};
@@ -149,7 +149,7 @@ impl Version {
     pub fn replacement_bytes(&self) -> u64 {
         let chunks = self.memtable.iter().map(|chunk| &chunk.replacements);
         let all = self.segments.iter().map(|segment| &segment.replacements).chain(chunks);
-        all.flat_map(Replacements::iter).map(Replacement::bytes).sum()
+        all.map(Replacements::bytes).sum()
     }
 
     /// Checks that its files are there and seem whole, without reading their rows.
@@ -246,17 +246,12 @@ impl Version {
         let tombstones =
             replacements.clone().flat_map(|replacements| replacements.tombstones.iter());
         let tombstones: Tombstones = tombstones.filter(|it| it.until > stamp).cloned().collect();
-        let later: Vec<&Replacement> = replacements
-            .flat_map(Replacements::iter)
-            .filter(|replacement| replacement.until > stamp)
-            .collect();
+        let later = [Stamp(stamp.0.saturating_add(1)), Visibility::NEVER];
         Arc::make_mut(&mut self.segments).extend(segments.iter().map(|segment| {
-            let own =
-                later.iter().filter(|replacement| segment.index.time.contains(replacement.time));
             let covering = tombstones.iter().filter(|it| it.time.overlaps(segment.index.time));
-            let replacements =
-                Replacements::from_iter(own.copied().cloned()).with(covering.cloned().collect());
-            WithReplacements::with(Arc::clone(segment), replacements)
+            let mut own = Replacements::default().with(covering.cloned().collect());
+            replacements.clone().for_each(|all| own.add_some(all, segment.index.time, later));
+            WithReplacements::with(Arc::clone(segment), own)
         }));
     }
 }

@@ -28,7 +28,8 @@ fn reading<T>(version: u8, read: impl FnOnce() -> T) -> T {
     read()
 }
 
-fn is_reading_12() -> bool {
+/// Whether the record that this thread is decoding is of format 12: for a type whose whole form has changed.
+pub fn is_reading_12() -> bool {
     READING.get() == OLDEST
 }
 

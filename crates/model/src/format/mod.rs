@@ -18,7 +18,7 @@ mod fields;
 use std::fmt::Display;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
-pub use self::fields::{Until15, as_12, decode, since_15};
+pub use self::fields::{Until15, as_12, decode, is_reading_12, since_15};
 use crate::{ErrorKind, Result};
 
 /// This release's own version. It must have an even number of one bits, so the

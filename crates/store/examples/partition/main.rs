@@ -16,7 +16,9 @@ use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use clap::Parser;
 use cpu_time::ThreadTime;
-use trefoil_model::{Filter, Layout, LogIndex, LogPosition, ReplicaStats, Stamp, Term, TimeRange, WriteId};
+use trefoil_model::{
+    Filter, Layout, LogIndex, LogPosition, ReplicaStats, Stamp, Term, TimeRange, WriteId,
+};
 use trefoil_store::{Cache, Options, Replica, View, Write};
 
 use crate::live::Live;
@@ -190,7 +192,10 @@ fn load(
     let each = |time: Duration| time.as_nanos() as f64 / stats.rows as f64;
     let bytes = stats.bytes as f64 / stats.rows as f64;
     let ReplicaStats { rows, series, segments, .. } = stats;
-    println!("{}: {rows} rows, {series} series, {segments} segments, {bytes:.3} bytes a row", layout.name);
+    println!(
+        "{}: {rows} rows, {series} series, {segments} segments, {bytes:.3} bytes a row",
+        layout.name
+    );
     let [encoding, decoding, applying, flushing, merging] =
         [encoding, decoding, applying, flushing, merging].map(each);
     print!("  ns a row: encode {encoding:.1}, decode {decoding:.1}, apply {applying:.1}, ");

@@ -57,7 +57,6 @@ impl Source {
                 let replacements = segments.flat_map(|segment| segment.replacements.within(time));
                 let replacements = replacements
                     .filter(|replacement| predicate.wants(replacement.series))
-                    .cloned()
                     .collect();
                 WithReplacements::with(Arc::clone(self.file(version)), replacements)
             }

@@ -74,9 +74,8 @@ pub fn divide(
         let mut replacements = segment
             .replacements
             .within(time)
-            .iter()
             .filter(|replacement| predicate.wants(replacement.series));
-        replacements.any(|replacement| !columns.iter().all(|cells| is_finite(replacement, cells)))
+        replacements.any(|replacement| !columns.iter().all(|cells| is_finite(&replacement, cells)))
     };
 
     let length = |time: &TimeRange| time.last.abs_diff(time.first).saturating_add(1);
@@ -212,7 +211,7 @@ impl Skim {
             (leader.unwrap_or(replacement.series), periods.of(replacement.time))
         };
         let mut replacements: Vec<_> =
-            segment.replacements.hiding(predicate).map(|it| (place(it), it)).collect();
+            segment.replacements.hiding(predicate).map(|it| (place(&it), it)).collect();
         replacements.sort_by_key(|it| it.0);
         let bound = replacements.last().map_or(0, |((series, _), _)| *series as usize + 1);
         let marked = BitSet::of(bound, replacements.iter().map(|&((series, _), _)| series));

@@ -317,7 +317,12 @@ impl Plots<'_> {
             Predicate { stamp: self.rewriter.stamp, time: plot.time, series, ..Predicate::ALL };
 
         self.runs.clear();
-        if !memtable::read_runs(&self.inputs.chunks, (&predicate, self.grain), &mut self.runs, most_bytes)? {
+        if !memtable::read_runs(
+            &self.inputs.chunks,
+            (&predicate, self.grain),
+            &mut self.runs,
+            most_bytes,
+        )? {
             return Ok(false);
         }
         let mut segments = self.inputs.segments;

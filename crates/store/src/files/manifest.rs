@@ -90,7 +90,7 @@ impl Manifest {
     pub fn of(version: &Version, writers: &Writers) -> Self {
         // After a crash the later replacements are made again, by the writes that made them.
         let segment = |WithReplacements { data, replacements, .. }: &WithReplacements<Segment>| {
-            (Entry::of(data), replacements.as_of(version.flushed.stamp).cloned().collect())
+            (Entry::of(data), replacements.as_of(version.flushed.stamp))
         };
         let rollup = |it: &Rollup| (Entry::of(&it.data), it.level, Arc::clone(&it.segments));
         let mut tombstones = BTreeMap::new();

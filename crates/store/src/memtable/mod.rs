@@ -26,7 +26,7 @@ use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{Result, Stamp, TimeRange};
 
 use crate::predicate::Predicate;
-use crate::replacements::{Absorber, WithReplacements, series_of};
+use crate::replacements::{Absorber, WithReplacements};
 use crate::rowset::{RowSet, Visibility, range_of, runs};
 use crate::series::Dictionary;
 use crate::value_column::{ValueColumn, find, remove_at};
@@ -283,12 +283,11 @@ impl WithReplacements<Chunk> {
             predicate.time.contains(instant.time) && instant.visibility.covers(predicate.stamp)
         };
         list.select(values, series, passes, out, |_, _| {});
-        if let Some(marked) = series_of(self.replacements.hiding(predicate)) {
-            let is_hidden = |&row: &usize| {
-                marked.contains(out.series[row])
-                    && self.replacements.hide(out.times[row], out.series[row], predicate.stamp)
-            };
-            let hidden: Vec<usize> = (start..out.len()).filter(is_hidden).collect();
+        let mut hidden = Vec::new();
+        let marks = Absorber::new(&self.replacements, predicate);
+        marks.for_each((&out.series, &out.times), start, |row, _| hidden.push(row));
+        if !hidden.is_empty() {
+            hidden.sort_unstable();
             out.remove(&hidden);
         }
         self.replacements.tombstones.remove_from(out, start, predicate.stamp);

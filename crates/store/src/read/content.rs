@@ -97,7 +97,7 @@ impl Holder<'_> {
             _ => return narrowed(predicate.time, predicate.series.clone()),
         };
         let later = || {
-            let in_time = replacements.within(predicate.time).iter();
+            let in_time = replacements.within(predicate.time);
             in_time.filter(|replacement| {
                 replacement.until > stamp && predicate.wants(replacement.series)
             })

@@ -14,7 +14,7 @@ use super::read::Wanted;
 use super::runs::{Clock, Integers, Runs, Scaled};
 use super::{Reader, Segment, malformed};
 use crate::predicate::Predicate;
-use crate::replacements::{Absorber, WithReplacements, series_of};
+use crate::replacements::{Absorber, WithReplacements};
 use crate::rowset::RowSet;
 
 /// Shorter runs take less memory and time as rows.
@@ -36,10 +36,8 @@ impl WithReplacements<Segment> {
         let (index, path) = (&*self.data.index, &self.data.file.path);
         let mut reader = Reader::open(index, path, blocks, &out.rows)?;
         let mut replacements = Absorber::new(&self.replacements, predicate);
-        let marked = series_of(self.replacements.hiding(predicate));
-        let is_untouched = |series: u32| {
-            marked.as_ref().is_none_or(|marked| !marked.contains(series))
-                && !self.replacements.tombstones.as_of(predicate.stamp).any(|it| it.has(series))
+        let is_deleted = |series: u32| {
+            self.replacements.tombstones.as_of(predicate.stamp).any(|it| it.has(series))
         };
         let may_lift = are_all_numbers(&out.rows, index.values);
         let mut lifter = Lifter::default();
@@ -47,7 +45,9 @@ impl WithReplacements<Segment> {
             lifter.is_lifted.clear();
             let keys = reader.keys();
             if may_lift && !keys.runs.is_empty() && keys.rows() >= MIN_MEAN_ROWS * keys.runs.len() {
-                lifter.choose(keys, |series| predicate.wants(series) && is_untouched(series));
+                lifter.choose(keys, |series| {
+                    predicate.wants(series) && !replacements.has(series) && !is_deleted(series)
+                });
                 lifter.lift(&self.data, &mut reader, out)?;
             }
             let start = out.rows.len();

@@ -66,7 +66,7 @@ pub use reads::{Price, Reads};
 pub use runs::{Clock, Runs};
 use serde::{Deserialize, Serialize};
 pub use skim::Skimmed;
-pub use sort::Ranks;
+pub use sort::{Ranks, deal};
 pub use strips::StripReader;
 pub use summary::Summary;
 pub(crate) use tiers::Places;

@@ -21,7 +21,7 @@ use super::writers::{Verdict, Writers};
 use crate::View;
 use crate::changes::Touches;
 use crate::memtable::{Chunk, Seating};
-use crate::replacements::{Replacement, WithReplacements};
+use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility, runs};
 use crate::value_column::ValueColumn;
 use crate::version::Version;
@@ -224,7 +224,7 @@ impl Applier {
             if let Some((_, replacements)) =
                 change.found.chunk_replacements.pop_if(|(marked, _)| *marked == at)
             {
-                last.add(replacements);
+                last.replacements.add(replacements);
             }
             *chunk = WithReplacements::new(last.joined(chunk)?);
             change.joined = true;
@@ -237,17 +237,17 @@ impl Change {
     /// About the memory of the replacements that it makes.
     pub fn replacement_bytes(&self) -> u64 {
         let all = self.found.chunk_replacements.iter().chain(&self.found.segment_replacements);
-        all.flat_map(|(_, replacements)| replacements).map(Replacement::bytes).sum()
+        all.map(|(_, batch)| batch.bytes()).sum()
     }
 
     /// Makes the change, in the version that it was worked out from.
     pub fn commit(self, version: &mut Version, stamp: Stamp) {
         version.changes.record(version.applied.stamp, stamp, self.touches);
         for (at, replacements) in self.found.chunk_replacements {
-            version.memtable[at].add(replacements);
+            version.memtable[at].replacements.add(replacements);
         }
         for (at, replacements) in self.found.segment_replacements {
-            Arc::make_mut(&mut version.segments)[at].add(replacements);
+            Arc::make_mut(&mut version.segments)[at].replacements.add(replacements);
         }
         if let Some(last) = version.memtable.pop_if(|_| self.joined) {
             version.buffer_bytes -= last.data.bytes();

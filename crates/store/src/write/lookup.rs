@@ -12,7 +12,7 @@ use trefoil_exact::Digest;
 use trefoil_model::{OnConflict, Result, Stamp, TimeRange};
 
 use crate::predicate::Predicate;
-use crate::replacements::Replacement;
+use crate::replacements::Batch;
 use crate::rowset::{RowSet, Visibility, runs};
 use crate::segment::Reader;
 use crate::series::Selection;
@@ -23,8 +23,8 @@ use crate::version::Version;
 #[derive(Default)]
 pub struct Findings {
     /// New replacements, by position in the memtable and among the segments.
-    pub chunk_replacements: Vec<(usize, Vec<Replacement>)>,
-    pub segment_replacements: Vec<(usize, Vec<Replacement>)>,
+    pub chunk_replacements: Vec<(usize, Batch)>,
+    pub segment_replacements: Vec<(usize, Batch)>,
     /// How many rows those are on, and their digest.
     pub removed: (u64, Digest),
     /// For each row of the write, whether it is there already or a later row has its key. Empty if
@@ -181,10 +181,11 @@ impl Lookup<'_> {
                 predicate.get_or_insert_with(|| self.index.predicate(TimeRange::default()));
             predicate.time = time;
             chunk.read(predicate, &mut found);
-            let replacements = self.compare(&mut found);
+            let mut replacements = Batch::default();
+            self.compare(&mut found, &mut replacements);
             self.findings
                 .chunk_replacements
-                .extend((!replacements.is_empty()).then_some((at, replacements)));
+                .extend((replacements.len() > 0).then_some((at, replacements)));
         }
     }
 
@@ -201,21 +202,21 @@ impl Lookup<'_> {
             let lists = index.lists(&segment.data.file.path, &blocks)?;
             blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time).is_some());
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
-            let mut replacements = Vec::new();
+            let mut replacements = Batch::default();
             while self.findings.kept_text <= self.most_text
                 && reader.read(segment, &predicate, &mut found)?
             {
-                replacements.extend(self.compare(&mut found));
+                self.compare(&mut found, &mut replacements);
             }
             self.findings
                 .segment_replacements
-                .extend((!replacements.is_empty()).then_some((at, replacements)));
+                .extend((replacements.len() > 0).then_some((at, replacements)));
         }
         Ok(())
     }
 
-    /// Holds stored rows against the write, clears them, and returns replacements for those it replaces.
-    fn compare(&mut self, found: &mut RowSet) -> Vec<Replacement> {
+    /// Holds stored rows against the write, clears them, and adds replacements for those that it replaces.
+    fn compare(&mut self, found: &mut RowSet, replacements: &mut Batch) {
         let (findings, mut replaced) = (&mut self.findings, Vec::new());
         for run in found.runs() {
             // Both the run and its series' suspects are in order of time, and the last of a time wins.
@@ -246,13 +247,7 @@ impl Lookup<'_> {
         }
         findings.removed.0 += replaced.len() as u64;
         findings.removed.1 += found.digest_of(&replaced, &self.version.dictionary);
-        let until = self.stamp;
-        let replacement = |old: usize| {
-            let values = found.values.iter().map(|cells| cells.number(old)).collect();
-            Replacement { time: found.times[old], series: found.series[old], until, values }
-        };
-        let replacements = replaced.into_iter().map(replacement).collect();
+        replacements.add_rows(found, &replaced, self.stamp);
         found.clear();
-        replacements
     }
 }
