@@ -221,11 +221,8 @@ impl Applier {
         {
             let mut last = last.clone();
             let at = version.memtable.len() - 1;
-            if let Some((_, replacements)) =
-                change.found.chunk_replacements.pop_if(|(marked, _)| *marked == at)
-            {
-                last.replacements.add(replacements);
-            }
+            let on_it = change.found.chunk_replacements.extract_if(.., |(marked, _)| *marked == at);
+            on_it.for_each(|(_, replacements)| last.replacements.add(replacements));
             *chunk = WithReplacements::new(last.joined(chunk)?);
             change.joined = true;
         }

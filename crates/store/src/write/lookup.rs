@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use trefoil_exact::Digest;
-use trefoil_model::{OnConflict, Result, Stamp, TimeRange};
+use trefoil_model::{Assignment, OnConflict, Result, Stamp, TimeRange};
 
 use crate::predicate::Predicate;
 use crate::replacements::Batch;
@@ -22,7 +22,7 @@ use crate::version::Version;
 /// What a write's suspects turn out to be.
 #[derive(Default)]
 pub struct Findings {
-    /// New replacements, by position in the memtable and among the segments.
+    /// New replacements, by position in the memtable and among the segments. One may come several times.
     pub chunk_replacements: Vec<(usize, Batch)>,
     pub segment_replacements: Vec<(usize, Batch)>,
     /// How many rows those are on, and their digest.
@@ -166,20 +166,43 @@ pub fn look_up(
     }
     let findings = Findings { dropped, ..Findings::default() };
     let mut lookup = Lookup { version, rows, rule, most_text, stamp, index, findings };
-    lookup.search_memtable();
-    lookup.search_segments()?;
+    for part in parts_of_time(lookup.rows, suspects) {
+        lookup.search_memtable(part);
+        lookup.search_segments(part)?;
+    }
     lookup.rows.values.iter_mut().for_each(ValueColumn::trim_nulls);
     Ok(lookup.findings)
 }
 
+/// The time of most suspects, and the times before and after it. A few corrections that come with a batch must not
+/// have all its series read as far back as they go.
+fn parts_of_time(rows: &RowSet, suspects: &[u32]) -> Vec<TimeRange> {
+    const SAMPLE: usize = 64;
+    if suspects.len() < SAMPLE {
+        return vec![TimeRange::default()];
+    }
+    let mut sample: [i64; SAMPLE] =
+        std::array::from_fn(|at| rows.times[suspects[at * suspects.len() / SAMPLE] as usize]);
+    sample.sort_unstable();
+    let (early, late) = (sample[2], sample[SAMPLE - 3]);
+    let margin = late.saturating_sub(early) / 8;
+    let (first, last) = (early.saturating_sub(margin), late.saturating_add(margin));
+    let before = first.checked_sub(1).map(|last| TimeRange { first: i64::MIN, last });
+    let after = last.checked_add(1).map(|first| TimeRange { first, last: i64::MAX });
+    before.into_iter().chain([TimeRange { first, last }]).chain(after).collect()
+}
+
 impl Lookup<'_> {
-    fn search_memtable(&mut self) {
+    fn search_memtable(&mut self, part: TimeRange) {
         let (mut found, mut predicate) = (RowSet::new(&self.version.table), None);
         for (at, chunk) in self.version.memtable.iter().enumerate() {
-            let Some(time) = self.index.times_in(chunk.time) else { continue };
+            let Some(time) = self.index.times_in(chunk.time.intersect(part)) else { continue };
             let predicate =
-                predicate.get_or_insert_with(|| self.index.predicate(TimeRange::default()));
+                predicate.get_or_insert_with(|| self.index.predicate(part));
             predicate.time = time;
+            if !chunk.may_match(predicate) {
+                continue;
+            }
             chunk.read(predicate, &mut found);
             let mut replacements = Batch::default();
             self.compare(&mut found, &mut replacements);
@@ -189,18 +212,18 @@ impl Lookup<'_> {
         }
     }
 
-    fn search_segments(&mut self) -> Result<()> {
+    fn search_segments(&mut self, part: TimeRange) -> Result<()> {
         let mut found = RowSet::new(&self.version.table);
         for (at, segment) in self.version.segments.iter().enumerate() {
             let index = &segment.data.index;
-            let Some(time) = self.index.times_in(segment.time) else { continue };
+            let Some(time) = self.index.times_in(segment.time.intersect(part)) else { continue };
             let predicate = self.index.predicate(time);
             let mut blocks = predicate.pruner(self.version).blocks_of(&segment.data);
             if blocks.is_empty() {
                 continue;
             }
             let lists = index.lists(&segment.data.file.path, &blocks)?;
-            blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time).is_some());
+            blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time.intersect(time)).is_some());
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
             let mut replacements = Batch::default();
             while self.findings.kept_text <= self.most_text
@@ -218,6 +241,7 @@ impl Lookup<'_> {
     /// Holds stored rows against the write, clears them, and adds replacements for those that it replaces.
     fn compare(&mut self, found: &mut RowSet, replacements: &mut Batch) {
         let (findings, mut replaced) = (&mut self.findings, Vec::new());
+        let may_keep = (0..found.values.len()).any(|value| self.rule.of(value) != Assignment::New);
         for run in found.runs() {
             // Both the run and its series' suspects are in order of time, and the last of a time wins.
             let suspects = self.index.of_series(found.series[run.start]);
@@ -240,7 +264,9 @@ impl Lookup<'_> {
                         findings.overwriting.extend(of_key.map(|it| it.1));
                     }
                 } else if findings.kept_text <= self.most_text {
-                    self.rows.keep_of_stored(new, stored, self.rule);
+                    if may_keep {
+                        self.rows.keep_of_stored(new, stored, self.rule);
+                    }
                     replaced.push(old);
                 }
             }
