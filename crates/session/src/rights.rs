@@ -5,7 +5,7 @@
 
 use trefoil_cluster::require;
 use trefoil_model::{Client, ErrorKind, FIRST_USER, Result, Role};
-use trefoil_sql::statement::{Command, Statement};
+use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
 
@@ -41,7 +41,8 @@ impl Access {
             Named(_) => Self::Anyone,
             InsertValues(..) | InsertQuery(..) | CopyIn(..) | Delete(_) => Self::Write,
             Users(statement) if statement.sets_own_password(client) => Self::Own,
-            CreateTable { .. } | AlterTable { .. } | DropTables { .. } | Users(_) => Self::Admin,
+            Define(it) if matches!(**it, Definition::DropTemporary) => Self::Anyone,
+            CreateTable { .. } | Define(_) | Users(_) => Self::Admin,
             Checkpoint | Drain { .. } | RemoveNode(_) | AcceptClocks | FinishUpgrade | Trash(_) => {
                 Self::Admin
             }
@@ -98,7 +99,10 @@ impl Session {
 
     /// Fails unless the user may run this statement now.
     pub(super) fn authorize(&self, statement: &Statement) -> Result<Access> {
-        let access = Access::of(&statement.0, &self.client);
+        let access = match Access::of(&statement.0, &self.client) {
+            Access::Admin if self.defines_only_temporary(&statement.0) => Access::Write,
+            access => access,
+        };
         self.require(access, || statement.summary()).map(|()| access)
     }
 

@@ -1,5 +1,6 @@
 //! What Flight SQL's metadata calls answer: the server, its tables, their keys and the column types.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, Int32Array, RecordBatch, StringArray};
@@ -97,7 +98,9 @@ pub(super) async fn answer(session: &Session, command: Command) -> Result<Record
         Command::CommandGetDbSchemas(command) => {
             check_pattern(&command.db_schema_filter_pattern)?;
             let mut builder = command.into_builder();
-            builder.append(CATALOG, SCHEMA);
+            let tables = session.tables().await?;
+            let schemas = BTreeSet::from_iter(tables.iter().map(|it| it.schema()).chain([SCHEMA]));
+            schemas.into_iter().for_each(|schema| builder.append(CATALOG, schema));
             builder.build()
         }
         Command::CommandGetTableTypes(command) => {
@@ -110,7 +113,8 @@ pub(super) async fn answer(session: &Session, command: Command) -> Result<Record
             check_pattern(&command.table_name_filter_pattern)?;
             let mut builder = command.into_builder();
             let mut append = |table: &Arc<Table>| {
-                builder.append(CATALOG, SCHEMA, &table.name, TABLE_TYPE, &described(table))
+                let kind = if table.view().is_some() { "VIEW" } else { TABLE_TYPE };
+                builder.append(CATALOG, table.schema(), table.own_name(), kind, &described(table))
             };
             session.tables().await?.iter().try_for_each(&mut append).and_then(|()| builder.build())
         }
@@ -146,10 +150,14 @@ pub(super) fn is_ours(catalog: &Option<String>, schema: &Option<String>) -> bool
 
 /// A table's columns, each with the name of its SQL type where drivers look for that.
 fn described(table: &Table) -> Schema {
-    let schema = table.arrow_schema();
-    let fields = schema.fields().iter().zip(&table.columns).map(|(field, column)| {
-        let name = ("ARROW:FLIGHT:SQL:TYPE_NAME".into(), column.ty.sql_name().into());
-        portable_field(field).with_metadata([name].into())
+    let (key, zone) = (table.key(), "+00:00".into());
+    let fields = table.declared().into_iter().map(|(at, column)| {
+        let ty = trefoil_scalar::Type::named(&column.ty.name).unwrap_or_default();
+        let stored = table.columns.get(at).filter(|_| table.converted(at).is_none());
+        let name = stored.map_or(ty.to_string(), |it| it.ty.sql_name().into());
+        let field =
+            Field::new(column.name, ty.arrow(&zone), !column.not_null && !key.contains(&at));
+        portable_field(&field).with_metadata([("ARROW:FLIGHT:SQL:TYPE_NAME".into(), name)].into())
     });
     Schema::new(Vec::from_iter(fields))
 }
@@ -158,17 +166,19 @@ fn primary_key(
     command: &CommandGetPrimaryKeys,
     tables: &[Arc<Table>],
 ) -> Result<RecordBatch, FlightError> {
-    let table = find_named(tables.iter().map(|it| (&*it.name, it)), &command.table);
-    let table = table.filter(|_| is_ours(&command.catalog, &command.db_schema));
+    let schema = command.db_schema.as_deref().unwrap_or(SCHEMA);
+    let within =
+        tables.iter().filter(|it| it.schema() == schema && is_ours(&command.catalog, &None));
+    let table = find_named(within.map(|it| (it.own_name(), it)), &command.table);
     let columns = table.iter().flat_map(|table| {
-        [&table.time].into_iter().chain(&table.tags).map(|&column| &table.columns[column].name)
+        table.key().into_iter().filter_map(|column| Some(table.declared_at(column)?.name))
     });
     let columns = StringArray::from_iter_values(Vec::from_iter(columns));
     let count = arrow::array::Array::len(&columns);
     let repeated = |text: &str| Arc::new(StringArray::from(vec![text; count])) as ArrayRef;
     Ok(RecordBatch::try_from_iter_with_nullable([
         ("catalog_name", repeated(CATALOG), true),
-        ("db_schema_name", repeated(SCHEMA), true),
+        ("db_schema_name", repeated(schema), true),
         ("table_name", repeated(&command.table), false),
         ("column_name", Arc::new(columns), false),
         ("key_sequence", Arc::new(Int32Array::from_iter_values(1..=count as i32)), false),

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, timeout};
 use trefoil_backup::{Backup, Part, Report, TableBackup, WindowBackup};
 use trefoil_catalog::{
-    Change, Partition, RESTORE_LEASE, RestoreStep, TableEntry, restore_was_dropped,
+    Change, Partition, RESTORE_LEASE, Redefinition, RestoreStep, TableEntry, restore_was_dropped,
 };
 use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{
@@ -97,6 +97,10 @@ impl Job<'_> {
                 (backup.users, backup.decoys) = Default::default();
             }
             report.notes.extend(notes(&snapshot, &backup));
+            if !backup.schemas.is_empty() {
+                let schemas = backup.schemas.iter().cloned().map(Redefinition::CreateSchema);
+                self.change(Change::Redefine(schemas.collect())).await?;
+            }
             let (users, decoys) = (backup.users.clone(), backup.decoys);
             let by = (!users.is_empty()).then_some(by);
             step(RestoreStep::Finish { tables: backup.tables.len(), users, decoys, by }).await
@@ -348,6 +352,7 @@ fn narrow(backup: &mut Backup, table: &str, name: String) -> Result<()> {
         || ErrorKind::UndefinedTable.error(format!("the backup has no table \"{table}\""));
     let only = backup.tables.first_mut().ok_or_else(missing)?;
     only.table = Arc::new(Table { name, ..Table::clone(&only.table) });
+    backup.schemas.retain(|schema| schema == only.table.schema());
     Ok(())
 }
 

@@ -97,7 +97,7 @@ impl Ingest {
     /// For the slice that is about to join `batches`.
     fn note_rounding(&mut self, sent: &RecordBatch, conformed: &RecordBatch) {
         let (time, first) = (self.load.table.time, self.rows - self.load.next_row());
-        let position = self.columns.iter().position(|&it| it == time).expect("the key is named");
+        let Some(position) = self.columns.iter().position(|&it| it == time) else { return };
         let times = conformed.column(time).as_primitive::<TimestampMicrosecondType>();
         self.load.rounded_off.note_array(first, sent.column(position), times.values());
     }
@@ -168,15 +168,24 @@ impl Ingest {
 
     /// A slice that begins at row `first`, with the table's columns, in its order and of its types.
     fn conform(&self, batch: &RecordBatch, first: usize, bytes: usize) -> Result<RecordBatch> {
-        let Load { table, style, numbering, .. } = &self.load;
+        let Load { table, style, numbering, rules, .. } = &self.load;
+        let implied = rules.as_ref().map_or(Vec::new(), |it| it.implied(&self.columns));
         let mut nulls = Nulls::new(batch.num_rows());
         let array = |column: usize| -> Result<(&str, ArrayRef)> {
             let name = &table.columns[column].name;
             let array = match self.columns.iter().position(|&target| target == column) {
-                None => nulls.of(&table.columns[column].ty.arrow()),
-                Some(position) => conform(batch.column(position), table, column, *style).map_err(
-                    |(row, error)| numbering.locate(in_column(error, name), first + row),
-                )?,
+                None => match rules.as_ref().filter(|_| implied.contains(&column)) {
+                    Some(rules) => rules.defaults(column, batch.num_rows())?,
+                    None => nulls.of(&table.columns[column].ty.arrow()),
+                },
+                Some(position) => {
+                    let sent = batch.column(position);
+                    let stored =
+                        rules.as_ref().map_or(Ok(sent.clone()), |it| it.array(column, sent));
+                    stored.and_then(|array| conform(&array, table, column, *style)).map_err(
+                        |(row, error)| numbering.locate(in_column(error, name), first + row),
+                    )?
+                }
             };
             Ok((name, array))
         };

@@ -8,20 +8,20 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
+use datafusion::common::{DataFusionError, ScalarValue};
 use foldhash::HashMap;
 use futures::TryStreamExt;
-use trefoil_cluster::{Settings, find_table};
+use trefoil_cluster::Settings;
 use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{ErrorKind, Result, Table};
 use trefoil_query::Engine;
+use trefoil_scalar::Type;
 use trefoil_sql::statement::{Cell, Plain, Target, Values};
 use trefoil_sql::{Query, off_the_reactor};
 
 use super::builder::{Field, RowsBuilder, in_column};
-use super::conform::Fields;
 use super::ingest::{Ingest, batch_bytes};
-use super::{BATCH_BYTES, Load, target_columns};
+use super::{BATCH_BYTES, Load, find_table, target_columns};
 use crate::coerce;
 
 /// Planning takes more than linear time in a query's columns, so expressions go in groups.
@@ -62,7 +62,7 @@ impl<'a> Expressions<'a> {
     fn find(values: &'a Values, table: &Table, columns: &[usize]) -> Result<Self> {
         let (mut found, mut seen) = (Self::default(), HashMap::default());
         values.for_each(|cell| {
-            if cell.plain(table.columns[columns[cell.position]].ty).is_some() {
+            if cell.plain_in(table, columns[cell.position]).is_some() {
                 return Ok(());
             }
             let next = found.distinct.len();
@@ -115,14 +115,21 @@ pub(crate) async fn parameter_types(
     let mut types = declared.to_vec();
     types.resize(declared.len().max(values.parameters), None);
     if types.contains(&None) {
-        let (_, table) =
-            find_table(&settings.view(engine.cluster().snapshot(None).await?), &target.table)?;
+        let (_, table) = find_table(
+            &settings.view(engine.cluster().snapshot(None).await?),
+            settings.conventions.search_path,
+            &target.table,
+        )?;
         let columns = target_columns(&table, &target.columns, values.width)?;
         let mut expressions = off_the_reactor(values.bytes(), || {
             values.for_each(|cell| {
-                let ty = table.columns[columns[cell.position]].ty;
-                if let Some(&Plain::Parameter(index)) = cell.plain(ty) {
-                    types[index].get_or_insert(ty.arrow());
+                let column = columns[cell.position];
+                if let Some(&Plain::Parameter(index)) = cell.plain_in(&table, column) {
+                    let declared = table.converted(column).and_then(|it| Type::named(&it.name));
+                    let declared =
+                        declared.filter(|ty| !ty.is_string()).map(|ty| ty.arrow(&"+00:00".into()));
+                    types[index]
+                        .get_or_insert(declared.unwrap_or(table.columns[column].ty.arrow()));
                 }
                 Ok(())
             })?;
@@ -156,7 +163,7 @@ pub(super) async fn build(
         let message = format!("there is no parameter ${}", values.parameters);
         return Err(ErrorKind::InvalidQuery.error(message));
     }
-    let (table, style) = (&load.table.clone(), load.style);
+    let table = &load.table.clone();
     let expressions =
         off_the_reactor(values.bytes(), || Expressions::find(values, table, columns))?;
     let (mut results, mut expansion) = (Vec::new(), Expansion { bytes: 0, reserved });
@@ -184,9 +191,7 @@ pub(super) async fn build(
     let is_long = values.bytes() > BATCH_BYTES / SHORT_BYTES;
     if parameters.iter().any(|value| is_long || value.size() > SHORT_BYTES) {
         let count = |cell: Cell| {
-            if let Some(&Plain::Parameter(index)) =
-                cell.plain(table.columns[columns[cell.position]].ty)
-            {
+            if let Some(&Plain::Parameter(index)) = cell.plain_in(table, columns[cell.position]) {
                 copied += parameters[index].size();
             }
             Ok(())
@@ -198,7 +203,8 @@ pub(super) async fn build(
     let mut uses = expressions.uses.iter();
     let mut push = |cell: &Cell| {
         let column = &table.columns[columns[cell.position]];
-        let array = match cell.plain(column.ty) {
+        let array = match cell.plain_in(table, columns[cell.position]) {
+            Some(Plain::Default) => return builder.push_default(cell.position),
             None => Ok(results[*uses.next().expect("each expression was found")].clone()),
             Some(plain) => match (field(plain, parameters), plain) {
                 (Some(field), _) => return builder.push(cell.position, field),
@@ -206,13 +212,11 @@ pub(super) async fn build(
                 (None, _) => unreachable!("every literal is a field"),
             },
         };
-        let (fields, array) = array
-            .map_err(|error| ErrorKind::BadData.error(error.to_string()))
-            .and_then(|array| Ok((Fields::new(&array, style)?, array)))
-            .map_err(|error| in_column(error, &column.name))?;
-        builder.push(cell.position, fields.get(0))?;
-        builder.note_source(cell.position, &array);
-        Ok(())
+        let unreadable = |error: DataFusionError| ErrorKind::BadData.error(error.to_string());
+        builder.push_array(
+            cell.position,
+            &array.map_err(|it| in_column(unreadable(it), &column.name))?,
+        )
     };
     off_the_reactor(values.bytes() + copied, || {
         values.for_each(|cell| push(&cell).map_err(|error| load.numbering.locate(error, cell.row)))
@@ -228,7 +232,7 @@ pub(super) fn is_plain(values: &Values, table: &Table, columns: &[usize]) -> boo
 /// `None` for a parameter of one of the rarer types, which goes by way of Arrow.
 fn field<'a>(plain: &'a Plain, parameters: &'a [ScalarValue]) -> Option<Field<'a>> {
     Some(match plain {
-        Plain::Null => Field::Null,
+        Plain::Null | Plain::Default => Field::Null,
         Plain::Boolean(value) => Field::Boolean(*value),
         Plain::Number(number) => Field::Number(number),
         Plain::Text(text) => Field::Text(text.as_bytes()),
@@ -279,6 +283,6 @@ pub(crate) async fn query(
 }
 
 /// The settings, with the load's snapshot unless they have their transaction's.
-fn at_snapshot_of(load: &Load, settings: &Settings) -> Settings {
+pub(super) fn at_snapshot_of(load: &Load, settings: &Settings) -> Settings {
     Settings { snapshot: settings.snapshot.or(Some(load.snapshot.id())), ..settings.clone() }
 }

@@ -6,7 +6,7 @@
 
 use std::fmt::Write;
 
-use trefoil_cluster::{Snapshot, recency};
+use trefoil_cluster::{Snapshot, find_table, recency};
 use trefoil_model::{
     Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Result, Rounded, Rows,
     Table,
@@ -14,13 +14,12 @@ use trefoil_model::{
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
+use trefoil_sql::statement::TableName;
 
 use super::builder::{Field, RowsBuilder, in_column, null_key};
 use super::collisions::{self, collision_with, collision_with_stored};
 use super::line_protocol::{Parser, Point, Precision, Value};
-use super::{
-    BATCH_BYTES, Load, Numbering, Refusals, find_table, most_text_in_a_row, too_much_text,
-};
+use super::{BATCH_BYTES, Load, Numbering, Refusals, most_text_in_a_row, too_much_text};
 use crate::Session;
 
 /// Memory is reserved for this many lines at a time.
@@ -46,6 +45,7 @@ fn good_rows(origins: &[Origin]) -> impl Iterator<Item = usize> {
 
 /// The rows of one table.
 struct Target {
+    measurement: String,
     load: Load,
     rows: RowsBuilder,
     /// The column of each tag and field of the line before, which the next most likely repeats.
@@ -133,7 +133,14 @@ impl Request<'_> {
                 Ok(false) => return Ok(false),
                 Ok(true) => match self.target_of(&point) {
                     Ok(at) => self.targets[at].push(&point, self.precision, self.parser.line),
-                    Err(error) if error.kind == ErrorKind::UndefinedTable => Err(error),
+                    Err(error)
+                        if matches!(
+                            error.kind,
+                            ErrorKind::UndefinedTable | ErrorKind::Unsupported
+                        ) =>
+                    {
+                        Err(error)
+                    }
                     Err(error) => return Err(error),
                 },
                 Err(error) => Err(error),
@@ -152,25 +159,40 @@ impl Request<'_> {
     }
 
     fn target_of(&mut self, point: &Point) -> Result<usize> {
-        let known = self.targets.iter().position(|target| target.load.name == point.measurement);
+        let known = self.targets.iter().position(|target| target.measurement == point.measurement);
         if known.is_none() {
-            let load = self.session.load_at(self.snapshot.clone(), &point.measurement)?;
-            self.targets.push(Target::new(load));
+            let name = TableName::new("public", &point.measurement);
+            let load = self.session.load_at(self.snapshot.clone(), &name)?;
+            if load.table.hides(load.table.time) {
+                let message =
+                    format!("table \"{name}\" has no time in its key, which a point needs");
+                return Err(ErrorKind::Unsupported.error(message).with_hint("Use INSERT or COPY."));
+            }
+            self.targets.push(Target::new(load, &point.measurement));
         }
         Ok(known.unwrap_or(self.targets.len() - 1))
     }
 }
 
 impl Target {
-    fn new(mut load: Load) -> Self {
+    fn new(mut load: Load, measurement: &str) -> Self {
         // The protocol has no null, so a null here is a field that was left out.
         let given = load.table.values.iter().map(|_| Assignment::NewUnlessNull);
         load.on_conflict = OnConflict::Update(given.collect());
         load.collisions = Some(Collisions::default());
         let all = Vec::from_iter(0..load.table.columns.len());
-        let rows = RowsBuilder::new(load.table.clone(), &all, load.style);
+        let rows = load.builder(&all);
         let (filled, most_text) = (vec![false; all.len()], most_text_in_a_row());
-        Self { load, rows, columns: Vec::new(), filled, origins: Vec::new(), most_text }
+        let measurement = measurement.into();
+        Self {
+            measurement,
+            load,
+            rows,
+            columns: Vec::new(),
+            filled,
+            origins: Vec::new(),
+            most_text,
+        }
     }
 
     fn push(&mut self, point: &Point, precision: Precision, line: usize) -> Result<()> {
@@ -185,7 +207,7 @@ impl Target {
             // A builder takes nothing back, so the row is completed and then left out.
             for column in (0..self.filled.len()).filter(|&column| !self.filled[column]) {
                 let any = if self.rows.is_key(column) { Field::Integer(0) } else { Field::Null };
-                self.rows.push(column, any).expect("a tag of any type can be 0");
+                self.rows.push_stored(column, any).expect("a tag of any type can be 0");
             }
         }
         self.origins.push(Origin { line: line as u32, nanoseconds, is_refused: outcome.is_err() });
@@ -232,6 +254,19 @@ impl Target {
             if self.rows.is_key(column) {
                 return Err(in_column(null_key(), self.rows.name(column)));
             }
+            // A null here would keep what an existing row has, and leave a new row without the default.
+            if table
+                .declaration
+                .columns
+                .get(&column)
+                .into_iter()
+                .flatten()
+                .any(|it| it.default.is_some())
+            {
+                let error =
+                    ErrorKind::Unsupported.error("it has a default, so every line must give it");
+                return Err(in_column(error, self.rows.name(column)));
+            }
             self.rows.push(column, Field::Null)?;
             *filled = true;
         }
@@ -241,7 +276,9 @@ impl Target {
 
 fn no_such_column(table: &Table, name: &str) -> Error {
     let error = super::no_such_column(table, &excerpt(name.as_bytes()));
-    let names = Vec::from_iter(table.columns.iter().map(|column| &*column.name));
+    let names = Vec::from_iter(
+        table.columns.iter().map(|column| &*column.name).filter(|it| !it.is_empty()),
+    );
     error.with_hint(format!("Its columns are {}.", names.join(", ")))
 }
 
