@@ -88,6 +88,14 @@ impl BitSet {
         ends.into_iter().any(any_from) || between.fold(0, |any, word| any | word) != 0
     }
 
+    /// The same set, made ready to count members.
+    pub fn counted(self) -> CountedBitSet {
+        let count = |before: &mut u32, word: u64| {
+            Some((word, std::mem::replace(before, *before + word.count_ones())))
+        };
+        CountedBitSet(self.0.into_iter().scan(0, count).collect())
+    }
+
     /// The same set, made ready to find the next member.
     pub fn indexed(self) -> IndexedBitSet {
         let mut words: Vec<(u64, u32)> = self.0.into_iter().map(|word| (word, 0)).collect();
@@ -116,6 +124,18 @@ pub fn ones(mut word: u64) -> impl Iterator<Item = u32> {
         word &= word - 1;
         Some(at)
     })
+}
+
+/// A set that numbers its members in constant time: each word has the count of those before it.
+pub struct CountedBitSet(Vec<(u64, u32)>);
+
+impl CountedBitSet {
+    /// How many members are less than this integer, which is below the bound.
+    #[inline]
+    pub fn before(&self, integer: u32) -> usize {
+        let (word, before) = self.0[integer as usize / 64];
+        (before + (word & !(u64::MAX << (integer % 64))).count_ones()) as usize
+    }
 }
 
 /// A set that finds its next member in constant time: each word has the first one after it.
@@ -167,6 +187,8 @@ mod tests {
         let members = [1, 63, 64, 100, 300];
         let set = BitSet::of(400, members);
         assert_eq!(set.iter().collect::<Vec<_>>(), members);
+        let counted = set.clone().counted();
+        assert_eq!(members.map(|member| counted.before(member)), [0, 1, 2, 3, 4]);
         let set = set.indexed();
         for first in 0..400 {
             let next = members.into_iter().find(|&member| member >= first);
