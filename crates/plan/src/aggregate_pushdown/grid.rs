@@ -6,16 +6,21 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Cast, Expr};
 use trefoil_dialect::epoch::{EXACT, MAX_SECONDS};
 use trefoil_dialect::{Bucket, called};
 use trefoil_model::{Grid, TimeRange};
 use trefoil_scalar::Zone;
 
-/// The years 1899 to 2040.
-pub(super) const TIMES: TimeRange = TimeRange { first: 1 - EXACT as i64, last: EXACT as i64 - 1 };
+/// The years 1900 to 2039, which stay exact however they are shifted.
+pub(super) const TIMES: TimeRange =
+    TimeRange { first: 1 + MAX_SHIFT - EXACT as i64, last: EXACT as i64 - 1 - MAX_SHIFT };
 
 const SECOND: i64 = 1_000_000;
+const DAY: i64 = 86_400 * SECOND;
+/// Enough to lay one year over the next.
+const MAX_SHIFT: i64 = 371 * DAY;
 /// Seconds times this are still whole numbers that a float holds exactly.
 const MAX_FACTOR: f64 = 1e6;
 
@@ -32,12 +37,18 @@ impl Time<'_> {
         (grid.width <= MAX_SECONDS * SECOND && TIMES.contains(grid.origin)).then_some(grid)
     }
 
-    /// The grid, if `key` is the start of its bucket.
-    pub fn start(&self, key: &Expr) -> Option<Grid> {
+    /// Whether `key` is the start of the time's bucket.
+    pub fn is_start(&self, key: &Expr) -> bool {
+        let is_shifted = |part: &Expr| Ok(self.shift(part).is_some_and(|shift| shift != 0));
+        self.start(key).is_some() && matches!(key.exists(is_shifted), Ok(false))
+    }
+
+    /// The grid, if `key` is the start of the bucket of the time, or of a shifted time.
+    fn start(&self, key: &Expr) -> Option<Grid> {
         let Expr::ScalarFunction(call) = key else { return None };
         if let Some(bucket) = call.func.inner().downcast_ref::<Bucket>()
             && let [Expr::Literal(width, _), time, rest @ ..] = &call.args[..]
-            && self.is(time)
+            && let Some(shift) = self.shift(time)
         {
             let third = match rest {
                 [] => None,
@@ -45,11 +56,12 @@ impl Time<'_> {
                 _ => return None,
             };
             let (width, origin) = bucket.even_grid(width, third, &self.ty())?;
-            return Some(Grid { width, origin });
+            return Some(Grid { width, origin: origin.checked_sub(shift)? });
         }
         match called(key)? {
-            ("date_trunc", [Expr::Literal(unit, _), time]) if self.is(time) => {
-                truncation(unit.try_as_str()??, self.zone)
+            ("date_trunc", [Expr::Literal(unit, _), time]) => {
+                let Grid { width, origin } = truncation(unit.try_as_str()??, self.zone)?;
+                Some(Grid { width, origin: origin - self.shift(time)? })
             }
             ("to_timestamp", [seconds]) => self.seconds(seconds),
             _ => None,
@@ -62,7 +74,7 @@ impl Time<'_> {
             (
                 "trefoil_epoch_bucket",
                 [time, Expr::Literal(ScalarValue::Int64(Some(width @ 1..=MAX_SECONDS)), _)],
-            ) if self.is(time) => Some(Grid { width: width * SECOND, origin: 0 }),
+            ) => Some(Grid { width: width * SECOND, origin: -self.shift(time)? }),
             ("date_part" | "extract", [Expr::Literal(part, _), start])
                 if part.try_as_str()??.eq_ignore_ascii_case("epoch") =>
             {
@@ -85,6 +97,20 @@ impl Time<'_> {
         };
         let is_exact = factor.fract() == 0.0 && (1.0..=MAX_FACTOR).contains(&factor);
         self.seconds(seconds).filter(|_| is_exact)
+    }
+
+    /// How much later than the time `expr` is, if that is always the same whole number of seconds.
+    fn shift(&self, expr: &Expr) -> Option<i64> {
+        let (sign, by) = match called(expr) {
+            Some(("+", [time, by] | [by, time])) if self.is(time) => (1, by),
+            Some(("-", [time, by])) if self.is(time) => (-1, by),
+            _ => return self.is(expr).then_some(0),
+        };
+        let ScalarValue::IntervalMonthDayNano(Some(by)) = by.as_literal()? else { return None };
+        let is_even = by.months == 0 && (by.days == 0 || is_fixed(self.zone));
+        let shift = i64::from(by.days).checked_mul(DAY)?.checked_add(by.nanoseconds / 1000)?;
+        let is_small = (-MAX_SHIFT..=MAX_SHIFT).contains(&shift);
+        (is_even && is_small && by.nanoseconds % (1000 * SECOND) == 0).then(|| sign * shift)
     }
 
     pub fn ty(&self) -> DataType {
@@ -117,10 +143,14 @@ fn truncation(unit: &str, zone: &str) -> Option<Grid> {
         "day" => 86_400,
         _ => return None,
     };
-    let is_fixed = zone.starts_with(['+', '-']) || ["UTC", "Etc/UTC", "GMT"].contains(&zone);
-    let zone = Zone::of_connection(zone).ok().filter(|_| is_fixed)?;
+    let zone = Zone::of_connection(zone).ok().filter(|_| is_fixed(zone))?;
     Some(Grid {
         width: seconds * SECOND,
         origin: if seconds == 60 { 0 } else { -zone.offset_at(0) },
     })
+}
+
+/// Whether a zone's clocks have never changed.
+fn is_fixed(zone: &str) -> bool {
+    zone.starts_with(['+', '-']) || ["UTC", "Etc/UTC", "GMT"].contains(&zone)
 }

@@ -44,7 +44,7 @@ pub(super) fn translate(request: &mut Request, mut keys: Vec<Expr>) -> Option<Ve
     }
     for key in of_time {
         // The start of a bucket's start is that start.
-        if time.start(key).is_some() && request.type_of(key)? == time.ty() {
+        if time.is_start(key) && request.type_of(key)? == time.ty() {
             *key = Column::from_name(time.name).into();
         }
     }

@@ -1,4 +1,4 @@
-"""A key that is the same in every row changes neither the groups nor what they cost."""
+"""Keys that are constant, or buckets of a shifted time, give the groups of a scan without its cost."""
 
 import pytest
 
@@ -29,3 +29,12 @@ def test_a_constant_key_is_not_given_to_the_store(node, query):
         assert sorted(node.sql(query)) == sorted(node.sql(ALIKE[query]))
     plan = "\n".join(line for line, in node.sql(f"EXPLAIN {query}"))
     assert "Totals: by=[site]" in plan or "Totals: by=[]" in plan, plan
+
+
+@pytest.mark.parametrize("shift", ["+ interval '4 s'", "- interval '1 day 3 s'"])
+@pytest.mark.parametrize("key", ["date_bin('7 s', t)", "floor(extract(epoch from t) / 5) * 5", "date_trunc('minute', t)"])
+def test_a_shifted_time_has_buckets(node, key, shift):
+    query = f"SELECT {key}, avg(value), count(*) FROM (SELECT time {shift} AS t, value FROM readings) q GROUP BY 1 ORDER BY 1"
+    for _ in range(3):
+        assert node.sql(query) == node.sql(query, distribute="on")
+    assert "Totals: by=[every " in "".join(line for line, in node.sql(f"EXPLAIN {query}"))
