@@ -4,6 +4,8 @@
 
 pub mod bits;
 pub mod bitset;
+pub mod mixing;
 pub mod rice;
 pub mod scale;
+pub mod stretch;
 pub mod varint;

@@ -25,7 +25,16 @@ pub fn check_manifest(version: &Version) -> Result<()> {
 
 /// Reads every byte of every numbered file, one segment at a time, and every row of the memtable.
 pub fn audit(version: &Version) -> Result<Audit> {
-    let mut tally = Tally { horizon: version.applied.stamp.horizon(), ..Tally::default() };
+    audit_since(version, version.applied.stamp.horizon())
+}
+
+/// The same where nobody will compare the history, which spares decoding the stamps.
+pub fn check_rows(version: &Version) -> Result<()> {
+    audit_since(version, Visibility::NEVER).map(drop)
+}
+
+fn audit_since(version: &Version, horizon: Stamp) -> Result<Audit> {
+    let mut tally = Tally::since(horizon);
     let mut rows = RowSet::new(&version.table);
 
     if let Some(series) = &version.series_file {
@@ -51,9 +60,20 @@ pub fn audit(version: &Version) -> Result<Audit> {
     Ok(Audit { rows: tally.rows, digest: tally.live.0, history: tally.history.0 })
 }
 
+/// Holds every byte of every file against its checksum, and decodes no row.
+pub fn check_all_bytes(version: &Version) -> Result<()> {
+    check_manifest(version)?;
+    version.series_file.iter().try_for_each(|series| series.read(&version.table).map(drop))?;
+    version.indexed_files().try_for_each(|it| check_bytes(&it.file.path, it.index_extent))
+}
+
 /// Checks one segment of a version that is awake.
 pub fn check_segment(version: &Version, segment: &WithReplacements<Segment>) -> Result<()> {
-    Tally::default().add_segment(segment, &version.dictionary, &mut RowSet::new(&version.table))
+    Tally::since(Visibility::NEVER).add_segment(
+        segment,
+        &version.dictionary,
+        &mut RowSet::new(&version.table),
+    )
 }
 
 pub fn check_rollup(Rollup { data, .. }: &Rollup) -> Result<()> {
@@ -104,6 +124,10 @@ struct Tally {
 }
 
 impl Tally {
+    fn since(horizon: Stamp) -> Self {
+        Self { horizon, ..Self::default() }
+    }
+
     /// Counts a segment in, by way of the empty `rows`, and checks it against its own digest.
     fn add_segment(
         &mut self,
@@ -113,10 +137,17 @@ impl Tally {
     ) -> Result<()> {
         segment.data.check_index()?;
         let mut digest = Digest::default();
-        segment.for_each_block(rows, |rows| {
-            digest += self.add(rows, dictionary);
-            Ok(())
-        })?;
+        if segment.is_unchanged_since(self.horizon) {
+            let live;
+            (digest, live) = segment.content(dictionary, rows)?;
+            self.rows += live.rows;
+            self.live += Digest(live.digest);
+        } else {
+            segment.for_each_block(rows, |rows| {
+                digest += self.add(rows, dictionary);
+                Ok(())
+            })?;
+        }
         if digest != segment.data.index.digest {
             return Err(corrupt(&segment.data.file.path, "does not match its digest"));
         }

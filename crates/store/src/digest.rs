@@ -12,36 +12,14 @@
 use std::ops::Range;
 
 use trefoil_exact::Digest;
+use trefoil_kernels::mixing::{self, absorb, absorb_each};
 use trefoil_model::ColumnType;
 
 use crate::rowset::RowSet;
 use crate::series::Dictionary;
 
 /// The rows that are hashed together, a column at a time.
-const TILE: usize = 256;
-/// Odd, and otherwise arbitrary: the fractions of the square roots of the first primes.
-const KEYS: [u64; 5] = [
-    0x6a09_e667_f3bc_c909,
-    0xbb67_ae85_84ca_a73b,
-    0x3c6e_f372_fe94_f82b,
-    0xa54f_f53a_5f1d_36f1,
-    0x510e_527f_ade6_82d1,
-];
-
-/// Adds two words to a state, and permutes it by four rounds of a Feistel network.
-#[inline(always)]
-fn absorb([mut low, mut high]: [u64; 2], words: [u64; 2]) -> [u64; 2] {
-    let scramble = |half: u64, round: usize| {
-        let product = u128::from(half ^ KEYS[round]) * u128::from(KEYS[round + 1]);
-        product as u64 ^ (product >> 64) as u64
-    };
-    (low, high) = (low ^ words[0], high ^ words[1]);
-    low ^= scramble(high, 0);
-    high ^= scramble(low, 1);
-    low ^= scramble(high, 2);
-    high ^= scramble(low, 3);
-    [low, high]
-}
+const TILE: usize = 512;
 
 #[inline]
 fn halves(hash: u128) -> [u64; 2] {
@@ -60,31 +38,23 @@ impl RowSet {
         lens: impl Iterator<Item = usize>,
         dictionary: &Dictionary,
     ) -> Vec<Digest> {
-        let pieces = lens.scan(0, |end, len| Some(std::mem::replace(end, *end + len)..*end));
-        if let [cells] = &self.values[..]
-            && cells.value == 0
-            && cells.ty != ColumnType::Text
-            && !cells.has_nulls()
-        {
-            let series = dictionary.read();
-            let sum = |rows: Range<usize>| {
-                let keys = self.series[rows.clone()].iter().zip(&self.times[rows.clone()]);
-                let mut sum = Digest::default();
-                for ((&id, &time), &bits) in keys.zip(&cells.bits[rows]) {
-                    let key = halves(series.hash(id) ^ u128::from(time as u64));
-                    let [low, high] = absorb(key, [0, bits]);
-                    sum += Digest(u128::from(high) << 64 | u128::from(low));
+        let mut pieces = lens.scan(0, |end, len| Some(std::mem::replace(end, *end + len)..*end));
+        let (mut sums, mut piece) = (Vec::new(), 0..0);
+        self.for_each_tile(dictionary, |rows, lows, highs| {
+            let mut at = rows.start;
+            while at < rows.end {
+                if piece.end == at {
+                    piece = pieces.next().expect("the pieces have all the rows");
+                    sums.push(Digest::default());
                 }
-                sum
-            };
-            return pieces.map(sum).collect();
-        }
-        let (mut sums, mut at) = (Vec::from_iter(pieces.map(|it| (it.end, Digest::default()))), 0);
-        self.for_each_digest(dictionary, |row, digest| {
-            at += usize::from(row == sums[at].0);
-            sums[at].1 += digest;
+                let some = at - rows.start..piece.end.min(rows.end) - rows.start;
+                at += some.len();
+                *sums.last_mut().expect("it has begun") +=
+                    Digest(mixing::sum(&lows[some.clone()], &highs[some]));
+            }
         });
-        sums.into_iter().map(|(_, sum)| sum).collect()
+        sums.extend(pieces.map(|_| Digest::default()));
+        sums
     }
 
     /// The sum of the digests of some of the rows.
@@ -99,72 +69,96 @@ impl RowSet {
 
     /// Gives `visit` each row and its digest.
     pub fn for_each_digest(&self, dictionary: &Dictionary, mut visit: impl FnMut(usize, Digest)) {
-        let mut tile = [[0; 2]; TILE];
+        self.for_each_tile(dictionary, |rows, lows, highs| {
+            for ((row, &low), &high) in rows.zip(lows).zip(highs) {
+                visit(row, Digest(u128::from(high) << 64 | u128::from(low)));
+            }
+        });
+    }
+
+    /// Gives `visit` some rows at a time, and the low and the high halves of their digests.
+    fn for_each_tile(
+        &self,
+        dictionary: &Dictionary,
+        mut visit: impl FnMut(Range<usize>, &[u64], &[u64]),
+    ) {
+        let (mut all_lows, mut all_highs, mut long_runs) =
+            ([0; TILE], [0; TILE], &self.long_runs[..]);
         for start in (0..self.len()).step_by(TILE) {
             let rows = start..self.len().min(start + TILE);
-            let states = &mut tile[..rows.len()];
-            let series = dictionary.read();
-            let keys = self.series[rows.clone()].iter().zip(&self.times[rows.clone()]);
-            for (state, (&id, &time)) in states.iter_mut().zip(keys) {
-                *state = halves(series.hash(id) ^ u128::from(time as u64));
-            }
-            drop(series);
+            let (lows, highs) = (&mut all_lows[..rows.len()], &mut all_highs[..rows.len()]);
+            self.hash_keys(rows.clone(), &mut long_runs, dictionary, [lows, highs]);
 
             let null = |state| absorb(absorb(state, [0; 2]), [1, 0]);
             if self.values.is_empty() {
-                states.iter_mut().for_each(|state| *state = null(*state));
+                change_each([lows, highs], |_, state| null(state));
             }
             for cells in &self.values {
                 // A later value that is null counts for nothing, so each must say which it is.
                 let place = if cells.value == 0 { 0 } else { cells.value as u64 + 1 };
                 if cells.ty != ColumnType::Text && (cells.value == 0 || !cells.has_nulls()) {
-                    for (state, &bits) in states.iter_mut().zip(&cells.bits[rows.clone()]) {
-                        *state = absorb(*state, [place, bits]);
-                    }
+                    absorb_each(lows, highs, place, &cells.bits[rows.clone()]);
                     // A null's cell is zero, and only this tells them apart.
                     if cells.has_nulls() {
-                        let all = states.iter_mut().zip(rows.clone());
-                        for (state, _) in all.filter(|&(_, row)| cells.is_null(row)) {
-                            *state = absorb(*state, [1, 0]);
-                        }
+                        change_each([lows, highs], |at, state| {
+                            if cells.is_null(start + at) { absorb(state, [1, 0]) } else { state }
+                        });
                     }
                     continue;
                 }
-                for (state, row) in states.iter_mut().zip(rows.clone()) {
-                    *state = match (cells.is_null(row), cells.ty) {
-                        (true, _) if cells.value == 0 => null(*state),
-                        (true, _) => *state,
+                change_each([lows, highs], |at, state| {
+                    match (cells.is_null(start + at), cells.ty) {
+                        (true, _) if cells.value == 0 => null(state),
+                        (true, _) => state,
                         (_, ColumnType::Text) => absorb(
-                            *state,
-                            halves(Digest::of(cells.text(row)).0 ^ u128::from(place)),
+                            state,
+                            halves(Digest::of(cells.text(start + at)).0 ^ u128::from(place)),
                         ),
-                        _ => absorb(*state, [place, cells.bits[row]]),
-                    };
+                        _ => absorb(state, [place, cells.bits[start + at]]),
+                    }
+                });
+            }
+            visit(rows, lows, highs);
+        }
+    }
+
+    /// Fills in the states of some rows before their values. `long_runs` are those that do not end before them.
+    fn hash_keys(
+        &self,
+        rows: Range<usize>,
+        long_runs: &mut &[Range<u32>],
+        dictionary: &Dictionary,
+        [lows, highs]: [&mut [u64]; 2],
+    ) {
+        let (series, mut at) = (dictionary.read(), rows.start);
+        while at < rows.end {
+            let run = long_runs
+                .first()
+                .map_or(rows.end..rows.end, |it| it.start as usize..it.end as usize);
+            let some = at..if at < run.start { run.start } else { run.end }.min(rows.end);
+            let own = some.start - rows.start..some.end - rows.start;
+            let (lows, highs, times) =
+                (&mut lows[own.clone()], &mut highs[own], &self.times[some.clone()]);
+            if at < run.start {
+                for (((low, high), &time), &id) in
+                    lows.iter_mut().zip(highs).zip(times).zip(&self.series[some.clone()])
+                {
+                    [*low, *high] = halves(series.hash(id) ^ u128::from(time as u64));
                 }
+            } else {
+                let hash = halves(series.hash(self.series[at]));
+                for ((low, high), &time) in lows.iter_mut().zip(highs).zip(times) {
+                    [*low, *high] = [hash[0] ^ time as u64, hash[1]];
+                }
+                *long_runs = &long_runs[usize::from(some.end == run.end)..];
             }
-            for (row, &[low, high]) in rows.zip(&*states) {
-                visit(row, Digest(u128::from(high) << 64 | u128::from(low)));
-            }
+            at = some.end;
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_bit_that_goes_in_turns_every_bit_of_a_digest_half_the_time() {
-        const TRIALS: u64 = 2000;
-        let whole = |[low, high]: [u64; 2]| u128::from(high) << 64 | u128::from(low);
-        for bit in 0..128 {
-            let mut turned = [0; 128];
-            for trial in 0..TRIALS {
-                let state = halves(Digest::of(&trial.to_le_bytes()).0);
-                let change = whole(absorb(state, [0; 2])) ^ whole(absorb(state, halves(1 << bit)));
-                (0..128).for_each(|at| turned[at] += (change >> at) as u64 & 1);
-            }
-            assert!(turned.iter().all(|count| count.abs_diff(TRIALS / 2) < TRIALS / 16), "{bit}");
-        }
+fn change_each([lows, highs]: [&mut [u64]; 2], change: impl Fn(usize, [u64; 2]) -> [u64; 2]) {
+    for (at, (low, high)) in lows.iter_mut().zip(highs).enumerate() {
+        [*low, *high] = change(at, [*low, *high]);
     }
 }

@@ -21,7 +21,7 @@ use trefoil_model::{
     ReplicaStats, Result, Rows, Stamp, Table, WriteId,
 };
 
-use crate::audit::audit;
+use crate::audit::{check_all_bytes, check_rows};
 use crate::compaction::policy::{self, Candidate, Situation};
 use crate::compaction::rewrite::Rewriter;
 use crate::compaction::roll::roll_up;
@@ -47,7 +47,10 @@ pub struct Replica {
     directory: Directory,
     layout: Layout,
     options: Options,
-    merging: Mutex<()>,
+    /// Shared only by those who sort a segment each.
+    merging: RwLock<()>,
+    /// The numbers of those segments.
+    sorting: Mutex<HashSet<u64>>,
     flushing: Mutex<()>,
     /// Held for a commit: whoever has it knows that the current version's files are the manifest's.
     saved: Mutex<Saved>,
@@ -56,6 +59,8 @@ pub struct Replica {
     current: RwLock<Arc<Version>>,
     /// Whether rows have stopped coming since the last flush.
     is_at_rest: AtomicBool,
+    /// Whether every row of its files has been read and digested since it was opened.
+    has_read_all: AtomicBool,
     wants_merge: AtomicBool,
     wants_cheap_merge: AtomicBool,
     merge_backlog: AtomicU64,
@@ -204,11 +209,14 @@ impl Replica {
         saved: Saved,
     ) -> Self {
         let version = Version { owner: options.owner, order: layout.order[..].into(), ..version };
+        let has_read_all = AtomicBool::new(!saved.has_manifest);
         let replica = Self {
+            has_read_all,
             directory,
             layout,
             options,
-            merging: Mutex::default(),
+            merging: RwLock::default(),
+            sorting: Mutex::default(),
             flushing: Mutex::default(),
             applier: Mutex::new(Applier::new(saved.writers.clone())),
             saved: Mutex::new(saved),
@@ -246,7 +254,7 @@ impl Replica {
     /// Lets writing go on after a failed fsync, once all that was under way then has been given up.
     /// The next commit names only files that were synced without an error, in a manifest written anew.
     pub fn start_over(&self) {
-        let _idle = (self.merging.lock(), self.flushing.lock(), self.saved.lock());
+        let _idle = (self.merging.write(), self.flushing.lock(), self.saved.lock());
         self.directory.forget_poison();
     }
 
@@ -619,7 +627,7 @@ impl Replica {
     /// Applying, flushing and scanning go on meanwhile.
     pub fn merge(&self) -> Result<bool> {
         self.directory.check_healthy()?;
-        let _merging = self.merging.lock();
+        let _merging = self.merging.write();
         // The memtable is not needed, and should not outlive its flush.
         let before = Version { memtable: Vec::new(), ..Version::clone(&*self.version().awake()?) };
         let situation = self.situation(&before);
@@ -630,10 +638,38 @@ impl Replica {
         self.rewrite(&before, &chosen).map(|()| true)
     }
 
+    /// Sorts the most wanted of the segments that are in another order and that no other call has taken, and says
+    /// whether there was one. Unlike merges, several of these run at once.
+    pub fn sort(&self) -> Result<bool> {
+        self.directory.check_healthy()?;
+        let (_merging, mut taken) = (self.merging.read(), self.sorting.lock());
+        let before = Arc::new(Version { memtable: Vec::new(), ..Version::clone(&self.version()) });
+        let number = |at: usize| before.segments[at].data.file.number;
+        let Some(at) = self.situation(&before).next_to_sort(|at| !taken.contains(&number(at)))
+        else {
+            return Ok(false);
+        };
+        taken.insert(number(at));
+        drop(taken);
+        let outcome = before.awake().and_then(|before| self.rewrite(&before, &[at]));
+        self.sorting.lock().remove(&number(at));
+        outcome.map(|()| true)
+    }
+
+    /// The digest of a view of it, as its stored rows bear out. If it has read them all since it was opened, as after
+    /// a copy, then their bytes' checksums do.
+    pub fn vouch_for(&self, view: &View) -> Result<u128> {
+        if !self.has_read_all.load(Ordering::Relaxed) {
+            return view.audit().map(|audit| audit.digest);
+        }
+        check_all_bytes(&view.0).inspect_err(|error| view.0.alarm.note(error))?;
+        Ok(view.digest())
+    }
+
     /// Rewrites the segment whose flushed replacements take the most memory, which frees that. Says whether any has some.
     pub fn absorb_replacements(&self) -> Result<bool> {
         self.directory.check_healthy()?;
-        let _merging = self.merging.lock();
+        let _merging = self.merging.write();
         let before = Arc::new(Version { memtable: Vec::new(), ..Version::clone(&self.version()) });
         let bytes = |it: &WithReplacements<Segment>| -> u64 {
             it.replacements.as_of(before.flushed.stamp).map(Replacement::bytes).sum()
@@ -666,7 +702,7 @@ impl Replica {
     /// If no segment is damaged, that audit and a new manifest are all that it does.
     pub fn salvage(&self, damage: &Damage, donors: &[PathBuf]) -> Result<()> {
         self.directory.check_healthy()?;
-        let (_merging, _flushing) = (self.merging.lock(), self.flushing.lock());
+        let (_merging, _flushing) = (self.merging.write(), self.flushing.lock());
         if self.saved.lock().is_wreck {
             return Err(corrupt(&self.dir().join(MANIFEST), "could not be read"));
         }
@@ -688,7 +724,7 @@ impl Replica {
         };
         let mut after = Version::clone(&before);
         edit(&mut after);
-        audit(&after)?;
+        check_rows(&after)?;
         self.commit(None, |version, _| edit(version))?;
         before.alarm.set(None);
         Ok(())
@@ -737,7 +773,7 @@ impl Replica {
         let new = Version { order: old.order.clone(), time_offset: old.time_offset.clone(), ..new };
         drop(old);
 
-        let (_merging, _flushing) = (self.merging.lock(), self.flushing.lock());
+        let (_merging, _flushing) = (self.merging.write(), self.flushing.lock());
         let old_alarm = Arc::clone(&self.version().alarm);
         self.commit(Some(writers.clone()), |version, applier| {
             version.clone_from(&new);
@@ -746,6 +782,7 @@ impl Replica {
             }
         })?;
         old_alarm.set(None);
+        self.has_read_all.store(true, Ordering::Relaxed);
         // What cannot be removed now is an orphan for the next open.
         self.saved.lock().wreckage.drain(..).for_each(|file| _ = fs::remove_file(file));
         Ok(new.applied.position)

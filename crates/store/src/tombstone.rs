@@ -112,7 +112,7 @@ impl Tombstones {
     }
 
     /// Each of those rows, with the stamp of the first tombstone that covers it.
-    fn find(&self, rows: &RowSet, start: usize, stamp: Stamp) -> Vec<(usize, Stamp)> {
+    pub fn find(&self, rows: &RowSet, start: usize, stamp: Stamp) -> Vec<(usize, Stamp)> {
         let (mut found, mut own) = (Vec::new(), Vec::new());
         for run in runs(&rows.series[if self.is_empty() { rows.len() } else { start }..]) {
             own.clear();

@@ -24,7 +24,7 @@ use crate::catalog::voter::Voter;
 use crate::findings::{Findings, keep_judging_zones};
 use crate::net::leaders::{GroupMembers, Leaders};
 use crate::queries::GetLossCosts;
-use crate::replica::audit::{AuditAt, DigestAt};
+use crate::replica::audit::{DigestAt, VouchAt};
 use crate::replica::lead::Mark;
 use crate::replica::roster::{Inspect, Steer};
 use crate::runtime::threads::blocking;
@@ -232,7 +232,7 @@ async fn build(
     Ok(Some(Action::Abandon))
 }
 
-/// The new replica recomputes its digest from its files. The others are busy standing in for the one
+/// The new replica's digest must be borne out by its files. The others are busy standing in for the one
 /// that is missing, so they only say which digest they had at that position.
 async fn agrees_with_a_replica(
     leaders: &Leaders,
@@ -241,7 +241,7 @@ async fn agrees_with_a_replica(
 ) -> Result<bool> {
     let mark = leaders.ask(&GroupMembers::from(partition), &Mark(partition.id)).await;
     let (id, index) = (partition.id, mark.map_err(|unconfirmed| unconfirmed.error)?);
-    let (audit, digest) = (AuditAt { partition: id, index }, DigestAt { partition: id, index });
+    let (audit, digest) = (VouchAt { partition: id, index }, DigestAt { partition: id, index });
     let others = partition.nodes().filter(|&node| node != new);
     let (audit, digests) = tokio::join!(
         leaders.peers.call(new, &audit),
@@ -252,7 +252,7 @@ async fn agrees_with_a_replica(
         Ok(_) if digests.is_empty() => {
             Err(ErrorKind::Unavailable.error("no replica to compare with"))
         }
-        Ok(audit) => Ok(digests.contains(&audit.digest)),
+        Ok(digest) => Ok(digests.contains(&digest)),
         Err(error) if error.kind == ErrorKind::Corrupt => Ok(false),
         Err(error) => Err(error),
     }

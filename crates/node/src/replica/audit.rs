@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Audit, LogIndex, NodeId, PartitionId, Result};
+use trefoil_store::View;
 
 use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
@@ -28,6 +29,19 @@ pub(crate) struct DigestAt {
     pub index: LogIndex,
 }
 
+/// Has a new replica give its digest as of the mark at `index`, once its files [bear that out](trefoil_store::Replica::vouch_for).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VouchAt {
+    pub partition: PartitionId,
+    pub index: LogIndex,
+}
+
+impl Call for VouchAt {
+    type Reply = Result<u128>;
+    const NAME: &'static str = "vouch";
+    const TIMEOUT: Duration = AuditAt::TIMEOUT;
+}
+
 impl Call for DigestAt {
     type Reply = Result<u128>;
     const NAME: &'static str = "digest";
@@ -43,14 +57,27 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     handlers.serve(local, |local, DigestAt { partition, index }| async move {
         Ok(local.replica(partition).await?.marked_view(index, PATIENCE).await?.digest())
     });
-    handlers.serve(local, |local, AuditAt { partition, index }| async move {
-        let replica = local.replica(partition).await?;
-        let outcome = match replica.marked_view(index, PATIENCE).await {
-            Ok(view) => local.context.audits.run(move || view.audit()).await,
-            Err(error) => Err(error),
-        };
-        replica.confess().await.map_or(outcome, Err)
+    handlers.serve(local, |local, AuditAt { partition, index }| {
+        examine(local, (partition, index), |_, view| view.audit())
     });
+    handlers.serve(local, |local, VouchAt { partition, index }| {
+        examine(local, (partition, index), trefoil_store::Replica::vouch_for)
+    });
+}
+
+/// Reads a replica as of a mark. Damage that it has come across meanwhile counts as well.
+async fn examine<T: Send + 'static>(
+    local: Arc<LocalReplicas>,
+    (partition, index): (PartitionId, LogIndex),
+    read: fn(&trefoil_store::Replica, &View) -> Result<T>,
+) -> Result<T> {
+    let replica = local.replica(partition).await?;
+    let (view, own) = (replica.marked_view(index, PATIENCE).await, replica.clone());
+    let outcome = match view {
+        Ok(view) => local.context.audits.run(move || read(&own.store, &view)).await,
+        Err(error) => Err(error),
+    };
+    replica.confess().await.map_or(outcome, Err)
 }
 
 /// Has any replica repaired whose content at `index` differs from that of a majority.

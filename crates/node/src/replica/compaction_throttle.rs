@@ -2,10 +2,10 @@
 //!
 //! All busy partitions fall due at the same moment, on every node, and have minutes to spare. So a node
 //! merges one at a time and, if it is being queried, rests after each for several times as long as it took.
-//! No merge is put off until the next ones fall due, so resting cannot run up a debt.
+//! No merge is put off for long, so resting cannot run up a debt.
 //!
 //! Sorting a copy cannot wait like that, since panels are slower until it is done. It takes no rests, but
-//! on a node that is being queried it too goes one piece at a time, and the copy that queries miss most goes first.
+//! on a node that is being queried it goes one copy at a time, and the one that queries miss most goes first.
 
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -21,7 +21,8 @@ pub(super) type SortOrder = (Reverse<i64>, u8);
 
 /// Merging then takes a fifth of one thread.
 const REST_PER_WORK: u32 = 4;
-const LONGEST_WAIT: Duration = Duration::from_secs(240);
+/// From when a replica's merges fall due.
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(90);
 
 pub(crate) struct CompactionThrottle {
     /// When the rest after the last merge ends. Whoever holds it has the turn.
@@ -50,11 +51,11 @@ impl CompactionThrottle {
         }
     }
 
-    /// Waits for the turn of a replica that has had merges to do since `due`.
-    pub(super) async fn turn(&self, due: Instant) -> Turn<'_> {
+    /// Waits for the turn of a replica that rests no longer than until `deadline`.
+    pub(super) async fn turn(&self, deadline: Instant) -> Turn<'_> {
         let rested = self.rested.lock().await;
         if self.was_queried[0].swap(false, Relaxed) {
-            tokio::time::sleep_until(start(*rested, due)).await;
+            tokio::time::sleep_until(rested.min(deadline)).await;
         }
         Turn { rested, began: Instant::now() }
     }
@@ -70,10 +71,6 @@ impl Drop for Turn<'_> {
     fn drop(&mut self) {
         *self.rested = end_of_rest(self.began, Instant::now());
     }
-}
-
-fn start(rested: Instant, due: Instant) -> Instant {
-    rested.min(due + LONGEST_WAIT)
 }
 
 fn end_of_rest(began: Instant, ended: Instant) -> Instant {
@@ -98,10 +95,10 @@ mod tests {
     #[test]
     fn merges_that_fall_due_together_are_spread_out_but_not_put_off_for_long() {
         let due = Instant::now();
-        for (seconds, starts) in [(1, [0, 5, 10, 15]), (30, [0, 150, 240, 270])] {
+        for (seconds, starts) in [(1, [0, 5, 10, 15]), (30, [0, 90, 120, 150])] {
             let (mut ended, mut rested) = (due, due);
             for expected in starts {
-                let began = start(rested, due).max(ended);
+                let began = rested.min(due + LONGEST_WAIT).max(ended);
                 assert_eq!((began - due).as_secs(), expected);
                 ended = began + Duration::from_secs(seconds);
                 rested = end_of_rest(began, ended);

@@ -65,6 +65,8 @@ pub(crate) struct ReplicaContext {
     /// Those that no write is waiting for, at a lower priority.
     pub(super) unhurried_flushes: Pool,
     pub(super) merges: Pool,
+    /// For those that are overdue, at the normal priority.
+    pub(super) hurried_merges: Pool,
     pub throttle: CompactionThrottle,
     /// Looking up writes that may be repeats.
     pub(super) comparisons: Pool,
@@ -105,6 +107,7 @@ impl ReplicaContext {
             flushes: Pool::new(&threads.flushing, slots),
             unhurried_flushes: Pool::new(&threads.background, slots),
             merges: Pool::new(&threads.background, slots),
+            hurried_merges: Pool::new(&threads.flushing, slots),
             throttle: CompactionThrottle::new(),
             comparisons: Pool::new(&threads.background, slots.min(2)),
             copies: Semaphore::new(COPIES_AT_ONCE),

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trefoil_model::{ErrorKind, Fence, PartitionId, Result};
 
 use super::Replica;
-use super::compaction_throttle::SortOrder;
+use super::compaction_throttle::{LONGEST_WAIT, SortOrder};
 use super::local::{LocalReplicas, ReplicaContext};
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
@@ -25,8 +26,8 @@ const FLUSH_EVERY: Duration = Duration::from_secs(30);
 const UNHURRIED_FROM: Duration = Duration::from_secs(2);
 /// After so long without a flush, merging stops waiting for late rows, and the store goes dormant.
 const AT_REST_AFTER: Duration = Duration::from_secs(60);
-/// The backlog of merges, in segments, from which a replica does not wait for its turn.
-const HURRY_FROM: u64 = 48;
+/// The backlog of merges, in segments, from which a replica is overdue: that of two spells.
+const HURRY_FROM: u64 = 16;
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Has a node flush its replicas of these partitions, up to the fences, and finish merging them.
@@ -136,31 +137,49 @@ impl Replica {
     /// Merges until nothing is due, giving other replicas their turn between pieces.
     ///
     /// It is [throttled](super::compaction_throttle), unless somebody waits for it, it is cheap,
-    /// or it is far behind.
+    /// or it is overdue. Overdue merges do not give way to queries either, since each segment that they
+    /// leave makes those dearer.
     async fn merge(self: &Arc<Self>, context: &ReplicaContext, is_awaited: bool) -> Result<()> {
-        let (mut flushes, due) = (self.flushes.subscribe(), Instant::now());
+        let (mut flushes, deadline) = (self.flushes.subscribe(), Instant::now() + LONGEST_WAIT);
         while self.store.wants_merge() && !self.is_quarantined() {
-            let is_urgent = || {
-                is_awaited
-                    || self.store.wants_cheap_merge()
-                    || self.store.merge_backlog() >= HURRY_FROM
-            };
             let is_copy = || self.store.stats().foreign_segments > 0;
+            let is_overdue = || match self.store.merge_backlog() {
+                0 => false,
+                backlog => backlog >= HURRY_FROM || Instant::now() >= deadline && !is_copy(),
+            };
+            let is_urgent = || is_awaited || self.store.wants_cheap_merge() || is_overdue();
             let _turn = tokio::select! {
                 biased;
                 _ = flushes.wait_for(|()| is_urgent() || is_copy()) => None,
-                turn = context.throttle.turn(due) => Some(turn),
+                turn = context.throttle.turn(deadline) => Some(turn),
+                () = tokio::time::sleep_until(deadline), if self.store.merge_backlog() > 0 => None,
             };
-            let _turn_to_sort = match is_copy() && !is_urgent() {
-                true => context.throttle.turn_to_sort(self.sort_order()).await,
-                false => None,
-            };
+            if is_copy() && !self.store.wants_cheap_merge() && !is_overdue() {
+                let _turn = match is_awaited {
+                    true => None,
+                    false => context.throttle.turn_to_sort(self.sort_order()).await,
+                };
+                if self.sort(&context.merges).await? {
+                    continue;
+                }
+            }
+            let pool = if is_overdue() { &context.hurried_merges } else { &context.merges };
             let replica = self.clone();
-            if !context.merges.run(move || replica.store.merge()).await? {
+            if !pool.run(move || replica.store.merge()).await? {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Sorts a segment on each thread that is free, and says whether there was any.
+    async fn sort(self: &Arc<Self>, pool: &Pool) -> Result<bool> {
+        let sort = |_| {
+            let replica = self.clone();
+            pool.run(move || replica.store.sort())
+        };
+        let outcomes = join_all((0..pool.free_slots().max(1)).map(sort)).await;
+        outcomes.into_iter().try_fold(false, |any, outcome| Ok(any | outcome?))
     }
 }
 

@@ -103,6 +103,11 @@ impl Pool {
         Self { runtime: runtime.clone(), slots: Semaphore::new(slots).into() }
     }
 
+    /// How many jobs could start now.
+    pub fn free_slots(&self) -> usize {
+        self.slots.available_permits()
+    }
+
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
         finish(set_aside(&self.runtime, move || (job(), slot).0)).await

@@ -123,10 +123,7 @@ impl Situation {
         let those = |wanted: fn(&Candidate) -> bool| {
             (0..segments.len()).filter(move |&at| wanted(&segments[at]))
         };
-        let urgency = |&at: &usize| (segments[at].demand, segments[at].time.last);
-        if let Some(foreign) = those(|segment| segment.foreign).max_by_key(urgency)
-            && self.backlog() < BACKLOG_BEFORE_SORTING
-        {
+        if let Some(foreign) = self.next_to_sort(|_| true) {
             return Some(vec![foreign]);
         }
         self.best(self.due()).or_else(|| {
@@ -141,6 +138,14 @@ impl Situation {
                 marked.min_by_key(|&at| segments[at].rows / segments[at].replacements);
             worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
         })
+    }
+
+    /// Which of the foreign segments that are free to sort next, unless merging is too far behind for that.
+    pub fn next_to_sort(&self, is_free: impl Fn(usize) -> bool) -> Option<usize> {
+        let foreign =
+            (0..self.segments.len()).filter(|&at| self.segments[at].foreign && is_free(at));
+        let urgency = |&at: &usize| (self.segments[at].demand, self.segments[at].time.last);
+        foreign.max_by_key(urgency).filter(|_| self.backlog() < BACKLOG_BEFORE_SORTING)
     }
 
     /// A merge that is due and takes next to no time, if there is one. It comes before all others, since

@@ -10,7 +10,7 @@ use trefoil_model::{LogPosition, Result, Table};
 use super::directory::{Directory, Kind, MANIFEST, StoredFile, failed, seal, unreadable};
 use super::manifest::Manifest;
 use crate::Owner;
-use crate::audit::audit;
+use crate::audit::check_rows;
 use crate::segment::check_bytes;
 use crate::version::Version;
 use crate::write::writers::Writers;
@@ -83,6 +83,6 @@ pub(crate) fn adopt(
         directory.sync(&File::open(&file.path).map_err(failed(&file.path))?, &file.path)?;
         Ok(file)
     })?;
-    audit(&version)?;
+    check_rows(&version)?;
     Ok((version, manifest.writers))
 }

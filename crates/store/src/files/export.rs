@@ -17,7 +17,7 @@ use trefoil_model::{Content, ErrorKind, LogPosition, Result, Stamp};
 use super::directory::{Kind, MANIFEST, StoredFile, failed, seal, unreadable, unseal};
 use super::manifest::Manifest;
 use crate::View;
-use crate::audit::audit;
+use crate::audit::check_rows;
 use crate::compaction::rewrite::Rewriter;
 use crate::memtable::Chunk;
 use crate::predicate::Predicate;
@@ -193,7 +193,7 @@ pub fn as_checkpoint(
         return Err(ErrorKind::Corrupt.error(format!("{} holds other rows", dir.display())));
     }
     if version.applied.stamp > stamp {
-        audit(&version)?;
+        check_rows(&version)?;
         dir.push("rewritten");
         let _ = fs::remove_dir_all(&dir);
         rewrite(&*version.awake()?, &dir)?;

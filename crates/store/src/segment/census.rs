@@ -4,56 +4,75 @@
 use std::ops::Range;
 
 use trefoil_exact::Splitter;
-use trefoil_model::ColumnType;
+use trefoil_kernels::stretch;
+use trefoil_model::{ColumnType, TimeRange};
 
 use super::page::{self, PAGE_RANKS};
 use super::{Periods, Summary};
+use crate::rowset::RowSet;
 use crate::value_column::ValueColumn;
 
-/// The values of a block, ready to be added up.
-pub struct Values<'a>(Vec<(&'a ValueColumn, Option<Splitter>)>);
+/// The rows of a block, ready to be added up.
+pub struct Values<'a> {
+    times: &'a [i64],
+    columns: Vec<(&'a ValueColumn, Option<Splitter>)>,
+}
 
 impl<'a> Values<'a> {
-    pub fn new(columns: &'a [ValueColumn]) -> Self {
+    pub fn new(rows: &'a RowSet) -> Self {
         let splitter = |cells: &ValueColumn| {
             let is_plain = cells.ty == ColumnType::Float64 && !cells.has_nulls();
             is_plain.then(|| Splitter::for_bits(&cells.bits)).flatten()
         };
-        Self(columns.iter().map(|cells| (cells, splitter(cells))).collect())
+        Self {
+            times: &rows.times,
+            columns: rows.values.iter().map(|cells| (cells, splitter(cells))).collect(),
+        }
     }
 
-    /// Adds a live run that has these `times`, from this `row` of the block on, to some censuses, each
-    /// under a rank. The rows between two ends of anyone's periods are summed once for them all.
+    /// Adds the rows of a live run to some censuses, each under a rank. The rows between two ends of anyone's
+    /// periods are summed once for them all.
     #[inline]
     pub fn add_run<const N: usize>(
         &self,
-        mut row: usize,
-        mut times: &[i64],
+        mut rows: Range<usize>,
         mut censuses: [(&mut Census, u32); N],
     ) {
-        let mut periods = [0; N];
-        while let [first, ..] = *times {
-            let (mut places, mut last) = ([0; N], i64::MAX);
-            for (at, (census, rank)) in censuses.iter().enumerate() {
-                let (period, its_last) = census.period_of(first, periods[at]);
-                (periods[at], last) = (period, last.min(its_last));
-                places[at] = period * census.ranks + *rank as usize;
+        let mut places = [0; N];
+        while !rows.is_empty() {
+            let (times, most, mut last) =
+                (&self.times[rows.start..], rows.len().min(Splitter::MOST), i64::MAX);
+            for ((census, rank), place) in censuses.iter_mut().zip(&mut places) {
+                let (period, its_last) = census.period_of(times[0]);
+                (*place, last) = (period * census.ranks + *rank as usize, last.min(its_last));
             }
-            let is_whole = times[times.len() - 1] <= last;
-            let within = || times.iter().take_while(|&&time| time <= last).count();
-            let len = if is_whole { times.len() } else { within() };
+            let (count, mut len) = (|| times[..most].partition_point(|&time| time <= last), None);
+            for (column, &(cells, splitter)) in self.columns.iter().enumerate() {
+                let summary = match splitter {
+                    Some(splitter) => {
+                        let stretch = stretch::until(
+                            splitter,
+                            (times, &cells.bits[rows.start..]),
+                            most,
+                            last,
+                        );
+                        len = Some(stretch.len);
+                        Summary::of_doubles(stretch)
+                    }
+                    None if cells.ty == ColumnType::Text => continue,
+                    None => {
+                        Summary::of(cells, rows.start..rows.start + *len.get_or_insert_with(count))
+                    }
+                };
+                for ((census, _), place) in censuses.iter_mut().zip(places) {
+                    census.columns[column].1[place].merge(&summary);
+                }
+            }
+            let len = len.unwrap_or_else(count);
             for ((census, _), place) in censuses.iter_mut().zip(places) {
                 census.rows[place] += len as u32;
             }
-            for (column, &(cells, splitter)) in self.0.iter().enumerate() {
-                if cells.ty != ColumnType::Text {
-                    let summary = Summary::of(cells, row..row + len, splitter);
-                    for ((census, _), place) in censuses.iter_mut().zip(places) {
-                        census.columns[column].1[place].merge(&summary);
-                    }
-                }
-            }
-            (times, row) = (&times[len..], row + len);
+            rows.start += len;
         }
     }
 }
@@ -61,6 +80,8 @@ impl<'a> Values<'a> {
 pub struct Census {
     pub periods: Periods,
     ranks: usize,
+    /// The period that was last asked for, and its time.
+    recent: (usize, TimeRange),
     /// The live rows of each rank in the first period, then in the next, and so on.
     rows: Vec<u32>,
     /// For each value column, its type and a summary of the same rows, unless it is text.
@@ -73,7 +94,14 @@ impl Census {
         let column = |&ty: &ColumnType| {
             (ty, vec![Summary::default(); if ty == ColumnType::Text { 0 } else { places }])
         };
-        Self { periods, ranks, rows: vec![0; places], columns: types.iter().map(column).collect() }
+        let recent = (0, periods.time(0));
+        Self {
+            periods,
+            ranks,
+            recent,
+            rows: vec![0; places],
+            columns: types.iter().map(column).collect(),
+        }
     }
 
     /// The memory that each rank takes in one of these periods and so many columns.
@@ -89,13 +117,16 @@ impl Census {
         self.ranks.div_ceil(PAGE_RANKS)
     }
 
-    /// The period of a time, and its last time. It is likely to be `guess`, or the next.
-    #[inline]
-    fn period_of(&self, time: i64, guess: usize) -> (usize, i64) {
-        let is_it = |&period: &usize| self.periods.time(period).contains(time);
-        let near = [guess, guess + 1].into_iter().find(is_it).filter(|&it| it < self.periods.len());
-        let period = near.unwrap_or_else(|| self.periods.of(time));
-        (period, self.periods.time(period).last.max(time))
+    /// The period of a time, and its last time.
+    #[inline(always)]
+    fn period_of(&mut self, time: i64) -> (usize, i64) {
+        if !self.recent.1.contains(time) {
+            let next = self.recent.0 + 1;
+            let is_next = next < self.periods.len() && self.periods.time(next).contains(time);
+            let period = if is_next { next } else { self.periods.of(time) };
+            self.recent = (period, self.periods.time(period));
+        }
+        (self.recent.0, self.recent.1.last.max(time))
     }
 
     /// Takes in so many `rows` of a rank in a period, given a summary of them in each column that is

@@ -2,13 +2,16 @@
 
 use std::fs::File;
 
-use trefoil_model::Result;
+use trefoil_exact::Digest;
+use trefoil_model::{Content, Result, Stamp};
 
+use super::hidden::Hidden;
 use super::{Reader, Segment, page, read_each};
-use crate::files::directory::unreadable;
+use crate::files::directory::{corrupt, unreadable};
 use crate::predicate::Predicate;
 use crate::replacements::{Absorber, WithReplacements};
 use crate::rowset::RowSet;
+use crate::series::Dictionary;
 
 /// The rows of a segment that have a predicate's times and series, in stored order. Their visibilities are as
 /// they were known at its stamp.
@@ -50,6 +53,47 @@ impl WithReplacements<Segment> {
             rows.clear();
         }
         Ok(())
+    }
+}
+
+impl WithReplacements<Segment> {
+    /// The digest of all its rows, and the content of those that are live now. It decodes no stamps.
+    pub fn content(&self, dictionary: &Dictionary, rows: &mut RowSet) -> Result<(Digest, Content)> {
+        let (index, path, all) = (&*self.data.index, &self.data.file.path, Predicate::ALL);
+        let mut reader = Reader::open(index, path, (0..index.blocks.len() as u32).collect(), rows)?;
+        let hidden = Hidden::new(&self.replacements, &all);
+        let (mut digest, mut dead, mut live_rows, mut found) =
+            (Digest::default(), Digest::default(), 0, 0);
+        while reader.read_all(index, rows)? {
+            let runs = &reader.keys().runs;
+            let mut gone = hidden.among(rows, 0);
+            gone.retain(|&row| {
+                !runs[runs.partition_point(|run| run.row as usize <= row) - 1].is_replaced
+            });
+            found += gone.len();
+            gone.extend(runs.iter().filter(|run| run.is_replaced).flat_map(|run| run.rows()));
+            gone.extend(
+                self.replacements.tombstones.find(rows, 0, all.stamp).into_iter().map(|it| it.0),
+            );
+            gone.sort_unstable();
+            gone.dedup();
+            digest += rows.digest(dictionary);
+            dead += rows.digest_of(&gone, dictionary);
+            live_rows += (rows.len() - gone.len()) as u64;
+            rows.clear();
+        }
+        let expected = self.replacements.iter().count();
+        if found != expected {
+            return Err(corrupt(path, &format!("has {found} rows for {expected} replacements")));
+        }
+        Ok((digest, Content { rows: live_rows, digest: digest.0.wrapping_sub(dead.0) }))
+    }
+
+    /// Whether snapshots from this stamp on all see the same rows in it.
+    pub fn is_unchanged_since(&self, stamp: Stamp) -> bool {
+        self.data.is_summarised_at(stamp)
+            && self.replacements.iter().all(|it| it.until <= stamp)
+            && self.replacements.tombstones.iter().all(|it| it.until <= stamp)
     }
 }
 

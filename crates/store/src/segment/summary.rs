@@ -14,8 +14,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use trefoil_exact::{Splitter, Sum, rank, unrank};
+use trefoil_exact::{Sum, unrank};
 use trefoil_kernels::scale::{Scale, float, ladder};
+use trefoil_kernels::stretch::Stretch;
 use trefoil_kernels::varint::{Cursor, put_signed, put_unsigned, unzigzag, zigzag};
 use trefoil_model::ColumnType;
 
@@ -57,23 +58,18 @@ impl Summary {
         }
     }
 
-    /// Of those of some cells that are not null. A `splitter` says that all are doubles that suit it.
+    /// Of those of some cells that are not null.
     #[inline]
-    pub fn of(cells: &ValueColumn, rows: Range<usize>, splitter: Option<Splitter>) -> Self {
+    pub fn of(cells: &ValueColumn, rows: Range<usize>) -> Self {
         let mut summary = Self::default();
-        let Some(splitter) = splitter.filter(|_| rows.len() <= Splitter::MOST) else {
-            rows.filter_map(|row| cells.number(row)).for_each(|bits| summary.add(cells.ty, bits));
-            return summary;
-        };
-        let (count, mut sums) = (rows.len() as u32, [0.0; 2]);
-        let (mut least, mut greatest) = (i64::MAX, i64::MIN);
-        for value in cells.bits[rows].iter().map(|&bits| f64::from_bits(bits)) {
-            let parts = splitter.split(value);
-            sums = [sums[0] + parts[0], sums[1] + parts[1]];
-            (least, greatest) = (least.min(rank(value)), greatest.max(rank(value)));
-        }
+        rows.filter_map(|row| cells.number(row)).for_each(|bits| summary.add(cells.ty, bits));
+        summary
+    }
+
+    #[inline]
+    pub fn of_doubles(Stretch { len, sums, least, greatest }: Stretch) -> Self {
         let sum = Sum::of_pair(sums[0], sums[1]).expect("a splitter's parts are finite");
-        Self { count, least, greatest, sum, integer_sum: 0 }
+        Self { count: len as u32, least, greatest, sum, integer_sum: 0 }
     }
 
     /// Takes in the values of another.
@@ -180,39 +176,6 @@ impl Summary {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn splitting_values_gives_the_summary_that_adding_each_does() {
-        use rand::prelude::*;
-
-        let (mut rng, mut split) = (StdRng::seed_from_u64(1), 0);
-        for _ in 0..2000 {
-            let (scale, range) = (rng.random_range(-1060..1000), rng.random_range(1..36));
-            let sign = *[0.0, 0.5].choose(&mut rng).unwrap();
-            let mut cells = ValueColumn::of_type(ColumnType::Float64);
-            cells.bits.extend((0..*[1, 10, Splitter::MOST].choose(&mut rng).unwrap()).map(|_| {
-                let magnitude =
-                    2f64.powi(scale / 2) * 2f64.powi(scale / 2 + rng.random_range(0..range));
-                let value =
-                    rng.random_range(1.0..2.0) * magnitude * f64::from(rng.random_bool(0.9));
-                if rng.random_bool(sign) { -value } else { value }.to_bits()
-            }));
-            let splitter = Splitter::for_bits(&cells.bits);
-            split += usize::from(splitter.is_some());
-            let [quick, mut slow] =
-                [splitter, None].map(|it| Summary::of(&cells, 0..cells.bits.len(), it));
-            assert_eq!(
-                (quick.count, quick.least, quick.greatest),
-                (slow.count, slow.least, slow.greatest)
-            );
-            if splitter.is_some() {
-                let (high, low) = quick.sum.pair().unwrap();
-                slow.sum.add_all(&[-high, -low]);
-                assert_eq!(slow.sum.value(), 0.0);
-            }
-        }
-        assert!((1500..2000).contains(&split), "{split}");
-    }
 
     #[test]
     fn ordinary_readings_take_a_few_bytes_and_all_others_still_come_back() {
