@@ -137,10 +137,10 @@ fn add_cohorts(
             let mut reader = Reader::open(index, &source.file.path, blocks.collect(), &some)?;
             let as_written = WithReplacements::with(Arc::clone(source), Replacements::default());
             while reader.read(&as_written, &Predicate::ALL, &mut some)? {
-                let values = Values::new(&some);
+                let mut values = Values::new(&some);
                 for run in some.runs() {
                     let cohort = muster.finest(some.series[run.start]);
-                    values.add_run(run, [cohort]);
+                    values.add_run(run, cohort, None);
                 }
                 counted += some.len() as u64;
                 some.clear();

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use trefoil_exact::Splitter;
-use trefoil_kernels::stretch;
+use trefoil_kernels::stretch::{Stretch, by_periods};
 use trefoil_model::{ColumnType, TimeRange};
 
 use super::page::{self, PAGE_RANKS};
@@ -16,6 +16,7 @@ use crate::value_column::ValueColumn;
 pub struct Values<'a> {
     times: &'a [i64],
     columns: Vec<(&'a ValueColumn, Option<Splitter>)>,
+    stretches: Vec<Stretch>,
 }
 
 impl<'a> Values<'a> {
@@ -26,52 +27,76 @@ impl<'a> Values<'a> {
         };
         Self {
             times: &rows.times,
+            stretches: Vec::new(),
             columns: rows.values.iter().map(|cells| (cells, splitter(cells))).collect(),
         }
     }
 
-    /// Adds the rows of a live run to some censuses, each under a rank. The rows between two ends of anyone's
-    /// periods are summed once for them all.
+    /// Adds the rows of a live run to a census under a rank, and to any other, whose periods should be the longer.
+    /// Each row is summed once for both.
     #[inline]
-    pub fn add_run<const N: usize>(
-        &self,
+    pub fn add_run(
+        &mut self,
         mut rows: Range<usize>,
-        mut censuses: [(&mut Census, u32); N],
+        (fine, rank): (&mut Census, u32),
+        mut coarse: Option<(&mut Census, u32)>,
     ) {
-        let mut places = [0; N];
         while !rows.is_empty() {
-            let (times, most, mut last) =
-                (&self.times[rows.start..], rows.len().min(Splitter::MOST), i64::MAX);
-            for ((census, rank), place) in censuses.iter_mut().zip(&mut places) {
-                let (period, its_last) = census.period_of(times[0]);
-                (*place, last) = (period * census.ranks + *rank as usize, last.min(its_last));
-            }
-            let (count, mut len) = (|| times[..most].partition_point(|&time| time <= last), None);
+            let (times, mut len) = (&self.times[rows.start..], rows.len().min(Splitter::MOST));
+            let mut coarse = coarse.as_mut().map(|(census, rank)| {
+                let (period, last) = census.period_of(times[0]);
+                len = if times[len - 1] <= last {
+                    len
+                } else {
+                    times[..len].partition_point(|&it| it <= last)
+                };
+                (period * census.ranks + *rank as usize, &mut **census)
+            });
+            let mut has_counted = false;
             for (column, &(cells, splitter)) in self.columns.iter().enumerate() {
-                let summary = match splitter {
+                let all = match splitter {
                     Some(splitter) => {
-                        let stretch = stretch::until(
+                        let ((first, last), cells) =
+                            (fine.period_of(times[0]), &cells.bits[rows.start..]);
+                        by_periods(
                             splitter,
-                            (times, &cells.bits[rows.start..]),
-                            most,
-                            last,
+                            (times, cells),
+                            len,
+                            (last, fine.periods.length()),
+                            &mut self.stretches,
                         );
-                        len = Some(stretch.len);
-                        Summary::of_doubles(stretch)
+                        for stretch in &self.stretches {
+                            let place = (first + stretch.period) * fine.ranks + rank as usize;
+                            fine.columns[column].1[place].merge(&Summary::of_doubles(*stretch));
+                            fine.rows[place] += if has_counted { 0 } else { stretch.len as u32 };
+                        }
+                        has_counted = true;
+                        Summary::of_doubles(
+                            self.stretches.iter().fold(Stretch::EMPTY, Stretch::and),
+                        )
                     }
                     None if cells.ty == ColumnType::Text => continue,
                     None => {
-                        Summary::of(cells, rows.start..rows.start + *len.get_or_insert_with(count))
+                        let mut all = Summary::default();
+                        fine.for_each_period(&times[..len], rank, |fine, place, some| {
+                            let summary =
+                                Summary::of(cells, rows.start + some.start..rows.start + some.end);
+                            fine.columns[column].1[place].merge(&summary);
+                            all.merge(&summary);
+                        });
+                        all
                     }
                 };
-                for ((census, _), place) in censuses.iter_mut().zip(places) {
-                    census.columns[column].1[place].merge(&summary);
-                }
+                coarse
+                    .iter_mut()
+                    .for_each(|(place, census)| census.columns[column].1[*place].merge(&all));
             }
-            let len = len.unwrap_or_else(count);
-            for ((census, _), place) in censuses.iter_mut().zip(places) {
-                census.rows[place] += len as u32;
+            if !has_counted {
+                fine.for_each_period(&times[..len], rank, |fine, place, some| {
+                    fine.rows[place] += some.len() as u32
+                });
             }
+            coarse.into_iter().for_each(|(place, census)| census.rows[place] += len as u32);
             rows.start += len;
         }
     }
@@ -115,6 +140,23 @@ impl Census {
 
     pub fn rosters(&self) -> usize {
         self.ranks.div_ceil(PAGE_RANKS)
+    }
+
+    /// Gives `visit` a rank's place in each period that some rising times have, and their positions.
+    #[inline]
+    fn for_each_period(
+        &mut self,
+        times: &[i64],
+        rank: u32,
+        mut visit: impl FnMut(&mut Self, usize, Range<usize>),
+    ) {
+        let mut start = 0;
+        while let Some(&first) = times.get(start) {
+            let (period, last) = self.period_of(first);
+            let end = start + times[start..].iter().take_while(|&&time| time <= last).count();
+            visit(self, period * self.ranks + rank as usize, start..end);
+            start = end;
+        }
     }
 
     /// The period of a time, and its last time.

@@ -1,6 +1,6 @@
 //! Taking the runs of a segment as [pieces](super::runs), without decoding them: for merges.
 //!
-//! A run is left to be read as rows if it is replaced or marked, or has a row with a stamp of its own. So are all
+//! A run is left to be read as rows if it is replaced or marked. So are all
 //! those of a block that has nulls, text or hardly any runs to speak of.
 
 use foldhash::HashMap;
@@ -80,9 +80,6 @@ impl Lifter {
     fn choose(&mut self, keys: &Keys, is_wanted: impl Fn(u32) -> bool) {
         self.is_lifted
             .extend(keys.runs.iter().map(|run| !run.is_replaced && is_wanted(run.series)));
-        for &(row, _) in &keys.restamped {
-            self.is_lifted[keys.runs.partition_point(|run| run.row <= row) - 1] = false;
-        }
     }
 
     /// Adds the chosen runs, or chooses none after all.
@@ -117,8 +114,7 @@ impl Lifter {
                     out,
                 )?),
             };
-            let (keys, run) = (reader.keys(), &reader.keys().runs[at]);
-            out.push_keys(run.series, run.len, clock, keys.gaps_of(run));
+            out.push_keys((reader.keys(), &reader.keys().runs[at]), clock);
         }
         Ok(())
     }
@@ -164,7 +160,9 @@ fn clock_of(
         Place::Paged(number) | Place::Regular { number, .. } => number,
     };
     if let Some(clock) = paged.get(&number) {
-        return Some(*clock).filter(|clock| clock.len() == len).ok_or_else(|| malformed(path));
+        return Some(*clock)
+            .filter(|&clock| out.clock(clock)[0].len() == len)
+            .ok_or_else(|| malformed(path));
     }
     let (page, at) = reader.stamped_page_with(&segment.index, number)?;
     let start = page.start_of(at, len).ok_or_else(|| malformed(path))?;

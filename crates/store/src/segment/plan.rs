@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use trefoil_model::{Result, TimeRange};
 
-use super::runs::{Runs, Scaled, within};
+use super::runs::{Clock, Runs, Scaled, within};
 use super::sharing::{Fit, Sharing};
 use super::sort::{Order, Sorter};
 use super::strand::Strand;
@@ -36,14 +36,19 @@ pub enum Source {
 pub struct Plan {
     pub sorter: Sorter,
     pub sharing: Sharing,
-    /// By rank, and the period and the position of each in the layout's order.
     runs: Vec<Planned>,
+    /// Where each rank's are among them.
+    of_ranks: Vec<Range<u32>>,
+    /// The period and the position of each, in the layout's order.
     order: Vec<(i64, u32)>,
     columns: Vec<Scaled>,
     strand: Strand,
     /// The positions of the pieces by rank, and where each rank's end.
     pieces: Vec<u32>,
     ends: Vec<u32>,
+    /// For each clock: its period, if it is no longer than a run, and its fit, once a piece has been kept.
+    periods: Vec<Option<i64>>,
+    fits: Vec<Option<Fit>>,
 }
 
 impl Plan {
@@ -68,12 +73,23 @@ impl Plan {
         self.runs.clear();
         self.columns.clear();
 
-        let (mut start, mut cuts, mut stamps) = (0, Vec::new(), Vec::new());
-        for (at, rank) in some.enumerate() {
+        let period = |at: usize| {
+            let [times, _] = all.clock(Clock(at as u32));
+            let first = times.first().filter(|_| within(times, time).len() == times.len())?;
+            (order.run_length(times, false) == times.len()).then(|| first.div_euclid(order.grain))
+        };
+        self.periods = (0..all.clocks()).map(period).collect();
+        self.fits = vec![None; all.clocks()];
+        self.of_ranks.clear();
+        self.of_ranks.resize(some.len(), 0..0);
+
+        let (mut cuts, mut stamps) = (Vec::new(), Vec::new());
+        for at in self.visiting_order(all, (some.clone(), time), order) {
+            let (at, rank, first_run) = (at as usize, some.start + at, self.runs.len() as u32);
             let [mut live, replaced] = self.sorter.sort(&all.rows, at, order.horizon);
-            let pieces = &self.pieces[start..self.ends[at] as usize];
-            start += pieces.len();
-            if !pieces.is_empty() {
+            let own = self.pieces_of(at);
+            if !(own.is_empty() || live.is_empty() && self.keep_pieces(all, rank, own.clone())) {
+                let pieces = &self.pieces[own];
                 let stamp_of =
                     |row: u32| of_visibilities[all.rows.visibility[row as usize] as usize];
                 self.strand.join(
@@ -106,21 +122,78 @@ impl Plan {
                     pile.start += times.len();
                 }
             }
+            self.of_ranks[at] = first_run..self.runs.len() as u32;
         }
 
         self.order.clear();
-        for (run, at) in self.runs.iter_mut().zip(0..) {
-            self.sharing.refresh(&mut run.fit);
-            self.order.push((run.time.first.div_euclid(order.grain), at));
-        }
-        let group = |run: &Planned| order.ranks.groups[run.rank as usize];
-        let mut rest = &mut self.order[..];
-        for runs in self.runs.chunk_by(|a, b| group(a) == group(b)) {
-            let own;
-            (own, rest) = rest.split_at_mut(runs.len());
-            own.sort_by_key(|&(period, _)| period);
+        let mut of_ranks = self.of_ranks.iter().cloned();
+        for group in
+            order.ranks.groups[some.start as usize..some.end as usize].chunk_by(|a, b| a == b)
+        {
+            let start = self.order.len();
+            for at in of_ranks.by_ref().take(group.len()).flatten() {
+                let run = &mut self.runs[at as usize];
+                self.sharing.refresh(&mut run.fit);
+                self.order.push((run.time.first.div_euclid(order.grain), at));
+            }
+            self.order[start..].sort_by_key(|&(period, _)| period);
         }
         Ok(())
+    }
+
+    /// The positions of some ranks, in the order in which to plan them. Going from one layout to another misses the
+    /// cache for each piece or else for each run, so the series are taken as the more numerous of those lie.
+    fn visiting_order(
+        &self,
+        all: &Runs,
+        (some, time): (Range<u32>, TimeRange),
+        order: &Order,
+    ) -> Vec<u32> {
+        let periods = time.last.abs_diff(time.first) / order.grain as u64 + 1;
+        let mut ranks = Vec::from_iter(0..some.len() as u32);
+        if all.pieces.len() as u64 / periods > some.len() as u64 / 2 {
+            ranks.sort_by_cached_key(|&at| {
+                self.pieces[self.pieces_of(at as usize)].first().copied()
+            });
+        }
+        ranks
+    }
+
+    /// Where those of the rank at this position are in [`Self::pieces`].
+    #[inline]
+    fn pieces_of(&self, at: usize) -> Range<usize> {
+        (if at == 0 { 0 } else { self.ends[at - 1] as usize })..self.ends[at] as usize
+    }
+
+    /// Makes each of a series' pieces a run as it is, if all can be, and says whether it did. No time is then copied.
+    #[inline]
+    fn keep_pieces(&mut self, all: &Runs, rank: u32, own: Range<usize>) -> bool {
+        let (pieces, mut before) = (&self.pieces[own], None);
+        let has_own_period = |&at: &u32| {
+            let piece = &all.pieces[at as usize];
+            let period = self.periods[piece.clock.0 as usize];
+            std::mem::replace(&mut before, period) < period && piece.restamped.is_empty()
+        };
+        if !pieces.iter().all(has_own_period) {
+            return false;
+        }
+        let (runs, columns, values) = (self.runs.len(), self.columns.len(), all.rows.values.len());
+        for &at in pieces {
+            let (piece, source) =
+                (&all.pieces[at as usize], Source::Scaled(self.columns.len() as u32));
+            let [times, stamps] = all.clock(piece.clock);
+            let whole = self.fits[piece.clock.0 as usize]
+                .get_or_insert_with(|| self.sharing.find(times, stamps));
+            let Some(fit) = self.sharing.with_gaps(whole, all.gaps_of(piece), piece.len as usize)
+            else {
+                self.runs.truncate(runs);
+                self.columns.truncate(columns);
+                return false;
+            };
+            self.runs.push(Planned { rank, len: piece.len, time: all.time_of(piece), fit, source });
+            self.columns.extend_from_slice(&all.columns[at as usize * values..][..values]);
+        }
+        true
     }
 
     pub fn in_order(&self) -> impl Iterator<Item = &Planned> {

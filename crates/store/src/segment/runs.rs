@@ -13,27 +13,20 @@ use trefoil_kernels::rice::{Packer, Shelf, Shelved};
 use trefoil_kernels::scale::{ladder, to_cells};
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
-use super::keys::{Gap, for_each_kept};
+use super::keys::{Gap, Keys, Run, for_each_kept};
 use crate::rowset::{RowSet, Visibility};
 
 /// Some rising times, each with the stamp of the rows that have it.
 #[derive(Clone, Copy)]
-pub struct Clock {
-    start: u32,
-    len: u32,
-}
-
-impl Clock {
-    pub fn len(self) -> usize {
-        self.len as usize
-    }
-}
+pub struct Clock(pub(super) u32);
 
 pub(super) struct Piece {
     pub series: u32,
     pub len: u32,
-    clock: Clock,
+    pub clock: Clock,
     gaps: Range<u32>,
+    /// Positions in [`Runs::restamped`].
+    pub restamped: Range<u32>,
 }
 
 /// One column of a piece.
@@ -66,15 +59,18 @@ pub struct Runs {
     pub(super) columns: Vec<Scaled>,
     pub(super) stock: Stock,
     gaps: Vec<Gap>,
-    /// The clocks, end to end.
+    /// Rows of pieces whose stamps are not their clocks', each with its own.
+    restamped: Vec<(u32, i64)>,
+    /// Where each clock is in the next two.
+    clocks: Vec<Range<u32>>,
     times: Vec<i64>,
     stamps: Vec<i64>,
 }
 
 impl Runs {
     pub fn new(rows: RowSet) -> Self {
-        let (pieces, columns, stock, gaps, times, stamps) = Default::default();
-        Self { rows, pieces, columns, stock, gaps, times, stamps }
+        let (pieces, columns, stock, gaps, restamped, clocks, times, stamps) = Default::default();
+        Self { rows, pieces, columns, stock, gaps, restamped, clocks, times, stamps }
     }
 
     pub fn clear(&mut self) {
@@ -84,13 +80,17 @@ impl Runs {
         self.stock.shelf.clear();
         self.stock.plain.clear();
         self.gaps.clear();
+        self.restamped.clear();
+        self.clocks.clear();
         self.times.clear();
         self.stamps.clear();
     }
 
     /// About the memory that they take.
     pub fn bytes(&self) -> usize {
-        let keys = size_of_val(&*self.pieces) + size_of_val(&*self.gaps) + 16 * self.times.len();
+        let keys = size_of_val(&*self.pieces)
+            + size_of_val(&*self.gaps)
+            + 16 * (self.times.len() + self.restamped.len());
         let integers = self.stock.shelf.bytes() + size_of_val(&*self.stock.plain);
         self.rows.bytes() + keys + size_of_val(&*self.columns) + integers
     }
@@ -99,7 +99,24 @@ impl Runs {
         assert_eq!(times.len(), stamps.len(), "each time has a stamp");
         self.times.extend_from_slice(times);
         self.stamps.extend_from_slice(stamps);
-        Clock { start: (self.times.len() - times.len()) as u32, len: times.len() as u32 }
+        self.clocks.push((self.times.len() - times.len()) as u32..self.times.len() as u32);
+        Clock(self.clocks.len() as u32 - 1)
+    }
+
+    /// A clock's times and stamps.
+    #[inline]
+    pub(super) fn clock(&self, Clock(at): Clock) -> [&[i64]; 2] {
+        let Range { start, end } = self.clocks[at as usize];
+        [&self.times, &self.stamps].map(|all| &all[start as usize..end as usize])
+    }
+
+    pub(super) fn clocks(&self) -> usize {
+        self.clocks.len()
+    }
+
+    #[inline]
+    pub(super) fn gaps_of(&self, piece: &Piece) -> &[Gap] {
+        &self.gaps[piece.gaps.start as usize..piece.gaps.end as usize]
     }
 
     /// Adds live rows of a series at all the times of a clock but the `absent` positions, which ascend. For each of
@@ -112,7 +129,8 @@ impl Runs {
         absent: impl IntoIterator<Item = u32>,
         columns: impl IntoIterator<Item = (u8, &'a [i64])>,
     ) {
-        let (first_gap, mut next, mut len) = (self.gaps.len(), 0, clock.len);
+        let (first_gap, mut next, mut len) =
+            (self.gaps.len(), 0, self.clock(clock)[0].len() as u32);
         for at in absent {
             match self.gaps[first_gap..].last_mut() {
                 Some(gap) if at == next => gap.skipped += 1,
@@ -124,7 +142,7 @@ impl Runs {
             return;
         }
         let gaps = first_gap as u32..self.gaps.len() as u32;
-        self.pieces.push(Piece { series, len, clock, gaps });
+        self.pieces.push(Piece { series, len, clock, gaps, restamped: 0..0 });
         for (scale, integers) in columns {
             assert_eq!(integers.len(), len as usize, "each row has an integer");
             let at = self.stock.plain.len() as u32;
@@ -134,29 +152,49 @@ impl Runs {
         assert_eq!(self.columns.len(), self.pieces.len() * self.rows.values.len());
     }
 
-    /// Adds a piece, and leaves its columns to the caller.
+    /// Adds a run of a block as a piece, and leaves its columns to the caller.
     #[inline]
-    pub(super) fn push_keys(&mut self, series: u32, len: u32, clock: Clock, gaps: &[Gap]) {
-        let first_gap = self.gaps.len() as u32;
-        self.gaps.extend_from_slice(gaps);
-        self.pieces.push(Piece { series, len, clock, gaps: first_gap..self.gaps.len() as u32 });
+    pub(super) fn push_keys(&mut self, (keys, run): (&Keys, &Run), clock: Clock) {
+        let (first_gap, first_stamp) = (self.gaps.len() as u32, self.restamped.len() as u32);
+        self.gaps.extend_from_slice(keys.gaps_of(run));
+        let own = keys.restamped[keys.restamped.partition_point(|it| it.0 < run.row)..].iter();
+        let own = own.map(|&(row, stamp)| (row.wrapping_sub(run.row), stamp));
+        self.restamped.extend(own.take_while(|it| it.0 < run.len));
+        let (gaps, restamped) =
+            (first_gap..self.gaps.len() as u32, first_stamp..self.restamped.len() as u32);
+        self.pieces.push(Piece { series: run.series, len: run.len, clock, gaps, restamped });
     }
 
     /// Appends a piece's times and stamps.
     #[inline]
     pub(super) fn keys_of(&self, piece: &Piece, times: &mut Vec<i64>, stamps: &mut Vec<i64>) {
-        let gaps = &self.gaps[piece.gaps.start as usize..piece.gaps.end as usize];
-        let start = piece.clock.start as usize;
-        for_each_kept(gaps, piece.clock.len as usize, |kept| {
-            times.extend_from_slice(&self.times[start..][kept.clone()]);
-            stamps.extend_from_slice(&self.stamps[start..][kept]);
+        let (clock, start) = (self.clock(piece.clock), stamps.len());
+        for_each_kept(self.gaps_of(piece), clock[0].len(), |kept| {
+            times.extend_from_slice(&clock[0][kept.clone()]);
+            stamps.extend_from_slice(&clock[1][kept]);
         });
+        for &(row, stamp) in
+            &self.restamped[piece.restamped.start as usize..piece.restamped.end as usize]
+        {
+            stamps[start + row as usize] = stamp;
+        }
     }
 
-    /// Makes all the clocks' stamps up to the horizon alike.
+    /// The first and the last of a piece's times.
+    #[inline]
+    pub(super) fn time_of(&self, piece: &Piece) -> TimeRange {
+        let ([times, _], mut ends) = (self.clock(piece.clock), [usize::MAX, 0]);
+        for_each_kept(self.gaps_of(piece), times.len(), |kept| {
+            ends = if kept.is_empty() { ends } else { [ends[0].min(kept.start), kept.end - 1] };
+        });
+        TimeRange { first: times[ends[0]], last: times[ends[1]] }
+    }
+
+    /// Makes all the pieces' stamps up to the horizon alike.
     pub(super) fn forget_stamps(&mut self, horizon: Stamp) {
         let forgotten = |stamp: i64| if stamp <= horizon.0 { Visibility::ALWAYS.0 } else { stamp };
-        self.stamps.iter_mut().for_each(|stamp| *stamp = forgotten(*stamp));
+        let all = self.stamps.iter_mut().chain(self.restamped.iter_mut().map(|it| &mut it.1));
+        all.for_each(|stamp| *stamp = forgotten(*stamp));
     }
 
     /// To be called once all have come. A run of integers cannot take in a null, so the pieces of a series that has a

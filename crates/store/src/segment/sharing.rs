@@ -98,6 +98,22 @@ impl Sharing {
         Fit { vector, vector_len: times.len() as u32, ..Fit::default() }
     }
 
+    /// The fit of a run of so many rows that has these gaps in some times, given theirs, if those are just a vector's.
+    #[inline]
+    pub fn with_gaps(&mut self, whole: &Fit, gaps: &[Gap], rows: usize) -> Option<Fit> {
+        let is_current =
+            self.vectors[whole.vector as usize].times.len() == whole.vector_len as usize;
+        (is_current
+            && whole.gaps.is_empty()
+            && whole.restamped.is_empty()
+            && are_few(gaps.len(), rows))
+        .then(|| {
+            let start = self.differences.gaps.len() as u32;
+            self.differences.gaps.extend_from_slice(gaps);
+            Fit { gaps: start..start + gaps.len() as u32, ..whole.clone() }
+        })
+    }
+
     /// Brings a fit up to date, if its vector has grown since it was found.
     #[inline]
     pub fn refresh(&mut self, fit: &mut Fit) {
@@ -162,9 +178,8 @@ impl Sharing {
     fn try_vector(&mut self, at: u32, times: &[i64], stamps: &[i64]) -> Option<Fit> {
         let len = self.vectors.get(at as usize)?.times.len();
         let before = (self.differences.gaps.len(), self.differences.restamped.len());
-        // A series that reports less often than the others is better off with a vector of its own.
         let outcome = self.compare(at, times, stamps, true).filter(|(fit, lacking)| {
-            fit.gaps.len() <= times.len() * 3 / 4 + 1
+            are_few(fit.gaps.len(), times.len())
                 && fit.restamped.len() <= times.len() / 4
                 && *lacking <= times.len() / 2
                 && len + lacking <= MAX_TIMES
@@ -203,9 +218,8 @@ impl Sharing {
         let starts = (gaps.len() as u32, restamped.len() as u32);
         let (mut row, mut at, mut after_gap, mut lacking, mut unlike) = (0, 0, 0, 0, 0);
         loop {
-            let rows = times[row..].iter().zip(&stamps[row..]);
-            let pairs = rows.zip(own.times[at..].iter().zip(&own.stamps[at..]));
-            let same = pairs.take_while(|(a, b)| (a.0 ^ b.0) | (a.1 ^ b.1) == 0).count();
+            let same =
+                alike([&times[row..], &stamps[row..]], [&own.times[at..], &own.stamps[at..]]);
             (row, at) = (row + same, at + same);
             let skipped = match times.get(row) {
                 Some(time) => own.times[at..].iter().take_while(|&other| other < time).count(),
@@ -231,6 +245,34 @@ impl Sharing {
         let (gaps, restamped) = (starts.0..gaps.len() as u32, starts.1..restamped.len() as u32);
         Some((Fit { vector, vector_len: own.times.len() as u32, gaps, restamped }, lacking))
     }
+}
+
+/// For how long two pairs of times and stamps are the same. That tends to be long, so several are compared at a time.
+#[inline]
+fn alike([times, stamps]: [&[i64]; 2], [other_times, other_stamps]: [&[i64]; 2]) -> usize {
+    const STRIDE: usize = 8;
+    let len = times.len().min(other_times.len());
+    let (stamps, other_stamps) = (&stamps[..len], &other_stamps[..len]);
+    let mut at = 0;
+    while at + STRIDE <= len {
+        let [a, b, c, d] =
+            [times, other_times, stamps, other_stamps].map(|it| &it[at..at + STRIDE]);
+        let differing = (0..STRIDE)
+            .fold(0u8, |all, at| all | u8::from((a[at] ^ b[at]) | (c[at] ^ d[at]) != 0) << at);
+        if differing != 0 {
+            return at + differing.trailing_zeros() as usize;
+        }
+        at += STRIDE;
+    }
+    (at..len)
+        .find(|&at| (times[at], stamps[at]) != (other_times[at], other_stamps[at]))
+        .unwrap_or(len)
+}
+
+/// A series that reports less often than the others is better off with a vector of its own.
+#[inline]
+fn are_few(gaps: usize, rows: usize) -> bool {
+    gaps <= rows * 3 / 4 + 1
 }
 
 /// Hashes of the first pairs of times, unless there are too few for sharing to be worth a search.

@@ -67,7 +67,7 @@ impl Summary {
     }
 
     #[inline]
-    pub fn of_doubles(Stretch { len, sums, least, greatest }: Stretch) -> Self {
+    pub fn of_doubles(Stretch { len, sums, least, greatest, .. }: Stretch) -> Self {
         let sum = Sum::of_pair(sums[0], sums[1]).expect("a splitter's parts are finite");
         Self { count: len as u32, least, greatest, sum, integer_sum: 0 }
     }

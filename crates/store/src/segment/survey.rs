@@ -37,13 +37,15 @@ impl Survey<'_> {
             (Reader::open(index, self.path, blocks, rows)?, Digest::default());
         while reader.read_all(index, rows)? {
             digest += rows.digest(dictionary);
-            let values = Values::new(rows);
+            let mut values = Values::new(rows);
             for run in reader.keys().runs.iter().filter(|run| !run.is_replaced) {
                 let rank = ranks.of[run.series as usize];
                 let of_series = ((rank as usize) < census.ranks()).then_some((&mut *census, rank));
                 match (of_series, muster.as_mut().map(|muster| muster.finest(run.series))) {
-                    (Some(series), Some(cohort)) => values.add_run(run.rows(), [series, cohort]),
-                    (Some(one), None) | (None, Some(one)) => values.add_run(run.rows(), [one]),
+                    (Some(series), Some(cohort)) => {
+                        values.add_run(run.rows(), cohort, Some(series))
+                    }
+                    (Some(one), None) | (None, Some(one)) => values.add_run(run.rows(), one, None),
                     (None, None) => {}
                 }
             }
@@ -69,10 +71,10 @@ impl Survey<'_> {
             Wanted { replaced: false, visibilities: false },
             rows,
         )? {
-            let values = Values::new(rows);
+            let mut values = Values::new(rows);
             for run in rows.runs() {
                 let rank = ranks.of[rows.series[run.start] as usize] - some.start as u32;
-                values.add_run(run, [(&mut *census, rank)]);
+                values.add_run(run, (census, rank), None);
             }
             rows.clear();
         }
