@@ -26,7 +26,7 @@ use trefoil_plan::joins::Rewrites;
 use trefoil_plan::logical::Planner;
 use trefoil_plan::statement::Wanted;
 use trefoil_resources::Share;
-use trefoil_router::{Class, QueryFingerprint};
+use trefoil_router::{Class, QueryFingerprint, Tier};
 use trefoil_scan::memory::QueryMemory;
 use trefoil_scan::pools::{self, ScanPools};
 use trefoil_scan::route::{Buckets, Dispatcher};
@@ -36,7 +36,7 @@ use trefoil_sql::failure::contain;
 use trefoil_sql::{Query, Shape};
 use trefoil_store::Cache;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Permit};
 use crate::execution::Execution;
 use crate::monitor::{Monitor, Overview};
 use crate::prepared::PreparedQuery;
@@ -81,8 +81,8 @@ impl Engine {
         let states =
             Arc::new(States::new(memory.clone(), disk, options.threads, trefoil_plan::configure)?);
         let pools = Arc::new(ScanPools::new(states.threads));
-        // Threads inherit their priority, so both sets are started from here.
-        let [_, analysts] = [Class::Panel, Class::Analyst].map(|class| pools.handle(class).clone());
+        // Threads inherit their priority, so all sets are started from here.
+        let [.., analysts] = Tier::ALL.map(|tier| pools.handle(tier).clone());
         let cache = Cache::new(Share::Tiles.bytes() - Buckets::bytes());
         let scanner = Scanner::new(cluster.clone(), states.clone(), pools.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
@@ -169,7 +169,11 @@ impl Engine {
             {
                 return Ok(prepared);
             }
-            Box::pin(self.describe(query, declared, declaration, settings)).await
+            let permit = self.admit(query, settings)?;
+            permit.turn_to_worker()?;
+            let prepared = Box::pin(self.describe(query, declared, declaration, settings)).await;
+            permit.note_answer();
+            prepared
         })
         .await
     }
@@ -219,10 +223,7 @@ impl Engine {
         settings: &Settings,
     ) -> Result<Answer> {
         let answer = contain(async {
-            let fingerprint =
-                QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
-            let connection = settings.client.as_ref().map(|client| client.address);
-            let permit = self.admission.enter(fingerprint, connection, &running).await?;
+            let permit = self.admit(query, settings)?;
             let (mut refused, run) = (Box::pin(permit.refused()), Some((running.clone(), permit)));
             running.enter(Phase::Planning);
             let statement =
@@ -269,8 +270,7 @@ impl Engine {
         contain(async {
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
-            let run =
-                Some((running.clone(), self.admission.enter(fingerprint, None, &running).await?));
+            let run = Some((running, self.admission.enter(fingerprint, None)?));
             let statement = Statement { engine: self.clone(), settings: settings.clone(), run };
             let task = Task::PlanDeletion { parameters: worker::encode_scalars(parameters)? };
             let order = Order::Query(query.text.clone(), settings.clone().into(), task);
@@ -351,11 +351,11 @@ impl Engine {
             }
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
-        if let Some((_, permit)) = &start.statement.run
+        if let Some((running, permit)) = &start.statement.run
             && let Some(price) = permit.likely_analyst(self.workers.waiting())
         {
             drop(place);
-            permit.join_analysts(price).await?;
+            permit.join_analysts(price, running).await?;
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
         let Start { statement, query, parameters, keyed, push_aggregates, rehearse } = &*start;
@@ -401,6 +401,11 @@ impl Engine {
         let thread = std::thread::Builder::new().name("template".into());
         pools::spawn_detached(thread.stack_size(2 * STACK_BYTES), move || _ = build())?;
         Ok(built.await.ok())
+    }
+
+    fn admit(&self, query: &Query, settings: &Settings) -> Result<Permit> {
+        let fingerprint = QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
+        self.admission.enter(fingerprint, settings.client.as_deref())
     }
 
     async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {
