@@ -96,7 +96,7 @@ impl Sketch {
     /// Puts the waiting values into buckets.
     fn settle(&mut self) {
         self.take_in(&counted(&self.waiting));
-        self.waiting.clear();
+        self.waiting = Vec::new();
     }
 
     /// Adds buckets that are in order, and no wider than its own.
@@ -112,10 +112,11 @@ impl Sketch {
         all.extend_from_slice(own);
         all.extend_from_slice(others);
         join(&mut all, self.shift);
-        while all.len() > Self::BUCKETS {
-            self.shift += 1;
+        if all.len() > Self::BUCKETS {
+            self.shift = least_shift(&all);
             join(&mut all, self.shift);
         }
+        all.shrink_to_fit();
         self.buckets = all;
     }
 }
@@ -138,6 +139,23 @@ fn counted(ranks: &[i64]) -> Vec<Bucket> {
     }
     counts.sort_unstable_by_key(|&(rank, _)| rank);
     counts.into_iter().map(|(rank, count)| Bucket { count, least: rank, greatest: rank }).collect()
+}
+
+/// The least at which some buckets, which are in order and apart, become few enough. Two neighbours
+/// join once the shift has passed the highest bit in which they differ.
+fn least_shift(buckets: &[Bucket]) -> u8 {
+    let (finite, mut joining) = (rank(f64::MIN)..=rank(f64::MAX), [0; 65]);
+    for [a, b] in buckets.array_windows() {
+        let can_join = finite.contains(&a.least) & finite.contains(&b.least);
+        joining[(u64::BITS - (a.least ^ b.least).leading_zeros()) as usize] +=
+            usize::from(can_join);
+    }
+    let mut left = buckets.len();
+    let fits = |joining: usize| {
+        left -= joining;
+        left <= Sketch::BUCKETS
+    };
+    joining.into_iter().position(fits).expect("there are few powers of two") as u8
 }
 
 /// Makes one of those buckets, which are in order, that are the same at this shift.

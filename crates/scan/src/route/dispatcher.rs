@@ -29,6 +29,7 @@ use super::savings::Savings;
 use super::sharing::Hints;
 use super::stats::StatsRegistry;
 use super::target::{Choice, FIRST_WAIT, Target};
+use super::unsorted::Unsorted;
 use crate::messages::{Patience, Piece, Read, Scan, Subject, Work};
 use crate::serve::Scanner;
 
@@ -45,6 +46,7 @@ pub struct Dispatcher {
     pub(super) scanner: Arc<Scanner>,
     pub(super) directory: Directory,
     pub(super) remembered: Remembered,
+    pub(super) unsorted: Unsorted,
     pub(super) health: ReplicaHealth,
     /// What each layout has been worth to this node's queries.
     pub savings: Savings,
@@ -70,6 +72,7 @@ impl Dispatcher {
             cluster,
             directory: Directory::default(),
             remembered: Remembered::default(),
+            unsorted: Unsorted::default(),
             health: ReplicaHealth::new(options),
             scanner: Arc::new(scanner),
             savings: Savings::default(),
@@ -133,9 +136,8 @@ impl Dispatcher {
         let subject =
             Subject { filter: filter.clone(), grouping: grouping.cloned(), shortcuts, tiles };
         let time = self.cluster.catalog().time.at(stamp);
-        let Quoted { partitions: known, fingerprint, is_refresh } =
-            self.quotes(&sample.asked, &subject, time, is_explained).await;
-        let estimates = sample.spread(known);
+        let Quoted { partitions: estimates, fingerprint, is_refresh } =
+            self.quotes(&sample, &subject, time, is_explained).await;
 
         self.health.note_loads(self.cluster.node(), self.scanner.load());
         // With no processor to spare, another replica's cold cache is paid for in full, and by all.
@@ -177,7 +179,7 @@ impl Dispatcher {
                     .error(message)
                     .with_hint("RESET trefoil.layout."));
             }
-            let (partition, is_long_ago) = (partition.id, !sample.has(targets.len()));
+            let (partition, is_long_ago) = (partition.id, sample.is_long_ago(targets.len()));
             targets.push(Target { partition, threshold, replicas, is_long_ago });
         }
         let mut prices = BTreeMap::<NodeId, Duration>::new();
@@ -222,8 +224,13 @@ impl Dispatcher {
     }
 
     /// About how many of a table's rows would pass a filter.
-    pub(super) async fn count(self: &Arc<Self>, entry: &TableEntry, filter: &Filter) -> u64 {
-        let partitions = entry.partitions_matching(filter);
+    pub(super) async fn count(self: &Arc<Self>, route: &Route, filter: &Filter) -> u64 {
+        let (table, mut partitions) =
+            (&*route.entry.table, route.entry.partitions_matching(filter));
+        if route.shortcuts {
+            partitions =
+                self.those_that_may_match(partitions, (table, filter), route.stamp, false).await;
+        }
         let sample = Sample::of(&partitions);
         let subject =
             Subject { filter: filter.clone(), grouping: None, shortcuts: false, tiles: false };

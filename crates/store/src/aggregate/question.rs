@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{Filter, Function, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnType, Filter, Grouping, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
 use super::formulas::{Aggregate, Known};
 use super::parts::{self, Part};
 use super::totals::around;
 use crate::series::{Selection, SeriesGrouping};
+use crate::value_column::ValueColumn;
 use crate::version::Version;
 
 /// First and last values are read from the rows of the periods at each end of an interval, so that
@@ -73,6 +74,11 @@ impl Question {
         self.values.iter().position(|&value| values[value] == column).expect("it is read")
     }
 
+    /// An empty column for each of the values that are read.
+    pub fn blank_values(&self) -> Vec<ValueColumn> {
+        self.values.iter().map(|&at| ValueColumn::new(&self.version.table, at)).collect()
+    }
+
     /// No write of the replica is stamped between the two, so the answer is the same at either.
     pub fn effective_stamp(&self) -> Stamp {
         self.stamp.min(self.version.applied.stamp)
@@ -99,15 +105,19 @@ impl Question {
         sides.into_iter().flatten().filter(|side| !side.is_empty())
     }
 
-    /// Whether the latest rows of each group are all that it needs, and the groups are known beforehand.
-    pub fn needs_only_latest(&self) -> bool {
-        let Grouping { measures, grid, row_keys, .. } = self.grouping();
-        let is_latest = |function| {
-            matches!(function, Function::Last | Function::Call { needs_only_latest: true })
-        };
-        measures.iter().all(|measure| is_latest(measure.function) && measure.only.is_none())
-            && grid.is_none()
-            && row_keys.is_empty()
+    /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before
+    /// any formula has seen it.
+    pub fn suits_strips(&self) -> bool {
+        let (table, grouping) = (&*self.version.table, self.grouping());
+        let has =
+            |column: &usize, ty| table.values.contains(column) && table.columns[*column].ty == ty;
+        // Making a double of a float can change its NaN, which a formula might show.
+        let mut read = grouping.formulas.iter().flat_map(|it| &it.columns);
+        self.cache.is_some()
+            && grouping.row_keys.is_empty()
+            && grouping.condition.on_rows.is_none()
+            && !self.values.iter().any(|&at| has(&table.values[at], ColumnType::Text))
+            && !read.any(|column| has(column, ColumnType::Float32))
     }
 
     pub fn shortcuts(&self) -> Shortcuts {

@@ -5,6 +5,7 @@
 //! are mostly of one cell, so each state is updated once for each [stretch](super::stretches) of them.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
@@ -19,7 +20,7 @@ use super::groups::{Resolved, TagMask};
 use super::partial::Partial;
 use super::parts::{Kind, Part};
 use super::question::Question;
-use super::sheet::{Column, Latest};
+use super::sheet::{Column, Latest, Sheet};
 use super::stretches::Stretches;
 use crate::read::scan::bug;
 use crate::rowset::{RowSet, runs};
@@ -53,7 +54,7 @@ impl Adder {
         if rows.len() == 0 {
             return Ok(());
         }
-        let Self { question, resolved, running } = self;
+        let (question, resolved) = (&Arc::clone(&self.question), &self.resolved);
         let grouping = &*question.aggregate.grouping;
         let stretches = Stretches::of_places(rows, partial, &resolved.groups);
         let all = Batch { question, rows, picks: None, stretches };
@@ -71,44 +72,93 @@ impl Adder {
             all.stretches.count(&mut sheet.rows);
         }
 
-        let is_wanted = |part: &Part| {
-            !are_counted
-                || matches!(part.kind, Kind::Least | Kind::Greatest | Kind::First | Kind::Last)
-        };
+        let is_wanted = |at: usize| !are_counted || question.parts[at].kind.ignores_repeats();
+        self.add_batch(&all, sheet, is_wanted)
+    }
+
+    /// Adds rows that have passed the question's condition, and whose cells are known, to some of its parts.
+    pub fn add_to_parts(
+        &mut self,
+        rows: &RowSet,
+        stretches: Stretches,
+        partial: &mut Partial,
+        parts: &[usize],
+    ) -> Result<()> {
+        let all = Batch { question: &Arc::clone(&self.question), rows, picks: None, stretches };
+        self.add_batch(&all, &mut partial.sheet, |at| parts.contains(&at))
+    }
+
+    /// The same for rows that have passed the parts' own condition too, and have only what their operand reads.
+    pub fn add_passed(
+        &mut self,
+        rows: &RowSet,
+        stretches: Stretches,
+        partial: &mut Partial,
+        parts: Range<usize>,
+    ) -> Result<()> {
+        let question = &Arc::clone(&self.question);
+        let numbered = Vec::from_iter(parts.map(|at| (at, &question.parts[at])));
+        self.add_operand(
+            &Batch { question, rows, picks: None, stretches },
+            &numbered,
+            &mut partial.sheet,
+        )
+    }
+
+    fn add_batch(
+        &mut self,
+        all: &Batch,
+        sheet: &mut Sheet,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        let (question, resolved) = (all.question, Arc::clone(&self.resolved));
+        let grouping = question.grouping();
         let numbered: Vec<_> =
-            question.parts.iter().enumerate().filter(|it| is_wanted(it.1)).collect();
+            question.parts.iter().enumerate().filter(|it| is_wanted(it.0)).collect();
         for parts in numbered.chunk_by(|a, b| a.1.only == b.1.only) {
             let some = match parts[0].1.only {
                 None => None,
                 Some(at) => all.passing(&grouping.conditions[at], resolved.tests[at].as_ref())?,
             };
-            let batch @ Batch { stretches, .. } = some.as_ref().unwrap_or(&all);
+            let batch = some.as_ref().unwrap_or(all);
             if batch.len() == 0 {
                 continue;
             }
             for parts in parts.chunk_by(|a, b| a.1.of == b.1.of) {
-                let (at, first) = parts[0];
-                match (&mut sheet.columns[at], first.of) {
-                    (Column::Counts(counts), Operand::Row) => stretches.count(counts),
-                    (Column::Members(sets), _) => {
-                        let (values, series) = (resolved.members(at), batch.series());
-                        for (cell, rows) in stretches.iter() {
-                            for run in runs(&series[rows.clone()]) {
-                                sets[cell].add([values.of(series[rows.start + run.start]); 2]);
-                            }
-                        }
+                self.add_operand(batch, parts, sheet)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds to some parts, each given with its position, that have one operand.
+    fn add_operand(
+        &mut self,
+        batch: &Batch,
+        parts: &[(usize, &Part)],
+        sheet: &mut Sheet,
+    ) -> Result<()> {
+        let (Self { question, resolved, running }, stretches) = (self, &batch.stretches);
+        let (at, first) = parts[0];
+        match (&mut sheet.columns[at], first.of) {
+            (Column::Counts(counts), Operand::Row) => stretches.count(counts),
+            (Column::Members(sets), _) => {
+                let (values, series) = (resolved.members(at), batch.series());
+                for (cell, rows) in stretches.iter() {
+                    for run in runs(&series[rows.clone()]) {
+                        sets[cell].add([values.of(series[rows.start + run.start]); 2]);
                     }
-                    (&mut Column::Calls(call, _), _) => {
-                        let running = match &mut running[at] {
-                            Some(running) => running,
-                            none => none.insert(Running::new(&*question.aggregate.formulas[call])?),
-                        };
-                        let lengths = stretches.iter().map(|(cell, rows)| (cell, rows.len()));
-                        running.add(batch.columns_of(call)?, lengths)?;
-                    }
-                    _ => batch.add_values(parts, &mut sheet.columns)?,
                 }
             }
+            (&mut Column::Calls(call, _), _) => {
+                let running = match &mut running[at] {
+                    Some(running) => running,
+                    none => none.insert(Running::new(&*question.aggregate.formulas[call])?),
+                };
+                let lengths = stretches.iter().map(|(cell, rows)| (cell, rows.len()));
+                running.add(batch.columns_of(call)?, lengths)?;
+            }
+            _ => batch.add_values(parts, &mut sheet.columns)?,
         }
         Ok(())
     }

@@ -15,10 +15,12 @@
 //! the places of summaries are [cached] while they are in use. A file is open only while someone
 //! reads it, and the rest is left to the operating system's cache.
 
+mod beat;
 mod blocks;
 mod bounds;
 mod cached;
 pub(crate) mod census;
+mod clocks;
 mod column;
 mod cost;
 mod expand;
@@ -39,6 +41,7 @@ mod skim;
 mod sort;
 mod stored;
 mod strand;
+mod strips;
 mod summary;
 mod survey;
 mod tiers;
@@ -64,6 +67,7 @@ pub use runs::{Clock, Runs};
 use serde::{Deserialize, Serialize};
 pub use skim::Skimmed;
 pub use sort::Ranks;
+pub use strips::StripReader;
 pub use summary::Summary;
 pub(crate) use tiers::Places;
 pub use tiers::{COHORT_PERIODS, Muster, Tier};
