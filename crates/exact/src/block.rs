@@ -59,6 +59,12 @@ impl Splitter {
             .then_some(Self(constant))
     }
 
+    /// What is added to a value and taken away again, to leave its coarse part.
+    #[inline(always)]
+    pub fn constant(self) -> f64 {
+        self.0
+    }
+
     /// The two parts of one of the values.
     #[inline(always)]
     pub fn split(self, value: f64) -> [f64; 2] {

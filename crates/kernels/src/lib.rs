@@ -8,5 +8,4 @@ pub mod lanes;
 pub mod mixing;
 pub mod rice;
 pub mod scale;
-pub mod stretch;
 pub mod varint;

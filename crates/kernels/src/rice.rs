@@ -53,6 +53,32 @@ impl Predictor {
         }
     }
 
+    /// Fills in values, each from its residual. That of a first value which is given is zero.
+    #[inline(always)]
+    pub(crate) fn follow<'a>(self, first: i64, values: impl Iterator<Item = (&'a mut i64, i64)>) {
+        #[inline(always)]
+        fn by<'a>(
+            predictor: Predictor,
+            first: i64,
+            values: impl Iterator<Item = (&'a mut i64, i64)>,
+        ) {
+            let (mut before, mut last) = (first, first);
+            for (value, residual) in values {
+                *value = residual.wrapping_add(predictor.predict(before, last));
+                (before, last) = (last, *value);
+            }
+        }
+        // Each arm is a loop of its own, without a branch in it.
+        match self {
+            Self::Last => by(Self::Last, first, values),
+            Self::Mean => by(Self::Mean, first, values),
+            Self::Linear => by(Self::Linear, first, values),
+            Self::Centre => {
+                values.for_each(|(value, residual)| *value = residual.wrapping_add(first))
+            }
+        }
+    }
+
     /// The values at the start of a sequence that have no residual.
     #[inline(always)]
     pub(crate) fn unpredicted(self) -> usize {
@@ -116,7 +142,10 @@ impl Packer {
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+#[multiversion(targets(
+    "x86_64+avx512f+avx512dq+avx512vl+bmi1+bmi2+lzcnt+popcnt",
+    "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
+))]
 fn push(packer: &mut Packer, values: &[i64], chosen: Option<(Predictor, i64)>) {
     let Packer { heads, exceptions, unary, low, since_exception, residuals } = packer;
     let (predictor, first) = match chosen {
@@ -237,6 +266,7 @@ fn choose_parameter(residuals: &[u64]) -> (Option<u32>, bool) {
 }
 
 /// Goes through the sequences of a pack, reading or skipping each.
+#[derive(Clone)]
 pub struct Unpacker<'a> {
     heads: &'a [u8],
     widths: [u32; 2],
@@ -327,7 +357,11 @@ impl<'a> Unpacker<'a> {
             self.skip(len);
             return Some(());
         }
-        read_start(self, len, out)
+        if crate::lanes::read_start(self, len, out)? {
+            Some(())
+        } else {
+            read_start(self, len, out)
+        }
     }
 
     #[inline(always)]
@@ -428,21 +462,14 @@ fn read_start(pack: &mut Unpacker, len: usize, out: &mut [i64]) -> Option<()> {
     }
     pack.for_each_exception(start..start + residuals.len(), |at, it| residuals[at] = it)?;
 
-    #[inline(always)]
-    fn add_predictions(predictor: Predictor, first: i64, out: &mut [i64]) {
-        let (mut before, mut last) = (first, first);
-        out[0] = first;
-        for value in &mut out[1..] {
-            *value = value.wrapping_add(predictor.predict(before, last));
-            (before, last) = (last, *value);
-        }
-    }
-    match predictor {
-        Predictor::Last => add_predictions(Predictor::Last, first, out),
-        Predictor::Mean => add_predictions(Predictor::Mean, first, out),
-        Predictor::Linear => add_predictions(Predictor::Linear, first, out),
-        Predictor::Centre => out.iter_mut().for_each(|value| *value = value.wrapping_add(first)),
-    }
+    out[..predictor.unpredicted()].fill(0);
+    predictor.follow(
+        first,
+        out.iter_mut().map(|value| {
+            let residual = *value;
+            (value, residual)
+        }),
+    );
     Some(())
 }
 

@@ -169,7 +169,10 @@ macro_rules! for_each_form {
 
 /// Replaces `integers` by those of some cells, on the first scale that fits them all, and gives that
 /// scale's position on the ladder. There is at least one cell, and none is a NaN.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+#[multiversion(targets(
+    "x86_64+avx512f+avx512dq+avx512vl+bmi1+bmi2+lzcnt+popcnt",
+    "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
+))]
 pub fn to_integers(ty: ColumnType, cells: &[u64], integers: &mut Vec<i64>) -> usize {
     integers.resize(cells.len(), 0);
     // Most scales are ruled out by one cell: at first any, and then the last that did not fit.
@@ -194,7 +197,10 @@ pub fn to_integers(ty: ColumnType, cells: &[u64], integers: &mut Vec<i64>) -> us
 }
 
 /// Appends the cells that some integers stand for.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+#[multiversion(targets(
+    "x86_64+avx512f+avx512dq+avx512vl+bmi1+bmi2+lzcnt+popcnt",
+    "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
+))]
 pub fn to_cells(scale: Scale, integers: &[i64], cells: &mut Vec<u64>) {
     let start = cells.len();
     cells.resize(start + integers.len(), 0);

@@ -26,7 +26,8 @@ pub struct Options {
     /// A memtable that takes this much memory wants a flush. At twice this size it is full.
     pub buffer_bytes: usize,
     /// The largest segment, counting 16 bytes a row, 8 a value, and text. Writing one takes about
-    /// a fiftieth as much memory, and a sixth if its rows come in another order.
+    /// a fiftieth as much memory, and a sixth if its rows come in another order. So does gathering
+    /// settled segments into one, which may be eight times as large.
     pub segment_bytes: usize,
     /// Files that name another owner are refused as damaged.
     pub owner: Owner,

@@ -931,6 +931,8 @@ impl Replica {
                     index.replaced_rows + replacements,
                 ),
                 rows: index.rows,
+                is_in_slivers: policy::is_in_slivers(segment.data.index_extent.end(), index.groups),
+                summaries: index.cohort_summaries(),
                 foreign: self.is_foreign(&segment.data),
                 demand: segment.data.demand.load(Ordering::Relaxed),
                 replacements,
@@ -952,6 +954,12 @@ impl Replica {
                 .unwrap_or(i64::MIN)
                 .min(version.time_of(stamp)),
         };
-        Situation { segments, slice, max_bytes: self.options.segment_bytes as u64, front }
+        Situation {
+            segments,
+            slice,
+            max_bytes: self.options.segment_bytes as u64,
+            front,
+            now: version.time_of(stamp),
+        }
     }
 }

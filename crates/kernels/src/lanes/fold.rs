@@ -64,7 +64,7 @@ impl Order {
     }
 
     #[inline(always)]
-    fn keys<S: Simd>(self, simd: S, row: &Row) -> S::Wide {
+    pub(super) fn keys<S: Simd>(self, simd: S, row: &Row) -> S::Wide {
         let numbers = simd.load(row);
         let flips = simd.and(simd.signs(numbers), simd.splat(self.of_negative));
         simd.plus(simd.xor(numbers, flips), simd.splat(self.offset))

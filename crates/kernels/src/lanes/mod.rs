@@ -45,6 +45,7 @@ mod decode;
 mod fold;
 mod portable;
 mod simd;
+mod stretch;
 #[cfg(test)]
 mod tests;
 mod unpack;
@@ -54,6 +55,8 @@ use std::sync::OnceLock;
 pub use arithmetic::{Arithmetic, Step};
 pub use decode::{Places, Sequences, number};
 pub use fold::{Band, Order, Portions, SQUARE_PARTS, SUM_PARTS};
+pub use stretch::Stretch;
+pub(crate) use unpack::read_start;
 
 /// How many sequences lie side by side.
 pub const LANES: usize = 16;

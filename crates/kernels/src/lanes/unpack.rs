@@ -1,9 +1,11 @@
 //! Decoding the residuals of one [packed](crate::rice) sequence, 16 at a time.
 
-use super::LANES;
+use std::cell::RefCell;
+
 use super::simd::Simd;
+use super::{Isa, LANES, Set};
 use crate::bits::{LOAD_BITS, load, mask};
-use crate::rice::Unpacker;
+use crate::rice::{Predictor, Unpacker};
 
 /// A greater Rice parameter, or a greater exception, could give a residual that is too near 32 bits.
 const MAX_K: u32 = 23;
@@ -24,7 +26,7 @@ pub struct Residuals {
 /// What the residuals of a sequence are added to.
 #[derive(Clone, Copy)]
 pub struct Origin {
-    pub predictor: crate::rice::Predictor,
+    pub predictor: Predictor,
     pub first: i64,
 }
 
@@ -34,6 +36,41 @@ kernel!(
     pub(super) fn unpack(pack: &mut Unpacker, len: usize, count: usize, out: &mut Residuals)
         -> Option<Option<Origin>> = unpack
 );
+
+/// Does what [`Unpacker::read_start`] does and says so, unless that would be no quicker, or a residual is too large.
+#[inline]
+pub fn read_start(pack: &mut Unpacker, len: usize, out: &mut [i64]) -> Option<bool> {
+    thread_local!(static RESIDUALS: RefCell<Residuals> = RefCell::default());
+    let isa = Isa::chosen();
+    if out.len() < LANES || matches!(isa.0, Set::Portable) {
+        return Some(false);
+    }
+    let before = pack.clone();
+    let is_read = RESIDUALS.with_borrow_mut(|residuals| isa.read(pack, len, residuals, out))?;
+    if !is_read {
+        *pack = before;
+    }
+    Some(is_read)
+}
+
+kernel!(fn read(pack: &mut Unpacker, len: usize, residuals: &mut Residuals, out: &mut [i64]) -> Option<bool> = read);
+
+#[inline(always)]
+fn read<S: Simd>(
+    simd: S,
+    pack: &mut Unpacker,
+    len: usize,
+    residuals: &mut Residuals,
+    out: &mut [i64],
+) -> Option<bool> {
+    residuals.len = 0;
+    let Some(Origin { predictor, first }) = unpack(simd, pack, len, out.len(), residuals)? else {
+        return Some(false);
+    };
+    predictor
+        .follow(first, out.iter_mut().zip(&residuals.all).map(|(value, &it)| (value, it.into())));
+    Some(true)
+}
 
 #[inline(always)]
 fn unpack<S: Simd>(

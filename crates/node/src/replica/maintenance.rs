@@ -28,6 +28,8 @@ const UNHURRIED_FROM: Duration = Duration::from_secs(2);
 const AT_REST_AFTER: Duration = Duration::from_secs(60);
 /// The backlog of merges, in segments, from which a replica is overdue: that of two spells.
 const HURRY_FROM: u64 = 16;
+/// Work that is no part of the backlog, such as gathering an hour, is spread over up to this much longer.
+const LEISURE: Duration = Duration::from_secs(15 * 60);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Has a node flush its replicas of these partitions, up to the fences, and finish merging them.
@@ -148,11 +150,13 @@ impl Replica {
                 backlog => backlog >= HURRY_FROM || Instant::now() >= deadline && !is_copy(),
             };
             let is_urgent = || is_awaited || self.store.wants_cheap_merge() || is_overdue();
+            let has_backlog = self.store.merge_backlog() > 0;
+            let rests_until = if has_backlog { deadline } else { deadline + LEISURE };
             let _turn = tokio::select! {
                 biased;
                 _ = flushes.wait_for(|()| is_urgent() || is_copy()) => None,
-                turn = context.throttle.turn(deadline) => Some(turn),
-                () = tokio::time::sleep_until(deadline), if self.store.merge_backlog() > 0 => None,
+                turn = context.throttle.turn(rests_until) => Some(turn),
+                () = tokio::time::sleep_until(deadline), if has_backlog => None,
             };
             if is_copy() && !self.store.wants_cheap_merge() && !is_overdue() {
                 let _turn = match is_awaited {

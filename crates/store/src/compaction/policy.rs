@@ -6,13 +6,19 @@
 //! that is not too large, which takes in its strays and replacements too. So a busy partition writes a row
 //! twice, and ends with a segment for each spell. A quieter one ends with one for each slice.
 //!
-//! Before that, only what is cheap is merged, so that a trickle does not leave a file for each flush.
+//! If a layout has many groups, as one that begins with the sensor does, each has only a sliver of a spell's
+//! file, and a long query pays a read for each. So once a slice is over, such segments are *gathered* into one
+//! that may be far larger than any other. That writes their rows a third time, but decodes few of their runs.
+//!
+//! Until a spell is settled, only what is cheap is merged, so that a trickle does not leave a file for each flush.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trefoil_model::{Table, TimeRange};
+
+use crate::segment::MAX_SUMMARIES;
 
 /// Slices in a window, unless that would make them shorter than [`MIN_SLICE`].
 const SLICES: u32 = 24;
@@ -39,6 +45,17 @@ const REPLACEMENTS_PER_SEGMENT: u64 = 1 << 15;
 const MAX_TOMBSTONES: usize = 32;
 /// Re-sorting a copy can take hours, so it gives way to merging once that is this far behind.
 const BACKLOG_BEFORE_SORTING: u64 = 16;
+
+/// A gathered segment may be so many times as large as any other.
+const GATHERED_TIMES: u64 = 8;
+/// A segment is worth gathering if it has so many groups, and each has less of its file than one read takes in.
+const MANY_GROUPS: u32 = 16;
+const SLIVER_BYTES: u64 = 256 << 10;
+
+/// Whether a file of so many bytes has little for each of its groups.
+pub fn is_in_slivers(file_bytes: u64, groups: u32) -> bool {
+    groups >= MANY_GROUPS && file_bytes < SLIVER_BYTES * u64::from(groups)
+}
 
 /// The time that one slice covers.
 pub fn slice_micros(table: &Table) -> i64 {
@@ -98,6 +115,10 @@ pub struct Candidate {
     pub expired_rows: u64,
     /// See [`are_tombstones_due`].
     pub has_due_tombstones: bool,
+    /// See [`is_in_slivers`].
+    pub is_in_slivers: bool,
+    /// Those of its finest tier of cohorts.
+    pub summaries: u64,
 }
 
 /// A replica, as the policy sees it.
@@ -108,6 +129,8 @@ pub struct Situation {
     pub max_bytes: u64,
     /// The time that rows have moved on to.
     pub front: i64,
+    /// About the time of its last write. Rows may pause, but a slice is not over before this has passed it.
+    pub now: i64,
 }
 
 impl Situation {
@@ -126,18 +149,37 @@ impl Situation {
         if let Some(foreign) = self.next_to_sort(|_| true) {
             return Some(vec![foreign]);
         }
-        self.best(self.due()).or_else(|| {
-            let worn = those(|segment| {
-                segment.replacements * MARKED_SHARE > segment.rows
-                    || is_worth_dropping(segment.expired_rows, segment.rows)
-                    || segment.has_due_tombstones
-            });
-            let too_many = self.excess_replacements() > 0;
-            let marked = those(|segment| segment.replacements > 0).filter(|_| too_many);
-            let most_marked =
-                marked.min_by_key(|&at| segments[at].rows / segments[at].replacements);
-            worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
-        })
+        self.best(self.due())
+            .or_else(|| {
+                let worn = those(|segment| {
+                    segment.replacements * MARKED_SHARE > segment.rows
+                        || is_worth_dropping(segment.expired_rows, segment.rows)
+                        || segment.has_due_tombstones
+                });
+                let too_many = self.excess_replacements() > 0;
+                let marked = those(|segment| segment.replacements > 0).filter(|_| too_many);
+                let most_marked =
+                    marked.min_by_key(|&at| segments[at].rows / segments[at].replacements);
+                worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
+            })
+            .or_else(|| self.gathering())
+    }
+
+    /// The latest merge that gathers slivers. None is in any hurry, so they are no part of the backlog.
+    fn gathering(&self) -> Option<Vec<usize>> {
+        let (segments, mut due) = (&self.segments, Vec::new());
+        let slice = |at: usize| slice_of(segments[at].time.first, self.slice);
+        let is_over = |at: usize| is_settled(slice(at), self.front.min(self.now));
+        let slivers = (0..segments.len()).filter(|&at| segments[at].is_in_slivers && is_over(at));
+        for mut family in grouped(slivers, |at| slice(at).first) {
+            // A segment with more summaries than this would go without its finest tier.
+            let (bytes, summaries) =
+                (self.bytes(&family), family.iter().map(|&at| segments[at].summaries).sum::<u64>());
+            let summarised = bytes as f64 * (MAX_SUMMARIES as f64 / summaries as f64) * 0.9;
+            let limit = self.max_bytes.saturating_mul(GATHERED_TIMES).min(summarised as u64);
+            self.take_merges(&mut family, limit, GROWTH, &mut due);
+        }
+        due.pop()
     }
 
     /// Which of the foreign segments that are free to sort next, unless merging is too far behind for that.
@@ -270,7 +312,7 @@ mod tests {
         };
         let segments = (0..).zip(sizes).map(segment).collect();
         let (slice, front) = (3600 * SECOND, front * SECOND);
-        Situation { segments, slice, max_bytes: MAX_BYTES, front }
+        Situation { segments, slice, max_bytes: MAX_BYTES, front, now: front }
     }
 
     fn next(situation: &Situation) -> Vec<usize> {
@@ -295,6 +337,28 @@ mod tests {
             ("nothing crosses slices", &[20, 20, 20], 3600, 99_999, 0..0),
         ] {
             assert_eq!(next(&in_a_row(sizes, seconds, front)), Vec::from_iter(expected), "{case}");
+        }
+    }
+
+    #[test]
+    fn slivers_are_gathered_once_their_slice_is_over() {
+        for (case, bytes, summaries, now, expected) in [
+            ("an hour", 20_000, 1000, 3900, 0..12),
+            ("a pause within it", 20_000, 1000, 3899, 0..0),
+            ("too large for one file", 60_000, 1000, 3900, 8..12),
+            ("too many summaries for one", 20_000, 150_000, 3900, 6..12),
+        ] {
+            let mut situation =
+                Situation { now: now * SECOND, ..in_a_row(&[bytes; 12], 300, 9999) };
+            situation
+                .segments
+                .iter_mut()
+                .for_each(|it| (it.is_in_slivers, it.summaries) = (true, summaries));
+            assert_eq!(
+                (next(&situation), situation.backlog()),
+                (Vec::from_iter(expected), 0),
+                "{case}"
+            );
         }
     }
 

@@ -37,7 +37,8 @@ const LEAST_PLOT_BLOCKS: usize = 4;
 const LEAST_PLOT_BYTES: usize = 8 << 20;
 /// The share of the largest segment that the summaries of its series may take while they are added up.
 const CENSUS_SHARE: usize = 16;
-/// A plot of another order's rows has some in most of their blocks, so there must be fewer plots.
+/// A plot of another order's rows has some in most of their blocks, and one of a gathered segment needs
+/// most of its time vectors. So there must be fewer plots.
 const FOREIGN_PLOTS: usize = 8;
 /// About how many times its bytes in a file a run takes in memory.
 const CODED_GROWTH: f64 = 3.0;
@@ -165,7 +166,10 @@ impl Rewriter<'_> {
         let is_foreign =
             inputs.segments.iter().any(|it| it.data.index.layout.order != layout.order);
         let plot_bytes = self.options.segment_bytes / PLOT_SHARE;
-        let plot_bytes = if is_foreign { plot_bytes * FOREIGN_PLOTS } else { plot_bytes };
+        let is_gathering =
+            rows.saturating_mul(inputs.row_bytes as u64) > self.options.segment_bytes as u64;
+        let plot_bytes =
+            if is_foreign || is_gathering { plot_bytes * FOREIGN_PLOTS } else { plot_bytes };
         // Columns may have been added since the inputs were written.
         let row_bytes = inputs.row_bytes.max(blank.fixed_bytes(1));
         let least_rows = (LEAST_PLOT_BLOCKS * block_rows).min(LEAST_PLOT_BYTES / row_bytes);

@@ -1,6 +1,6 @@
 //! The index of a segment's blocks, which has two levels.
 //!
-//! The blocks are divided into at most 16 *stripes*, whose bounds are always in memory. Each stripe
+//! The blocks are divided into up to 16 *stripes*, or more in a very large segment, whose bounds are always in memory. Each stripe
 //! has a *list* in the file, with the bounds and the place of each of its blocks. So a query for a few
 //! series reads one list of a few kilobytes, and then its blocks.
 //!
@@ -25,6 +25,8 @@ use crate::series::SelectedRanks;
 const MAX_STRIPES: usize = 16;
 /// A shorter list would save less than it costs to ask for.
 const MIN_STRIPE_BLOCKS: usize = 64;
+/// A query of a few minutes looks through whole lists, however long the segment is.
+const MAX_STRIPE_BLOCKS: usize = 512;
 /// The most rows in a block, whatever the options say.
 pub const MAX_BLOCK_ROWS: usize = 1 << 16;
 
@@ -47,17 +49,26 @@ pub struct Blocks {
     pub(super) count: usize,
     /// The rows in the largest.
     pub most_rows: u32,
+    /// Whether its stripes are kept short by having more of them.
+    #[serde(deserialize_with = "trefoil_model::format::since_15")]
+    has_short_stripes: bool,
     pub(super) stripes: Vec<Stripe>,
 }
 
 impl Blocks {
+    /// Their stripes are yet to be added.
+    pub(super) fn new(count: usize, most_rows: u32) -> Self {
+        Self { count, most_rows, has_short_stripes: true, stripes: Vec::new() }
+    }
+
     pub fn len(&self) -> usize {
         self.count
     }
 
     /// The blocks in each stripe but the last.
     pub(super) fn stripe_len(&self) -> usize {
-        self.count.div_ceil(MAX_STRIPES).max(MIN_STRIPE_BLOCKS)
+        let most = if self.has_short_stripes { MAX_STRIPE_BLOCKS } else { usize::MAX };
+        self.count.div_ceil(MAX_STRIPES).clamp(MIN_STRIPE_BLOCKS, most)
     }
 
     /// The positions of a stripe's blocks.

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use trefoil_exact::Splitter;
-use trefoil_kernels::stretch::{Stretch, by_periods};
+use trefoil_kernels::lanes::{Isa, Stretch};
 use trefoil_model::{ColumnType, TimeRange};
 
 use super::page::{self, PAGE_RANKS};
@@ -58,7 +58,7 @@ impl<'a> Values<'a> {
                     Some(splitter) => {
                         let ((first, last), cells) =
                             (fine.period_of(times[0]), &cells.bits[rows.start..]);
-                        by_periods(
+                        Isa::chosen().by_periods(
                             splitter,
                             (times, cells),
                             len,

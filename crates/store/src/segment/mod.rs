@@ -11,7 +11,7 @@
 //! ```
 //!
 //! The manifest holds the index and its checksum, and from there checksums lead to everything else.
-//! Only the index, whose size is bounded, stays in memory. The lists of blocks, the time vectors and
+//! Only the index, which is small, stays in memory. The lists of blocks, the time vectors and
 //! the places of summaries are [cached] while they are in use. A file is open only while someone
 //! reads it, and the rest is left to the operating system's cache.
 
@@ -70,7 +70,7 @@ pub use sort::Ranks;
 pub use strips::StripReader;
 pub use summary::Summary;
 pub(crate) use tiers::Places;
-pub use tiers::{COHORT_PERIODS, Muster, Tier};
+pub use tiers::{COHORT_PERIODS, MAX_SUMMARIES, Muster, Tier};
 use trefoil_exact::Digest;
 use trefoil_model::format::HEADER_LEN;
 use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
@@ -145,6 +145,9 @@ pub struct Index {
     pub last_written: Stamp,
     /// Above every series that has rows here.
     pub series_bound: u32,
+    /// How many sets of its series differ in the tags that come before the time. Zero if that is not known.
+    #[serde(deserialize_with = "trefoil_model::format::since_15")]
+    pub groups: u32,
     pub blocks: Blocks,
     /// The summaries of the series that have rows here, and any of their cohorts, the coarsest first.
     pub series: Tier,
@@ -165,6 +168,13 @@ impl Index {
             tier.periods.cover(self.time) && (1..=places.into()).contains(&pages)
         };
         self.has_sound_stripes() && self.cohorts.iter().chain([&self.series]).all(is_sound)
+    }
+
+    /// The summaries in its finest tier of cohorts, in all columns.
+    pub fn cohort_summaries(&self) -> u64 {
+        self.cohorts
+            .last()
+            .map_or(0, |it| u64::from(it.ranks) * (it.periods.len() * self.values) as u64)
     }
 
     /// Where the rosters and pages of one of its tiers are, from the cache or else from `path`.

@@ -15,8 +15,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::{Sum, unrank};
+use trefoil_kernels::lanes::Stretch;
 use trefoil_kernels::scale::{Scale, float, ladder};
-use trefoil_kernels::stretch::Stretch;
 use trefoil_kernels::varint::{Cursor, put_signed, put_unsigned, unzigzag, zigzag};
 use trefoil_model::ColumnType;
 

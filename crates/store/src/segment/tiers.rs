@@ -24,7 +24,7 @@ const MIN_ROWS: u64 = 128;
 /// A tier has at least so many times the periods of the next.
 const MIN_STEP: usize = 3;
 /// No tier has more summaries than this in all its columns, since they are added up in memory.
-const MAX_SUMMARIES: usize = 1 << 20;
+pub const MAX_SUMMARIES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Tier {

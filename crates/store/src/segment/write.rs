@@ -312,7 +312,7 @@ impl<'a> Writer<'a> {
     fn write_lists(&mut self) -> Result<()> {
         let (ranks, parts) = (self.outline.ranks, parts_of(self.index.values));
         let most_rows = self.blocks.iter().map(|block| block.rows).max().unwrap_or(0);
-        let mut all = Blocks { count: self.blocks.len(), most_rows, stripes: Vec::new() };
+        let mut all = Blocks::new(self.blocks.len(), most_rows);
         let (len, mut used) = (all.stripe_len(), &self.pages_used[..]);
         for (stripe, blocks) in self.blocks.chunks(len).enumerate() {
             let (own, later) = used.split_at(used.partition_point(|it| it.0 / len <= stripe));
@@ -353,6 +353,7 @@ pub(crate) fn empty_index(outline: &Outline, values: usize) -> Index {
         last_replaced: Visibility::ALWAYS,
         last_written: Visibility::ALWAYS,
         series_bound: series.iter().max().map_or(0, |id| id + 1),
+        groups: outline.ranks.groups.chunk_by(|a, b| a == b).count() as u32,
         blocks: Blocks::default(),
         series: Tier { number: 0, ranks: series.len() as u32, periods: outline.periods },
         cohorts: Vec::new(),

@@ -1,13 +1,12 @@
 //! Summing up the doubles of one series by periods of time.
 //!
-//! Periods often have about ten rows, and seldom the same number twice. So rows are taken a fixed window at a time,
+//! Periods often have about ten rows, and seldom the same number twice. So rows are taken a vector at a time,
 //! and those past the end are masked: no branch then depends on where the period ends.
 
-use multiversion::multiversion;
 use trefoil_exact::{Splitter, rank};
 
-const LANES: usize = 8;
-const WINDOW: usize = 2 * LANES;
+use super::simd::Simd;
+use super::{LANES, Order, Row};
 
 /// What some doubles come to.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,12 +23,18 @@ pub struct Stretch {
     pub greatest: i64,
 }
 
-/// Replaces `out` by the stretches of the first `len` rows, whose times rise and which a splitter may sum. The first
-/// lies in the period that ends at `last`, and periods are `length` long.
-///
-/// It is quickest if the slices go on beyond those rows, with anything.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+popcnt", "x86_64+avx2+popcnt"))]
-pub fn by_periods(
+kernel!(
+    /// Replaces `out` by the stretches of the first `len` rows, whose times rise and which a splitter may sum. The
+    /// periods are given as the last time of the first row's, and their length.
+    ///
+    /// It is quickest if the slices go on beyond those rows, with anything.
+    pub fn by_periods(splitter: Splitter, rows: (&[i64], &[u64]), len: usize, periods: (i64, i64), out: &mut Vec<Stretch>)
+        = by_periods
+);
+
+#[inline(always)]
+fn by_periods<S: Simd>(
+    simd: S,
     splitter: Splitter,
     rows: (&[i64], &[u64]),
     len: usize,
@@ -46,42 +51,48 @@ pub fn by_periods(
                 (period + steps as usize, last.saturating_add_unsigned(steps * length as u64));
         }
         let (times, cells) = (&times[start..], &cells[start..]);
-        let stretch = by_windows(splitter, (times, cells), len - start, last)
+        let stretch = by_vectors(simd, splitter, (times, cells), len - start, last)
             .unwrap_or_else(|| one_by_one(splitter, (&times[..len - start], cells), last));
         start += stretch.len;
         out.push(Stretch { period, ..stretch });
     }
 }
 
-/// Takes those of the first `most` rows that are not after `last`, unless the slices end within a window.
+/// Takes those of the first `most` rows that are not after `last`, unless the slices end within a vector.
 #[inline(always)]
-fn by_windows(
+fn by_vectors<S: Simd>(
+    simd: S,
     splitter: Splitter,
     (times, cells): (&[i64], &[u64]),
     most: usize,
     last: i64,
 ) -> Option<Stretch> {
-    let (mut coarse, mut fine, mut len) = ([0.0; LANES], [0.0; LANES], 0);
-    let (mut least, mut greatest) = ([i64::MAX; LANES], [i64::MIN; LANES]);
+    let (zero, none, constant) =
+        (simd.splat(0), simd.splat(i64::MIN as u64), simd.splat(splitter.constant().to_bits()));
+    // The least key is found as the greatest of their inverses.
+    let (mut coarse, mut fine, mut least, mut greatest, mut len) = (zero, zero, none, none, 0);
     loop {
-        let (times, cells) =
-            (times[len..].first_chunk::<WINDOW>()?, cells[len..].first_chunk::<WINDOW>()?);
-        let later = (0..WINDOW).fold(0u16, |later, at| later | u16::from(times[at] > last) << at);
+        let times: &[i64; LANES] = times[len..].first_chunk()?;
+        let later =
+            simd.above(simd.load(&Row(times.map(i64::cast_unsigned))), simd.splat(last as u64));
         let count = (later.trailing_zeros() as usize).min(most - len);
-        for half in [0, LANES] {
-            for lane in 0..LANES {
-                let (is_in, value) = (half + lane < count, f64::from_bits(cells[half + lane]));
-                let parts = splitter.split(if is_in { value } else { 0.0 });
-                (coarse[lane], fine[lane]) = (coarse[lane] + parts[0], fine[lane] + parts[1]);
-                least[lane] = least[lane].min(if is_in { rank(value) } else { i64::MAX });
-                greatest[lane] = greatest[lane].max(if is_in { rank(value) } else { i64::MIN });
-            }
-        }
+        let (own, cells) = (((1u32 << count) - 1) as u16, Row(*cells[len..].first_chunk()?));
+        let (values, keys) =
+            (simd.select(own, simd.load(&cells), zero), Order::new(true).keys(simd, &cells));
+        let rounded = simd.sub(simd.add(values, constant), constant);
+        (coarse, fine) = (simd.add(coarse, rounded), simd.add(fine, simd.sub(values, rounded)));
+        greatest = simd.max(greatest, simd.select(own, keys, none));
+        least = simd.max(least, simd.select(own, simd.xor(keys, simd.splat(u64::MAX)), none));
         len += count;
-        if count < WINDOW {
-            let sums = [reduce(coarse, |a, b| a + b), reduce(fine, |a, b| a + b)];
-            let (least, greatest) = (reduce(least, i64::min), reduce(greatest, i64::max));
-            return Some(Stretch { period: 0, len, sums, least, greatest });
+        if count < LANES {
+            let sums = [simd.total(coarse), simd.total(fine)];
+            return Some(Stretch {
+                period: 0,
+                len,
+                sums,
+                least: !simd.greatest(least),
+                greatest: simd.greatest(greatest),
+            });
         }
     }
 }
@@ -112,23 +123,13 @@ impl Stretch {
     }
 }
 
-/// Combines the lanes by halves, which keeps the work in vector registers.
-#[inline(always)]
-fn reduce<T: Copy>(mut lanes: [T; LANES], combine: impl Fn(T, T) -> T) -> T {
-    for half in [4, 2, 1] {
-        for lane in 0..half {
-            lanes[lane] = combine(lanes[lane], lanes[lane + half]);
-        }
-    }
-    lanes[0]
-}
-
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;
     use trefoil_exact::Sum;
 
     use super::*;
+    use crate::lanes::Isa;
 
     #[test]
     fn a_stretch_has_the_exact_sum_and_the_extremes_of_just_its_rows() {
@@ -152,7 +153,8 @@ mod tests {
                 (rng.random_range(1..=len), *[1, 10, 16, 5000].choose(&mut rng).unwrap());
             let times = Vec::from_iter((0..len).map(|at| (at % most + at % most / 50 * 70) as i64));
             let (mut found, mut start) = (Vec::new(), 0);
-            by_periods(splitter, (&times, &cells), most, (length - 1, length), &mut found);
+            let isa = Isa::all().choose(&mut rng).unwrap();
+            isa.by_periods(splitter, (&times, &cells), most, (length - 1, length), &mut found);
             for stretch in found {
                 let (period, cells) = (times[start] / length, &cells[start..]);
                 let expected =
