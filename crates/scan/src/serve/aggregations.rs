@@ -11,6 +11,7 @@ use trefoil_sql::failure::from_datafusion;
 use trefoil_store::{Aggregation, Totals, declined};
 
 use super::morsels::TURN;
+use super::read_ahead::ReadAhead;
 use super::scheduler::Request;
 use crate::messages::Failure;
 
@@ -18,6 +19,7 @@ use crate::messages::Failure;
 const FLIGHT_LOCKS: usize = 1 << 12;
 /// The query ahead may be one that its client has stopped reading.
 const MAX_WAIT: Duration = Duration::from_secs(2);
+const WAITING_AT_ONCE: usize = 4;
 const LARGE_BYTES: usize = 4 << 20;
 
 /// Lets aggregations that would fill the same tiles through one at a time.
@@ -54,6 +56,9 @@ pub(crate) async fn run(
         let job = Job { partition, aggregation, memory, single_flight };
         async { request.run(async { Ok(job.finish().await) }).await? }
     };
+    // Those that wait for the disk need no thread, and should wait together.
+    let waiting = all.iter().filter(|it| ReadAhead::new(it.1.has_buffered_rows()).is_on()).count();
+    let lanes = lanes.max(waiting.min(WAITING_AT_ONCE));
     let runs: Vec<_> = all.into_iter().map(run).collect();
     let mut done = Vec::with_capacity(runs.len());
     if lanes > 1 {
@@ -90,9 +95,13 @@ impl Job {
         let _turn = self.single_flight.pass(&mut self.aggregation).await;
         let (mut reserved, mut turn_began) = (self.aggregation.bytes(), Instant::now());
         reserve(&self.memory, reserved)?;
+        let mut ahead = ReadAhead::new(self.aggregation.has_buffered_rows());
         loop {
+            if ahead.is_on() {
+                ahead.fetch(self.aggregation.next_fetches()).await;
+            }
             let blame = |error: Error| Failure { partitions: vec![self.partition], ..error.into() };
-            let totals = self.aggregation.step().map_err(blame)?;
+            let totals = ahead.watch(|| self.aggregation.step()).map_err(blame)?;
             let blocks = self.aggregation.blocks_read();
             if let Some(totals) = totals {
                 self.memory.shrink(reserved);

@@ -1,7 +1,7 @@
 //! The replicas' side of a scan: gives `listings` of their tags, quotes a price for it, and runs it.
 //!
 //! The [`Scanner`] runs a leaf's `fragment` over its replicas' `morsels`, or has the store work out
-//! `aggregations`. Large scans wait their turn in the `scheduler`.
+//! `aggregations`. Large scans wait their turn in the `scheduler`, and what is not cached is left to `read_ahead`.
 //!
 //! Whatever the store cannot compute by itself comes as a `formula`. A condition on tags comes in the
 //! filter, as one of its [`tag_tests`] if it is not a set of intervals. All must have a [`footprint`].
@@ -18,6 +18,7 @@ mod morsels;
 mod outline;
 mod past;
 mod quotes;
+mod read_ahead;
 mod scanner;
 mod scheduler;
 pub mod tag_tests;

@@ -25,6 +25,7 @@ use trefoil_sql::failure::into_datafusion;
 use trefoil_store::{Morsel, View};
 
 use super::loans::{Loan, Loans};
+use super::read_ahead::ReadAhead;
 use super::tag_tests;
 use crate::messages::{Failure, Fragment, Scan};
 use crate::operators::coded;
@@ -105,7 +106,8 @@ impl Morsels {
     ) -> trefoil_model::Result<()> {
         let Scan { stamp, filter, .. } = &*self.scan;
         tag_tests::evaluate(filter, &view).await;
-        let morsels = view.scan(*stamp, filter, &self.columns)?.into_iter();
+        let plan = || view.scan(*stamp, filter, &self.columns);
+        let morsels = ReadAhead::new(view.has_buffered_rows()).plan(plan).await?.into_iter();
         self.waiting.lock().extend(morsels.map(|morsel| (partition, morsel, loan.clone())));
         Ok(())
     }
@@ -165,6 +167,7 @@ impl ScanExec {
             morsels,
             may_be_coded,
             current: None,
+            ahead: None,
             rest: None,
             turn_began: Instant::now(),
         };
@@ -193,6 +196,7 @@ struct Reader {
     morsels: Arc<Morsels>,
     may_be_coded: bool,
     current: Option<Piece>,
+    ahead: Option<ReadAhead>,
     /// The rows of the last batch that have yet to be given.
     rest: Option<RecordBatch>,
     turn_began: Instant,
@@ -237,7 +241,16 @@ impl Reader {
                 let taken = self.morsels.loans.take_bytes(*partition, bytes).await;
                 *loan = taken.map_err(|error| self.morsels.blame(*partition, error))?;
             }
-            match if self.may_be_coded { morsel.next_coded() } else { morsel.next() } {
+            let ahead =
+                self.ahead.get_or_insert_with(|| ReadAhead::new(morsel.has_buffered_rows()));
+            if ahead.is_on() {
+                let fetches =
+                    morsel.next_fetches(self.morsels.waiting.lock().iter_mut().map(|it| &mut it.1));
+                ahead.fetch(fetches).await;
+            }
+            match ahead
+                .watch(|| if self.may_be_coded { morsel.next_coded() } else { morsel.next() })
+            {
                 None => self.current = None,
                 Some(Ok(batch)) => self.rest = Some(relabel(&batch, &self.schema)?),
                 Some(Err(error)) => return Err(self.morsels.blame(*partition, error)),

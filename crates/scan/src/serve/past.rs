@@ -12,6 +12,7 @@ use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
 use super::aggregations::{Job, SingleFlight};
 use super::loans::Loans;
+use super::read_ahead::ReadAhead;
 use super::scheduler::Request;
 use crate::messages::{Failure, Scan};
 
@@ -37,7 +38,12 @@ impl Question {
         match cache.zip(whole.as_ref()).and_then(|(cache, whole)| cache.recall(whole)) {
             Some(totals) => Ok(Begun::Recalled(self.of_whole(&view, totals))),
             None if whole.is_some() || !view.is_at_hand() => Ok(Begun::PutOff(view, whole)),
-            None => self.plan(&view, false).map(|planned| Begun::Planned(planned.into())),
+            None => match ReadAhead::new(view.has_buffered_rows())
+                .plan_at_once(|| self.plan(&view, false))
+            {
+                Some(planned) => Ok(Begun::Planned(planned?.into())),
+                None => Ok(Begun::PutOff(view, None)),
+            },
         }
     }
 
@@ -75,7 +81,9 @@ pub(super) async fn run(
         let job = async move {
             let blame = |error: Error| Failure { partitions: vec![partition], ..error.into() };
             let _loan = loans.take(partition, &view).await.map_err(blame)?;
-            let aggregation = question.plan(&view, whole.is_some()).map_err(blame)?;
+            let plan = || question.plan(&view, whole.is_some());
+            let aggregation =
+                ReadAhead::new(view.has_buffered_rows()).plan(plan).await.map_err(blame)?;
             let done = Job { partition, aggregation, memory, single_flight }.finish().await?;
             if let Some((cache, whole)) = question.cache.as_ref().zip(whole) {
                 cache.remember(whole, done.0.clone());

@@ -6,6 +6,7 @@ use trefoil_model::{PartitionId, Result};
 use trefoil_router::{Quote, price};
 use trefoil_store::{Aggregate, Cache, View};
 
+use super::read_ahead::ReadAhead;
 use super::scanner::Scanner;
 use super::tag_tests;
 use crate::messages::{Estimates, Subject};
@@ -69,7 +70,7 @@ impl Quoter {
         Ok(Quote {
             blocks: estimate.blocks,
             rows: estimate.matching_rows,
-            cold: price(cost),
+            cold: price(cost) + ReadAhead::new(view.has_buffered_rows()).price(cost.requests),
             cached: tiled
                 .map_or(0.0, |(grouping, cache)| view.cached_share(filter, grouping, cache)),
             is_settled: estimate.unsorted_blocks == 0 && (estimate.blocks == 0 || is_flushed),

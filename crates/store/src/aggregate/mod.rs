@@ -265,6 +265,16 @@ impl Aggregation {
         self.sweep.bytes() + self.nested.as_ref().map_or(0, |nested| nested.bytes())
     }
 
+    /// What its next steps will read, unless it has said so already.
+    pub fn next_fetches(&mut self) -> Vec<crate::Fetch> {
+        self.sweep.next_fetches()
+    }
+
+    /// See [`View::has_buffered_rows`].
+    pub fn has_buffered_rows(&self) -> bool {
+        !self.sweep.question.version.memtable.is_empty()
+    }
+
     /// The blocks that it has read.
     pub fn blocks_read(&self) -> u64 {
         self.blocks_before + self.sweep.blocks_read()

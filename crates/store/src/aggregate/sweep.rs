@@ -22,7 +22,8 @@ use crate::predicate::Predicate;
 use crate::read::estimate::{cost_of_chunk, share_of_series};
 use crate::read::scan::Pruner;
 use crate::rowset::RowSet;
-use crate::segment::{Reader, Segment, Tier};
+use crate::segment::ahead::{self, Fetch};
+use crate::segment::{Reader, Segment, Tier, Waits};
 use crate::series::{Selection, SeriesGrouping};
 use crate::strip::{Strip, TimeOf};
 
@@ -95,6 +96,8 @@ pub struct Sweep {
     strips: Option<StripAdder>,
     workspace: Option<Box<Workspace>>,
     tasks: VecDeque<Task>,
+    /// How many of the last have not been named [to fetch](Self::next_fetches), at most.
+    unnamed: usize,
     reading: Option<Reading>,
     /// They are looked into last, when the sheet has all else that could make them harmless.
     doubts: Vec<Doubt>,
@@ -120,6 +123,7 @@ impl Sweep {
             strips: question.suits_strips().then(|| StripAdder::new(question, resolved)),
             workspace: None,
             tasks: VecDeque::new(),
+            unnamed: 0,
             reading: None,
             doubts: Vec::new(),
             blocks: 0,
@@ -235,6 +239,7 @@ impl Sweep {
             tasks.extend(chunks.chunks(at_once).map(task));
         }
         self.blocks += tasks.iter().map(Task::blocks).sum::<u64>();
+        self.unnamed += tasks.len();
         self.tasks.extend(tasks);
     }
 
@@ -338,13 +343,38 @@ impl Sweep {
             if self.blocks_read >= until || self.has_batch() || self.is_done() {
                 break;
             }
-            self.read_next().inspect_err(|error| self.question.version.alarm.note(error))?;
+            let (outcome, waits) = Waits::of(|| self.read_next());
+            outcome.inspect_err(|error| self.question.version.alarm.note(error))?;
+            // The rest may be worth fetching ahead.
+            if waits.slow > 0 {
+                break;
+            }
         }
         self.strips.iter_mut().for_each(|it| it.slow_rows = 0);
         if self.reading.is_none() {
             Workspace::give_back(self.workspace.take());
         }
         self.add_rows(false)
+    }
+
+    /// What its next tasks will read, once it has begun all those that it last named.
+    pub fn next_fetches(&mut self) -> Vec<Fetch> {
+        if self.tasks.len() > self.unnamed {
+            return Vec::new();
+        }
+        let (version, mut named) = (&*self.question.version, 0);
+        let batch =
+            ahead::batch(self.tasks.iter().inspect(|_| named += 1).map(|task| match &task.work {
+                Work::Blocks(at, blocks) => {
+                    Some(version.segments[*at].data.fetch_of_blocks(blocks, &self.rows.values))
+                }
+                Work::Skim(Skim { source, tier, rosters, periods, .. }, _) => {
+                    Some(source.file(version).fetch_of_summaries(*tier, rosters, periods.clone()))
+                }
+                _ => None,
+            }));
+        self.unnamed = self.tasks.len() - named;
+        batch
     }
 
     fn has_batch(&self) -> bool {

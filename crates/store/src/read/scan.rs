@@ -18,6 +18,7 @@ use super::estimate::{SCAN_OPERATIONS, cost_of_chunk, share_of_series};
 use crate::audit::{audit, check_manifest};
 use crate::predicate::Predicate;
 use crate::rowset::RowSet;
+use crate::segment::ahead::{self, Fetch};
 use crate::segment::{Reader, Segment};
 use crate::series::SelectedRanks;
 use crate::value_column::ValueColumn;
@@ -116,6 +117,11 @@ impl View {
         self.0.check_columns(columns.iter().copied())
     }
 
+    /// Whether the replica has rows that are in no file yet.
+    pub fn has_buffered_rows(&self) -> bool {
+        !self.0.memtable.is_empty()
+    }
+
     /// Whether its dictionary is in memory.
     pub fn is_at_hand(&self) -> bool {
         self.0.dictionary.is_at_hand()
@@ -165,6 +171,7 @@ impl View {
                     reading: None,
                     woken: None,
                     last_batch_rows: 0,
+                    is_named_to_fetch: false,
                 });
             }
             let morsel = morsels.last_mut().expect("one was just added if there was none");
@@ -272,6 +279,7 @@ pub struct Morsel {
     woken: Option<Arc<Version>>,
     /// A guess at the size of the next.
     last_batch_rows: usize,
+    is_named_to_fetch: bool,
 }
 
 impl Morsel {
@@ -292,6 +300,28 @@ impl Morsel {
         };
         let cost: Cost = self.pieces.iter().map(cost).sum();
         Cost { rows: cost.rows * SCAN_OPERATIONS, ..cost }
+    }
+
+    /// See [`View::has_buffered_rows`].
+    pub fn has_buffered_rows(&self) -> bool {
+        !self.scan.version.memtable.is_empty()
+    }
+
+    /// What it will read, and as many of the `later` ones as are worth fetching with it, unless it has been named already.
+    pub fn next_fetches<'a>(&'a mut self, later: impl Iterator<Item = &'a mut Self>) -> Vec<Fetch> {
+        let unnamed = [self].into_iter().chain(later).take_while(|it| !it.is_named_to_fetch);
+        ahead::batch(unnamed.flat_map(|morsel| {
+            morsel.is_named_to_fetch = true;
+            let Scan { version, blank, predicate, .. } = &*morsel.scan;
+            // Summaries are likely to rule out most blocks of a search for values.
+            let pieces = morsel.pieces.iter().filter(|_| predicate.value_ranges.is_empty());
+            pieces.map(|piece| match piece {
+                Piece::Segment(at, blocks) => {
+                    Some(version.segments[*at].data.fetch_of_blocks(blocks, &blank.values))
+                }
+                Piece::Chunk(_) => None,
+            })
+        }))
     }
 
     /// The memory of the replica's series, if it has let go of them since the scan began. The next batch

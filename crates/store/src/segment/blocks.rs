@@ -260,7 +260,9 @@ impl Segment {
     /// The blocks that may have such rows.
     pub fn blocks_matching(&self, time: TimeRange, ranks: Option<&SelectedRanks>) -> Vec<u32> {
         let (stripes, blocks) = (self.stripes_matching(time, ranks), &self.index.blocks);
-        let Ok(lists) = self.index.lists_of(&self.file.path, &stripes) else {
+        let is_put_off = self.puts_off(stripes.iter().map(|&at| blocks.stripes[at].list));
+        let Some(Ok(lists)) = (!is_put_off).then(|| self.index.lists_of(&self.file.path, &stripes))
+        else {
             return stripes
                 .into_iter()
                 .flat_map(|at| blocks.of_stripe(at))

@@ -15,6 +15,7 @@
 //! the places of summaries are [cached] while they are in use. A file is open only while someone
 //! reads it, and the rest is left to the operating system's cache.
 
+pub(crate) mod ahead;
 mod beat;
 mod blocks;
 mod bounds;
@@ -62,7 +63,7 @@ pub use periods::Periods;
 pub use plan::Plan;
 pub use read::Reader;
 use reads::read_each;
-pub use reads::{Price, Reads};
+pub use reads::{Price, Reads, Waits};
 pub use runs::{Clock, Runs};
 use serde::{Deserialize, Serialize};
 pub use skim::Skimmed;

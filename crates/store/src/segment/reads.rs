@@ -1,4 +1,4 @@
-//! Counting what is read from segments and rollups, and foreseeing it.
+//! Counting and timing what is read from segments and rollups, and foreseeing it.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -7,6 +7,7 @@ use std::ops::{Add, AddAssign, Range, Sub};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Result, TimeRange};
@@ -19,6 +20,10 @@ use crate::series::SelectedRanks;
 const MAX_GAP: u64 = 16 << 10;
 /// No request takes in another piece if that would make it longer than this.
 const MAX_REQUEST: u64 = 256 << 10;
+/// A read that is cached takes less than this, and a nanosecond a byte.
+const QUICK: Duration = Duration::from_micros(60);
+/// A longer wait counts as this long, so that one stall does not set the price of many reads.
+const LONGEST: Duration = Duration::from_millis(50);
 
 /// An amount of reading from files, whether the operating system had it cached or not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +34,39 @@ pub struct Reads {
     pub requests: u64,
 }
 
+/// How long some reads took.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Waits {
+    /// How many they were.
+    pub reads: u64,
+    /// Those that took longer than if they had been cached.
+    pub slow: u64,
+    /// The time of those.
+    pub time: Duration,
+}
+
+impl Waits {
+    /// Those of some work on this thread.
+    pub fn of<T>(work: impl FnOnce() -> T) -> (T, Self) {
+        let (before, outcome, after) = (WAITS.get(), work(), WAITS.get());
+        let (reads, slow, time) =
+            (after.reads - before.reads, after.slow - before.slow, after.time - before.time);
+        (outcome, Self { reads, slow, time })
+    }
+}
+
+impl std::iter::Sum for Waits {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |a, b| Self {
+            reads: a.reads + b.reads,
+            slow: a.slow + b.slow,
+            time: a.time + b.time,
+        })
+    }
+}
+
 thread_local! {
+    static WAITS: Cell<Waits> = const { Cell::new(Waits { reads: 0, slow: 0, time: Duration::ZERO }) };
     static OF_THREAD: Cell<Reads> = const { Cell::new(Reads { bytes: 0, requests: 0 }) };
 }
 static OF_PROCESS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
@@ -48,14 +85,22 @@ impl Reads {
 
     /// What it takes to read some pieces of a file, in this order.
     pub(super) fn of_pieces(extents: impl IntoIterator<Item = Extent>) -> Self {
-        let (mut extents, mut reads) = (extents.into_iter().peekable(), Self::default());
-        while let Some(first) = extents.next() {
-            let mut request = first.offset..first.end();
-            while extents.next_if(|next| try_extend(&mut request, *next)).is_some() {}
-            reads += Self { bytes: request.end - request.start, requests: 1 };
-        }
-        reads
+        let each = requests(extents)
+            .map(|request| Self { bytes: request.end - request.start, requests: 1 });
+        each.fold(Self::default(), Add::add)
     }
+}
+
+/// The requests in which some pieces of a file are read, in this order.
+pub(super) fn requests(
+    extents: impl IntoIterator<Item = Extent>,
+) -> impl Iterator<Item = Range<u64>> {
+    let mut extents = extents.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let mut request = extents.next().map(|first| first.offset..first.end())?;
+        while extents.next_if(|next| try_extend(&mut request, *next)).is_some() {}
+        Some(request)
+    })
 }
 
 impl Add for Reads {
@@ -96,7 +141,22 @@ pub(super) fn read_counted(file: &File, bytes: &mut [u8], offset: u64) -> io::Re
     OF_THREAD.set(OF_THREAD.get() + reads);
     OF_PROCESS[0].fetch_add(reads.bytes, Ordering::Relaxed);
     OF_PROCESS[1].fetch_add(reads.requests, Ordering::Relaxed);
-    file.read_exact_at(bytes, offset)
+    read_timed(file, bytes, offset)
+}
+
+/// Fills `bytes` from a file, and notes how long that took.
+pub(super) fn read_timed(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    let began = Instant::now();
+    file.read_exact_at(bytes, offset)?;
+    let time = Some(began.elapsed())
+        .filter(|&time| time > QUICK + Duration::from_nanos(bytes.len() as u64));
+    let own = Waits {
+        reads: 1,
+        slow: time.is_some().into(),
+        time: time.unwrap_or_default().min(LONGEST),
+    };
+    WAITS.set([WAITS.get(), own].into_iter().sum());
+    Ok(())
 }
 
 /// Gives `visit` each of `wanted`, which are positions in `extents`, with its bytes, checked. They

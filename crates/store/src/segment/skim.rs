@@ -8,7 +8,7 @@ use trefoil_model::{Result, Stamp};
 use super::page::{self, Page, Roster};
 use super::reads::read_each;
 use super::summary::Summary;
-use super::{Segment, Tier, malformed};
+use super::{Extent, Segment, Tier, malformed};
 use crate::files::directory::unreadable;
 use crate::predicate::Predicate;
 use crate::series::SelectedRanks;
@@ -30,11 +30,32 @@ impl Segment {
 
     /// The rosters of a tier that may have one of some ranks, or all. If it cannot tell, reading them will fail.
     pub fn rosters_matching(&self, tier: Tier, ranks: Option<&SelectedRanks>) -> Vec<usize> {
-        let Some((ranks, places)) = ranks.and_then(|it| Some((it, self.places(tier).ok()?))) else {
+        let is_put_off = self.puts_off(self.index.tiers.get(tier.number).copied().into_iter());
+        let Some((ranks, places)) =
+            ranks.filter(|_| !is_put_off).and_then(|it| Some((it, self.places(tier).ok()?)))
+        else {
             return (0..tier.rosters()).collect();
         };
         let ends = &places.roster_ends;
         ranks.among(ends, |&ends| ends).filter(|&at| ranks.any_in(ends[at])).collect()
+    }
+
+    /// Each of some rosters, and then its pages. They are read together, and a roster comes first.
+    pub(super) fn extents_of_summaries(
+        &self,
+        tier: Tier,
+        rosters: &[usize],
+        periods: Range<usize>,
+    ) -> Result<Vec<Extent>> {
+        let (places, mut extents) = (self.places(tier)?, Vec::new());
+        for &at in rosters {
+            let pages =
+                periods.clone().map(|period| places.pages.get(period * tier.rosters() + at));
+            for extent in [places.rosters.get(at)].into_iter().chain(pages) {
+                extents.push(*extent.ok_or_else(|| malformed(&self.file.path))?);
+            }
+        }
+        Ok(extents)
     }
 
     /// Gives `visit` each series that passes and is in one of `rosters`, for each of `periods` in
@@ -48,17 +69,10 @@ impl Segment {
         columns: &[ValueColumn],
         mut visit: impl FnMut(Skimmed),
     ) -> Result<()> {
-        let (index, path, places) = (&self.index, &*self.file.path, self.places(tier)?);
+        let (index, path) = (&self.index, &*self.file.path);
         let file = (&File::open(path).map_err(unreadable(path))?, path);
-        // Each roster, and then its pages. They are read together, and a roster comes first.
-        let (each, mut extents) = (periods.len() + 1, Vec::new());
-        for &at in &*rosters {
-            let pages =
-                periods.clone().map(|period| places.pages.get(period * tier.rosters() + at));
-            for extent in [places.rosters.get(at)].into_iter().chain(pages) {
-                extents.push(*extent.ok_or_else(|| malformed(path))?);
-            }
-        }
+        let (each, extents) =
+            (periods.len() + 1, self.extents_of_summaries(tier, rosters, periods.clone())?);
         let mut decoded: Vec<Option<Roster>> = vec![None; rosters.len()];
         let mut summaries = vec![Summary::default(); columns.len()];
         read_each(file, &extents, &mut Vec::from_iter(0..extents.len()), |at, bytes| {
