@@ -26,8 +26,6 @@ pub(crate) enum Work {
     Fragment(Fragment),
     /// Have the store aggregate them, and send the totals with the [`Summary`].
     Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool, known: Option<Known> },
-    /// Nothing: only how soon they could be read is of interest.
-    Probe,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

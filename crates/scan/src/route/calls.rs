@@ -25,6 +25,7 @@ use crate::pools;
 enum Call {
     Estimate(Vec<PartitionId>, Subject),
     List(Vec<(PartitionId, Threshold)>, Stamp),
+    Probe(Vec<(PartitionId, Threshold)>),
     Read(Read),
     /// From a stage's leaf to its query's gateway. It has no reply.
     Report(StatsId, Reading),
@@ -36,6 +37,7 @@ enum Call {
 enum Reply {
     Estimates(Estimates),
     Listings(Vec<Option<Listed>>),
+    Reached(PartitionId),
     Piece(Piece<Bytes>),
 }
 
@@ -61,6 +63,16 @@ pub(super) async fn list(
         Some(Reply::Listings(listings)) => Ok(listings),
         _ => Err(unreachable_node(node, "it sent no listings")),
     }
+}
+
+/// The replies end early if the node cannot be reached.
+pub(super) fn probe(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    replicas: Vec<(PartitionId, Threshold)>,
+) -> BoxStream<'static, PartitionId> {
+    let reached = async |reply| if let Ok(Reply::Reached(it)) = reply { Some(it) } else { None };
+    call(cluster, node, &Call::Probe(replicas)).filter_map(reached).boxed()
 }
 
 pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream<'static, Piece> {
@@ -129,6 +141,7 @@ impl Dispatcher {
             Call::List(partitions, stamp) => {
                 stream::iter([Reply::Listings(scanner.list(&partitions, stamp).await)]).boxed()
             }
+            Call::Probe(replicas) => scanner.reached(replicas).map(Reply::Reached).boxed(),
             Call::Read(read) => {
                 let mut encoder = batches::Encoder::default();
                 let encode = move |piece| match piece {

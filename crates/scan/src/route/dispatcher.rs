@@ -6,15 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::stream::BoxStream;
 use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_cluster::{Cluster, EngineOptions, Settings};
 use trefoil_model::{
-    Error, ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp, Table, Threshold,
-    TimeRange,
+    Error, ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp, Table, TimeRange,
 };
-use trefoil_router::{Candidate, Class, Quote, SMALL, is_displaced, rank, wait_in};
+use trefoil_router::{Candidate, Class, Quote, is_displaced, rank};
 
 use super::buckets::Buckets;
 use super::calls;
@@ -28,13 +26,12 @@ use super::sample::Sample;
 use super::savings::Savings;
 use super::sharing::Hints;
 use super::stats::StatsRegistry;
-use super::target::{Choice, FIRST_WAIT, Target};
+use super::target::{Choice, Target};
 use super::unsorted::Unsorted;
-use crate::messages::{Patience, Piece, Read, Scan, Subject, Work};
+use crate::messages::{Piece, Read, Subject};
 use crate::serve::Scanner;
 
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);
-const PROBE_PATIENCE: Duration = Duration::from_millis(500);
 /// On a saturated node, more work must save so many times as much waiting.
 const SATURATED_PRICE: u32 = 4;
 /// A dashboard is expected to refresh so many more times, which share the price of filling a cache.
@@ -146,10 +143,11 @@ impl Dispatcher {
             false => (if is_refresh { REFRESHES_AHEAD } else { 1 }, 1),
         };
         let mut quotes = vec![Vec::new(); if is_explained { table.layouts.len() } else { 0 }];
+        let mut late = BTreeMap::<NodeId, Vec<_>>::new();
         let mut candidates = Vec::with_capacity(partitions.len());
         for ((partition, known), &threshold) in partitions.iter().zip(&estimates).zip(&thresholds) {
             let mut all = self.candidates(partition, known, |node| {
-                self.probe(node, (partition.id, threshold), stamp);
+                late.entry(node).or_default().push((partition.id, threshold));
             });
             all.iter_mut().for_each(|candidate| candidate.lateness /= lateness_divisor);
             for (layout, quotes) in quotes.iter_mut().enumerate() {
@@ -158,6 +156,7 @@ impl Dispatcher {
             }
             candidates.push(all);
         }
+        late.into_iter().for_each(|(node, replicas)| self.probe(node, replicas));
         self.savings.note(entry.id, &candidates);
         rank(settings.routing, self.turns.fetch_add(1, Relaxed), runs, &mut candidates);
         let is_displaced = candidates.iter().any(|ranked| is_displaced(ranked));
@@ -182,12 +181,10 @@ impl Dispatcher {
             let (partition, is_long_ago) = (partition.id, sample.is_long_ago(targets.len()));
             targets.push(Target { partition, threshold, replicas, is_long_ago });
         }
-        let mut prices = BTreeMap::<NodeId, Duration>::new();
-        for (target, known) in targets.iter().zip(&estimates) {
-            let node = target.replicas[0].node;
-            *prices.entry(node).or_default() +=
-                known.get(&node).map_or(Duration::ZERO, Quote::price);
-        }
+        let price = |(target, known): (&Target, &ByNode)| {
+            Some(known.get(&target.replicas[0].node)?.price())
+        };
+        let price = targets.iter().zip(&estimates).filter_map(price).sum();
         let first = partitions.iter().map(|partition| partition.time.first).min().unwrap_or(0);
         let last = partitions.iter().map(|partition| partition.time.last).max().unwrap_or(0);
         let routing = Routing {
@@ -198,8 +195,7 @@ impl Dispatcher {
             tiles,
             targets,
             quotes,
-            price: prices.values().sum(),
-            is_queued: prices.values().any(|&price| price > SMALL),
+            price,
             is_refresh,
             is_displaced,
             fingerprint,
@@ -242,7 +238,7 @@ impl Dispatcher {
         &self,
         partition: &Partition,
         estimates: &ByNode,
-        probe: impl Fn(NodeId),
+        mut probe: impl FnMut(NodeId),
     ) -> Vec<Candidate> {
         let now = Instant::now();
         let candidate = |replica: &Placement| {
@@ -268,24 +264,6 @@ impl Dispatcher {
             true => self.scanner.clone().read(read),
             false => calls::read(&*self.cluster, node, read),
         }
-    }
-
-    /// Finds out, on the side, how long a replica would keep a query at `stamp` waiting.
-    fn probe(
-        self: &Arc<Self>,
-        node: NodeId,
-        (partition, threshold): (PartitionId, Threshold),
-        stamp: Stamp,
-    ) {
-        let scan = Arc::new(Scan { stamp, filter: Filter::default(), work: Work::Probe });
-        let (dispatcher, began) = (self.clone(), Instant::now());
-        let patience = Some(Patience { wait: FIRST_WAIT, lag: None });
-        let pieces =
-            self.read(node, Read { scan, partitions: vec![(partition, threshold, patience)] });
-        tokio::spawn(async move {
-            let _ = tokio::time::timeout(PROBE_PATIENCE, pieces.count()).await;
-            dispatcher.health.note_probe(node, partition, wait_in(began.elapsed(), Duration::ZERO));
-        });
     }
 }
 

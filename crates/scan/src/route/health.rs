@@ -22,7 +22,7 @@ pub(crate) struct ReplicaHealth(Mutex<State>);
 struct State {
     loads: HashMap<NodeId, (Load, Instant)>,
     replicas: HashMap<(NodeId, PartitionId), Record>,
-    /// When each [probe](super::hedge) that is unanswered was sent.
+    /// When each [probe](super::probes) of a node that is unanswered was sent.
     node_probes: HashMap<NodeId, Instant>,
     swept: Instant,
     usual: UsualWait,

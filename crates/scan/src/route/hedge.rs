@@ -6,28 +6,25 @@
 //!
 //! A node that is working on the request would have its work done twice, so that hedge must be paid for,
 //! and there is none while processors are short. A node that is *silent* is doing nothing, and its
-//! hedges are free. To tell which it is, the node is sent a *probe*: a request to read nothing.
+//! hedges are free. To tell which it is, the node is sent a [probe](super::probes).
 //!
 //! A node can stay silent here and never be suspected, if only its small messages get out. So after a long
 //! silence every other replica is tried in turn, also one that has been late and is otherwise left alone.
 
 use std::future::pending;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::try_join_all;
-use trefoil_model::{Filter, NodeId};
+use trefoil_model::NodeId;
 use trefoil_resources::metrics;
 use trefoil_router::Class;
 
 use super::fetch::{Fetch, Held, Reply, by_node};
 use super::target::{Choice, Target};
-use crate::messages::{Piece, Read, Scan, Work};
+use crate::messages::Piece;
 use crate::pools;
 
-/// By then a silent node is suspect.
-const NODE_PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// After a silence of this long, a late replica is better than none.
 const LONG_SILENCE: Duration = Duration::from_millis(400);
 
@@ -85,9 +82,7 @@ impl Fetch {
             {
                 return tracing::debug!(%node, ?price, ?silence, "hedging a request");
             }
-            if node != dispatcher.cluster.node() && health.begin_node_probe(node) {
-                self.node_probe(node);
-            }
+            dispatcher.probe_node(node);
         }
     }
 
@@ -99,20 +94,8 @@ impl Fetch {
             if health.silence(node) >= long {
                 return;
             }
-            if node != self.dispatcher.cluster.node() && health.begin_node_probe(node) {
-                self.node_probe(node);
-            }
+            self.dispatcher.probe_node(node);
         }
-    }
-
-    fn node_probe(&self, node: NodeId) {
-        let scan = Scan { stamp: self.scan.stamp, filter: Filter::default(), work: Work::Probe };
-        let pieces = self.dispatcher.read(node, Read { scan: Arc::new(scan), partitions: vec![] });
-        let dispatcher = self.dispatcher.clone();
-        tokio::spawn(async move {
-            let _ = tokio::time::timeout(NODE_PROBE_PATIENCE, pieces.count()).await;
-            dispatcher.health.end_node_probe(node);
-        });
     }
 
     async fn whole_reply(&self, node: NodeId, targets: Vec<Target>) -> Result<Reply, ()> {

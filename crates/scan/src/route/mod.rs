@@ -2,7 +2,7 @@
 //!
 //! The [`Dispatcher`] gives each scan a [`Route`]: for each partition that its `directory` of tags does not
 //! rule out a [`Target`], with its replicas in the order in which to ask them. That order goes by their quotes (`inquiry`), of which it keeps
-//! `estimates`, and by their `health`. A scan of many partitions is estimated from a `sample` of them,
+//! `estimates`, and by their `health`, which `probes` keep fresh. A scan of many partitions is estimated from a `sample` of them,
 //! which includes any that are `unsorted`.
 //!
 //! `fetch` sends one request to each chosen node (`calls`), and turns to the next replica if that
@@ -25,6 +25,7 @@ mod health;
 mod hedge;
 mod inquiry;
 mod newest;
+mod probes;
 mod replicas;
 mod routed;
 mod sample;

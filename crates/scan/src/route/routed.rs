@@ -52,8 +52,6 @@ pub struct Routing {
     pub quotes: Vec<Vec<Quote>>,
     /// What the chosen replicas are to take in all, given what they have cached.
     pub price: Duration,
-    /// Whether some node's share of that is large enough to wait in its queue.
-    pub is_queued: bool,
     /// Whether it is a dashboard's refresh.
     pub is_refresh: bool,
     /// Whether a replica that has failed would have been cheaper.

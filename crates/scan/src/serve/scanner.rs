@@ -14,8 +14,8 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::{join_all, try_join_all};
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use trefoil_cluster::Cluster;
@@ -123,11 +123,6 @@ impl Scanner {
                 };
                 stream::once(total).boxed()
             }
-            Work::Probe => stream::once(async move {
-                let opened = self.open(&read, |_| Ok(())).map_ok(|_| Summary::default());
-                self.end(&self.scheduler.request(), opened).await
-            })
-            .boxed(),
             Work::Fragment(fragment) => {
                 pools::produce(&self.pools.handle(pools::class()).clone(), |pieces| async move {
                     let request = self.scheduler.request();
@@ -138,6 +133,18 @@ impl Scanner {
                 })
             }
         }
+    }
+
+    /// Each of some partitions, as soon as its replica has reached its threshold or has failed to.
+    pub(crate) fn reached(
+        &self,
+        replicas: Vec<(PartitionId, Threshold)>,
+    ) -> BoxStream<'static, PartitionId> {
+        let reach = |(partition, threshold)| {
+            let cluster = self.cluster.clone();
+            async move { cluster.view(partition, Some(threshold)).map(|_| partition).await }
+        };
+        FuturesUnordered::from_iter(replicas.into_iter().map(reach)).boxed()
     }
 
     /// The last piece of a reply, with what the `work` cost.
