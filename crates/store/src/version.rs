@@ -12,7 +12,7 @@ use crate::Owner;
 use crate::alarm::Alarm;
 use crate::changes::Changes;
 use crate::compaction::rollup::Rollup;
-use crate::files::directory::{StoredFile, corrupt};
+use crate::files::directory::StoredFile;
 use crate::memtable::Chunk;
 use crate::replacements::{Replacement, Replacements, WithReplacements};
 use crate::rowset::Visibility;
@@ -57,11 +57,7 @@ impl SeriesFile {
 
     pub fn read(&self, table: &Arc<Table>) -> Result<Dictionary> {
         let _reading = Reading::begin(self.memory);
-        let stored = Dictionary::load(Arc::clone(table), &self.file.path)?;
-        if stored.len() != self.series {
-            return Err(corrupt(&self.file.path, "is not the file that was written"));
-        }
-        Ok(stored)
+        Dictionary::load(Arc::clone(table), &self.file.path, self.series)
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A node keeps a *listing* of each partition that its queries have come across. It comes from any one replica, and
 //! is used only while it [covers](Coverage) every write that may have brought a new value. A partition that
-//! has no such listing is read as if there were no directory, and is listed on the side.
+//! has no such listing is read as if there were no directory, and is listed on the side. So are the sealed
+//! partitions of a table that is in use, ahead of the first query that goes so far back.
 //!
 //! One window of a shard has mostly the same values as the next, and every shard may have the same sensors. So equal
 //! lists are kept once, and a scan holds each against its filter once.
@@ -15,8 +16,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use trefoil_catalog::{Coverage, Partition};
-use trefoil_model::{Filter, NodeId, PartitionId, Stamp, Table, Tag, TagTest, Threshold};
+use trefoil_catalog::{Coverage, Partition, TableEntry};
+use trefoil_model::{Filter, NodeId, PartitionId, Stamp, Table, TableId, Tag, TagTest, Threshold};
 use trefoil_resources::{Cache, Share};
 use trefoil_store::ListedValues;
 
@@ -34,6 +35,9 @@ const LONGEST_REQUEST: Duration = Duration::from_secs(60);
 const AT_ONCE: usize = 32;
 /// A scan waits for the listings of so many sealed partitions, since that is quicker than to read them all.
 const WORTH_WAITING_FOR: usize = 256;
+/// How often a table in use has its sealed partitions listed ahead, and how many of the latest.
+const AHEAD_EVERY: Duration = Duration::from_secs(60);
+const MOST_AHEAD: usize = 8192;
 /// About the memory of a listing without its values, and of a test's outcome.
 const LISTING_BYTES: usize = 256;
 const OUTCOME_BYTES: u64 = 64;
@@ -46,6 +50,8 @@ pub(super) struct Directory {
     outcomes: Cache<(u64, u128), bool>,
     /// When each partition that has lately been listed may be listed again.
     paused: Mutex<HashMap<PartitionId, Instant>>,
+    /// When each table was last listed ahead.
+    listed_ahead: Mutex<HashMap<TableId, Instant>>,
 }
 
 pub(super) struct Listing {
@@ -75,6 +81,7 @@ impl Default for Directory {
             lists: Mutex::default(),
             outcomes: Cache::new("tests_of_listings", share, bytes / 128, OUTCOME_BYTES),
             paused: Mutex::default(),
+            listed_ahead: Mutex::default(),
         }
     }
 }
@@ -115,6 +122,28 @@ impl Directory {
 }
 
 impl Dispatcher {
+    /// Has a table's sealed partitions listed on the side, if it has many, while there is ample room for that.
+    pub(super) fn list_ahead(self: &Arc<Self>, entry: &Arc<TableEntry>, stamp: Stamp) {
+        if entry.windows.len() < 2 || entry.table.shards < 2 {
+            return;
+        }
+        let (Directory { listings, listed_ahead, .. }, now) = (&self.directory, Instant::now());
+        let mut last = listed_ahead.lock();
+        if last.get(&entry.id).is_some_and(|&at| now - at < AHEAD_EVERY) {
+            return;
+        }
+        last.retain(|_, at| now - *at < AHEAD_EVERY);
+        last.insert(entry.id, now);
+        let latest = entry.windows.values().rev().flat_map(|window| &window.partitions);
+        let mut sealed =
+            Vec::from_iter(latest.filter(|it| it.seal().is_some()).take(MOST_AHEAD).cloned());
+        sealed.reverse();
+        if sealed.len() >= WORTH_WAITING_FOR && listings.bytes() < listings.capacity() / 2 {
+            let dispatcher = self.clone();
+            tokio::spawn(async move { dispatcher.listings(&sealed, stamp, false).await });
+        }
+    }
+
     /// Those of some partitions that may have series which pass a filter at `stamp`.
     pub(super) async fn those_that_may_match(
         self: &Arc<Self>,

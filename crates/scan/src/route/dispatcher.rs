@@ -9,9 +9,7 @@ use std::time::{Duration, Instant};
 use futures::stream::BoxStream;
 use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_cluster::{Cluster, EngineOptions, Settings};
-use trefoil_model::{
-    Error, ErrorKind, Filter, Grouping, NodeId, PartitionId, Result, Stamp, Table, TimeRange,
-};
+use trefoil_model::{Error, ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TimeRange};
 use trefoil_router::{Candidate, Class, Quote, is_displaced, rank};
 
 use super::buckets::Buckets;
@@ -123,6 +121,7 @@ impl Dispatcher {
         let hopeless = filter.time.is_empty() || filter.tags.values().any(|set| set.0.is_empty());
         let mut partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
         if settings.shortcuts {
+            self.list_ahead(entry, stamp);
             partitions =
                 self.those_that_may_match(partitions, (table, filter), stamp, is_explained).await;
         }

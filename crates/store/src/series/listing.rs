@@ -7,7 +7,8 @@ use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use trefoil_model::{ColumnType, EncodedRows, Result, Tag, TagRange, TagSet, TagTest};
 
-use super::{TagValues, array_of};
+use super::stored::values_in;
+use super::{Reading, TagValues, array_of};
 use crate::View;
 
 /// A tag with more values or more text than this is not listed, and so rules nothing out.
@@ -23,13 +24,27 @@ const STEP: usize = 1024;
 impl TagValues {
     /// One that is not listed never is again, since a dictionary only grows.
     fn is_listed(&self) -> bool {
-        self.values.len() <= MAX_VALUES && self.text_bytes <= MAX_TEXT_BYTES
+        are_few(self.values.len(), self.text_bytes)
     }
+}
+
+fn are_few(values: usize, text_bytes: usize) -> bool {
+    values <= MAX_VALUES && text_bytes <= MAX_TEXT_BYTES
 }
 
 impl View {
     /// The values of each of the table's tags that has few enough, in any order.
     pub fn tag_values(&self) -> Result<Vec<Option<Vec<Tag>>>> {
+        if let Some(stored) =
+            self.0.series_file.as_ref().filter(|_| !self.0.dictionary.is_at_hand())
+        {
+            let _reading = Reading::begin(stored.memory);
+            let is_listed =
+                |all: &Vec<Tag>| are_few(all.len(), all.iter().map(Tag::text_bytes).sum());
+            let tags =
+                values_in(&stored.file.path).inspect_err(|error| self.0.alarm.note(error))?;
+            return Ok(tags.into_iter().map(|all| Some(all).filter(is_listed)).collect());
+        }
         let version = self.0.awake()?;
         let series = version.dictionary.read();
         Ok(series.tags.iter().map(|tag| tag.is_listed().then(|| tag.values.clone())).collect())

@@ -3,6 +3,9 @@
 //! Each distinct value of a tag has a *code*, and a series is one code for each tag. Both are
 //! numbered as they first appear and never change, so the dictionary only grows and every view can
 //! share it: a series that is newer than a view simply has no rows there.
+//!
+//! A query over many days reads a dictionary for each, and needs little of it. So one that is read from its [file](stored) has
+//! only the codes. Each of its indexes is made when it is first used, and is kept up from then on.
 
 mod cohorts;
 mod handle;
@@ -12,10 +15,10 @@ mod posting;
 mod ranking;
 mod selection;
 mod stems;
+mod stored;
 mod verdicts;
 
 use std::hash::{BuildHasher, Hasher};
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -31,12 +34,9 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use posting::Posting;
 pub use ranking::Ranking;
 pub use selection::{SelectedRanks, Selection};
-use serde::{Deserialize, Serialize};
 use stems::{Stems, UNKNOWN};
 use trefoil_exact::Digest;
 use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
-
-use crate::files::directory::{corrupt, seal, unseal};
 
 /// The rows whose new series are added at a time. Readers wait for that long.
 const TILE: usize = 1024;
@@ -73,9 +73,11 @@ pub struct Dictionary {
 pub struct Series {
     tags: Vec<TagValues>,
     stems: Stems,
-    cohorts: Cohorts,
+    /// The positions of the tags that a cohort keeps. None if that is all, and each series is on its own.
+    cohort_tags: Option<Vec<usize>>,
+    cohorts: OnceLock<Cohorts>,
     /// A hash of each series' tags, which is the same on every replica.
-    hashes: Vec<u128>,
+    hashes: OnceLock<Vec<u128>>,
 }
 
 /// The distinct values of one tag, by code.
@@ -84,65 +86,22 @@ struct TagValues {
     values: Vec<Tag>,
     text_bytes: usize,
     codes: HashMap<Tag, u32>,
-    /// The series that have each value.
-    postings: Vec<Posting>,
+    /// How many series have each value, and which.
+    counts: Vec<u32>,
+    postings: OnceLock<Vec<Posting>>,
     /// `values` for scans to gather from, made when one needs it.
     array: OnceLock<Result<ArrayRef, String>>,
-}
-
-/// A series file.
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    series: u32,
-    values: Vec<Vec<Tag>>,
-    /// The codes of series 0, then of series 1, and so on.
-    codes: Vec<u32>,
 }
 
 impl Dictionary {
     pub fn new(table: Arc<Table>) -> Self {
         let tags = table.tags.iter().map(|_| TagValues::default()).collect();
-        let (stems, cohorts) = (Stems::new(table.tags.len()), Cohorts::new(&table));
-        let series = RwLock::new(Series { tags, stems, cohorts, hashes: Vec::new() });
+        let (stems, cohort_tags) = (Stems::new(table.tags.len()), Cohorts::tags_of(&table));
+        let (cohorts, hashes) = Default::default();
+        let series = RwLock::new(Series { tags, stems, cohort_tags, cohorts, hashes });
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (rankings, counted) = Default::default();
         Self { id: NEXT_ID.fetch_add(1, Relaxed), table, series, rankings, counted }
-    }
-
-    /// Reads a series file.
-    pub fn load(table: Arc<Table>, path: &Path) -> Result<Self> {
-        let stored: Stored = unseal(path)?;
-        let width = table.tags.len();
-        let known = |(&code, values): (&u32, &Vec<Tag>)| (code as usize) < values.len();
-        if stored.values.len() != width
-            || stored.codes.len() != stored.series as usize * width
-            || !stored.codes.iter().zip(stored.values.iter().cycle()).all(known)
-        {
-            return Err(corrupt(path, "does not fit its table"));
-        }
-        let mut dictionary = Self::new(table);
-        let series = dictionary.series.get_mut();
-        for (tag, values) in series.tags.iter_mut().zip(&stored.values) {
-            for value in values {
-                tag.intern(value);
-            }
-        }
-        series.hashes.reserve_exact(stored.series as usize);
-        for id in 0..stored.series as usize {
-            series.intern(&stored.codes[id * width..][..width]);
-        }
-        Ok(dictionary)
-    }
-
-    /// The bytes of a series file, and how many series it holds.
-    pub fn to_file(&self) -> (Vec<u8>, usize) {
-        let series = self.read();
-        let values = series.tags.iter().map(|tag| tag.values.clone()).collect();
-        let (count, all) = (series.len() as u32, &*series);
-        let codes = (0..count).flat_map(|id| (0..all.tags.len()).map(move |tag| all.code(id, tag)));
-        let stored = Stored { series: count, values, codes: codes.collect() };
-        drop(series);
-        (seal(&stored), stored.series as usize)
     }
 
     /// Holds up the writer if it has a new series, so is for short uses, one at a time.
@@ -256,12 +215,48 @@ impl Drop for Dictionary {
 
 impl Series {
     pub fn len(&self) -> usize {
-        self.hashes.len()
+        self.stems.len()
     }
 
     #[inline]
     pub fn hash(&self, id: u32) -> u128 {
-        self.hashes[id as usize]
+        self.hashes.get_or_init(|| self.all_hashes())[id as usize]
+    }
+
+    #[cold]
+    fn all_hashes(&self) -> Vec<u128> {
+        (0..self.len() as u32).map(|id| self.hash_of_tags(id)).collect()
+    }
+
+    fn hash_of_tags(&self, id: u32) -> u128 {
+        let mut bytes = Vec::with_capacity(128);
+        for tag in 0..self.tags.len() {
+            match self.value(id, tag) {
+                Tag::Integer(integer) => bytes.extend(integer.to_le_bytes()),
+                Tag::Text(text) => {
+                    bytes.extend((text.len() as u64).to_le_bytes());
+                    bytes.extend(text.as_bytes());
+                }
+            }
+        }
+        Digest::of(&bytes).0
+    }
+
+    /// The series that have each value of a tag.
+    fn postings(&self, tag: usize) -> &[Posting] {
+        self.tags[tag].postings.get_or_init(|| {
+            let mut all = Vec::from_iter(self.tags[tag].values.iter().map(|_| Posting::default()));
+            if tag + 1 == self.tags.len() {
+                all.iter_mut()
+                    .zip(&self.tags[tag].counts)
+                    .for_each(|(it, &count)| it.reserve(count));
+                (0..self.len() as u32)
+                    .for_each(|id| all[self.last_code(id) as usize].push(id..id + 1));
+            } else {
+                self.stems.runs().for_each(|ids| all[self.code(ids.start, tag) as usize].push(ids));
+            }
+            all
+        })
     }
 
     #[inline]
@@ -278,9 +273,12 @@ impl Series {
     /// The first series of the set that has this one.
     #[inline]
     pub fn leader(&self, series_grouping: SeriesGrouping, id: u32) -> u32 {
-        match series_grouping {
-            SeriesGrouping::Stem => self.stems.leader(id),
-            SeriesGrouping::Cohort => self.cohorts.leader(id),
+        match (series_grouping, &self.cohort_tags) {
+            (SeriesGrouping::Stem, _) => self.stems.leader(id),
+            (SeriesGrouping::Cohort, None) => id,
+            (SeriesGrouping::Cohort, Some(tags)) => {
+                self.cohorts.get_or_init(|| Cohorts::of(&self.stems, tags)).leader(id)
+            }
         }
     }
 
@@ -348,23 +346,18 @@ impl Series {
     }
 
     fn intern(&mut self, key: &[u32]) -> u32 {
+        let known = self.len();
         let id = self.stems.intern(key);
-        if (id as usize) < self.len() {
+        if (id as usize) < known {
             return id;
         }
-        let mut bytes = Vec::with_capacity(128);
         for (tag, &code) in self.tags.iter_mut().zip(key) {
-            tag.postings[code as usize].push(id);
-            match &tag.values[code as usize] {
-                Tag::Integer(integer) => bytes.extend(integer.to_le_bytes()),
-                Tag::Text(text) => {
-                    bytes.extend((text.len() as u64).to_le_bytes());
-                    bytes.extend(text.as_bytes());
-                }
-            }
+            tag.counts[code as usize] += 1;
+            tag.postings.get_mut().into_iter().for_each(|all| all[code as usize].push(id..id + 1));
         }
-        self.cohorts.add(&self.stems, id);
-        self.hashes.push(Digest::of(&bytes).0);
+        self.cohorts.get_mut().into_iter().for_each(|cohorts| cohorts.add(&self.stems, id));
+        let hash = self.hashes.get().map(|_| self.hash_of_tags(id));
+        self.hashes.get_mut().into_iter().for_each(|hashes| hashes.extend(hash));
         id
     }
 }
@@ -380,7 +373,8 @@ impl TagValues {
             self.codes.insert(value.clone(), code);
             self.values.push(value.clone());
             self.text_bytes += value.text_bytes();
-            self.postings.push(Posting::default());
+            self.counts.push(0);
+            self.postings.get_mut().into_iter().for_each(|all| all.push(Posting::default()));
             self.array.take();
             code
         })

@@ -7,21 +7,19 @@ use std::ops::Range;
 #[derive(Default)]
 pub struct Posting {
     runs: Vec<Range<u32>>,
-    len: usize,
 }
 
 impl Posting {
-    /// Adds a series that is newer than all the others.
-    pub fn push(&mut self, id: u32) {
+    /// Adds series that are newer than all the others.
+    pub fn push(&mut self, ids: Range<u32>) {
         match self.runs.last_mut() {
-            Some(last) if last.end == id => last.end += 1,
-            _ => self.runs.push(id..id + 1),
+            Some(last) if last.end == ids.start => last.end = ids.end,
+            _ => self.runs.push(ids),
         }
-        self.len += 1;
     }
 
-    pub fn len(&self) -> usize {
-        self.len
+    pub fn reserve(&mut self, runs: u32) {
+        self.runs.reserve_exact(runs as usize);
     }
 
     /// In ascending order.

@@ -56,9 +56,9 @@ impl Selection {
                 None => allowed_series.push(verdicts.passing(failures)),
             }
         }
-        let postings = |tag: usize, code: u32| &series.tags[tag].postings[code as usize];
+        let postings = |tag: usize, code: u32| &series.postings(tag)[code as usize];
         allowed.sort_by_cached_key(|(tag, codes)| {
-            codes.iter().map(|code| postings(*tag, code).len()).sum::<usize>()
+            codes.iter().map(|code| series.tags[*tag].counts[code as usize]).sum::<u32>()
         });
 
         let mut ids: Vec<u32> = Vec::new();
@@ -71,7 +71,11 @@ impl Selection {
         allowed_series.iter().for_each(|passing| ids.retain(|&id| passing.contains(id)));
         for (tag, codes) in allowed.iter().skip(1) {
             let runs = || codes.iter().map(|code| postings(*tag, code).runs());
-            if runs().map(|runs| runs.len()).sum::<usize>() <= RUNS_PER_LOOKUP * ids.len() {
+            // The postings of the last tag have a run for each series, and take long to make.
+            let is_last = *tag + 1 == series.tags.len();
+            if !is_last
+                && runs().map(|runs| runs.len()).sum::<usize>() <= RUNS_PER_LOOKUP * ids.len()
+            {
                 let having = BitSet::of_runs(series.len(), runs().flatten());
                 ids.retain(|&id| having.contains(id));
             } else {
@@ -86,9 +90,9 @@ impl Selection {
         let series = dictionary.read();
         let having = |(&column, set): (&usize, &TagSet)| {
             let ColumnRole::Tag(tag) = dictionary.table.role(column) else { return None };
-            let TagValues { codes, postings, .. } = &series.tags[tag];
+            let TagValues { codes, counts, .. } = &series.tags[tag];
             let codes = set.points()?.into_iter().filter_map(|point| codes.get(point));
-            Some(codes.map(|&code| postings[code as usize].len()).sum())
+            Some(codes.map(|&code| counts[code as usize] as usize).sum())
         };
         filter.tags.iter().filter_map(having).fold(series.len(), usize::min)
     }

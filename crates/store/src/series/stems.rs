@@ -6,6 +6,8 @@
 //! it was guessed to be: a replica sees each series about once a second, and has many neighbours.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::OnceLock;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -22,7 +24,8 @@ pub struct Stems {
     codes: Vec<u32>,
     by_codes: HashTable<u32>,
     hasher: RandomState,
-    members: Vec<Members>,
+    /// Only writes need these.
+    members: OnceLock<Vec<Members>>,
     /// The first series of each stem.
     leaders: Vec<u32>,
     /// The stem and last code of each series.
@@ -102,6 +105,35 @@ impl Stems {
         Self { width: tags.saturating_sub(1), ..Self::default() }
     }
 
+    /// The tags in a stem.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    /// How many series there are.
+    pub fn len(&self) -> usize {
+        self.series.len()
+    }
+
+    /// The stem and the last code of each series.
+    #[inline]
+    pub fn series(&self) -> &[(u32, u32)] {
+        &self.series
+    }
+
+    /// The first series of each stem.
+    pub fn leaders(&self) -> &[u32] {
+        &self.leaders
+    }
+
+    /// The runs of consecutive series that have one stem.
+    pub fn runs(&self) -> impl Iterator<Item = Range<u32>> {
+        self.series.chunk_by(|one, other| one.0 == other.0).scan(0, |end, run| {
+            let start = std::mem::replace(end, *end + run.len() as u32);
+            Some(start..*end)
+        })
+    }
+
     #[inline]
     pub fn code(&self, id: u32, tag: usize) -> u32 {
         let (stem, last) = self.series[id as usize];
@@ -125,14 +157,40 @@ impl Stems {
 
     /// The series that have this stem, if any do.
     pub fn members(&self, stem: &[u32]) -> Option<&Members> {
-        self.find(stem).map(|at| &self.members[at as usize])
+        self.find(stem).map(|at| &self.all_members()[at as usize])
+    }
+
+    fn all_members(&self) -> &[Members] {
+        self.members.get_or_init(|| {
+            let mut all = Vec::from_iter(self.leaders.iter().map(|_| Members::Sparse(Vec::new())));
+            for (id, &(stem, last)) in (0..).zip(&self.series) {
+                all[stem as usize].insert(last, id);
+            }
+            all
+        })
+    }
+
+    pub fn reserve(&mut self, series: usize) {
+        self.series.reserve_exact(series);
+    }
+
+    /// Adds the series with these codes, and so many after it by the last code. All must be new, and none
+    /// may have been looked for yet.
+    pub fn add_run(&mut self, key: &[u32], length: u32) {
+        let (stem, first) = (self.find_or_add(key), key.last().copied().unwrap_or(0));
+        self.series.extend((first..first + length).map(|last| (stem, last)));
+    }
+
+    fn find_or_add(&mut self, key: &[u32]) -> u32 {
+        let stem = &key[..self.width];
+        self.find(stem).unwrap_or_else(|| self.add(stem))
     }
 
     /// The series with these codes, one for each tag. If it is new, it takes the next id.
     pub fn intern(&mut self, key: &[u32]) -> u32 {
-        let (stem, last) = (&key[..self.width], key.last().copied().unwrap_or(0));
-        let stem = self.find(stem).unwrap_or_else(|| self.add(stem));
-        let members = &mut self.members[stem as usize];
+        self.all_members();
+        let (stem, last) = (self.find_or_add(key), key.last().copied().unwrap_or(0));
+        let members = &mut self.members.get_mut().expect("they were made above")[stem as usize];
         if members.find(last) == UNKNOWN {
             members.insert(last, self.series.len() as u32);
             self.series.push((stem, last));
@@ -147,8 +205,8 @@ impl Stems {
     }
 
     fn add(&mut self, stem: &[u32]) -> u32 {
-        let (at, width) = (self.members.len() as u32, self.width);
-        self.members.push(Members::Sparse(Vec::new()));
+        let (at, width) = (self.leaders.len() as u32, self.width);
+        self.members.get_mut().into_iter().for_each(|all| all.push(Members::Sparse(Vec::new())));
         self.leaders.push(self.series.len() as u32);
         self.codes.extend(stem);
         let hash_of = |&at: &u32| self.hasher.hash_one(&self.codes[at as usize * width..][..width]);

@@ -1,0 +1,181 @@
+//! A dictionary as a file. Its size, and the time to read it, follow the runs of its series and not their number.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::format::since_15;
+use trefoil_model::{Result, Table, Tag};
+
+use super::{Dictionary, Series};
+use crate::files::directory::{corrupt, seal, unseal};
+
+/// A *run* here is of consecutive series that have one stem, and consecutive codes of the last tag.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    series: u32,
+    values: Vec<Vec<Tag>>,
+    /// The codes of the first series of each run.
+    codes: Vec<u32>,
+    /// The length of each run. Format 12 has none, and a run for each series.
+    #[serde(deserialize_with = "since_15")]
+    lengths: Vec<u32>,
+}
+
+/// How a series file begins.
+#[derive(Deserialize)]
+struct Head {
+    _series: u32,
+    values: Vec<Vec<Tag>>,
+}
+
+/// The values of each tag in a series file.
+pub(super) fn values_in(path: &Path) -> Result<Vec<Vec<Tag>>> {
+    unseal(path).map(|head: Head| head.values)
+}
+
+impl Dictionary {
+    /// Reads a series file that should have so many series.
+    pub fn load(table: Arc<Table>, path: &Path, series: usize) -> Result<Self> {
+        let stored: Stored = unseal(path)?;
+        if stored.series as usize != series {
+            return Err(corrupt(path, "is not the file that was written"));
+        }
+        let mut dictionary = Self::new(table);
+        let filled = dictionary.series.get_mut().fill(&stored);
+        filled.map(|()| dictionary).ok_or_else(|| corrupt(path, "does not fit its table"))
+    }
+
+    /// The bytes of a series file, and how many series it holds.
+    pub fn to_file(&self) -> (Vec<u8>, usize) {
+        let series = self.read();
+        let values = series.tags.iter().map(|tag| tag.values.clone()).collect();
+        let (mut codes, mut lengths) = (Vec::new(), Vec::new());
+        for ids in series.stems.runs() {
+            for id in ids.clone() {
+                match lengths.last_mut() {
+                    Some(length)
+                        if id > ids.start
+                            && series.last_code(id) == series.last_code(id - 1) + 1 =>
+                    {
+                        *length += 1;
+                    }
+                    _ => {
+                        codes.extend((0..series.tags.len()).map(|tag| series.code(id, tag)));
+                        lengths.push(1);
+                    }
+                }
+            }
+        }
+        let stored = Stored { series: series.len() as u32, values, codes, lengths };
+        drop(series);
+        (seal(&stored), stored.series as usize)
+    }
+}
+
+impl Series {
+    /// Takes in a file's series, unless they make no sense. It must be empty.
+    fn fill(&mut self, Stored { series, values, codes, lengths }: &Stored) -> Option<()> {
+        let (width, series) = (self.tags.len(), *series as usize);
+        let runs = if lengths.is_empty() { series } else { lengths.len() };
+        let listed: u64 = lengths.iter().copied().map(u64::from).sum();
+        let adds_up = lengths.is_empty() || listed == series as u64;
+        (values.len() == width && codes.len() == runs * width && adds_up).then_some(())?;
+        // Without tags there is only one series.
+        (width > 0 || series <= 1).then_some(())?;
+        for (tag, values) in self.tags.iter_mut().zip(values) {
+            tag.codes.reserve(values.len());
+            values.iter().for_each(|value| _ = tag.intern(value));
+            (tag.values.len() == values.len()).then_some(())?;
+        }
+        let run =
+            |at: usize| (&codes[at * width..][..width], lengths.get(at).copied().unwrap_or(1));
+        for (key, length) in (0..runs).map(run) {
+            (length > 0).then_some(())?;
+            for (at, (tag, &code)) in self.tags.iter_mut().zip(key).enumerate() {
+                let counts = tag.counts.get_mut(code as usize..)?;
+                match at + 1 == width {
+                    true => counts.get_mut(..length as usize)?.iter_mut().for_each(|it| *it += 1),
+                    false => *counts.first_mut()? += length,
+                }
+            }
+        }
+        self.stems.reserve(series);
+        (0..runs).map(run).for_each(|(key, length)| self.stems.add_run(key, length));
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::{Column, ColumnType, Filter, TableDefinition, TagSet};
+
+    use super::super::{Selection, SeriesGrouping};
+    use super::*;
+
+    /// Its cohorts are by site and sensor.
+    fn table() -> Arc<Table> {
+        let column = |name: &str| {
+            let ty = if name == "time" { ColumnType::Timestamp } else { ColumnType::Int64 };
+            Column { name: name.into(), ty }
+        };
+        let key = ["time", "site", "machine", "sensor"];
+        let definition = TableDefinition {
+            name: "readings".into(),
+            columns: key.into_iter().chain(["value"]).map(column).collect(),
+            primary_key: key.map(String::from).into(),
+            layouts: vec![("by_sensor".into(), vec!["sensor".into(), "time".into()])],
+            shard_by: vec!["site".into()],
+            ..TableDefinition::default()
+        };
+        Table::new(definition).unwrap().into()
+    }
+
+    /// All that can be asked of a dictionary.
+    fn described(dictionary: &Dictionary) -> impl PartialEq + std::fmt::Debug + use<> {
+        let (table, len) = (&dictionary.table, dictionary.len());
+        let having = |&column: &usize| {
+            let tags = [(column, TagSet::of([Tag::Integer(2)]))].into();
+            Selection::matching(dictionary, &Filter { tags, ..Filter::default() })
+                .map(|it| it.sorted().to_vec())
+        };
+        let selections = Vec::from_iter(table.tags.iter().map(having));
+        let series = dictionary.read();
+        let one = |id| {
+            let leaders =
+                [SeriesGrouping::Stem, SeriesGrouping::Cohort].map(|it| series.leader(it, id));
+            (series.hash(id), leaders)
+        };
+        (selections, Vec::from_iter((0..len as u32).map(one)))
+    }
+
+    fn add(dictionary: &Dictionary, numbers: std::ops::Range<i64>) -> Vec<u32> {
+        let series = &mut *dictionary.series.write();
+        let one = |number: i64| {
+            let (machine, sensor) = (number / 9 * 7 % 23, (number + number / 50) % 11);
+            let values = [machine % 3, machine, sensor].map(Tag::Integer);
+            let key =
+                Vec::from_iter(series.tags.iter_mut().zip(&values).map(|(tag, it)| tag.intern(it)));
+            series.intern(&key)
+        };
+        numbers.map(one).collect()
+    }
+
+    #[test]
+    fn a_dictionary_is_the_same_however_late_its_indexes_are_made() {
+        let (table, folder) = (table(), tempfile::tempdir().unwrap());
+        let (kept_up, path) = (Dictionary::new(table.clone()), folder.path().join("1.series"));
+        described(&kept_up);
+        add(&kept_up, 0..150);
+        let (bytes, series) = kept_up.to_file();
+        std::fs::write(&path, bytes).unwrap();
+        assert!(unseal::<Stored>(&path).unwrap().lengths.len() < series / 3);
+
+        let load = || Dictionary::load(table.clone(), &path, series).unwrap();
+        assert_eq!(described(&load()), described(&kept_up));
+        let late = load();
+        assert_eq!(add(&late, 100..400), add(&kept_up, 100..400));
+        assert_eq!(described(&late), described(&kept_up));
+        assert!(Dictionary::load(table.clone(), &path, series + 1).is_err());
+    }
+}
