@@ -4,6 +4,9 @@
 //! replica from every node. No node knows what another has sent. Instead each scan has a *home* that
 //! all of them agree on, the replica with the lowest price, and leaves it only for a clear gain. The
 //! price counts the tiles that a replica has, so a panel that has had to move stays where it is warm.
+//!
+//! A detour trades waiting for work. That is a gain only while the cluster has processors to spare: otherwise the work
+//! makes others wait, who then leave their homes too, until nothing is warm. See journal/detours.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +26,10 @@ const LEAST_GAIN: (Duration, u32) = (Duration::from_millis(4), 4);
 
 /// A panel that leaves home for being late or busy is expected back after so many runs at most.
 const DETOUR_RUNS: u32 = 4;
+/// In a busy cluster, work away from home counts so many times, and a queue is no reason to go to a
+/// replica that is more than so many times as dear.
+const BUSY_WEIGHT: u32 = 8;
+const BUSY_DEAREST: u32 = 2;
 
 /// How to choose among a partition's replicas: the setting `trefoil.routing`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,32 +73,24 @@ impl Candidate {
 }
 
 /// Sorts the candidates of each partition of one scan, best first. `turn` counts the scans so far.
-/// The price of filling a replica's cache is spread over so many `runs` of the scan.
+/// The price of filling a replica's cache is spread over so many `runs` of the scan. The cluster `is_busy` if it has
+/// no processors to spare.
 ///
 /// Under every policy suspects come last, behind those that gave no quote. A quote may have been made
 /// for other constants, so a partition that had nothing to read is given the quotes of one that had.
-pub fn rank(policy: Policy, turn: u64, runs: u32, partitions: &mut [Vec<Candidate>]) {
+pub fn rank(
+    policy: Policy,
+    turn: u64,
+    (runs, is_busy): (u32, bool),
+    partitions: &mut [Vec<Candidate>],
+) {
     fill_in_empty(partitions);
+    let together = partitions_per_node(partitions);
     for candidates in partitions.iter_mut().filter(|candidates| !candidates.is_empty()) {
         // Each sort is stable, so the order so far settles whatever its key leaves open.
         candidates.sort_by_key(|candidate| (candidate.layout, candidate.node));
         match policy {
-            Policy::Adaptive => {
-                let home = home(candidates, runs);
-                candidates.sort_by_key(|candidate| {
-                    let detour = candidate.price_over(runs.min(DETOUR_RUNS));
-                    let price = match Some(candidate.node) == home {
-                        true => candidate.price_over(runs),
-                        false => detour + LEAST_GAIN.0 + detour / LEAST_GAIN.1,
-                    };
-                    price + candidate.load.wait_for(candidate.price_over(1)) + candidate.lateness
-                });
-                for one in
-                    candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero())
-                {
-                    one.hedge_price = one.quote.map(|quote| quote.price());
-                }
-            }
+            Policy::Adaptive => rank_by_finish(candidates, (runs, is_busy), together),
             Policy::FewestBlocks => candidates.sort_by_key(|it| it.quote.map(|it| it.blocks)),
             Policy::RoundRobin => {
                 let first = turn % candidates.len() as u64;
@@ -102,13 +101,46 @@ pub fn rank(policy: Policy, turn: u64, runs: u32, partitions: &mut [Vec<Candidat
     }
 }
 
+/// A scan waits once for all its partitions on a node, and gains nothing unless they all leave. So a wait is
+/// held against the price of so many `together`.
+fn rank_by_finish(candidates: &mut [Candidate], (runs, is_busy): (u32, bool), together: u32) {
+    let home = home(candidates, runs);
+    let (weight, detour_runs) = if is_busy { (BUSY_WEIGHT, 1) } else { (1, runs.min(DETOUR_RUNS)) };
+    let wait = |it: &Candidate| it.load.wait_for(it.price_over(1) * together);
+    let finish = |candidate: &Candidate| match home {
+        Some(home) if home.node == candidate.node => home.price_over(runs) * together + wait(&home),
+        _ => {
+            let is_far =
+                |home: &Candidate| candidate.price_over(1) > home.price_over(1) * BUSY_DEAREST;
+            let at_home = home.filter(|home| is_busy && is_far(home)).map(|home| wait(&home));
+            let detour = candidate.price_over(detour_runs) * together * weight;
+            detour
+                + LEAST_GAIN.0
+                + detour / LEAST_GAIN.1
+                + wait(candidate).max(at_home.unwrap_or_default())
+        }
+    };
+    candidates.sort_by_cached_key(|candidate| finish(candidate) + candidate.lateness);
+    for one in candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero()) {
+        one.hedge_price = one.quote.map(|quote| quote.price() * weight);
+    }
+}
+
+/// About how many of a scan's partitions go to each node that gets any.
+fn partitions_per_node(partitions: &[Vec<Candidate>]) -> u32 {
+    let mut nodes = Vec::from_iter(partitions.iter().flatten().map(|candidate| candidate.node));
+    nodes.sort_unstable();
+    nodes.dedup();
+    partitions.len().div_ceil(nodes.len().max(1)).max(1) as u32
+}
+
 /// Whether the first of these ranked candidates stands in for a cheaper one that is suspect.
 pub fn is_displaced(ranked: &[Candidate]) -> bool {
     let is_cheaper = |other: &Candidate| other.price_over(1) < ranked[0].price_over(1);
     ranked.iter().any(|other| other.suspect && other.quote.is_some() && is_cheaper(other))
 }
 
-fn home(candidates: &[Candidate], runs: u32) -> Option<NodeId> {
+fn home(candidates: &[Candidate], runs: u32) -> Option<Candidate> {
     // A cache that is small to fill is no reason to stay away from the best layout.
     let price = |candidate: &Candidate| match candidate.quote {
         Some(quote) if quote.cold <= SMALL => Quote { cached: 1.0, ..quote }.price(),
@@ -122,7 +154,7 @@ fn home(candidates: &[Candidate], runs: u32) -> Option<NodeId> {
         let is_alike = blocks(candidate).abs_diff(fewest) <= fewest / u64::from(TIE / 2);
         price(candidate) - least <= least / if is_alike { WIDE_TIE } else { TIE }
     };
-    sound.find(ties).map(|home| home.node)
+    sound.find(ties).copied()
 }
 
 fn fill_in_empty(partitions: &mut [Vec<Candidate>]) {
@@ -207,7 +239,7 @@ mod tests {
         ] {
             let mut partitions = [replicas([200, 50, 10])];
             change(&mut partitions[0][0]);
-            rank(policy, turn, 1, &mut partitions);
+            rank(policy, turn, (1, false), &mut partitions);
             assert_eq!(layouts(&partitions[0]), expected, "{case} under {policy:?}");
         }
     }
@@ -223,8 +255,26 @@ mod tests {
             let mut partitions = [replicas([9_000, 640, best_ms])];
             quote(&mut partitions[0][2]).cached = 1.0;
             quote(&mut partitions[0][0]).cached = best_cached;
-            rank(Adaptive, 0, runs, &mut partitions);
+            rank(Adaptive, 0, (runs, false), &mut partitions);
             assert_eq!(partitions[0][0].layout, expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_detour_must_repay_the_work_of_all_that_leave_and_far_more_in_a_busy_cluster() {
+        let (queue, late) = (Load::of_requests(400, MS * 9, 4), MS * 500);
+        for (case, count, other_ms, (load, lateness), is_busy, leaves) in [
+            ("one partition", 1, 200, (queue, MS * 0), false, true),
+            ("many that would all be as dear", 64, 200, (queue, MS * 0), false, false),
+            ("a queue, when all are busy", 1, 25, (queue, MS * 0), true, false),
+            ("the same, and a like replica", 1, 15, (queue, MS * 0), true, true),
+            ("a stuck replica, when all are busy", 1, 25, (Load::default(), late), true, true),
+            ("the same, and a far dearer one", 1, 200, (Load::default(), late), true, false),
+        ] {
+            let mut partitions = vec![replicas([9_000, other_ms, 10]); count];
+            partitions.iter_mut().for_each(|it| (it[0].load, it[0].lateness) = (load, lateness));
+            rank(Adaptive, 0, (1, is_busy), &mut partitions);
+            assert_eq!(partitions[0][0].layout != 2, leaves, "{case}");
         }
     }
 
@@ -233,7 +283,7 @@ mod tests {
         for (lost, expected) in [(0, true), (2, false)] {
             let mut partitions = [replicas([900, 90, 9])];
             partitions[0][lost].suspect = true;
-            rank(Adaptive, 0, 1, &mut partitions);
+            rank(Adaptive, 0, (1, false), &mut partitions);
             assert_eq!(is_displaced(&partitions[0]), expected);
         }
     }
@@ -241,14 +291,14 @@ mod tests {
     #[test]
     fn each_partition_has_its_own_best_and_an_empty_one_follows_the_rest() {
         let mut partitions = [replicas([90, 80, 5]), replicas([3, 9, 4]), replicas([0, 0, 0])];
-        rank(Adaptive, 0, 1, &mut partitions);
+        rank(Adaptive, 0, (1, false), &mut partitions);
         assert_eq!(partitions.map(|candidates| candidates[0].layout), [2, 0, 2]);
     }
 
     #[test]
     fn a_complete_tie_goes_to_the_first_layout() {
         let mut partitions = [replicas([7, 7, 7])];
-        rank(Adaptive, 5, 1, &mut partitions);
+        rank(Adaptive, 5, (1, false), &mut partitions);
         assert_eq!(layouts(&partitions[0]), [0, 1, 2]);
     }
 }

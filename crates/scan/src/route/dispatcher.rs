@@ -30,8 +30,6 @@ use crate::messages::{Piece, Read, Subject};
 use crate::serve::Scanner;
 
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);
-/// On a saturated node, more work must save so many times as much waiting.
-const SATURATED_PRICE: u32 = 4;
 /// A dashboard is expected to refresh so many more times, which share the price of filling a cache.
 const REFRESHES_AHEAD: u32 = 32;
 
@@ -90,6 +88,11 @@ impl Dispatcher {
         self.scanner.is_starved()
     }
 
+    /// Whether the cluster has lately had no processors to spare, as far as this node can tell.
+    pub(super) fn is_busy(&self) -> bool {
+        self.health.is_busy(self.scanner.is_saturated(Class::Panel))
+    }
+
     pub(super) fn is_suspect(&self, node: NodeId) -> bool {
         node != self.cluster.node() && self.cluster.is_suspect(node)
     }
@@ -136,19 +139,15 @@ impl Dispatcher {
             self.quotes(&sample, &subject, time, is_explained).await;
 
         self.health.note_loads(self.cluster.node(), self.scanner.load());
-        // With no processor to spare, another replica's cold cache is paid for in full, and by all.
-        let (runs, lateness_divisor) = match !is_explained && self.is_saturated(Class::Panel) {
-            true => (1, SATURATED_PRICE),
-            false => (if is_refresh { REFRESHES_AHEAD } else { 1 }, 1),
-        };
+        let is_busy = !is_explained && self.is_busy();
+        let runs = if is_refresh { REFRESHES_AHEAD } else { 1 };
         let mut quotes = vec![Vec::new(); if is_explained { table.layouts.len() } else { 0 }];
         let mut late = BTreeMap::<NodeId, Vec<_>>::new();
         let mut candidates = Vec::with_capacity(partitions.len());
         for ((partition, known), &threshold) in partitions.iter().zip(&estimates).zip(&thresholds) {
-            let mut all = self.candidates(partition, known, |node| {
+            let all = self.candidates(partition, known, |node| {
                 late.entry(node).or_default().push((partition.id, threshold));
             });
-            all.iter_mut().for_each(|candidate| candidate.lateness /= lateness_divisor);
             for (layout, quotes) in quotes.iter_mut().enumerate() {
                 let of_layout = all.iter().filter(|candidate| candidate.layout == layout);
                 quotes.extend(of_layout.filter_map(|it| it.quote).min_by_key(Quote::price));
@@ -157,7 +156,7 @@ impl Dispatcher {
         }
         late.into_iter().for_each(|(node, replicas)| self.probe(node, replicas));
         self.savings.note(entry.id, &candidates);
-        rank(settings.routing, self.turns.fetch_add(1, Relaxed), runs, &mut candidates);
+        rank(settings.routing, self.turns.fetch_add(1, Relaxed), (runs, is_busy), &mut candidates);
         let is_displaced = candidates.iter().any(|ranked| is_displaced(ranked));
 
         let choice = |candidate: &Candidate| Choice {

@@ -10,9 +10,11 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use trefoil_cluster::EngineOptions;
 use trefoil_model::{NodeId, PartitionId};
-use trefoil_router::{Allowance, Candidate, Load, RecentWait, UsualWait, hedge_delay};
+use trefoil_router::{Allowance, Candidate, Class, Load, RecentWait, UsualWait, hedge_delay};
 
 const LOAD_LIFE: Duration = Duration::from_millis(250);
+/// Queues come and go within milliseconds, so a cluster counts as busy for a while after it was seen to be.
+const BUSY_LIFE: Duration = Duration::from_secs(2);
 const FAILURE_LIFE: Duration = Duration::from_secs(2);
 const WAIT_LIFE: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -25,6 +27,7 @@ struct State {
     /// When each [probe](super::probes) of a node that is unanswered was sent.
     node_probes: HashMap<NodeId, Instant>,
     swept: Instant,
+    was_busy: Option<Instant>,
     usual: UsualWait,
     hedges: Allowance,
 }
@@ -57,6 +60,7 @@ impl ReplicaHealth {
             replicas,
             node_probes,
             swept: Instant::now(),
+            was_busy: None,
             usual,
             hedges,
         }))
@@ -64,6 +68,17 @@ impl ReplicaHealth {
 
     pub fn note_loads(&self, node: NodeId, load: Load) {
         self.0.lock().loads.insert(node, (load, Instant::now()));
+    }
+
+    /// Whether this node, or half of those that have just been heard from, are saturated or have lately been.
+    pub fn is_busy(&self, is_saturated: bool) -> bool {
+        let (State { loads, was_busy, .. }, now) = (&mut *self.0.lock(), Instant::now());
+        let heard = || loads.values().filter(|&&(_, noted)| now - noted < LOAD_LIFE);
+        let saturated = heard().filter(|(load, _)| load.is_saturated(Class::Panel)).count();
+        if is_saturated || saturated > 1 && 2 * saturated >= heard().count() {
+            *was_busy = Some(now);
+        }
+        was_busy.is_some_and(|at| now - at < BUSY_LIFE)
     }
 
     /// Notes the wait of one request to these replicas of a node.

@@ -76,9 +76,7 @@ impl Fetch {
                 .await;
             let (silence, delay) = (health.silence(node), health.hedge_delay(price));
             if silence >= delay
-                || began.elapsed() >= delay
-                    && !dispatcher.is_saturated(Class::Panel)
-                    && health.pay_for_hedge(price)
+                || began.elapsed() >= delay && !dispatcher.is_busy() && health.pay_for_hedge(price)
             {
                 return tracing::debug!(%node, ?price, ?silence, "hedging a request");
             }
