@@ -1,11 +1,10 @@
 //! The statements of one message, or of a driver's pipeline, outside `BEGIN`.
 //!
-//! PostgreSQL undoes them all if one fails. Here what empties a table waits for their end instead: a
-//! [`DROP TABLE`](super::drops) always, and a `TRUNCATE` unless a later statement has to see its effect.
+//! PostgreSQL undoes them all if one fails. Here what defines or empties a table waits for their end instead: a
+//! [definition](super::definitions) always, and a `TRUNCATE` unless a later statement has to see its effect.
 
-use trefoil_cluster::find_table;
 use trefoil_model::{Error, Result, cut_name};
-use trefoil_sql::statement::{Command, Statement};
+use trefoil_sql::statement::{Command, Noun, Statement};
 
 use super::{Outcome, Session};
 
@@ -31,8 +30,7 @@ impl Deletions {
             | InsertQuery(..)
             | CopyIn(..)
             | Delete(_)
-            | CreateTable { .. }
-            | DropTables { .. } => {
+            | CreateTable { .. } => {
                 !tables.any(|table| statement.has_name(|name| name == cut_name(table)))
                     && !self.waiting.iter().any(|it| changes_the_same(it, statement))
             }
@@ -63,12 +61,14 @@ impl Session {
     pub async fn end_message(&mut self) -> Result<()> {
         self.is_in_message = false;
         self.run_truncations().await?;
-        self.commit_implicit_drops().await
+        self.commit_implicit_definitions().await
     }
 
     /// Runs the truncations that a statement has to see.
     pub(super) async fn truncate_before(&mut self, statement: &Statement) -> Result<()> {
-        let must_run = |it: &Deletions| !it.waiting.is_empty() && !it.can_wait_for(statement);
+        let must_run = |it: &Deletions| {
+            !it.waiting.is_empty() && (!it.can_wait_for(statement) || self.names_a_view(statement))
+        };
         match self.implicit.as_ref().is_some_and(|it| must_run(&it.deletions)) {
             true => self.run_truncations().await,
             false => Ok(()),
@@ -84,14 +84,14 @@ impl Session {
             return Ok(None);
         }
         self.check_writable()?;
-        find_table(&self.fresh_snapshot().await?, &delete.table)?;
+        self.find_as(&self.fresh_snapshot().await?, &delete.table, Some(Noun::Table))?;
         self.current().deletions.waiting.push(statement.clone());
         Ok(Some(Outcome::Done("TRUNCATE TABLE")))
     }
 
     /// Takes note of a deletion that was made.
     pub(super) fn note_deletion(&mut self, outcome: &Outcome) {
-        if self.is_in_message && !matches!(outcome, Outcome::Deleted(0)) {
+        if self.is_in_message && !matches!(outcome, Outcome::Counted(_, 0)) {
             self.current().deletions.has_deleted = true;
         }
     }

@@ -136,7 +136,7 @@ pub fn array_of<'a>(
 /// Makes doubles of fields of the type `numeric`, as Flight SQL does. But no digit of an integer may be lost.
 pub fn doubles_of<'a>(fields: impl Iterator<Item = Option<&'a [u8]>>) -> Result<ArrayRef> {
     let double = |bytes| {
-        let text = trefoil_gateway::text_of_numeric(bytes)?;
+        let text = trefoil_sql::literal::numeric(bytes)?;
         let (double, digits) = (text.parse::<f64>()?, text.trim_start_matches('-'));
         let fits = match digits.bytes().position(|it| !it.is_ascii_digit()) {
             None => format!("{double:.0}") == text,

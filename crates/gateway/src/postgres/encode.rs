@@ -23,7 +23,7 @@ use trefoil_scalar::{Interval, Numeric, Zone, time};
 use trefoil_sql::literal::POSTGRES_EPOCH;
 
 use super::outbox::with_length;
-use super::{numeric, types};
+use super::types;
 
 const SECOND: i64 = 1_000_000;
 pub(super) const DAY: i64 = 86_400 * SECOND;
@@ -195,7 +195,7 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
             out.put_i32(months);
         }),
         Type::BYTEA => bytes(array, |bytes, out| out.put_slice(bytes)),
-        Type::NUMERIC => strings(array, numeric::write),
+        Type::NUMERIC => strings(array, trefoil_sql::literal::write_numeric),
         _ => texts(array),
     }
 }

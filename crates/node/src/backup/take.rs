@@ -188,6 +188,7 @@ impl Job<'_> {
             time: snapshot.now(),
             tables: entries.iter().map(table).collect(),
             users: catalog.users.iter().map(|(name, user)| (name.into(), user.clone())).collect(),
+            schemas: catalog.schemas_at(*stamp).into_iter().map(Into::into).collect(),
             decoys: catalog.secrets.map(|secrets| secrets.decoys),
         };
         let presence = self.check_present(&backup.tables).await;

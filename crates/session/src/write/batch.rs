@@ -39,7 +39,7 @@ impl Batch {
         let columns = target_columns(&load.table, &target.columns, values.width)?;
         load.on_conflict = OnConflict::set(&load.table, &columns);
         load.obey(target)?;
-        let builder = RowsBuilder::new(load.table.clone(), &columns, load.style);
+        let builder = load.builder(&columns);
         let (rows, statements, bytes) = Default::default();
         let target = target.clone();
         Ok(Self { load, target, columns, builder, rows, is_whole: true, statements, bytes })
@@ -58,6 +58,7 @@ impl Batch {
     /// see the rows before it, and a later `now()`.
     pub fn takes(&self, target: &Target, values: &Values) -> bool {
         self.is_whole
+            && !self.load.rules.as_ref().is_some_and(|it| it.has_computed)
             && self.bytes + values.bytes() < FULL_BYTES
             && (target, values.width) == (&self.target, self.columns.len())
             && insert::is_plain(values, &self.load.table, &self.columns)

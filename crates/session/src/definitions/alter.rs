@@ -1,0 +1,136 @@
+//! `ALTER TABLE`, `ALTER VIEW` and `COMMENT`.
+
+use trefoil_catalog::{Change, Redefinition, TableEntry, table_was_dropped};
+use trefoil_cluster::Snapshot;
+use trefoil_model::{
+    Column, ColumnEdit, Declared, Edit, ErrorKind, Result, TEMPORARY, Table, TableId,
+};
+use trefoil_sql::statement::{Alteration, Noun};
+
+use super::Uncommitted;
+use super::drop::drops;
+use super::names::check_schema;
+use super::uncommitted::never_seen;
+use crate::Session;
+
+/// As in PostgreSQL, `ALTER TABLE` takes a view too.
+pub(super) const EITHER: Noun = Noun::Table;
+const MAX_COMMENT_BYTES: usize = 8 << 10;
+
+pub(super) fn comment(
+    entry: &TableEntry,
+    column: Option<&str>,
+    text: &Option<String>,
+) -> Result<Vec<Redefinition>> {
+    if text.as_ref().is_some_and(|it| it.len() > MAX_COMMENT_BYTES) {
+        return Err(
+            ErrorKind::TooLarge.error(format!("a comment has at most {MAX_COMMENT_BYTES} bytes"))
+        );
+    }
+    let edit = match column {
+        Some(name) => {
+            Edit::Column(entry.table.declared_named(name)?, ColumnEdit::Comment(text.clone()))
+        }
+        None => Edit::Comment(text.clone()),
+    };
+    Ok(vec![Redefinition::Edit(entry.id, edit)])
+}
+
+impl Session {
+    pub(super) async fn alter(
+        &self,
+        id: TableId,
+        alterations: &[Alteration],
+    ) -> Result<Uncommitted> {
+        let (snapshot, mut changes) = (self.fresh_snapshot().await?, Vec::new());
+        let mut table =
+            Table::clone(&snapshot.catalog.tables.get(&id).ok_or_else(table_was_dropped)?.table);
+        for alteration in alterations {
+            let edits = self.edits(&snapshot, &table, alteration)?;
+            if let (Alteration::Column { cascade: true, .. }, [Edit::Column(at, _)]) =
+                (alteration, &edits[..])
+            {
+                let views = snapshot.catalog.views_of(&table.name, snapshot.stamp);
+                let views = views.filter(|it| it.table.may_use(&table.name, *at));
+                changes.extend(drops(&snapshot, views.map(|it| it.id).collect(), true));
+            }
+            for edit in edits {
+                table = table.edited(&edit)?;
+                changes.push(Redefinition::Edit(id, edit));
+            }
+        }
+        if table.view().is_none() {
+            self.check_defaults(&table).await?;
+        }
+        // Rows can be written to a new column before the others see it, so the replicas must know of it now.
+        let is_reserve =
+            |it: &mut Redefinition| matches!(it, Redefinition::Edit(_, Edit::Reserve(_)));
+        if self.defers() || table.schema() == TEMPORARY {
+            let reserves = Vec::from_iter(changes.extract_if(.., is_reserve));
+            if !reserves.is_empty() {
+                self.engine
+                    .cluster()
+                    .change(Change::Redefine(reserves))
+                    .await
+                    .map_err(never_seen)?;
+                self.variables.settings.recency.note_write();
+                self.engine.cluster().spread_catalog().await;
+            }
+        }
+        Ok(changes.into())
+    }
+
+    fn edits(
+        &self,
+        snapshot: &Snapshot,
+        table: &Table,
+        alteration: &Alteration,
+    ) -> Result<Vec<Edit>> {
+        let is_of_names = matches!(
+            alteration,
+            Alteration::Rename(_)
+                | Alteration::SetSchema(_)
+                | Alteration::Column { edit: ColumnEdit::Rename(_), .. }
+        );
+        if table.view().is_some() && !is_of_names {
+            return Err(
+                ErrorKind::WrongObjectType.error(format!("\"{}\" is not a table", table.name))
+            );
+        }
+        Ok(vec![match alteration {
+            Alteration::Rename(name) => Edit::Move(table.schema().into(), name.clone()),
+            Alteration::SetSchema(_) if table.schema() == TEMPORARY => {
+                return Err(ErrorKind::Unsupported.error("a temporary table cannot be moved"));
+            }
+            Alteration::SetSchema(schema) if schema == table.schema() => return Ok(Vec::new()),
+            Alteration::SetSchema(schema) => {
+                check_schema(snapshot, schema)?;
+                Edit::Move(schema.clone(), table.own_name().into())
+            }
+            Alteration::Options(options) => Edit::Options(options.clone()),
+            Alteration::AddColumn { column, if_not_exists } => {
+                let stored = Column { name: table.free_name(&column.name), ty: column.ty.stored() };
+                return match table.declared_named(&column.name) {
+                    Ok(_) if *if_not_exists => Ok(Vec::new()),
+                    Ok(_) => Err(table.has_column_already(&column.name)),
+                    Err(_) => Ok(vec![
+                        Edit::Reserve(stored.clone()),
+                        Edit::Show(stored.name, column.clone()),
+                    ]),
+                };
+            }
+            Alteration::Column { name, edit, if_exists, .. } => {
+                match (table.declared_named(name), edit) {
+                    (Err(_), _) if *if_exists => return Ok(Vec::new()),
+                    (Ok(at), ColumnEdit::Default(default)) => {
+                        let column = table.declared_at(at).expect("it has just been found");
+                        let default =
+                            self.fixed_default(&Declared { default: default.clone(), ..column })?;
+                        Edit::Column(at, ColumnEdit::Default(default))
+                    }
+                    (at, edit) => Edit::Column(at?, edit.clone()),
+                }
+            }
+        }])
+    }
+}

@@ -1,0 +1,173 @@
+//! Changes of definitions that only one connection sees, and the unseen tables that they show.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+use trefoil_catalog::{Catalog, Change, RESTORE_LEASE, Redefinition, RestoreStep, was_lost};
+use trefoil_cluster::Cluster;
+use trefoil_model::{Error, ErrorKind, Result, TEMPORARY, Table, TableId, full_name};
+use trefoil_scalar::quote_name;
+
+/// Each statement of the connection goes through them all.
+const MAX_CHANGES: usize = 2000;
+/// The audit log has had each statement already.
+const MAX_SUMMARISED: usize = 10;
+
+/// A table that the catalog keeps for as long as this does, unless it has been shown to all.
+struct Unseen {
+    cluster: Arc<dyn Cluster>,
+    request: u64,
+    renewing: AbortHandle,
+    is_shown: bool,
+}
+
+impl Drop for Unseen {
+    fn drop(&mut self) {
+        self.renewing.abort();
+        // If this fails, the lease runs out. If a commit whose outcome is open comes first, this does nothing.
+        if let (false, Ok(runtime)) = (self.is_shown, Handle::try_current()) {
+            let (cluster, abandon) =
+                (self.cluster.clone(), Change::Restore(self.request, RestoreStep::Abandon));
+            runtime.spawn(async move { cluster.change(abandon).await });
+        }
+    }
+}
+
+/// Oldest first. When they are given up, in whichever way, so are the tables that they would have shown.
+#[derive(Default)]
+pub(crate) struct Uncommitted(Vec<(Redefinition, Option<Unseen>)>);
+
+impl From<Vec<Redefinition>> for Uncommitted {
+    fn from(changes: Vec<Redefinition>) -> Self {
+        Self(changes.into_iter().map(|change| (change, None)).collect())
+    }
+}
+
+impl Uncommitted {
+    /// Makes a table that nobody sees, and returns the change that shows it.
+    pub async fn create(cluster: &Arc<dyn Cluster>, table: &Table) -> Result<Self> {
+        let (request, renewer) = (rand::random(), cluster.clone());
+        let renewing = tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(RESTORE_LEASE / 10).await;
+                let _ = renewer.change(Change::Restore(request, RestoreStep::Renew)).await;
+            }
+        });
+        let renewing = renewing.abort_handle();
+        let unseen = Unseen { cluster: cluster.clone(), request, renewing, is_shown: false };
+        let stand_in = table.moved(TEMPORARY, &format!("{}_{request:016x}", table.own_name()));
+        let begin = Change::Restore(request, RestoreStep::Begin(vec![stand_in.into()]));
+        cluster.change(begin).await.map_err(never_seen)?;
+        let id = cluster.catalog().tables_of_restore(request).next().ok_or_else(was_lost)?.id;
+        let (schema, name) = (table.schema().into(), table.own_name().into());
+        Ok(Self(vec![(Redefinition::Show { table: id, schema, name }, Some(unseen))]))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn list(&self) -> Vec<Redefinition> {
+        self.0.iter().map(|(change, _)| change.clone()).collect()
+    }
+
+    pub fn append(&mut self, later: Self) {
+        self.0.extend(later.0);
+    }
+
+    /// Gives up all but the first so many.
+    pub fn truncate(&mut self, kept: usize) {
+        self.0.truncate(kept);
+    }
+
+    /// Takes note that they have been made.
+    pub fn keep(self) {
+        self.0.into_iter().filter_map(|it| it.1).for_each(|mut table| table.is_shown = true);
+    }
+
+    /// The tables that they show, each with its schema.
+    fn shown(&self) -> impl Iterator<Item = (TableId, &str)> {
+        self.0.iter().filter_map(|(change, _)| match change {
+            Redefinition::Show { table, schema, .. } => Some((*table, &**schema)),
+            _ => None,
+        })
+    }
+
+    pub fn creates(&self, table: TableId) -> bool {
+        self.shown().any(|it| it.0 == table)
+    }
+
+    pub fn has_temporary(&self) -> bool {
+        self.shown().any(|it| it.1 == TEMPORARY)
+    }
+
+    pub fn check_room_beside(&self, others: &[Redefinition]) -> Result<()> {
+        if others.is_empty() || self.len() + others.len() <= MAX_CHANGES {
+            return Ok(());
+        }
+        let message = format!(
+            "a transaction and its temporary tables have at most {MAX_CHANGES} definitions"
+        );
+        Err(ErrorKind::TooLarge.error(message).with_hint("COMMIT, or DISCARD TEMP."))
+    }
+
+    /// Those that are for the catalog, and those about temporary tables, given the ones that there are.
+    pub fn split_by(self, temporary: &Self) -> (Self, Self) {
+        let all = self.shown().chain(temporary.shown());
+        let ids = BTreeSet::from_iter(all.filter(|it| it.1 == TEMPORARY).map(|it| it.0));
+        let (lasting, temporary) =
+            self.0.into_iter().partition(|it| it.0.table().is_none_or(|id| !ids.contains(&id)));
+        (Self(lasting), Self(temporary))
+    }
+
+    /// Adds changes to temporary tables. One that is dropped goes without a trace.
+    pub fn add_temporary(&mut self, later: Self) {
+        for change in later.0 {
+            match change.0 {
+                Redefinition::Drop(table) => self.0.retain(|it| it.0.table() != Some(table)),
+                _ => self.0.push(change),
+            }
+        }
+    }
+
+    /// Forgets the tables that the catalog no longer has, and says whether there were any.
+    pub fn forget_lost(&mut self, catalog: &Catalog) -> bool {
+        let before = self.len();
+        self.0.retain(|it| it.0.table().is_none_or(|id| catalog.tables.contains_key(&id)));
+        self.len() < before
+    }
+
+    /// What the audit log says of their commit.
+    pub fn summary(&self, catalog: &Catalog) -> String {
+        let about = |verb: &str, id: &TableId, name: Option<String>| {
+            let table = &catalog.tables.get(id)?.table;
+            let name = quote_name(name.as_ref().unwrap_or(&table.name));
+            Some(format!("{verb} {} {name}", table.noun().to_uppercase()))
+        };
+        let each = self.0.iter().filter_map(|(change, _)| match change {
+            Redefinition::Show { table, schema, name } => {
+                about("CREATE", table, Some(full_name(schema, name)))
+            }
+            Redefinition::Drop(table) => about("DROP", table, None),
+            Redefinition::Edit(table, _) => about("ALTER", table, None),
+            Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
+            Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
+        });
+        let more = (self.len() > MAX_SUMMARISED).then(|| "and more".into());
+        Vec::from_iter(each.take(MAX_SUMMARISED).chain(more)).join(", ")
+    }
+}
+
+/// Whatever becomes of a change that no client can see, the statement has had no effect.
+pub(super) fn never_seen(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::OutcomeUnknown => ErrorKind::Unavailable.error(error.message),
+        _ => error,
+    }
+}

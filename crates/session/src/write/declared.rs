@@ -1,0 +1,282 @@
+//! Brings values to what is stored for a table that [declares](trefoil_model::Declaration) more than that: other
+//! types, `NOT NULL`, defaults, and hidden columns.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, UInt8Array};
+use futures::TryStreamExt;
+use trefoil_cluster::Settings;
+use trefoil_model::{ColumnType, Error, ErrorKind, Result, Table, Tag};
+use trefoil_query::Engine;
+use trefoil_scalar::{Interval, TimeStyle, Type, Value, Zone, text};
+use trefoil_sql::Query;
+use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed};
+use trefoil_sql::statement::{Plain, Values};
+
+use super::builder::{ArrayBuilder, Field, in_column, null_key};
+use super::conform::convert;
+
+const DAY: i64 = 86_400_000_000;
+/// A default is copied into any number of rows.
+const MAX_DEFAULT_BYTES: usize = 1024;
+
+/// How one table's columns take values.
+pub(super) struct Rules {
+    table: Arc<Table>,
+    style: TimeStyle,
+    /// One for each stored column.
+    columns: Vec<Rule>,
+    /// Whether a default has been computed, and so may be another for the next statement.
+    pub has_computed: bool,
+}
+
+struct Rule {
+    /// Its type and that type's modifiers, unless values are stored as they are.
+    ty: Option<(Type, Vec<i32>)>,
+    not_null: bool,
+    /// What is stored if a row leaves it out.
+    default: Value<'static>,
+}
+
+impl Rules {
+    /// Those of a table whose defaults are all taken to be null, unless it needs none.
+    pub fn of(table: &Arc<Table>, style: TimeStyle) -> Option<Self> {
+        let rule = |at: usize| Rule {
+            ty: table
+                .converted(at)
+                .and_then(|it| Some((Type::named(&it.name)?, it.modifiers.clone()))),
+            not_null: table.declared_at(at).is_some_and(|it| it.not_null),
+            // Rows without a key are numbered later.
+            default: if table.hides(at) && !table.values.contains(&at) {
+                0i64.into()
+            } else {
+                Value::Null
+            },
+        };
+        let columns = || (0..table.columns.len()).map(rule).collect();
+        (!table.is_plain()).then(|| Self {
+            table: table.clone(),
+            style,
+            columns: columns(),
+            has_computed: false,
+        })
+    }
+
+    /// Works out the defaults, for one statement.
+    pub async fn with_defaults(
+        mut self,
+        engine: &Arc<Engine>,
+        settings: &Settings,
+    ) -> Result<Self> {
+        for (at, column) in self.table.declared() {
+            let Some(expression) = &column.default else { continue };
+            let array = Box::pin(self.evaluate(at, expression, engine, settings)).await;
+            let value = array.and_then(|it| Value::all_of(&it));
+            let value = value.map_err(|error| in_column(error, &column.name))?.remove(0);
+            if value.heap_bytes() > MAX_DEFAULT_BYTES {
+                let message = format!("its default has over {MAX_DEFAULT_BYTES} bytes");
+                return Err(in_column(ErrorKind::TooLarge.error(message), &column.name));
+            }
+            self.columns[at].default = value;
+        }
+        Ok(self)
+    }
+
+    /// An expression's value, as a column stores it.
+    async fn evaluate(
+        &mut self,
+        column: usize,
+        expression: &str,
+        engine: &Arc<Engine>,
+        settings: &Settings,
+    ) -> Result<ArrayRef> {
+        let mut array = self.builder(column);
+        let (row, mut is_literal) = (Values::of_row(&[expression])?, false);
+        row.for_each(|cell| {
+            let field = match cell.plain_in(&self.table, column) {
+                Some(Plain::Text(text)) => Field::Text(text.as_bytes()),
+                Some(Plain::Number(number)) => Field::Number(number),
+                Some(Plain::Boolean(value)) => Field::Boolean(*value),
+                _ => return Ok(()),
+            };
+            is_literal = true;
+            self.with_stored(column, field, |stored| array.push(stored))
+        })?;
+        if is_literal {
+            return Ok(array.finish());
+        }
+        self.has_computed = true;
+        let query = Query::new(&format!("SELECT ({expression})"));
+        let answer = engine.run(&query, Vec::new(), settings);
+        let batches: Vec<_> = answer.await?.batches.try_collect().await?;
+        match &Vec::from_iter(batches.iter().filter(|it| it.num_rows() > 0))[..] {
+            [row] if row.num_rows() == 1 => {
+                let (value, ty) = (row.column(0), self.table.columns[column].ty);
+                let stored = self.array(column, value).and_then(|it| convert(&it, ty, self.style));
+                stored.map_err(|(_, error)| error)
+            }
+            _ => Err(ErrorKind::InvalidQuery.error("its default is not one value")),
+        }
+    }
+
+    fn builder(&self, column: usize) -> ArrayBuilder {
+        ArrayBuilder::new(self.table.columns[column].ty, self.style)
+    }
+
+    /// The columns that get a value although a statement has only these.
+    pub fn implied(&self, given: &[usize]) -> Vec<usize> {
+        let is_implied = |at: &usize| !given.contains(at) && !self.columns[*at].default.is_null();
+        (0..self.columns.len()).filter(is_implied).collect()
+    }
+
+    /// What is stored if a row leaves a column out, or says `DEFAULT`.
+    pub fn default(&self, column: usize) -> Result<Field<'_>> {
+        let field = self.field(column, &self.columns[column].default);
+        self.check_null(column, matches!(field, Field::Null)).map(|()| field)
+    }
+
+    /// The same for so many rows.
+    pub fn defaults(&self, column: usize, rows: usize) -> Result<ArrayRef> {
+        let mut one = self.builder(column);
+        one.push(self.default(column)?)?;
+        arrow::compute::take(&one.finish(), &UInt8Array::from_value(0, rows), None)
+            .map_err(|error| ErrorKind::Internal.error(error.to_string()))
+    }
+
+    /// The memory that a column's default takes in each row.
+    pub fn default_bytes(&self, column: usize) -> usize {
+        self.columns[column].default.heap_bytes()
+    }
+
+    /// Passes what is stored for a field to `then`.
+    pub fn with_stored(
+        &self,
+        column: usize,
+        field: Field,
+        then: impl FnOnce(Field) -> Result<()>,
+    ) -> Result<()> {
+        self.check_null(column, matches!(field, Field::Null))?;
+        let Some((ty, _)) = self.columns[column].ty else { return then(field) };
+        let (value, from) = match field {
+            Field::Null => return then(field),
+            Field::Text(text) => (literal::text(text)?.into(), Type::Text),
+            Field::Binary(bytes) => from_binary(bytes, ty)?,
+            Field::Number(number) => {
+                (text::parse(number, Type::Numeric, self.style)?, Type::Numeric)
+            }
+            Field::Integer(value) => (value.into(), Type::Int8),
+            Field::Float(value) => (value.into(), Type::Float8),
+            Field::Boolean(value) => (value.into(), Type::Bool),
+            Field::Time(time) => (time.into(), Type::Timestamptz),
+        };
+        then(self.field(column, &self.stored(column, &value, from)?))
+    }
+
+    /// What is stored for an array, or else the array if the column takes any that fits its stored type. An
+    /// error comes with its row.
+    pub fn array(&self, column: usize, array: &ArrayRef) -> Result<ArrayRef, (usize, Error)> {
+        let first_null = array.logical_nulls().and_then(|nulls| nulls.iter().position(|it| !it));
+        self.check_null(column, first_null.is_some())
+            .map_err(|it| (first_null.unwrap_or(0), it))?;
+        if self.columns[column].ty.is_none() {
+            return Ok(array.clone());
+        }
+        let (from, mut stored) =
+            (Type::of(array.data_type()).unwrap_or_default(), self.builder(column));
+        for (row, value) in Value::all_of(array).map_err(|error| (0, error))?.iter().enumerate() {
+            let value = self.stored(column, value, from).map_err(|error| (row, error))?;
+            stored.push(self.field(column, &value)).map_err(|error| (row, error))?;
+        }
+        Ok(stored.finish())
+    }
+
+    /// Whether a column's values are converted.
+    pub fn converts(&self, column: usize) -> bool {
+        self.columns[column].ty.is_some()
+    }
+
+    fn stored(&self, column: usize, value: &Value, from: Type) -> Result<Value<'static>> {
+        let (Some((ty, modifiers)), false) = (&self.columns[column].ty, value.is_null()) else {
+            return Ok(Value::Null);
+        };
+        let value = trefoil_scalar::assign(value, from, (*ty, modifiers), self.style)?;
+        Ok(match (value, self.table.columns[column].ty) {
+            (Value::Null, _) => self.check_null(column, true).map(|()| Value::Null)?,
+            // The infinities are the ends of either range.
+            (Value::Int(days), ColumnType::Int32) => {
+                days.clamp(i32::MIN.into(), i32::MAX.into()).into()
+            }
+            (value, ColumnType::Text) => {
+                let text = text::shown(&value, *ty, Zone::UTC);
+                if self.table.tags.contains(&column) {
+                    Tag::check_length(text.len())?;
+                }
+                text.into()
+            }
+            (value, _) => value,
+        })
+    }
+
+    fn field<'a>(&self, column: usize, stored: &'a Value) -> Field<'a> {
+        match *stored {
+            Value::Int(time) if column == self.table.time => Field::Time(time),
+            Value::Int(value) => Field::Integer(value),
+            Value::Float(value) => Field::Float(value),
+            Value::Bool(value) => Field::Boolean(value),
+            Value::Text(ref text) => Field::Text(text.as_bytes()),
+            _ => Field::Null,
+        }
+    }
+
+    fn check_null(&self, column: usize, is_null: bool) -> Result<()> {
+        match is_null {
+            true if self.columns[column].not_null => Err(not_null()),
+            true if !self.table.values.contains(&column) => Err(null_key()),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(super) fn not_null() -> Error {
+    ErrorKind::NullKey.error("it is declared NOT NULL").with_hint("Give every row a value for it.")
+}
+
+/// A value in PostgreSQL's binary format, and the type that it has been read as.
+fn from_binary(bytes: &[u8], ty: Type) -> Result<(Value<'_>, Type)> {
+    let int = |bytes| fixed(bytes).map(i32::from_be_bytes);
+    let long = |bytes| fixed(bytes).map(i64::from_be_bytes);
+    let value = match ty {
+        Type::Numeric => return Ok((literal::numeric(bytes)?.into(), Type::Text)),
+        Type::Text | Type::Varchar => literal::text(bytes)?.into(),
+        Type::Bytea => Value::Bytes(bytes.into()),
+        Type::Bool => (fixed(bytes)? != [0]).into(),
+        Type::Time if let time @ 0..=DAY = long(bytes)? => time.into(),
+        Type::Date => match int(bytes)? {
+            i32::MIN => i64::MIN.into(),
+            i32::MAX => i64::MAX.into(),
+            days => {
+                trefoil_scalar::time::checked_date(i64::from(days) + POSTGRES_EPOCH / DAY)?.into()
+            }
+        },
+        Type::Timestamp | Type::Timestamptz => match long(bytes)? {
+            end @ (i64::MIN | i64::MAX) => end.into(),
+            time => trefoil_scalar::time::checked_timestamp(
+                i128::from(time) + i128::from(POSTGRES_EPOCH),
+            )?
+            .into(),
+        },
+        Type::Interval if bytes.len() == 16 => {
+            let (micros, days, months) =
+                (long(&bytes[..8])?, int(&bytes[8..12])?, int(&bytes[12..])?);
+            Interval { months, days, micros }.into()
+        }
+        Type::Time | Type::Interval => {
+            return Err(ErrorKind::InvalidBinary.error(format!("it is not a binary {ty}")));
+        }
+        _ => {
+            let error = ErrorKind::Unsupported.error(format!("a binary {ty} is not supported"));
+            return Err(error.with_hint("Use the text format, or CSV."));
+        }
+    };
+    Ok((value, ty))
+}
