@@ -11,10 +11,10 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
-use trefoil_cluster::{Counted, Phase, Settings, find_table};
+use trefoil_cluster::{Counted, Phase, Settings};
 use trefoil_model::{Deletion, ErrorKind, Result, Table, Tag};
 use trefoil_query::Running;
-use trefoil_sql::statement::Delete;
+use trefoil_sql::statement::{Delete, Noun};
 
 use super::{Access, Outcome, Session};
 
@@ -39,7 +39,7 @@ impl Session {
         running.finish(outcome.as_ref().err());
         outcome.map(|total| match delete.is_truncate {
             true => Outcome::Done("TRUNCATE TABLE"),
-            false => Outcome::Deleted(total),
+            false => Outcome::Counted("DELETE", total),
         })
     }
 
@@ -52,15 +52,18 @@ impl Session {
     ) -> Result<Counted> {
         let cluster = self.engine.cluster();
         let snapshot = self.fresh_snapshot().await?;
-        self.require(Access::Write, || trefoil_sql::statement::writing_to(&delete.table))?;
-        let (id, table) = find_table(&snapshot, &delete.table)?;
+        self.require(Access::Write, || {
+            trefoil_sql::statement::writing_to(&delete.table.to_string())
+        })?;
+        let entry = self.find_as(&snapshot, &delete.table, Some(Noun::Table))?;
+        let (id, table) = (entry.id, &entry.table);
         let settings =
             Settings { snapshot: Some(snapshot.id()), ..self.variables.settings.clone() };
 
         let (mut rows, is_exact) =
             self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;
         if !is_exact {
-            self.list_combinations(running, &mut rows, (delete, &table), parameters, &settings)
+            self.list_combinations(running, &mut rows, (delete, table), parameters, &settings)
                 .await?;
         }
         running.enter(Phase::Running);
@@ -90,7 +93,8 @@ impl Session {
         settings: &Settings,
     ) -> Result<()> {
         let names = Vec::from_iter(rows.listed.iter().map(|&at| table.columns[at].name.as_str()));
-        let query = delete.combinations(&names, MAX_COMBINATIONS + 1);
+        let stored = Vec::from_iter(rows.listed.iter().copied().map(trefoil_model::stored_name));
+        let query = delete.combinations(&stored, MAX_COMBINATIONS + 1);
         let (mut answer, mut bytes) =
             (self.engine.run_as(running.part(), &query, parameters, settings).await?, 0);
         while let Some(batch) = answer.batches.try_next().await? {

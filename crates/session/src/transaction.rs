@@ -2,7 +2,7 @@
 //!
 //! A transaction groups no writes: each is saved as it is made. It exists because drivers open one
 //! around everything. What it can undo, it does undo, which is the effect of `SET`, `DECLARE` and
-//! [`DROP TABLE`](super::drops), and the state of having failed.
+//! [definitions](super::definitions), and the state of having failed.
 //! A rollback that would have to undo a write is an error that says so.
 //!
 //! As in PostgreSQL, the statements of one message are an implicit transaction. So `SET LOCAL` holds for
@@ -13,7 +13,7 @@ use trefoil_sql::modes::{GivenModes, Modes};
 use trefoil_sql::variables::Variables;
 
 use super::Session;
-use super::drops::Drops;
+use super::definitions::Uncommitted;
 use super::isolation::HeldSnapshot;
 use super::message::Deletions;
 
@@ -27,9 +27,9 @@ pub(super) struct Transaction {
     /// At first, the connection's defaults when it began.
     pub modes: Modes,
     pub held: HeldSnapshot,
-    pub drops: Drops,
+    pub definitions: Uncommitted,
     pub deletions: Deletions,
-    /// Whether it has tried to change anything that giving up its `drops` does not undo.
+    /// Whether it has tried to change anything that giving up its `definitions` does not undo.
     pub has_gone_further: bool,
     /// How many cursors the connection had declared before it.
     cursors: u64,
@@ -44,8 +44,8 @@ struct Savepoint {
     after_commit: Variables,
     read_only: bool,
     cursors: u64,
-    /// How many of the transaction's `drops` came before it.
-    drops: usize,
+    /// How many of the transaction's `definitions` came before it.
+    definitions: usize,
     /// Whether anything was written between the savepoint before this one, or `BEGIN`, and this
     /// one. The session's `Progress` says the same of the time since the last savepoint.
     follows_a_write: bool,
@@ -63,13 +63,13 @@ pub enum TransactionStatus {
 }
 
 impl Transaction {
-    fn new(Session { variables, cursors, engine, .. }: &Session) -> Self {
+    fn new(Session { variables, cursors, .. }: &Session) -> Self {
         Self {
             after_rollback: variables.clone(),
             after_commit: variables.clone(),
             modes: variables.defaults,
             held: HeldSnapshot::default(),
-            drops: Drops::new(engine.cluster().clone()),
+            definitions: Uncommitted::default(),
             deletions: Deletions::default(),
             has_gone_further: false,
             cursors: *cursors,
@@ -180,39 +180,39 @@ impl Session {
 
     /// PostgreSQL answers `ROLLBACK` if the transaction had failed. We do only if that is true.
     pub(super) async fn commit(&mut self) -> Result<&'static str> {
-        self.commit_implicit_drops().await?;
+        self.commit_implicit_definitions().await?;
         self.end_implicit(true);
         let Some((transaction, has_written)) = self.end() else { return Ok("COMMIT") };
-        let has_dropped = !transaction.drops.changes.is_empty();
+        let has_defined = !transaction.definitions.is_empty();
         if transaction.failed {
             self.last_cursor_kept = Some(transaction.cursors);
-            if has_dropped || !has_written {
-                return self.undo(transaction, has_written).await;
+            if has_defined || !has_written {
+                return self.undo(transaction, has_written);
             }
         }
         self.variables = transaction.after_commit;
-        if has_dropped {
-            self.commit_drops(transaction.drops).await?;
+        if has_defined {
+            self.commit_definitions(transaction.definitions, true).await?;
         }
         Ok("COMMIT")
     }
 
-    pub(super) async fn rollback(&mut self) -> Result<&'static str> {
+    pub(super) fn rollback(&mut self) -> Result<&'static str> {
         self.end_implicit(false);
         let Some((transaction, has_written)) = self.end() else { return Ok("ROLLBACK") };
-        self.undo(transaction, has_written).await
+        self.undo(transaction, has_written)
     }
 
-    async fn undo(&mut self, mut ended: Transaction, has_written: bool) -> Result<&'static str> {
+    fn undo(&mut self, ended: Transaction, has_written: bool) -> Result<&'static str> {
         self.variables = ended.after_rollback;
         self.last_cursor_kept = Some(ended.cursors);
-        ended.drops.undo(0).await;
+        self.settle();
         if !has_written {
             return Ok("ROLLBACK");
         }
         Err(ErrorKind::InvalidTransaction
             .error("cannot roll back: this transaction's writes were saved as they were made")
-            .with_hint("The transaction has ended, and dropped no table. To correct a row, write its key again."))
+            .with_hint("The transaction has ended, and changed no definition. To correct a row, write its key again."))
     }
 
     pub(super) fn savepoint(&mut self, name: &str) -> Result<&'static str> {
@@ -227,7 +227,7 @@ impl Session {
             variables: self.variables.clone(),
             after_commit: transaction.after_commit.clone(),
             read_only: transaction.modes.read_only,
-            drops: transaction.drops.changes.len(),
+            definitions: transaction.definitions.len(),
             cursors: self.cursors,
             follows_a_write: std::mem::take(&mut self.progress.lock().changed),
         });
@@ -241,7 +241,7 @@ impl Session {
         Ok("RELEASE")
     }
 
-    pub(super) async fn rollback_to(&mut self, name: &str) -> Result<&'static str> {
+    pub(super) fn rollback_to(&mut self, name: &str) -> Result<&'static str> {
         let transaction =
             self.transaction.as_mut().ok_or_else(|| outside("ROLLBACK TO SAVEPOINT"))?;
         let place = transaction.find(name)?;
@@ -259,7 +259,7 @@ impl Session {
         self.last_cursor_kept = Some(savepoint.cursors);
         transaction.after_commit = savepoint.after_commit.clone();
         (transaction.modes.read_only, transaction.failed) = (savepoint.read_only, false);
-        transaction.drops.undo(savepoint.drops).await;
+        transaction.definitions.truncate(savepoint.definitions);
         Ok("ROLLBACK")
     }
 }
