@@ -76,11 +76,6 @@ impl Cluster for ClusterHandle {
 
     fn snapshot_to_write(&self) -> BoxFuture<'_, Result<Snapshot>> {
         Box::pin(async move {
-            // An experiment: writes begin together, on the beats of the wall clock.
-            if let Some(beat) = std::env::var("TREFOIL_BEAT_MS").ok().and_then(|it| it.parse::<u64>().ok()) {
-                let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-                tokio::time::sleep(Duration::from_micros(beat * 1000 - now % (beat * 1000))).await;
-            }
             let refused = |_: &_| _ = metrics::WRITES.with(["refused"]).inc();
             let stamp = self.catalog.write_stamps(None, 1).await.inspect_err(refused)?;
             Ok(Snapshot { stamp, catalog: self.catalog() })
