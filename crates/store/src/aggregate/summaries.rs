@@ -117,7 +117,35 @@ pub fn divide(
         }
         summarised.extend(taken.into_iter().map(|periods| (tier, periods)));
     }
-    Division { summarised, scanned }
+    let division = Division { summarised, scanned };
+    if segment.data.index.blocks.len() > 0 {
+        division.joined(segment.data.index.grain)
+    } else {
+        division
+    }
+}
+
+impl Division {
+    /// A run is decoded from its start, whatever part of it is wanted. So rather than twice, it is read once, with
+    /// all that lies between.
+    fn joined(mut self, grain: i64) -> Self {
+        let (period, count) = (|time: i64| time.div_euclid(grain.max(1)), self.scanned.len());
+        self.scanned.dedup_by(|next, kept| {
+            let is_in_same_run = period(kept.last) == period(next.first);
+            kept.last = if is_in_same_run { next.last } else { kept.last };
+            is_in_same_run
+        });
+        if self.scanned.len() < count {
+            // What is summarised lies between two ranges that were scanned, and so is taken in whole or not at all.
+            self.summarised.retain(|(tier, periods)| {
+                let time = tier.periods.time(periods.start);
+                let next =
+                    self.scanned.get(self.scanned.partition_point(|it| it.last < time.first));
+                next.is_none_or(|it| !it.overlaps(time))
+            });
+        }
+        self
+    }
 }
 
 /// Some pages of one segment, whose summaries are to be added.

@@ -7,7 +7,6 @@ use foldhash::fast::FixedState;
 use trefoil_model::{Result, TimeRange};
 
 use super::cache::{Cache, Entry, Key, Window};
-use super::excerpt::{Excerpt, Label};
 use super::partial::{Partial, Slab, count_intervals, intervals};
 use super::question::Question;
 use super::reuse::Reusable;
@@ -20,8 +19,6 @@ pub struct Tiling {
     tiles: Vec<(Tile, Option<Arc<Slab>>)>,
     /// The same for the window's [middle](tiles::middle).
     middle: Option<(TimeRange, Option<Arc<Slab>>)>,
-    /// The excerpts for the window's edges: the labels of all, and those that there are.
-    pub edges: (Vec<Label>, Vec<Arc<Excerpt>>),
 }
 
 impl Tiling {
@@ -53,7 +50,7 @@ impl Tiling {
             Some((tile, None))
         };
         let tiles = tiles.into_iter().filter_map(plan).collect();
-        (Self { key, found, tiles, middle, edges: Default::default() }, gaps)
+        (Self { key, found, tiles, middle }, gaps)
     }
 
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
@@ -71,8 +68,7 @@ impl Tiling {
     /// Caches the new tiles, once `partial` has its gaps too. Returns the cells of all tiles, as far as
     /// the asker does not know them.
     pub fn finish(self, question: &Question, partial: &Partial, cache: &Cache) -> Result<Partial> {
-        let (Self { key, tiles, middle, edges, .. }, aggregate) =
-            (self, question.aggregate.answer());
+        let (Self { key, tiles, middle, .. }, aggregate) = (self, question.aggregate.answer());
         let (grid, mut all) = (aggregate.grouping.grid, partial.emptied());
         let span = tiles::span(tiles.iter().map(|it| it.0));
         all.add_intervals(question.unknown_in(span).flat_map(|time| intervals(time, grid)));
@@ -102,9 +98,8 @@ impl Tiling {
             wanted: question.filter.time,
             slabs,
             middle,
-            excerpts: edges.0,
         };
-        cache.put(key, window, &edges.1);
+        cache.put(key, window);
         all.sheet.compact(aggregate)?;
         Ok(all)
     }
