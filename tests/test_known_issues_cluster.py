@@ -8,7 +8,7 @@ import pytest
 from harness.relays import Relays
 from harness.waiting import eventually
 from test_long_answers import ROWS, fetch_through_restarts
-from test_mending import LARGE_WRITE, another_leader, fill, until_whole
+from test_mending import fill, until_whole
 
 SMALL_WRITE = "INSERT INTO t SELECT '2026-01-01', 'tag' || n, n FROM generate_series(1, 24) AS g(n)"
 
@@ -30,24 +30,6 @@ def test_a_rolling_restart_fails_no_long_answer_whose_rows_are_chosen_at_random(
             raise
         raise Interrupted from error
     assert len(rows) == ROWS
-
-
-@pytest.mark.xfail(strict=True, raises=Stalled, reason="its heartbeats get through, so it stays the leader")
-def test_writes_go_round_a_leader_whose_connections_keep_being_reset(unstarted):
-    cluster = unstarted()
-    with Relays(cluster) as relays:
-        fill(cluster, shards=12)
-        # On a busy machine it may happen to lose its leads, though not every time.
-        for _ in range(8):
-            asked = cluster.node(1)
-            relays.reset.add(another_leader(cluster, asked).number)
-            try:
-                asked.sql(LARGE_WRITE)
-            except psycopg.Error as error:
-                if "has no majority" not in str(error):
-                    raise
-                raise Stalled from error
-            relays.reset.clear()
 
 
 @pytest.mark.xfail(strict=True, raises=Stalled, reason="most of its messages are prompt, so it is replaced late")

@@ -188,6 +188,17 @@ def test_a_leader_that_gets_no_large_message_is_replaced_or_gone_round(unstarted
         assert eventually(lambda: asked.value("SELECT count(*) FROM t")) == 6000
 
 
+def test_writes_go_round_a_leader_whose_connections_keep_being_reset(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        fill(cluster, shards=12)
+        for _ in range(8):
+            asked = cluster.node(1)
+            relays.reset.add(another_leader(cluster, asked).number)
+            asked.sql(LARGE_WRITE)
+            relays.reset.clear()
+
+
 def test_writes_go_round_a_leader_that_cannot_call_out(unstarted):
     cluster = unstarted()
     with Relays(cluster) as relays:

@@ -21,16 +21,16 @@ pub const STAMP_GROUP: usize = 32;
 pub const PROXY_TIERS: usize = 3;
 /// The most proxies that ask one node.
 const FAN_IN: usize = 8;
-/// A proxy pauses between its requests for this long, times the proxies that ask the same node. So that
-/// node gets at most 500 requests a second from them all.
-const PAUSE_PER_PROXY: Duration = Duration::from_millis(2);
+/// A proxy's requests are on average at least this far apart, times the proxies that ask the same node. So that
+/// node gets at most 4,000 requests a second from them all.
+const PAUSE_PER_PROXY: Duration = Duration::from_micros(250);
 
 /// Whom a node asks for stamps, in one of its roles.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StampRoute {
     /// The proxies of the next tier, in the order in which to try them. With none, it asks the leader.
     pub proxies: Vec<NodeId>,
-    /// The least time from one request to the next.
+    /// The least mean time from one request to the next.
     pub pause: Duration,
     /// How long the tiers above may pause with a request, in all.
     pub delay: Duration,
@@ -138,7 +138,7 @@ mod tests {
                 }
                 for (asked, pauses) in &pauses {
                     let rate: f64 = pauses.iter().map(|pause| 1.0 / pause.as_secs_f64()).sum();
-                    assert!(pauses.len() <= STAMP_GROUP && (tier == 0 || rate < 500.1), "{nodes}");
+                    assert!(pauses.len() <= STAMP_GROUP && (tier == 0 || rate < 4000.1), "{nodes}");
                     assert!(asked.is_none_or(|proxy| busy.insert(proxy)), "{nodes} nodes");
                 }
                 askers = pauses.into_keys().flatten().collect();

@@ -19,8 +19,8 @@ const BUSY_GROUPS: usize = 64;
 struct Network(OnceLock<Vec<Log>>);
 
 impl Transport for Network {
-    fn send(&self, to: NodeId, _: Lane, packet: Bytes) {
-        self.0.get().inspect(|logs| logs[to.0 as usize - 1].receive(packet));
+    fn send(&self, to: NodeId, _: Lane, pieces: &[Bytes]) {
+        self.0.get().inspect(|logs| logs[to.0 as usize - 1].receive(pieces.concat().into()));
     }
 }
 

@@ -181,9 +181,9 @@ impl Followers {
         self.known.get(&peer).map(|follower| follower.condition).unwrap_or_default()
     }
 
-    /// Whether it has said that it is not slow. A new leader has yet to hear that of anyone.
-    pub fn is_prompt(&self, peer: u64) -> bool {
-        self.known.get(&peer).is_some_and(|it| it.has_told_condition && !it.condition.is_slow)
+    /// What it has said of itself. A new leader has yet to hear that of anyone.
+    pub fn told_condition(&self, peer: u64) -> Option<Condition> {
+        self.known.get(&peer).filter(|it| it.has_told_condition).map(|it| it.condition)
     }
 
     pub fn presence(&self, raft: &Raft<Storage>, peer: u64) -> Presence {

@@ -29,6 +29,8 @@ pub(crate) struct Health {
     /// For how many more ticks it counts as slow, and its disk as stalled.
     slow_for: usize,
     stalled_for: usize,
+    /// The same, for links that lose large messages.
+    choked_for: usize,
     /// For how long it was last passed over for its distance, and the ticks since that began.
     exile: usize,
     since_exile: usize,
@@ -38,6 +40,7 @@ impl Health {
     pub fn tick(&mut self) {
         self.writing.iter_mut().chain(&mut self.full).for_each(|ticks| *ticks += 1);
         self.since_exile += 1;
+        self.choked_for = self.choked_for.saturating_sub(1);
         for (left, limit) in
             [(&mut self.slow_for, SLOW_TICKS), (&mut self.stalled_for, STALLED_TICKS)]
         {
@@ -56,9 +59,13 @@ impl Health {
         }
     }
 
-    /// Notes that its links lose large messages. Its leads then go to others, as if its disk had stalled.
+    /// Notes that its links lose large messages. Its leads then go to others, even to slow ones.
     pub fn note_choked(&mut self) {
-        (self.slow_for, self.stalled_for) = (MEMORY_TICKS, MEMORY_TICKS);
+        (self.slow_for, self.choked_for) = (MEMORY_TICKS, MEMORY_TICKS);
+    }
+
+    pub fn is_choked(&self) -> bool {
+        self.choked_for > 0
     }
 
     /// Whether its disk is neither full nor hanging.
@@ -101,18 +108,21 @@ pub(crate) struct Condition {
     pub is_clogged: bool,
     /// Its disk or its links have lately been slow. It can lead, but is no improvement on another.
     pub is_slow: bool,
+    /// Its links lose large messages, so it can lead only for queries and the smallest writes.
+    pub is_choked: bool,
 }
 
 impl Condition {
     pub fn encode(self) -> u64 {
-        let flags = [self.is_in_doubt, self.is_full, self.declines, self.is_clogged, self.is_slow];
+        let Self { is_in_doubt, is_full, declines, is_clogged, is_slow, is_choked } = self;
+        let flags = [is_in_doubt, is_full, declines, is_clogged, is_slow, is_choked];
         (0..).zip(flags).map(|(bit, flag)| u64::from(flag) << bit).sum()
     }
 
     pub fn decode(bits: u64) -> Self {
-        let [is_in_doubt, is_full, declines, is_clogged, is_slow] =
-            [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
-        Self { is_in_doubt, is_full, declines, is_clogged, is_slow }
+        let [is_in_doubt, is_full, declines, is_clogged, is_slow, is_choked] =
+            [1, 2, 4, 8, 16, 32].map(|bit| bits & bit != 0);
+        Self { is_in_doubt, is_full, declines, is_clogged, is_slow, is_choked }
     }
 
     pub fn has_room(self) -> bool {

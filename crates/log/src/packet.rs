@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, BufMut, Bytes};
-use protobuf::Message as _;
+use protobuf::wire_format::WireType;
+use protobuf::{CodedOutputStream, Message as _, ProtobufResult};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use trefoil_model::{LogPosition, MemberId, PartitionId};
@@ -26,6 +27,11 @@ const RAFT: u8 = 0;
 const NOTE: u8 = 1;
 /// More than a frame needs besides the data of its entries, but for a rare membership.
 const FRAME_BYTES: usize = 96;
+/// The numbers that raft-rs gives a message's entries, and an entry's data.
+const ENTRIES_FIELD: u32 = 7;
+const DATA_FIELD: u32 = 4;
+/// Less data than this is copied into a packet.
+const SHARED_FROM: usize = 4 << 10;
 /// A packet takes no further message once it is this large.
 const PACKET_BYTES: usize = 4 << 20;
 
@@ -72,8 +78,8 @@ pub(crate) enum Note {
     Resigned(u64),
     /// This is from one node to another, whichever group it is filed under.
     Receipt(receipt::Message),
-    /// The sender leads this term, but has [stalled](crate::stall).
-    Stalled(u64),
+    /// The sender leads this term, but has [stalled](crate::stall). It may know that its links are to blame.
+    Stalled { term: u64, is_choked: bool },
     /// The sender's node [checks in](crate::check_in), whichever group this is filed under.
     CheckIn,
     /// The answer, which is there for the marks of its packet.
@@ -130,6 +136,32 @@ pub(crate) struct Packet {
     pub messages: Vec<(PartitionId, Message)>,
 }
 
+/// Writes a message after `pieces` and `out`. Protobuf's fields may come in any order, so each entry's data comes last.
+fn write_sharing(message: &eraftpb::Message, out: &mut Vec<u8>, pieces: &mut Vec<Bytes>) -> ProtobufResult<()> {
+    if message.entries.iter().all(|entry| entry.data.len() < SHARED_FROM) {
+        return message.write_to_vec(out);
+    }
+    let begin_field = |out: &mut Vec<u8>, number, length| {
+        let mut stream = CodedOutputStream::vec(out);
+        stream.write_tag(number, WireType::WireTypeLengthDelimited)?;
+        stream.write_raw_varint32(length)?;
+        stream.flush()
+    };
+    let mut message = message.clone();
+    let entries = message.take_entries();
+    message.write_to_vec(out)?;
+    for mut entry in entries {
+        begin_field(out, ENTRIES_FIELD, entry.compute_size())?;
+        let data = entry.take_data();
+        entry.write_to_vec(out)?;
+        if !data.is_empty() {
+            begin_field(out, DATA_FIELD, data.len() as u32)?;
+            pieces.extend([std::mem::take(out).into(), data]);
+        }
+    }
+    Ok(())
+}
+
 impl Packet {
     pub fn lane(&self) -> Lane {
         self.messages.first().map_or(Lane::Control, |(_, message)| message.lane())
@@ -140,8 +172,15 @@ impl Packet {
         self.messages.iter().map(|(_, message)| message.payload()).sum()
     }
 
+    #[cfg(test)]
     pub fn encode(&self) -> Bytes {
-        let mut out = Vec::with_capacity(FRAME_BYTES * (2 + self.messages.len()) + self.payload());
+        self.pieces().concat().into()
+    }
+
+    /// Its bytes. Those of large entries are pieces of their own, which are shared and not copied.
+    pub fn pieces(&self) -> Vec<Bytes> {
+        let mut pieces = Vec::new();
+        let mut out = Vec::with_capacity(FRAME_BYTES * (2 + self.messages.len()));
         out.put_u8(VERSION);
         out.put_u64_le(raft_id(self.from));
         out.put_u64_le(raft_id(self.to));
@@ -152,7 +191,7 @@ impl Packet {
                 Message::Raft(message) => {
                     out.put_u8(RAFT);
                     out.put_u32_le(message.compute_size());
-                    message.write_to_vec(&mut out).expect("a vector has room");
+                    write_sharing(message, &mut out, &mut pieces).expect("a vector has room");
                 }
                 Message::Note(note) => {
                     let body = postcard::to_stdvec(note).expect("numbers serialise");
@@ -162,8 +201,12 @@ impl Packet {
                 }
             }
         }
-        out.put_u32_le(crc32fast::hash(&out));
-        out.into()
+        let mut checksum = crc32fast::Hasher::new();
+        pieces.iter().for_each(|piece| checksum.update(piece));
+        checksum.update(&out);
+        out.put_u32_le(checksum.finalize());
+        pieces.push(out.into());
+        pieces
     }
 
     /// Entries share the packet's memory. Gives nothing for bytes that no member would have sent.
@@ -339,5 +382,23 @@ mod tests {
             let packet = [body, &crc32fast::hash(body).to_le_bytes()].concat();
             Packet::decode(packet.into()).ok_or("dropped")
         });
+    }
+
+    #[test]
+    fn large_entries_are_sent_without_a_copy_among_small_and_empty_ones() {
+        let entry = |(index, bytes)| eraftpb::Entry {
+            index,
+            data: vec![7; bytes].into(),
+            context: vec![8; 8].into(),
+            sync_log: true,
+            ..Default::default()
+        };
+        let entries = [(5, 3), (6, 0), (7, 1 << 20), (8, SHARED_FROM)].map(entry);
+        let mut outbox = Outbox::default();
+        outbox.raft(PartitionId(1), eraftpb::Message { entries: entries.to_vec().into(), ..append(5, 0) });
+        outbox.raft(PartitionId(2), append(5, 10));
+        let packet = outbox.take_packets(member_id(FROM)).remove(0);
+        assert!(packet.pieces().iter().any(|piece| piece.as_ptr() == entries[2].data.as_ptr()));
+        assert!(Packet::decode(packet.encode()) == Some(packet));
     }
 }

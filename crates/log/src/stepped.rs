@@ -110,7 +110,7 @@ impl SteppedLog {
             self.driver.handle(read.perform(&*self.disk));
         }
         for packet in output.packets {
-            self.transport.send(packet.to.node, packet.lane(), packet.encode());
+            self.transport.send(packet.to.node, packet.lane(), &packet.pieces());
         }
         Ok(())
     }

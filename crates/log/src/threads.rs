@@ -1,7 +1,7 @@
 //! Runs the driver against a real clock, disk and network.
 //!
 //! The driver's thread does nothing that takes long. Four others do: one writes batches, one reads
-//! old entries, one deletes old files, and one copies large entries into packets. If any of them fails or
+//! old entries, one deletes old files, and one checksums and sends large packets. If any of them fails or
 //! panics (raft-engine panics on a failed fsync), the driver stops every group, for good.
 //!
 //! The driver's thread waits in a runtime, so that it can wait for its peers' packets too. No other
@@ -96,7 +96,7 @@ impl Outlets {
         if lane == Lane::Control
             || (packet.payload() <= SENT_IN_PLACE && self.unsent.load(SeqCst) == 0)
         {
-            return self.transport.send(packet.to.node, lane, packet.encode());
+            return self.transport.send(packet.to.node, lane, &packet.pieces());
         }
         self.unsent.fetch_add(1, SeqCst);
         if self.bulk.try_send(packet).is_err() {
@@ -149,7 +149,7 @@ impl Threads {
         let (network, left) = (transport.clone(), unsent.clone());
         threads.assist("log-sender", move |_| {
             for packet in queue {
-                network.send(packet.to.node, Lane::Bulk, packet.encode());
+                network.send(packet.to.node, Lane::Bulk, &packet.pieces());
                 left.fetch_sub(1, SeqCst);
             }
             Ok(())

@@ -7,8 +7,8 @@ use trefoil_model::NodeId;
 ///
 /// Replication is quickest when the packets of one lane to one peer arrive in order.
 pub trait Transport: Send + Sync + 'static {
-    /// Sends a packet, which holds the messages of any number of groups.
-    fn send(&self, to: NodeId, lane: Lane, packet: Bytes);
+    /// Sends a packet, which holds the messages of any number of groups. It must arrive with its pieces joined.
+    fn send(&self, to: NodeId, lane: Lane, pieces: &[Bytes]);
 }
 
 /// The two kinds of packet. Given a connection each, a fence never waits behind an entry.

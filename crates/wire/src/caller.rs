@@ -152,11 +152,13 @@ impl Caller {
         Replies { connection, id, replies, read: 0 }
     }
 
-    /// Sends a note at once, or drops it. Those that arrive do so in order, within one connection.
-    pub fn tell(&self, note: Bytes) {
+    /// Sends a note at once, or drops it. Those that arrive do so in order, within one connection, each with its
+    /// pieces joined.
+    pub fn tell(&self, pieces: &[Bytes]) {
         let Connection { line, .. } = &self.connection(REDIAL_AFTER);
-        if line.admit(note.len()).is_ok() {
-            line.send(Kind::Note, 0, &[], note);
+        if line.admit(pieces.iter().map(Bytes::len).sum()).is_ok() {
+            line.outlet.push_pieces(Kind::Note, 0, &[], pieces);
+            line.outlet.flush();
             line.used.notify_one();
         }
     }

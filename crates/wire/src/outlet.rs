@@ -48,10 +48,17 @@ impl Outlet {
 
     /// Queues a frame for the next [`Self::flush`]. Its body is `prefix` and then `rest`.
     pub fn push(&self, kind: Kind, call: u64, prefix: &[u8], rest: Bytes) {
-        let head = frame::head(kind, call, prefix, rest.len());
+        self.push_pieces(kind, call, prefix, &[rest]);
+    }
+
+    /// The same, for a rest that is in pieces.
+    pub fn push_pieces(&self, kind: Kind, call: u64, prefix: &[u8], rest: &[Bytes]) {
+        let length = rest.iter().map(Bytes::len).sum();
+        let head = frame::head(kind, call, prefix, length);
         let mut state = self.state.lock();
-        state.queued_bytes += head.len() + rest.len();
-        state.queue.extend([head, rest].into_iter().filter(|part| !part.is_empty()));
+        state.queued_bytes += head.len() + length;
+        state.queue.push_back(head);
+        state.queue.extend(rest.iter().filter(|piece| !piece.is_empty()).cloned());
     }
 
     /// Sends a frame that has no body.

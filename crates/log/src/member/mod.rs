@@ -224,6 +224,7 @@ impl Member {
             declines: !context.health.may_lead(),
             is_clogged: self.clogged.is_some(),
             is_slow: context.health.is_slow(),
+            is_choked: context.health.is_choked(),
         }
     }
 

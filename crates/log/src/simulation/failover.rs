@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::node::NODES;
 use super::weather::Weather;
-use super::world::World;
+use super::world::{Local, World};
 use super::{FIVE, SECOND, THREE, ms, on_all_cores};
 use crate::driver::Input;
 
@@ -80,6 +80,32 @@ fn an_election_while_all_nodes_are_slow_does_not_send_the_lead_round_in_a_circle
         world.run_for(2 * SECOND).unwrap();
         let elections = term(&world).unwrap() - before;
         assert!((1..=4).contains(&elections), "seed {seed}: {elections} elections");
+    });
+}
+
+#[test]
+fn a_choked_leader_gives_way_for_good_although_its_followers_are_slow() {
+    on_all_cores(0..40, |seed| {
+        let mut world = settled(seed);
+        let hesitate = |world: &mut World, is_choked: bool| {
+            is_choked.then(|| world.input(0, Input::Choked));
+            [1, 2].into_iter().for_each(|node| world.nodes[node].is_hung = true);
+            world.run_for(ms(250)).unwrap();
+            for node in [1, 2] {
+                world.nodes[node].is_hung = false;
+                if world.nodes[node].writing.is_some() {
+                    world.within(ms(1), node, Local::Synced);
+                }
+            }
+            world.run_for(ms(1250)).unwrap();
+            world.leader(THREE)
+        };
+        assert_eq!(hesitate(&mut world, false), Some(0));
+        // Half of the time its own entries are lost too, so it cannot hand over.
+        world.black_hole = (seed % 2 == 0).then_some(0);
+        for _ in 0..6 {
+            assert!(matches!(hesitate(&mut world, true), Some(1 | 2)), "seed {seed}");
+        }
     });
 }
 

@@ -23,10 +23,10 @@ pub fn member(node: u32) -> MemberId {
 struct Network(RwLock<BTreeMap<NodeId, Weak<Log>>>);
 
 impl Transport for Network {
-    fn send(&self, to: NodeId, _: Lane, packet: Bytes) {
+    fn send(&self, to: NodeId, _: Lane, pieces: &[Bytes]) {
         // Under the lock, so that a node which has been unplugged is in nobody's hands.
         if let Some(log) = self.0.read().get(&to).and_then(Weak::upgrade) {
-            log.receive(packet);
+            log.receive(pieces.concat().into());
         }
     }
 }

@@ -33,6 +33,8 @@ use crate::net::leaders::{GroupMembers, PATIENCE};
 
 /// How long a proxy may take, beyond its pauses, before the next one is asked too.
 const PROXY_TIMEOUT: Duration = Duration::from_millis(40);
+/// A proxy may be this far ahead of its pauses. So it makes none while it is asked less often than it may ask.
+const BURST: Duration = Duration::from_millis(20);
 /// How long the second choice of proxy stays the first, once it has been the quicker.
 const PREFER_FOR: Duration = Duration::from_secs(1);
 /// When the leader is asked directly as well. That is after most elections, which no proxy can speed up.
@@ -98,6 +100,7 @@ impl Batcher {
 
     pub async fn run(mut self, mut waiting: mpsc::Receiver<Waiter>) -> Result<()> {
         let (mut batch, mut known) = (Vec::<Waiter>::new(), Stamp::default());
+        let mut paid_until = Instant::now();
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
             let (began, catalog) = (Instant::now(), self.client.copy.get());
             let route = self.route(&catalog);
@@ -120,8 +123,9 @@ impl Batcher {
                     )
                 });
             }
-            if !route.pause.is_zero() {
-                sleep_until(began + route.pause).await;
+            paid_until = paid_until.max(began) + route.pause;
+            if paid_until > Instant::now() + BURST {
+                sleep_until(paid_until - BURST).await;
             }
         }
         Ok(())

@@ -1,4 +1,5 @@
-//! Finding the links that carry small messages and lose large ones, as one does with a wrong MTU.
+//! Finding the links that carry small messages and lose large ones, as one does with a wrong MTU, or whose
+//! connections keep being reset.
 //!
 //! Pings and heartbeats pass over such a link, so a leader behind it keeps its lead and gets no write. A
 //! caller whose request is slow therefore sends it a large *echo*. If that is lost, the caller may be the
@@ -26,6 +27,10 @@ use super::peers::{Peers, Ping};
 const ECHO: &[u8] = &[0; 10 << 10];
 /// An echo is lost if it takes this long, and so many times as long as a ping: it may have to connect first.
 const PATIENCE: (Duration, u32) = (Duration::from_millis(300), 8);
+/// So many are sent in a row. One of them may fail, since it may have found a connection that was already dead.
+const ECHOES: usize = 12;
+/// No further one is begun after this long.
+const ECHOES_WITHIN: Duration = Duration::from_millis(100);
 /// For how long a finding holds.
 const FINDING_LIFE: Duration = Duration::from_millis(500);
 /// In a large cluster it holds this long for each node, since all may be waiting for the same one.
@@ -42,7 +47,7 @@ impl Call for Echo {
 
 /// Tells a leader that an echo to it was lost, and names the other members of its group.
 #[derive(Serialize, Deserialize)]
-pub(super) struct CheckLinks(pub Vec<NodeId>);
+struct CheckLinks(Vec<NodeId>);
 
 impl Call for CheckLinks {
     type Reply = ();
@@ -66,10 +71,17 @@ impl Peers {
             let began = Instant::now();
             self.call(node, &Ping).await.ok()?;
             let patience = PATIENCE.0 + PATIENCE.1 * began.elapsed();
-            match timeout(patience, self.call(node, &Echo(Bytes::from_static(ECHO)))).await {
-                Ok(reply) => reply.ok().map(|_| true),
-                Err(_) => Some(false),
+            let (mut has_failed, began) = (false, Instant::now());
+            for _ in (0..ECHOES).take_while(|_| began.elapsed() < ECHOES_WITHIN) {
+                match timeout(patience, self.call(node, &Echo(Bytes::from_static(ECHO)))).await {
+                    Ok(Ok(_)) => {}
+                    Ok(Err(_)) if !std::mem::replace(&mut has_failed, true) => {}
+                    // The node may have gone since its ping.
+                    Ok(Err(_)) => return self.call(node, &Ping).await.ok().map(|_| false),
+                    Err(_) => return Some(false),
+                }
             }
+            (!has_failed).then_some(true)
         };
         let found = found.await;
         if found == Some(false) {
@@ -77,6 +89,12 @@ impl Peers {
         }
         *finding = Some((found, Instant::now()));
         found
+    }
+
+    /// Tells a `leader` if large messages do not reach it, so that it tries the `others` of its group. Says whether it did.
+    pub(super) async fn complain_to(self: &Arc<Self>, leader: NodeId, others: Vec<NodeId>) -> bool {
+        self.carries_large(leader).await == Some(false)
+            && self.call(leader, &CheckLinks(others)).await.is_ok()
     }
 
     /// One bad link does not show which end is at fault.
@@ -103,7 +121,7 @@ pub(crate) fn serve(
             while peers.is_choked(&others).await {
                 if std::mem::take(&mut is_news) {
                     tracing::warn!(
-                        "this node's links lose large messages, as with a wrong MTU, so it gives up its leads"
+                        "this node's links lose large messages, as with a wrong MTU or resets, so it gives up its leads"
                     );
                 }
                 log.note_choked();

@@ -20,6 +20,7 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Catalog, Partition};
@@ -27,7 +28,6 @@ use trefoil_log::{Failure, Group};
 use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Term};
 
 use super::call::{Call, Handlers, NoReply};
-use super::echo::CheckLinks;
 use super::peers::{Peers, Ping};
 
 /// How long a request looks for a leader: several elections' worth.
@@ -218,6 +218,7 @@ impl Leaders {
         let deadline = Instant::now() + PATIENCE;
         let (mut maybe_done, mut pause) = (false, Duration::ZERO);
         let (mut node, mut round) = (self.guess(group_members), Vec::new());
+        let (mut broken_by, mut complaint) = (None, None);
         let is_abandoned = || abandoned.is_some_and(CancellationToken::is_cancelled);
         loop {
             if is_abandoned() {
@@ -242,7 +243,15 @@ impl Leaders {
                 }
                 Ok(Err(LeaderError::NotLeader(leader))) => hint = leader,
                 Ok(Err(LeaderError::Deposed)) => maybe_done = true,
-                Err(failure) => maybe_done |= failure.maybe_received,
+                Err(failure) => {
+                    maybe_done |= failure.maybe_received;
+                    // Such attempts end too soon for anybody to go round their leader.
+                    if failure.maybe_received && broken_by.replace(node) == Some(node) && complaint.as_ref().is_none_or(JoinHandle::is_finished) {
+                        let others = group_members.nodes.iter().copied().filter(|&it| it != node);
+                        let (peers, others) = (self.peers.clone(), others.collect());
+                        complaint = Some(tokio::spawn(async move { peers.complain_to(node, others).await }));
+                    }
+                }
             }
             if Instant::now() > deadline {
                 return Err(Unconfirmed { maybe_done, error: group_members.has_no_leader() });
@@ -377,8 +386,7 @@ impl Leaders {
             loop {
                 sleep(SLOW_AFTER).await;
                 let look = async {
-                    (!peers.carries_large(asked).await?).then_some(())?;
-                    peers.call(asked, &CheckLinks(others().collect())).await.ok()?;
+                    peers.complain_to(asked, others().collect()).await.then_some(())?;
                     ask_others(true, HANDOVER_WITHIN, may_stay).await
                 };
                 if let Some(way) = Box::pin(look).await {

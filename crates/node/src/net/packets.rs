@@ -42,7 +42,7 @@ impl Outbox {
 }
 
 impl Transport for Outbox {
-    fn send(&self, to: NodeId, kind: trefoil_log::Lane, packet: Bytes) {
+    fn send(&self, to: NodeId, kind: trefoil_log::Lane, pieces: &[Bytes]) {
         let Some(peer) = self.peer(to) else { return };
         let traffic_class = match kind {
             trefoil_log::Lane::Control => TrafficClass::Heartbeats,
@@ -50,7 +50,7 @@ impl Transport for Outbox {
         };
         peer.is_used.store(true, Relaxed);
         peer.is_watched.store(true, Relaxed);
-        self.peers.caller(&peer, traffic_class).tell(packet);
+        self.peers.caller(&peer, traffic_class).tell(pieces);
     }
 }
 

@@ -106,7 +106,10 @@ enum Command {
 
 impl Command {
     fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("commands always serialise").into()
+        // A buffer that grew would hold a large write twice for a moment.
+        let size = postcard::experimental::serialized_size(self);
+        let encoded = size.and_then(|size| postcard::to_io(self, Vec::with_capacity(size)));
+        encoded.expect("commands always serialise").into()
     }
 }
 

@@ -152,7 +152,8 @@ impl World {
 pub struct Socket(pub NodeId);
 
 impl Transport for Socket {
-    fn send(&self, to: NodeId, lane: Lane, packet: Bytes) {
+    fn send(&self, to: NodeId, lane: Lane, pieces: &[Bytes]) {
+        let packet = Bytes::from(pieces.concat());
         let traffic = if lane == Lane::Bulk { Traffic::Entries } else { Traffic::Control };
         let (world, from) = (world(), self.0);
         let Some(sender) = world.machine(from).node() else { return };

@@ -66,7 +66,7 @@ fn serve() -> Result<std::convert::Infallible> {
     let messages = Builder::new_current_thread().enable_all().build()?;
     let callers = [panel_calls, analyst_calls].map(|it| sockets::caller(messages.handle(), it));
     // A connection that was not taken up would not answer the node's probes.
-    callers.iter().for_each(|caller| caller.tell(Bytes::new()));
+    callers.iter().for_each(|caller| caller.tell(&[]));
     let uplink = Arc::new(Uplink(callers));
     let memory = Arc::new(QueryMemory::borrowed(setup.memory_bytes, uplink.clone()));
     // On a full disk there is no folder, and only a query that must spill fails.
