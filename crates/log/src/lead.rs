@@ -278,8 +278,10 @@ impl Lead {
                 && self.followers.presence(raft, *voter) == Presence::CaughtUp
                 && self.followers.condition(*voter).suits_a_leader()
         };
-        let is_slow = |voter: &u64| self.followers.told_condition(*voter).is_none_or(|it| it.is_slow);
-        let is_choked = |voter: &u64| self.followers.told_condition(*voter).is_none_or(|it| it.is_choked);
+        let is_slow =
+            |voter: &u64| self.followers.told_condition(*voter).is_none_or(|it| it.is_slow);
+        let is_choked =
+            |voter: &u64| self.followers.told_condition(*voter).is_none_or(|it| it.is_choked);
         let mut fit = voters(raft).filter(is_fit);
         if !self.condition.suits_a_leader() {
             let rank = |it: &u64| (matched(raft, *it), is_wanted(member_id(*it)), is_preferred(it));
@@ -288,12 +290,17 @@ impl Lead {
             let rank = |voter: &u64| (is_preferred(voter), matched(raft, *voter));
             Some((fit.filter(|voter| is_wanted(member_id(*voter))).max_by_key(rank)?, Urge::Now))
         } else if self.has_stalled_disk || self.condition.is_choked {
-            let is_better = |it: &u64| if self.condition.is_choked { !is_choked(it) } else { !is_slow(it) };
+            let is_better =
+                |it: &u64| if self.condition.is_choked { !is_choked(it) } else { !is_slow(it) };
             let better = fit.filter(|voter| is_better(voter) && is_wanted(member_id(*voter)));
-            Some((better.max_by_key(|it| (!is_slow(it), is_preferred(it), matched(raft, *it)))?, Urge::Now))
+            Some((
+                better.max_by_key(|it| (!is_slow(it), is_preferred(it), matched(raft, *it)))?,
+                Urge::Now,
+            ))
         } else {
             let heir = fit.find(|voter| is_preferred(voter) && is_wanted(member_id(*voter)));
-            let is_no_slower = |heir: &u64| !is_slow(heir) || (self.condition.is_slow && !is_choked(heir));
+            let is_no_slower =
+                |heir: &u64| !is_slow(heir) || (self.condition.is_slow && !is_choked(heir));
             Some((heir.filter(is_no_slower).filter(|_| !is_preferred(&raft.id))?, Urge::OnceSteady))
         }
     }
@@ -337,7 +344,9 @@ impl Lead {
         if self.stall.take_report() {
             let (term, is_choked) = (self.term, self.condition.is_choked);
             let others = voters(raft).filter(|voter| *voter != raft.id);
-            others.for_each(|voter| outbox.note(self.group, voter, Note::Stalled { term, is_choked }));
+            others.for_each(|voter| {
+                outbox.note(self.group, voter, Note::Stalled { term, is_choked })
+            });
         }
     }
 

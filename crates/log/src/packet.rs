@@ -137,7 +137,11 @@ pub(crate) struct Packet {
 }
 
 /// Writes a message after `pieces` and `out`. Protobuf's fields may come in any order, so each entry's data comes last.
-fn write_sharing(message: &eraftpb::Message, out: &mut Vec<u8>, pieces: &mut Vec<Bytes>) -> ProtobufResult<()> {
+fn write_sharing(
+    message: &eraftpb::Message,
+    out: &mut Vec<u8>,
+    pieces: &mut Vec<Bytes>,
+) -> ProtobufResult<()> {
     if message.entries.iter().all(|entry| entry.data.len() < SHARED_FROM) {
         return message.write_to_vec(out);
     }
@@ -395,7 +399,10 @@ mod tests {
         };
         let entries = [(5, 3), (6, 0), (7, 1 << 20), (8, SHARED_FROM)].map(entry);
         let mut outbox = Outbox::default();
-        outbox.raft(PartitionId(1), eraftpb::Message { entries: entries.to_vec().into(), ..append(5, 0) });
+        outbox.raft(
+            PartitionId(1),
+            eraftpb::Message { entries: entries.to_vec().into(), ..append(5, 0) },
+        );
         outbox.raft(PartitionId(2), append(5, 10));
         let packet = outbox.take_packets(member_id(FROM)).remove(0);
         assert!(packet.pieces().iter().any(|piece| piece.as_ptr() == entries[2].data.as_ptr()));

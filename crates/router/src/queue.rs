@@ -55,6 +55,11 @@ impl Tier {
     /// From the highest priority to the lowest.
     pub const ALL: [Self; 3] = [Self::Small, Self::Large, Self::Lowest];
 
+    /// That of a panel's request of this size.
+    pub fn of(size: Duration) -> Self {
+        Self::of_level(level_of(size))
+    }
+
     fn of_level(level: usize) -> Self {
         match level {
             ..LARGE => Self::Small,

@@ -8,6 +8,7 @@
 //! their mean wait. If it stays too long while the processors are busy, the node is *overloaded*. It then has
 //! *places* for as many queries as keep the mean wait short, and one rule: **a query is refused if the places
 //! are taken by queries that cost no more than it does.** The processors stay busy, since the places are full.
+//! The cheap queries that make up under half of the work are never refused, since that would not help.
 //!
 //! Costs are only compared with one another, and the rest is measured. So nothing here depends on how fast scans
 //! are, on the number of threads, or on what else the machine runs.
@@ -17,8 +18,10 @@ use std::time::{Duration, Instant};
 
 use trefoil_model::UserId;
 
-/// The mean wait beyond which a node is falling behind. Its places keep the mean at half of this.
-const LONGEST_MEAN_WAIT: Duration = Duration::from_millis(100);
+/// The places keep the mean wait at the typical cost of the work, within these bounds.
+const MEAN_WAIT: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(100));
+/// A node is falling behind if the mean wait is so many times that.
+const BEHIND: f64 = 2.5;
 const FEWEST_PLACES: f64 = 8.0;
 /// A node is overloaded after so long at twice that wait, and after half as long at three times or more.
 const BURST: Duration = Duration::from_secs(4);
@@ -32,8 +35,9 @@ const CALM_SHARE: f64 = 0.1;
 const EXCUSE: Duration = Duration::from_secs(30);
 /// A stall, in which no query ends, excuses so many times its length. Its backlog waits in the clients.
 const EXCUSE_PER_STALL: u32 = 4;
-/// Clients that are no dashboards wait for each answer, and so slow down by themselves. They have these places.
-const PATIENT_PLACES: usize = 256;
+/// Clients that are no dashboards wait for each answer, and so slow down by themselves. A node has these places
+/// if it has seen no refresh for so long.
+const PATIENT: (usize, Duration) = (256, Duration::from_secs(60));
 /// Beyond this many, any query is refused.
 const MAX_QUERIES: usize = 4096;
 
@@ -44,11 +48,12 @@ pub struct Magnitude(u8);
 impl Magnitude {
     const UNIT: Duration = Duration::from_micros(250);
     const COUNT: usize = 24;
+    const GREATEST: Self = Self(Self::COUNT as u8 - 1);
 
     /// That of a cost.
     pub fn of(cost: Duration) -> Self {
         let units = cost.as_micros() / Self::UNIT.as_micros();
-        Self(units.checked_ilog2().map_or(0, |log| log + 1).min(Self::COUNT as u32 - 1) as u8)
+        Self(units.checked_ilog2().map_or(0, |log| log + 1).min(Self::GREATEST.0.into()) as u8)
     }
 
     /// The least to expect of a statement for which this was expected, and which has just cost so much. It
@@ -71,7 +76,7 @@ pub struct QueryId(u64);
 pub struct Demand {
     /// Whose it is.
     pub user: UserId,
-    /// Whether it holds a connection that panels share.
+    /// Whether it is known to hold a connection that panels share.
     pub is_dashboards: bool,
     /// Its cost.
     pub cost: Magnitude,
@@ -81,8 +86,7 @@ pub struct Demand {
 #[derive(Default)]
 struct Recent {
     answered: f64,
-    abandoned: f64,
-    answered_work: f64,
+    answered_work: [f64; Magnitude::COUNT],
     refused_work: f64,
 }
 
@@ -93,8 +97,7 @@ pub struct Shedder {
     queries: BTreeMap<QueryId, (Demand, Instant)>,
     by_cost: [usize; Magnitude::COUNT],
     by_user: BTreeMap<UserId, usize>,
-    /// When a query of each user's dashboards last came.
-    viewers: BTreeMap<UserId, Instant>,
+    last_dashboard: Option<Instant>,
     recent: Recent,
     now: Instant,
     /// Since when it has had queries, and none has ended.
@@ -115,7 +118,7 @@ impl Shedder {
             queries: BTreeMap::new(),
             by_cost: [0; Magnitude::COUNT],
             by_user: BTreeMap::new(),
-            viewers: BTreeMap::new(),
+            last_dashboard: None,
             recent: Recent::default(),
             now,
             waiting_since: now,
@@ -133,9 +136,6 @@ impl Shedder {
         if self.queries.is_empty() {
             self.waiting_since = now;
         }
-        if demand.is_dashboards {
-            self.viewers.insert(demand.user, now);
-        }
         self.last_id += 1;
         let id = QueryId(self.last_id);
         (self.queries.len() < MAX_QUERIES && self.admits(demand)).then(|| {
@@ -147,8 +147,7 @@ impl Shedder {
     /// More is known of a query. Says whether it may go on, as it does unless that was bad news. If not, it has left.
     pub fn revise(&mut self, id: QueryId, demand: Demand) -> bool {
         let Some((known, came)) = self.remove(id) else { return true };
-        let is_no_worse = demand.cost <= known.cost && demand.is_dashboards == known.is_dashboards;
-        let may_go_on = is_no_worse || self.admits(demand);
+        let may_go_on = demand.cost <= known.cost || self.admits(demand);
         may_go_on.then(|| self.add(id, demand, came)).is_some()
     }
 
@@ -161,11 +160,10 @@ impl Shedder {
         if self.needs_ticks() && stall > SLOW / 2 && is_answered {
             self.excuse(now + EXCUSE.min(stall * EXCUSE_PER_STALL));
         }
-        match is_answered {
-            true => self.recent.answered += 1.0,
-            false => self.recent.abandoned += 1.0,
+        if is_answered {
+            self.recent.answered += 1.0;
+            self.recent.answered_work[usize::from(demand.cost.0)] += demand.cost.work();
         }
-        self.recent.answered_work += if is_answered { demand.cost.work() } else { 0.0 };
     }
 
     /// Notes a query that a replica which has failed would have answered more cheaply. Only the first of a run counts.
@@ -173,12 +171,6 @@ impl Shedder {
         if self.last_displaced.replace(now).is_none_or(|last| now - last > EXCUSE) {
             self.excuse(now + EXCUSE);
         }
-    }
-
-    /// Whether it is overloaded, and most queries are abandoned. They have then queued in their clients for
-    /// nearly their whole time-outs.
-    pub fn is_swamped(&self) -> bool {
-        self.overloaded_since.is_some() && self.recent.abandoned > self.recent.answered
     }
 
     /// Whether [`Self::tick`] is needed, some tens of times a second.
@@ -195,42 +187,56 @@ impl Shedder {
         for (id, (demand, came)) in Vec::from_iter(slow.map(|(&id, &query)| (id, query))) {
             let cost = Magnitude::of((now - came) / WAIT_PER_COST);
             holding += usize::from(demand.is_dashboards);
-            if !demand.is_dashboards {
-                // It has a connection to itself, and is left to the queues.
+            let dearer = Demand { cost, ..demand };
+            if cost > demand.cost {
                 self.remove(id);
-            } else if cost > demand.cost && !self.revise(id, Demand { cost, ..demand }) {
-                refused.push(id);
+                // Its work so far would be lost, so it is refused only once it is long past use.
+                match !demand.is_dashboards || now - came < BURST || self.admits(dearer) {
+                    true => self.add(id, dearer, came),
+                    false => refused.push(id),
+                }
             }
         }
         // Whatever these wait for, they hold their connections.
         if is_busy || holding as f64 > FEWEST_PLACES {
             self.last_busy = Some(now);
         }
-        self.viewers.retain(|_, last| now - *last < SLOW);
         refused
     }
 
-    /// How many queries are under way if they take this `wait` on average.
-    fn places_at(&self, wait: Duration) -> f64 {
-        FEWEST_PLACES.max(self.recent.answered * wait.div_duration_f64(SLOW))
+    /// How many queries are under way if they wait so many `times` as long as they should.
+    fn places(&self, times: f64) -> f64 {
+        let wait =
+            (Magnitude::UNIT * self.typical_cost().work() as u32).clamp(MEAN_WAIT.0, MEAN_WAIT.1);
+        FEWEST_PLACES.max(times * self.recent.answered * wait.div_duration_f64(SLOW))
     }
 
-    fn has_place_for(&self, Demand { user, is_dashboards, cost }: Demand) -> bool {
-        let places = self.places_at(LONGEST_MEAN_WAIT / 2) as usize;
+    fn has_place_for(&self, Demand { user, cost, .. }: Demand) -> bool {
+        let places = self.places(1.0) as usize;
         let ahead: usize = self.by_cost[..=usize::from(cost.0)].iter().sum();
         let own = self.by_user.get(&user).copied().unwrap_or(0);
         let users = self.by_user.len() + usize::from(own == 0);
-        let is_patient = !is_dashboards && self.viewers.keys().all(|&viewer| viewer == user);
-        // A page's panels come together, which shows nothing until some of them have had to wait.
-        let is_clump = || {
-            let oldest = self.queries.values().find(|(other, _)| other.cost <= cost);
-            oldest.is_none_or(|&(_, came)| {
-                self.now.saturating_duration_since(came) < LONGEST_MEAN_WAIT / 4
-            })
-        };
-        ahead < if is_patient { places.max(PATIENT_PLACES) } else { places }
+        let is_patient = self
+            .last_dashboard
+            .is_none_or(|last| self.now.saturating_duration_since(last) > PATIENT.1);
+        ahead < if is_patient { places.max(PATIENT.0) } else { places }
             || own < places.div_ceil(users)
-            || is_clump()
+            || cost < self.typical_cost()
+    }
+
+    /// The cost up to which half of the work goes, of the queries that are under way or have just been answered.
+    fn typical_cost(&self) -> Magnitude {
+        let work = |cost: Magnitude| {
+            let at = usize::from(cost.0);
+            self.by_cost[at] as f64 * cost.work() + self.recent.answered_work[at]
+        };
+        let mut costs = (0..=Magnitude::GREATEST.0).map(Magnitude);
+        let mut left = costs.clone().map(work).sum::<f64>() / 2.0;
+        let is_past_half = |&cost: &Magnitude| {
+            left -= work(cost);
+            left <= 0.0
+        };
+        costs.find(is_past_half).unwrap_or_default()
     }
 
     fn admits(&mut self, demand: Demand) -> bool {
@@ -241,6 +247,7 @@ impl Shedder {
     }
 
     fn add(&mut self, id: QueryId, demand: Demand, came: Instant) {
+        self.last_dashboard = self.last_dashboard.max(demand.is_dashboards.then_some(came));
         self.by_cost[usize::from(demand.cost.0)] += 1;
         *self.by_user.entry(demand.user).or_default() += 1;
         self.queries.insert(id, (demand, came));
@@ -269,19 +276,20 @@ impl Shedder {
         let elapsed = now.saturating_duration_since(self.now);
         self.now += elapsed;
         let kept = (-elapsed.div_duration_f64(SLOW)).exp();
-        let Recent { answered, abandoned, answered_work, refused_work } = &mut self.recent;
-        [answered, abandoned, answered_work, refused_work].into_iter().for_each(|sum| *sum *= kept);
+        let Recent { answered, answered_work, refused_work } = &mut self.recent;
+        answered_work.iter_mut().chain([answered, refused_work]).for_each(|sum| *sum *= kept);
 
         let is_stalled = now.saturating_duration_since(self.waiting_since) > SLOW / 2;
         let may_refuse = self.was_busy_within(2 * SLOW) && now >= self.excused_until;
         if let Some(since) = self.overloaded_since {
-            let is_calm = self.recent.refused_work < CALM_SHARE * self.recent.answered_work;
+            let is_calm = self.recent.refused_work
+                < CALM_SHARE * self.recent.answered_work.iter().sum::<f64>();
             if !may_refuse || is_calm && now.saturating_duration_since(since) > SLOW {
                 (self.overloaded_since, self.arrears) = (None, BURST / 2);
             }
             return;
         }
-        let excess = self.queries.len() as f64 / self.places_at(LONGEST_MEAN_WAIT) - 1.0;
+        let excess = self.queries.len() as f64 / self.places(BEHIND) - 1.0;
         self.arrears = match may_refuse && !is_stalled {
             true if excess > 0.0 => self.arrears + elapsed.mul_f64(excess.min(2.0)),
             _ => self.arrears.saturating_sub(elapsed),

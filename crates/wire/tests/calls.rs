@@ -215,7 +215,9 @@ async fn a_call_finds_a_reset_that_only_the_other_end_has_seen_before_the_first_
 async fn notes_arrive_in_order() {
     let (caller, parrot) = parrot();
     let notes = [Bytes::from(vec![1; MIB]), Bytes::new(), "last".into()];
-    notes.iter().for_each(|note| caller.tell(&[note.slice(..note.len() / 2), note.slice(note.len() / 2..)]));
+    notes.iter().for_each(|note| {
+        caller.tell(&[note.slice(..note.len() / 2), note.slice(note.len() / 2..)])
+    });
     until(|| parrot.notes.lock().len() == notes.len()).await;
     assert!(*parrot.notes.lock() == notes);
 }

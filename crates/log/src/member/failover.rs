@@ -66,7 +66,8 @@ impl Member {
     /// Gives up on a leader that has stalled, unless this member may be the reason.
     pub(super) fn challenge(&mut self, leader: u64, is_choked: bool, context: &Context) {
         let health = &context.health;
-        let may_be_reason = if is_choked { health.is_choked() } else { health.has_just_been_slow() };
+        let may_be_reason =
+            if is_choked { health.is_choked() } else { health.has_just_been_slow() };
         if self.condition(context).suits_a_leader() && !may_be_reason {
             self.give_up_on(leader);
         }

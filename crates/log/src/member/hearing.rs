@@ -194,7 +194,9 @@ impl Member {
             }
             Note::Starting if self.is_silent() => self.doubt.iter_mut().for_each(Doubt::wait_anew),
             Note::Resigned(term) if term == self.raft.term => self.give_up_on(from),
-            Note::Stalled { term, is_choked } if term == self.raft.term => self.challenge(from, is_choked, context),
+            Note::Stalled { term, is_choked } if term == self.raft.term => {
+                self.challenge(from, is_choked, context)
+            }
             Note::Sleep(last) => self.told_to_sleep(last),
             Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
             Note::Started => self.raft.ping(),

@@ -246,10 +246,16 @@ impl Leaders {
                 Err(failure) => {
                     maybe_done |= failure.maybe_received;
                     // Such attempts end too soon for anybody to go round their leader.
-                    if failure.maybe_received && broken_by.replace(node) == Some(node) && complaint.as_ref().is_none_or(JoinHandle::is_finished) {
+                    if failure.maybe_received
+                        && broken_by.replace(node) == Some(node)
+                        && complaint.as_ref().is_none_or(JoinHandle::is_finished)
+                    {
                         let others = group_members.nodes.iter().copied().filter(|&it| it != node);
                         let (peers, others) = (self.peers.clone(), others.collect());
-                        complaint = Some(tokio::spawn(async move { peers.complain_to(node, others).await }));
+                        complaint =
+                            Some(tokio::spawn(
+                                async move { peers.complain_to(node, others).await },
+                            ));
                     }
                 }
             }

@@ -2,8 +2,6 @@
 //!
 //! Clients do not say that they are dashboards. But a dashboard server sends all its panels through one
 //! pool, so a connection that has carried a refresh is taken to be a dashboard's, whatever comes next on it.
-//! A client that gives up on a query often closes its connection too, so that none lives to see a refresh. When that
-//! swamps the node, all connections from the same host count as dashboards'.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -25,8 +23,7 @@ impl Dashboards {
     }
 
     pub fn has(&self, connection: SocketAddr) -> bool {
-        let has = |key| self.0.get(&key).is_some_and(|last| last.elapsed() < LIFE);
-        has(connection) || has(host_of(connection))
+        self.0.get(&connection).is_some_and(|last| last.elapsed() < LIFE)
     }
 
     pub fn add(&self, connection: SocketAddr) {
@@ -34,13 +31,4 @@ impl Dashboards {
             self.0.insert(connection, Instant::now(), CONNECTION_BYTES);
         }
     }
-
-    pub fn add_host_of(&self, connection: SocketAddr) {
-        self.add(host_of(connection));
-    }
-}
-
-/// The key that stands for all connections from the same host.
-fn host_of(connection: SocketAddr) -> SocketAddr {
-    SocketAddr::new(connection.ip(), 0)
 }

@@ -130,15 +130,19 @@ impl Permit {
                 self.connection.into_iter().for_each(|it| self.admission.dashboards.add(it));
                 state.is_dashboards = true;
             }
+            let class = Class::of(kind, price, state.is_dashboards);
             let scans = state.scans.get_or_insert_default();
             if !routes.is_empty() {
                 *scans = scans.saturating_add(price);
+            }
+            // An analyst waits instead.
+            if !routes.is_empty() && (class == Class::Panel || state.is_dashboards) {
                 self.revise(&state, routes.iter().any(|route| route.is_displaced))?;
             }
             if state.class == Class::Analyst {
                 return Ok(Class::Analyst);
             }
-            Class::of(kind, price, state.is_dashboards)
+            class
         };
         if class == Class::Analyst {
             self.expect(|last| Expectation { as_analysts: Some(price), ..last });
@@ -214,10 +218,8 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        if let Some(id) = self.state.get_mut().sheddable
-            && self.admission.shedding.leave(id, false)
-        {
-            self.connection.into_iter().for_each(|it| self.admission.dashboards.add_host_of(it));
+        if let Some(id) = self.state.get_mut().sheddable {
+            self.admission.shedding.leave(id, false);
         }
     }
 }

@@ -56,12 +56,11 @@ impl Shedding {
         shedder.revise(id, demand)
     }
 
-    /// Must follow for every query that has entered. Says whether the node [is swamped](Shedder::is_swamped).
-    pub fn leave(&self, id: QueryId, is_answered: bool) -> bool {
+    /// Must follow for every query that has entered.
+    pub fn leave(&self, id: QueryId, is_answered: bool) {
         let mut state = self.state.lock();
         state.refusals.remove(&id);
         state.shedder.leave(id, is_answered, Instant::now());
-        state.shedder.is_swamped()
     }
 
     async fn keep_ticking(self: Arc<Self>) {

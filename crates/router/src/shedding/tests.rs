@@ -140,7 +140,7 @@ fn an_overload_refuses_only_the_dearest_and_at_once_whatever_the_scale_of_the_pr
         };
         let queries = run(&[kind(2, 24), kind(8, 12), kind(200, 60)], 0..0);
         let case = format!("{times_capacity} times, priced at {scale} times");
-        assert!(share(&queries, 2, LATER, true, 100) > 0.995, "{case}");
+        assert!(share(&queries, 2, LATER, true, 100) == 1.0, "{case}");
         assert!(share(&queries, 8, LATER, true, 100) > 0.97, "{case}");
         let [at_once, ever] = [1, 9_000].map(|ms| share(&queries, 200, LATER, false, ms));
         assert!(at_once > 0.9 * ever, "{case}: {at_once} of {ever}");
@@ -164,10 +164,17 @@ fn a_burst_a_stall_a_slow_network_and_the_panels_of_a_lost_replica_are_answered_
         ("a slow network", (Query { delay: 300, ..query(2) }, 10, ALWAYS), 0..0),
         ("a loss", (displaced, 25, 1_000..11_000), 0..0),
         ("a few slow ones", (query(1_900), 900, ALWAYS), 0..0),
-        ("clients that wait", (Query { is_patient: true, ..query(200) }, 25, 0..20_000), 0..0),
     ] {
         assert!(are_all_answered(&run(&[(query(4), 10, ALWAYS), other], stall)), "{case}");
     }
+}
+
+#[test]
+fn clients_that_wait_are_refused_only_beside_dashboards() {
+    let patient = (Query { is_patient: true, ..query(200) }, 25, 0..20_000);
+    assert!(are_all_answered(&run(std::slice::from_ref(&patient), 0..0)));
+    let queries = run(&[(query(4), 10, ALWAYS), patient], 0..0);
+    assert_eq!(share(&queries, 4, LATER, true, 100), 1.0);
 }
 
 #[test]

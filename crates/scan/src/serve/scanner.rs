@@ -148,6 +148,7 @@ impl Scanner {
     ) -> impl Future<Output = Piece> {
         let (meter, work) = (&request.meter, Box::pin(contain(work.map(Ok))));
         async move {
+            let began = Instant::now();
             let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
             // What has been queued runs at a lower priority, and so loses time by design.
             if pools::class() == Class::Panel && !request.is_queued() {
@@ -156,7 +157,9 @@ impl Scanner {
             // This scan is over, and must not count in the load that its own reply reports.
             let (queued, load) = (request.finish(), self.load());
             let (work, reads) = (meter.total(), meter.reads());
-            let fair_wait = queued.min(work * FAIR_STRETCH);
+            // What has given way by design does not show that its replicas would keep others waiting.
+            let fair_wait =
+                if request.gives_way() { began.elapsed() } else { queued.min(work * FAIR_STRETCH) };
             Piece::End(end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }))
         }
     }

@@ -157,6 +157,11 @@ impl Request {
         task.fallible().await.unwrap_or_else(|| Err(ErrorKind::Cancelled.error("the scan is over")))
     }
 
+    /// Whether it is so large that its threads give way to most others.
+    pub fn gives_way(&self) -> bool {
+        Tier::of(self.size()) != Tier::Small
+    }
+
     /// Whether any of its work has been too large to do at once.
     pub fn is_queued(&self) -> bool {
         self.id.get().is_some()
