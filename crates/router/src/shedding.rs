@@ -21,7 +21,7 @@ use trefoil_model::UserId;
 /// The places keep the mean wait at the typical cost of the work, within these bounds.
 const MEAN_WAIT: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(100));
 /// A node is falling behind if the mean wait is so many times that.
-const BEHIND: f64 = 2.5;
+const BEHIND: f64 = 2.0;
 const FEWEST_PLACES: f64 = 8.0;
 /// A node is overloaded after so long at twice that wait, and after half as long at three times or more.
 const BURST: Duration = Duration::from_secs(4);

@@ -10,7 +10,7 @@ const POOL: usize = 64;
 const MS: Duration = Duration::from_millis(1);
 const ALWAYS: Range<u32> = 0..59_000;
 /// From when an overload has been noticed, and the client's own queue has drained.
-const LATER: Range<u32> = 6_000..59_000;
+const LATER: Range<u32> = 12_000..59_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Query {
