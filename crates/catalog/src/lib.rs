@@ -16,6 +16,7 @@ mod example;
 mod fork;
 mod placement;
 mod proxies;
+mod redefinition;
 mod redundancy;
 mod reinstate;
 mod removal;
@@ -29,7 +30,6 @@ mod stamps;
 mod state;
 mod time;
 mod trash;
-mod uncommitted;
 mod users;
 mod watermarks;
 
@@ -43,6 +43,7 @@ pub use coverage::Coverage;
 pub use epoch::{Basis, Epoch};
 pub use placement::{DiskReport, Health, REPLICAS, ShardPlan, check_zone, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
+pub use redefinition::{Redefinition, was_lost};
 pub use redundancy::{
     Answers, MemberReport, Memberships, TOO_FEW_NODES, ZONE_REDUNDANCY, own_shortcoming, risks,
     why_needed, zone_risks,
@@ -60,7 +61,6 @@ pub use state::{
 };
 pub use time::{Clocks, Correction, TimeSetting, Timekeeping};
 pub use trash::{Trash, TrashItem, TrashKey};
-pub use uncommitted::Uncommitted;
 pub use users::{MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};
 
 pub use crate::watermarks::{Stamped, WatermarkDelta, WriteWatermarks};

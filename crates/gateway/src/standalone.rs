@@ -75,7 +75,7 @@ pub(crate) async fn run(
         Outcome::Rows(answer) => {
             Effect::Rows(unsent::answer(answer).until_even_if_unread(for_rows))
         }
-        Outcome::Deleted(rows) => Effect::Done { command: "DELETE", rows: rows as usize },
+        Outcome::Counted(command, rows) => Effect::Done { command, rows: rows as usize },
         Outcome::Inserted(rows) => Effect::Done { command: "INSERT", rows },
         Outcome::Done(command) => Effect::Done { command, rows: 0 },
         _ => return Err(needs_a_connection()),
@@ -129,7 +129,7 @@ impl<'a> Repeated<'a> {
         };
         match execute(self.session, self.statement, parameters, types).await? {
             Outcome::Inserted(rows) => self.saved += rows,
-            Outcome::Deleted(rows) => self.saved += rows as usize,
+            Outcome::Counted(_, rows) => self.saved += rows as usize,
             Outcome::Batched(_) | Outcome::Done(_) => {}
             Outcome::Rows(_) => {
                 return Err(ErrorKind::Unsupported.error("a query cannot be sent as an update"));

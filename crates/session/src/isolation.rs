@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use trefoil_cluster::{Settings, Snapshot, recency};
 use trefoil_model::{ErrorKind, Result, SnapshotId, cut_name};
 use trefoil_sql::modes::Isolation;
-use trefoil_sql::statement::{Command, Statement};
+use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
 
@@ -51,7 +51,9 @@ impl HeldSnapshot {
             }
             Delete(_) if self.has_read => return refuse("a deletion after a read"),
             InsertValues(to, _) | InsertQuery(to, _) | CopyIn(to, ..) => Some(&to.table),
-            Delete(_) | CreateTable { .. } | AlterTable { .. } | Trash(_) => None,
+            Delete(_) | CreateTable { .. } | Trash(_) => None,
+            Define(it) if matches!(**it, Definition::Drop { .. }) => return Ok(()),
+            Define(_) => None,
             Backup(request) if matches!(request.action, trefoil_backup::Action::Restore { .. }) => {
                 None
             }
@@ -87,6 +89,9 @@ impl Session {
     /// Lets a statement into such a transaction. Its first query takes the snapshot.
     pub(super) async fn isolate(&mut self, statement: &Statement) -> Result<()> {
         let copies = !self.current().held.has_read && self.inserts_from_table(statement).await?;
+        if !self.current().held.written.is_empty() && self.names_a_view(statement) {
+            self.current().held.lacks_more = true;
+        }
         let transaction = self.current();
         transaction.held.admit(statement, transaction.modes.isolation, copies)?;
         let is_query = copies || statement.is_query() && statement.query().is_some();
@@ -100,13 +105,16 @@ impl Session {
 
     /// Whether it is an `INSERT` whose rows may come from a table.
     async fn inserts_from_table(&self, statement: &Statement) -> Result<bool> {
-        let inserts = matches!(*statement.0, Command::InsertValues(..) | Command::InsertQuery(..));
+        let inserts = matches!(
+            *statement.0,
+            Command::InsertValues(..) | Command::InsertQuery(..) | Command::Define(_)
+        );
         if !inserts || !may_read(statement) {
             return Ok(false);
         }
         let Snapshot { stamp, catalog } = self.fresh_snapshot().await?;
         let tables = Vec::from_iter(catalog.tables_at(stamp).map(|it| it.table_as_of(stamp)));
-        let names = BTreeSet::from_iter(tables.iter().map(|it| cut_name(&it.name)));
+        let names = BTreeSet::from_iter(tables.iter().map(|it| cut_name(it.own_name())));
         Ok(statement.has_name(|name| names.contains(name)))
     }
 

@@ -18,6 +18,8 @@ use trefoil_model::{
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
 
+use super::conform::Fields;
+use super::declared::Rules;
 use super::rounding::RoundedOff;
 
 /// One value on its way into a column.
@@ -256,6 +258,9 @@ pub(super) struct RowsBuilder {
     style: TimeStyle,
     /// The table's column, and its role, for each position of the statement.
     targets: Vec<(usize, ColumnRole)>,
+    /// How many of those the statement gives. The rest get their defaults as each row is begun.
+    width: usize,
+    rules: Option<Arc<Rules>>,
     row_bytes: usize,
     times: Vec<i64>,
     pub rounded_off: RoundedOff,
@@ -267,8 +272,18 @@ pub(super) struct RowsBuilder {
 }
 
 impl RowsBuilder {
-    /// `columns` must include the whole primary key.
-    pub fn new(table: Arc<Table>, columns: &[usize], style: TimeStyle) -> Self {
+    /// `given` must include each column of the primary key that the rules give no value.
+    pub fn following(
+        rules: Option<Arc<Rules>>,
+        table: Arc<Table>,
+        given: &[usize],
+        style: TimeStyle,
+    ) -> Self {
+        let implied = rules.as_ref().map_or(Vec::new(), |it| it.implied(given));
+        let implied_bytes =
+            rules.iter().flat_map(|it| implied.iter().map(|&at| it.default_bytes(at)));
+        let (row_bytes, columns) =
+            (table.row_bytes() + implied_bytes.sum::<usize>(), [given, &implied].concat());
         let tag = |&column: &usize| TagBuilder {
             ty: table.columns[column].ty,
             column: TagColumn::default(),
@@ -281,7 +296,9 @@ impl RowsBuilder {
         Self {
             style,
             targets: columns.iter().map(|&column| (column, table.role(column))).collect(),
-            row_bytes: table.row_bytes(),
+            width: given.len(),
+            rules,
+            row_bytes,
             times: Vec::new(),
             rounded_off: RoundedOff::default(),
             time_above: Vec::new(),
@@ -293,7 +310,7 @@ impl RowsBuilder {
 
     /// The number of fields in a row.
     pub fn width(&self) -> usize {
-        self.targets.len()
+        self.width
     }
 
     /// The name of the column at this position of the statement.
@@ -319,6 +336,9 @@ impl RowsBuilder {
     /// Adds the same field of the key as the row above has.
     #[inline]
     pub fn repeat(&mut self, position: usize) {
+        if position == 0 && self.width < self.targets.len() {
+            self.push_implied().expect("the row above took the same defaults");
+        }
         match self.targets[position].1 {
             ColumnRole::Time => {
                 self.rounded_off.repeat(self.times.len());
@@ -340,25 +360,85 @@ impl RowsBuilder {
 
     /// One for the same columns, with no rows.
     fn emptied(&self) -> Self {
-        let columns: Vec<usize> = self.targets.iter().map(|&(column, _)| column).collect();
-        Self::new(self.table.clone(), &columns, self.style)
+        let columns: Vec<usize> =
+            self.targets[..self.width].iter().map(|&(column, _)| column).collect();
+        Self::following(self.rules.clone(), self.table.clone(), &columns, self.style)
     }
 
     /// Adds the field at `position` of a row. The caller says which row an error is in.
     #[inline]
     pub fn push(&mut self, position: usize, field: Field) -> Result<()> {
-        let pushed = match self.targets[position].1 {
+        match self.rules {
+            None => self.push_stored(position, field),
+            Some(_) => self.push_by_rules(position, |rules, column, push| {
+                rules.with_stored(column, field, push)
+            }),
+        }
+    }
+
+    /// Adds the default of the column at `position`.
+    pub fn push_default(&mut self, position: usize) -> Result<()> {
+        match self.rules {
+            None => self.push_stored(position, Field::Null),
+            Some(_) => {
+                self.push_by_rules(position, |rules, column, push| push(rules.default(column)?))
+            }
+        }
+    }
+
+    /// Adds the one value of an array.
+    pub fn push_array(&mut self, position: usize, array: &ArrayRef) -> Result<()> {
+        let style = self.style;
+        if self.rules.as_ref().is_some_and(|it| it.converts(self.targets[position].0)) {
+            return self.push_by_rules(position, |rules, column, push| {
+                push(Fields::new(&rules.array(column, array).map_err(|it| it.1)?, style)?.get(0))
+            });
+        }
+        let fields =
+            Fields::new(array, style).map_err(|error| in_column(error, self.name(position)))?;
+        self.push(position, fields.get(0))?;
+        self.note_source(position, array);
+        Ok(())
+    }
+
+    /// Adds what `store` makes of a value, given the rules, the table's column, and a way to add a field.
+    fn push_by_rules(
+        &mut self,
+        position: usize,
+        store: impl FnOnce(&Rules, usize, &mut dyn FnMut(Field) -> Result<()>) -> Result<()>,
+    ) -> Result<()> {
+        let rules = self.rules.clone().expect("the caller has looked");
+        if position == 0 {
+            self.push_implied()?;
+        }
+        let stored =
+            store(&rules, self.targets[position].0, &mut |field| self.store(position, field));
+        stored.map_err(|error| in_column(error, self.name(position)))
+    }
+
+    fn push_implied(&mut self) -> Result<()> {
+        (self.width..self.targets.len()).try_for_each(|position| self.push_default(position))
+    }
+
+    /// Adds a field that is stored as it is.
+    #[inline]
+    pub fn push_stored(&mut self, position: usize, field: Field) -> Result<()> {
+        self.store(position, field).map_err(|error| in_column(error, self.name(position)))
+    }
+
+    #[inline]
+    fn store(&mut self, position: usize, field: Field) -> Result<()> {
+        match self.targets[position].1 {
             ColumnRole::Time => self.push_time(field),
             ColumnRole::Tag(tag) => self.tags[tag].push(field),
             ColumnRole::Value(value) => {
                 self.values[value].as_mut().expect("every target has a builder").push(field)
             }
-        };
-        pushed.map_err(|error| in_column(error, self.name(position)))
+        }
     }
 
     /// Says that the field which was just added came from this array of one value.
-    pub fn note_source(&mut self, position: usize, sent: &ArrayRef) {
+    fn note_source(&mut self, position: usize, sent: &ArrayRef) {
         if matches!(self.targets[position].1, ColumnRole::Time) {
             let row = self.times.len() - 1;
             self.rounded_off.note_array(row, sent, &self.times[row..]);

@@ -23,7 +23,7 @@ pub(super) fn rule(table: &Table, conflict: &Conflict) -> Result<OnConflict> {
 }
 
 fn check_is_primary_key(table: &Table, arbiter: &Arbiter) -> Result<()> {
-    let key = BTreeSet::from_iter(table.tags.iter().copied().chain([table.time]));
+    let key = BTreeSet::from_iter(table.key());
     let error = match arbiter {
         Arbiter::Constraint(name) if *name == table.key_name() => return Ok(()),
         Arbiter::Constraint(name) => ErrorKind::UndefinedObject

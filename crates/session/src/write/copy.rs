@@ -119,7 +119,7 @@ impl CopyIn {
     ) -> Result<Self> {
         let columns = copied_columns(&load.table, names)?;
         load.on_conflict = OnConflict::set(&load.table, &columns);
-        let builder = RowsBuilder::new(load.table.clone(), &columns, load.style);
+        let builder = load.builder(&columns);
         let decoder = Decoder::new(format, builder)?;
         (load.numbering, load.attempt) = (decoder.numbering, attempt);
         Ok(Self { load, decoder, batch_bytes: 0, part_bytes: 0, chunk_bytes: 0 })
@@ -215,8 +215,12 @@ mod tests {
         else {
             unreachable!()
         };
-        let builder =
-            RowsBuilder::new(Arc::new(table.clone()), &[0, 1, 2], trefoil_scalar::TimeStyle::UTC);
+        let builder = RowsBuilder::following(
+            None,
+            Arc::new(table.clone()),
+            &[0, 1, 2],
+            trefoil_scalar::TimeStyle::UTC,
+        );
         let mut decoder = Decoder::new(format, builder)?;
         for piece in data.chunks(piece) {
             decoder.pending.extend(piece);
