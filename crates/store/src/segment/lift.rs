@@ -1,6 +1,6 @@
 //! Taking the runs of a segment as [pieces](super::runs), without decoding them: for merges.
 //!
-//! A run is left to be read as rows if it is replaced or marked, or has a row with a stamp of its own. So are all
+//! A run is left to be read as rows if it is replaced or marked. So are all
 //! those of a block that has nulls, text or hardly any runs to speak of.
 
 use foldhash::HashMap;
@@ -14,7 +14,7 @@ use super::read::Wanted;
 use super::runs::{Clock, Integers, Runs, Scaled};
 use super::{Reader, Segment, malformed};
 use crate::predicate::Predicate;
-use crate::replacements::{Absorber, WithReplacements, series_of};
+use crate::replacements::{Absorber, WithReplacements};
 use crate::rowset::RowSet;
 
 /// Shorter runs take less memory and time as rows.
@@ -36,10 +36,8 @@ impl WithReplacements<Segment> {
         let (index, path) = (&*self.data.index, &self.data.file.path);
         let mut reader = Reader::open(index, path, blocks, &out.rows)?;
         let mut replacements = Absorber::new(&self.replacements, predicate);
-        let marked = series_of(self.replacements.hiding(predicate));
-        let is_untouched = |series: u32| {
-            marked.as_ref().is_none_or(|marked| !marked.contains(series))
-                && !self.replacements.tombstones.as_of(predicate.stamp).any(|it| it.has(series))
+        let is_deleted = |series: u32| {
+            self.replacements.tombstones.as_of(predicate.stamp).any(|it| it.has(series))
         };
         let may_lift = are_all_numbers(&out.rows, index.values);
         let mut lifter = Lifter::default();
@@ -47,7 +45,9 @@ impl WithReplacements<Segment> {
             lifter.is_lifted.clear();
             let keys = reader.keys();
             if may_lift && !keys.runs.is_empty() && keys.rows() >= MIN_MEAN_ROWS * keys.runs.len() {
-                lifter.choose(keys, |series| predicate.wants(series) && is_untouched(series));
+                lifter.choose(keys, |series| {
+                    predicate.wants(series) && !replacements.has(series) && !is_deleted(series)
+                });
                 lifter.lift(&self.data, &mut reader, out)?;
             }
             let start = out.rows.len();
@@ -80,9 +80,6 @@ impl Lifter {
     fn choose(&mut self, keys: &Keys, is_wanted: impl Fn(u32) -> bool) {
         self.is_lifted
             .extend(keys.runs.iter().map(|run| !run.is_replaced && is_wanted(run.series)));
-        for &(row, _) in &keys.restamped {
-            self.is_lifted[keys.runs.partition_point(|run| run.row <= row) - 1] = false;
-        }
     }
 
     /// Adds the chosen runs, or chooses none after all.
@@ -117,8 +114,7 @@ impl Lifter {
                     out,
                 )?),
             };
-            let (keys, run) = (reader.keys(), &reader.keys().runs[at]);
-            out.push_keys(run.series, run.len, clock, keys.gaps_of(run));
+            out.push_keys((reader.keys(), &reader.keys().runs[at]), clock);
         }
         Ok(())
     }
@@ -164,7 +160,9 @@ fn clock_of(
         Place::Paged(number) | Place::Regular { number, .. } => number,
     };
     if let Some(clock) = paged.get(&number) {
-        return Some(*clock).filter(|clock| clock.len() == len).ok_or_else(|| malformed(path));
+        return Some(*clock)
+            .filter(|&clock| out.clock(clock)[0].len() == len)
+            .ok_or_else(|| malformed(path));
     }
     let (page, at) = reader.stamped_page_with(&segment.index, number)?;
     let start = page.start_of(at, len).ok_or_else(|| malformed(path))?;

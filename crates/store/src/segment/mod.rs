@@ -11,10 +11,11 @@
 //! ```
 //!
 //! The manifest holds the index and its checksum, and from there checksums lead to everything else.
-//! Only the index, whose size is bounded, stays in memory. The lists of blocks, the time vectors and
+//! Only the index, which is small, stays in memory. The lists of blocks, the time vectors and
 //! the places of summaries are [cached] while they are in use. A file is open only while someone
 //! reads it, and the rest is left to the operating system's cache.
 
+pub(crate) mod ahead;
 mod beat;
 mod blocks;
 mod bounds;
@@ -62,15 +63,15 @@ pub use periods::Periods;
 pub use plan::Plan;
 pub use read::Reader;
 use reads::read_each;
-pub use reads::{Price, Reads};
+pub use reads::{Price, Reads, Waits};
 pub use runs::{Clock, Runs};
 use serde::{Deserialize, Serialize};
 pub use skim::Skimmed;
-pub use sort::Ranks;
+pub use sort::{Ranks, deal};
 pub use strips::StripReader;
 pub use summary::Summary;
 pub(crate) use tiers::Places;
-pub use tiers::{COHORT_PERIODS, Muster, Tier};
+pub use tiers::{COHORT_PERIODS, MAX_SUMMARIES, Muster, Tier};
 use trefoil_exact::Digest;
 use trefoil_model::format::HEADER_LEN;
 use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
@@ -145,6 +146,9 @@ pub struct Index {
     pub last_written: Stamp,
     /// Above every series that has rows here.
     pub series_bound: u32,
+    /// How many sets of its series differ in the tags that come before the time. Zero if that is not known.
+    #[serde(deserialize_with = "trefoil_model::format::since_15")]
+    pub groups: u32,
     pub blocks: Blocks,
     /// The summaries of the series that have rows here, and any of their cohorts, the coarsest first.
     pub series: Tier,
@@ -165,6 +169,13 @@ impl Index {
             tier.periods.cover(self.time) && (1..=places.into()).contains(&pages)
         };
         self.has_sound_stripes() && self.cohorts.iter().chain([&self.series]).all(is_sound)
+    }
+
+    /// The summaries in its finest tier of cohorts, in all columns.
+    pub fn cohort_summaries(&self) -> u64 {
+        self.cohorts
+            .last()
+            .map_or(0, |it| u64::from(it.ranks) * (it.periods.len() * self.values) as u64)
     }
 
     /// Where the rosters and pages of one of its tiers are, from the cache or else from `path`.
