@@ -79,3 +79,17 @@ a message for up to twice its delay, and a statement's stamps wait behind one an
 - **The stall of 26 s** cannot be traced, since its history was not kept. That figure included the faulted node's own clients, whose timeout is 15 s, in a run with pauses of 11 s. A later run's gaps of 18 to 23 s
   were shown to be such sums, so this is probably one too.
 - **The refusals at 1,000 nodes** were not reproduced, for want of a quiet host. They were blamed on a thousand nodes suspecting and redialling one slow leader. Only a few proxies now ask it for stamps, but all still watch it for changes.
+
+## A choked leader among slow followers, and resets
+
+A leader that lost large packets was treated like one with a stalled disk: it gave way only to a follower whose disk had been prompt for 3 s. With one slow fsync every second or two, it kept its lead for as long as the fault lasted.
+A slow disk is far better than a link that carries no write. So *choked* is now a condition of its own. Such a leader gives way to any follower that is not choked, is not handed the lead back, and says so when it reports a stall, which
+lets a slow follower depose it. If all are choked, nothing moves.
+
+A link that resets each large message went unnoticed twice over. A failed echo counted as no finding, and a caller complained only of a request that hung, while these ended at once. Two failures among twelve echoes now count, and so
+do two broken attempts in a row. The test of that known issue passes.
+
+Two stalls are left:
+
+- **One packet in five lost.** Echoes could find that too. But one message in 600 then waits for 3 s, and a hand-over takes some fifteen, so no detector keeps every write under 2 s.
+- **70 ms to the catalog's leader.** Lowering the limit to one tick would depose every leader of a cluster whose nodes are all 50 ms apart, every 3 s. It needs the followers' distances from one another, which nobody measures.

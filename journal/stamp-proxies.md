@@ -125,3 +125,19 @@ clients' requests. If clients crowd onto the nodes of one group, that group's pr
 
 `scripts/round-trips.py --rates 1200 --kinds none stamp` ran twice on each version, on six nodes on one quiet VM. A stamp cost 217 and 137 µs of CPU more than `SELECT 1` before, and 233 and 136 µs after, in
 the same six context switches. The script's writes cost 2 to 5% more, in a build that had also gained metrics.
+
+## Shorter pauses
+
+A site's panel took 17 ms on 240 nodes, and 0.6 ms on 12. A proxy paused after every request, even its only one. Now it pauses only when it is over 20 ms ahead of its mean rate, and that rate is eight times
+higher. The leader's bound is 4,000 requests a second. Each proxy has one under way at a time, so that is less than 32 nodes without proxies can already ask of it.
+
+`SELECT trefoil_snapshot()` from one client, on a host with a load of about 50, in one run each. Medians, in ms:
+
+| | six nodes | 40 nodes with `--stamp-group 8`, so five proxies | more |
+| --- | --- | --- | --- |
+| one after another: e671b24 | 2.7 | 10.9 | 8.2 |
+| now | 1.4 | 4.4 | 3.0 |
+| 5 ms apart: e671b24 | 3.9 | 6.1 | 2.2 |
+| now | 3.2 | 4.9 | 1.7 |
+
+What is left is the proxy's own round trip, on a busy host. By arithmetic, a proxy of 240 or of 1,000 nodes now adds nothing below 500 requests a second, and 1 ms on average above that. Neither size was run.

@@ -1,0 +1,57 @@
+# One rule for overload
+
+## The problem
+
+With varied panels on the whole fleet, half of the single turbines' panels were refused along with the fleet's, and `system.nodes` stopped answering. There were three mechanisms, with over thirty constants between them:
+
+- A *gate* before planning let five queries in for each thread, and refused its backlog without knowing any price.
+- A *shedder* kept half as many slow queries as the node had threads. It took every query under 120 ms for one of 120 ms, kept the oldest, and so refused cheap ones with the dear. Three slow queries for 1.5 s were an overload.
+- The replicas' queues ran the cheapest scan first. But six nodes on one host have 192 threads for 32 cores, so every scan had a thread and the order meant nothing.
+
+## The design
+
+What runs out is the client's pool of connections, which the server cannot see. By Little's law it runs out at some mean wait: 333 ms for the benchmark's pools. So the node measures its mean wait, and under overload
+holds it at 50 to 100 ms by a number of places. A query is refused if the places are taken by queries that cost no more. Nothing in that depends on the number of threads, or on the scale of the prices, which the tests
+vary fourfold. The panels' gate is gone, with its line, backlog, spells and overstays. The analysts keep a gate, which now takes turns between users.
+
+Scans of over 32 ms have threads of their own at niceness 8, so that the operating system keeps the order where the queue cannot.
+
+| considered | why not |
+| --- | --- |
+| A ceiling on the price, moved by a controller | It must be tuned, and lags. The count of cheaper queries is that ceiling, with no state. |
+| Limiting only queries older than 80 ms | In a flood of equal panels it admits 240 ms of work before it sees any, and then throws that away. Reasoned, not built. |
+| Seeing the client's queue in the gaps between a connection's queries, or in the share of connections in use | A pool that spans nodes shows neither. On one node of the whole fleet an exhausted pool had 62% of the known connections in use. |
+| Making other clients wait at a gate | A query that is stuck would hold up monitoring. They slow down by themselves. |
+
+## What went wrong on the way
+
+Three nodes shared three cores of a busy host, with 600 turbines and one pool of 100 connections. The load went from 180 to 900 panels a second for 15 s, so four in five were first sights. Each row is one run, and includes those above it.
+
+    NODES=3 scripts/bench.sh --seed 9113 --panels varied --turbines 600 --sites 24 --shards 4 --history 6m --panel-rate 200 \
+        --capacity 300 --scenario overload --warmup 12s --duration 15s --timeout 10s
+
+| | goodput over the given capacity | abandoned | p99 until refused, once sent | writes' p99 | recovered after |
+| --- | --- | --- | --- | --- | --- |
+| e671b24 | 0.01 | 7,199 | 582 ms | 129 ms | 13 s, and no CPU time from `system.nodes` |
+| the rule, and the third tier | 0.01, 0.11 (two runs) | 0 | 424, 357 ms | 68, 135 ms | 5 s |
+| descriptions are admitted too, and a worker counts as 16 ms | **0.72** | 0 | **87 ms** | 54 ms | 0 s |
+
+**Describing a prepared statement passed every gate**, old and new. Workers took 45% of the processors, mostly for statements that were then refused, and scans 13%. The 16 ms is a constant, fitted to that profile. Timing the planning would have counted the
+waits for a core as cost.
+
+On the whole fleet, at acc5e7a, that version still refused 27% of the turbines' panels, and one node had 56 queries under way where it had about ten places. There were four causes.
+
+- **22% of the queries came on connections that had not carried a refresh.** Time-outs close connections, and a query that is refused at the door is never seen to be a refresh. Those were never shed, and the dear ones among them filled the pool.
+  Now all connections are treated alike on a node that has dashboards. That also made the rule for abandoned queries needless.
+- **Cheap queries were refused when eight of them came together.** Refusing what makes up under half of the work cannot help, so it no longer happens.
+- **Slow queries were stopped after 2 s,** with most of their work done. They now have 4 s, and as a rule are refused before they begin.
+- **A dear scan's time at a low priority counted as lateness of its replicas,** by up to 500 ms. Other scans then left for layouts that were 5 to 20 times dearer, which fed the overload.
+
+At 450 panels a second the same version refused 9% while no panel waited for a connection. Where a third of the panels are dear, a mean of 100 ms is no overload. So the wait that is tolerated now follows the typical cost, up to 200 ms.
+The price is a later start: in the model, twice the capacity is noticed after 6 s, where it was under 4 s.
+
+## What is left
+
+- A server cannot tell a load that it just carries from one that is queueing in the client. A load with a mean wait of over 200 ms on busy processors is shed, even if the pools are large enough for it.
+- Refusals are prompt only once the overload has been noticed.
+- A pool that is exhausted at a mean wait of under 100 ms, or with under eight connections to a node, is never noticed.
