@@ -8,9 +8,11 @@
 //! was asked over. A query may take tiles from all of them, and replaces only the one that it follows.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use foldhash::quality::FixedState;
 use trefoil_model::{Filter, Grouping, Outer, Result, Stamp, TagSet, TagTest, TimeRange};
 use trefoil_resources::Share;
 
@@ -172,6 +174,11 @@ impl Key {
             _ => Arc::clone(grouping),
         };
         Self { series, grouping }
+    }
+
+    /// A number that is the same for equal keys, and seldom for others.
+    pub fn digest(&self) -> u64 {
+        FixedState::default().hash_one(self)
     }
 
     fn bytes(&self) -> usize {

@@ -59,6 +59,7 @@ mod workspace;
 use std::sync::Arc;
 
 use trefoil_model::{Cost, Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_resources::Share;
 
 use crate::View;
 use crate::rowset::range_of;
@@ -74,14 +75,15 @@ use question::Question;
 use reuse::Reusable;
 use scope::Scope;
 use sweep::Sweep;
-use tiles::SECOND;
+use tiles::{PHASES, SECOND};
 use tiling::Tiling;
 pub use totals::Totals;
 pub use wholes::Whole;
 
-/// The most cells that one replica works on at once, and the most memory that they may take.
-const MAX_CELLS: u64 = 1 << 18;
+/// The most memory that one replica's cells may take, and again the states of its calls. On a small
+/// node, the cells get only one part in so many of the memory for queries.
 const MAX_BYTES: usize = 64 << 20;
+const QUERIES_SHARE: u64 = 6;
 /// Finishing an inner group and adding it to an outer one takes as long as so many rows.
 const ROWS_PER_FOLDED_CELL: u64 = 4;
 /// The time that each round of a search backwards takes in. If those do not find every group, some
@@ -209,14 +211,14 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     let (mut sweep, groups) = (Sweep::new(question, &resolved), resolved.groups.len());
     let Some(time) = time else { return Ok((sweep, Strategy::Whole)) };
 
-    let most_intervals = MAX_CELLS / groups as u64;
+    let most_intervals = most_cells(&sweep.partial) / groups as u64;
     if count_intervals(time, grid) > most_intervals {
         return Err(declined("it has too many groups"));
     }
     if let Some((key, found)) = cached.filter(|_| !searches)
         && let asked = found.as_ref().and_then(|it| it.first()).map(|window| window.now)
         && let is_crowded = tiles::is_crowded(resolved.len(), groups, asked.map(|it| now - it))
-        && let tiles = tiles::cover(filter.time, time, now, is_crowded)
+        && let tiles = tiles::cover((is_crowded, phase(question, &key)), filter.time, time, now)
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
             .saturating_add(tiles.len() as u64)
             <= most_intervals
@@ -234,6 +236,29 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     }
     sweep.cover(&[time]);
     Ok((sweep, Strategy::Whole))
+}
+
+/// How many cells like its own a partial aggregate may have.
+fn most_cells(partial: &Partial) -> u64 {
+    (Share::Queries.bytes() / QUERIES_SHARE).min(MAX_BYTES as u64) / partial.cell_bytes() as u64
+}
+
+/// A time at which all of an aggregate's tiles may begin.
+///
+/// When a window's start enters a long tile that has no buckets, the rest of that is read again. On one
+/// grid, all dashboards would do so in every partition at the same moment. So those that must read rows for it
+/// each have a grid of their own, which cuts no summary of a minute.
+fn phase(question: &Question, key: &Key) -> i64 {
+    let (shortcuts, wanted) = (question.shortcuts(), question.filter.time);
+    let length =
+        question.version.time_of(question.stamp).min(wanted.last).saturating_sub(wanted.first);
+    let may_use_rollups = length > 2 * 86_400 * SECOND;
+    let step = match (question.grouping().grid, shortcuts.summaries) {
+        (None, false) => 10 * SECOND,
+        (None, true) if shortcuts.are_uncertain && !may_use_rollups => 60 * SECOND,
+        _ => 0,
+    };
+    step * (key.digest() % PHASES) as i64
 }
 
 impl Aggregation {
@@ -320,8 +345,8 @@ impl Aggregation {
     /// Does a bounded piece of the work. The last step gives the totals, and none may follow it.
     pub fn step(&mut self) -> Result<Option<Totals>> {
         self.sweep.step()?;
-        if self.sweep.partial.sheet.len() as u64 > MAX_CELLS || self.sweep.call_bytes() > MAX_BYTES
-        {
+        let cells = &self.sweep.partial;
+        if cells.sheet.len() as u64 > most_cells(cells) || self.sweep.call_bytes() > MAX_BYTES {
             return Err(declined("its states are too large"));
         }
         self.search_further();

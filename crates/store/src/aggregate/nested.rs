@@ -21,9 +21,9 @@ use super::partial::{Partial, count_intervals, intervals};
 use super::question::Question;
 use super::reuse::Reusable;
 use super::sweep::Sweep;
-use super::tiles::{self, SECOND, Tile};
+use super::tiles::{self, PHASES, SECOND, Tile};
 use super::tiling::Tiling;
-use super::{MAX_CELLS, Strategy, Totals, finish};
+use super::{Strategy, Totals, finish, most_cells};
 
 const SLICE_CELLS: usize = 1 << 17;
 /// A cell costs as much whether or not it has rows, so a scan is better for very fine buckets.
@@ -73,20 +73,24 @@ impl Nested {
         let targets = Vec::from_iter(resolved.groups.leaders().iter().zip(&claims).map(target));
         claims.retain(is_alone);
 
+        let (fold, own) = (Fold::new(&version.table, aggregate)?, grid.whole_buckets(window));
+        let mut partial = Partial::new(&fold.parts, groups.len(), false);
         let buckets = count_intervals(time, Some(grid));
         if buckets.saturating_mul(targets.len() as u64) > MAX_INNER_CELLS
-            || count_intervals(time, grouping.grid) * groups.len() as u64 > MAX_CELLS
+            || count_intervals(time, grouping.grid) * groups.len() as u64 > most_cells(&partial)
         {
             return Err(declined("it has too many groups"));
         }
-        let (fold, own) = (Fold::new(&version.table, aggregate)?, grid.whole_buckets(window));
-        let mut partial = Partial::new(&fold.parts, groups.len(), false);
         let (tiling, mut gaps) = match cached {
             _ if *is_census => (None, Vec::new()),
             // Tiles would lack the loose groups.
             Some((key, found)) if claims.len() == targets.len() => {
                 let now = version.time_of(question.stamp);
-                let tiles = tiles_of(grid, (filter.time, time, now), own);
+                // As `super::phase` explains, each has tiles that begin at other buckets.
+                let shift = grid.width.checked_mul((key.digest() % PHASES) as i64);
+                let origin =
+                    shift.and_then(|it| it.checked_add(grid.origin)).unwrap_or(grid.origin);
+                let tiles = tiles_of(Grid { origin, ..grid }, (filter.time, time, now), own);
                 let reusable = Reusable::of(found.as_ref(), question, &resolved);
                 let (tiling, gaps) = Tiling::new(
                     (question, &resolved),
@@ -189,9 +193,9 @@ impl Nested {
         if !loose.is_empty() {
             self.loose.push(Totals::of_cells(inner, loose, &sweep.question, &sweep.resolved));
         }
-        match self.loose.iter().map(Totals::len).sum::<usize>() as u64 {
-            ..=MAX_CELLS => Ok(()),
-            _ => Err(declined("too many of its groups are in other partitions too")),
+        match self.loose.iter().map(Totals::len).sum::<usize>() as u64 <= most_cells(inner) {
+            true => Ok(()),
+            false => Err(declined("too many of its groups are in other partitions too")),
         }
     }
 

@@ -126,8 +126,13 @@ impl Partial {
 
     /// About the memory that it takes, without looking at any cell.
     pub fn bytes(&self) -> usize {
-        let cell = size_of::<u64>() + self.sheet.columns.len() * size_of::<trefoil_exact::Sum>();
-        self.sheet.len() * cell + self.index.as_ref().map_or(0, |it| 2 * it.of_cells.bytes())
+        let keys = self.index.as_ref().map_or(0, |it| 2 * it.of_cells.bytes());
+        self.sheet.len() * self.cell_bytes() + keys
+    }
+
+    /// About the memory of one cell, without its key.
+    pub fn cell_bytes(&self) -> usize {
+        size_of::<u64>() + self.sheet.columns.len().max(1) * size_of::<trefoil_exact::Sum>()
     }
 
     /// A copy of the cells of each of some tiles, which are made up of its intervals.

@@ -19,12 +19,14 @@ pub const SECOND: i64 = 1_000_000;
 const LADDER: [i64; 8] = [1, 10, 60, 300, 1_800, 3_600, 21_600, 86_400];
 /// The same in buckets, where a tile may not cut one.
 const LADDER_OF_BUCKETS: [i64; 3] = [1, 6, 36];
+/// How many origins the ladders of different aggregates are spread over: the shortest tiles in an hour.
+pub const PHASES: u64 = 360;
 /// Tiles of one second are for so many series at least, and so many in a group, that are asked for so often.
 const OFTEN: i64 = 3 * SECOND;
 const CROWD: usize = 512;
 const CROWDED_GROUP: usize = 8;
 /// The coarsest tile is at most this share of its window. As the window leaves one, the rest of it
-/// has to be worked out again in finer tiles, and that happens to all dashboards at once.
+/// has to be worked out again in finer tiles.
 const COARSEST_SHARE: u64 = 9;
 /// Rows keep coming for a while after their time, and each that falls in a tile has all of it worked
 /// out again. So smaller tiles stand in for one until it is half its length old, or this old.
@@ -45,9 +47,14 @@ pub fn is_crowded(series: usize, groups: usize, idle: Option<i64>) -> bool {
 
 /// Tiles within `wanted` that cover `held`, which is the part of it that can have rows. None that
 /// lasts reaches beyond `now`, where rows keep coming.
-pub fn cover(wanted: TimeRange, held: TimeRange, now: i64, is_crowded: bool) -> Vec<Tile> {
+pub fn cover(
+    (is_crowded, origin): (bool, i64),
+    wanted: TimeRange,
+    held: TimeRange,
+    now: i64,
+) -> Vec<Tile> {
     let ladder = LADDER.map(|seconds| seconds * SECOND);
-    cover_by((&ladder[usize::from(!is_crowded)..], 0), wanted, held, now)
+    cover_by((&ladder[usize::from(!is_crowded)..], origin), wanted, held, now)
 }
 
 /// The same, with tiles that cut no bucket of a grid.
@@ -140,7 +147,7 @@ mod tests {
 
     /// Each tile's length in seconds, negative unless it lasts.
     fn lengths(wanted: TimeRange, held: TimeRange, now: i64) -> Vec<i64> {
-        let tiles = cover(wanted, held, now * SECOND - 1, false);
+        let tiles = cover((false, 0), wanted, held, now * SECOND - 1);
         assert!(tiles.windows(2).all(|pair| pair[0].time.last + 1 == pair[1].time.first));
         let length = |tile: &Tile| (tile.time.last + 1 - tile.time.first) / SECOND;
         tiles.iter().map(|tile| if tile.lasts { length(tile) } else { -length(tile) }).collect()
@@ -155,7 +162,7 @@ mod tests {
 
     #[test]
     fn the_middle_is_the_longest_tiles_but_the_latest() {
-        let middle = |window| middle(&cover(window, window, window.last, false));
+        let middle = |window| middle(&cover((false, 0), window, window, window.last));
         assert_eq!(middle(seconds(163, 3_075)), Some(seconds(300, 2_400)));
         assert_eq!(middle(seconds(163, 195)), None);
     }

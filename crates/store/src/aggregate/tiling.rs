@@ -1,9 +1,7 @@
 //! One query's use of the cache: which of its tiles it finds there, and what it leaves for the next.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::fast::FixedState;
 use trefoil_model::{Result, TimeRange};
 
 use super::cache::{Cache, Entry, Key, Window};
@@ -76,7 +74,7 @@ impl Tiling {
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
     pub fn kin(&self) -> Option<u64> {
         let adds = self.tiles.iter().any(|(tile, cached)| tile.lasts && cached.is_none());
-        adds.then(|| FixedState::default().hash_one(&self.key))
+        adds.then(|| self.key.digest())
     }
 
     /// Whether another query has changed its entry since it was planned.

@@ -136,6 +136,15 @@ fn a_few_silent_series_are_searched_for_by_themselves() {
 }
 
 #[test]
+fn a_ranking_of_many_groups_has_tiles_too() {
+    let mut hour = Hour::new();
+    hour.model.write(1, &Vec::from_iter((2..30_000).map(|series| reading(1_000, series, 1.0))));
+    let ranking = by(vec![1], None, vec![Measure::of(Function::Mean, 2)]);
+    assert!(hour.blocks(&ranking, seconds(10, 3_000)) > 0);
+    assert_eq!(hour.blocks(&ranking, seconds(10, 3_000)), 0);
+}
+
+#[test]
 fn old_buckets_are_dropped_once_the_asker_has_known_them_for_a_minute() {
     let mut hour = Hour::new();
     let filter = Filter { time: seconds(0, 3_600), ..Filter::default() };
