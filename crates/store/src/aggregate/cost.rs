@@ -11,15 +11,13 @@ use trefoil_model::{
 use super::question::Question;
 use super::sources::{Source, Taken};
 use super::summaries::divide;
-use super::{Aggregate, Cache, count_intervals, intervals, times_held};
+use super::{Aggregate, Cache, MAX_INTERVALS, count_intervals, intervals, times_held};
 use crate::View;
 use crate::predicate::Predicate;
 use crate::read::estimate::{BLOCKS, Survey, share_of_series};
 use crate::rowset::Visibility;
 use crate::value_column::ValueColumn;
 
-/// Summaries are of no use to more buckets than this.
-const MAX_INTERVALS: u64 = 1 << 18;
 /// Summaries settle a condition on the value for about this share of the rows.
 const SETTLED: f64 = 0.5;
 /// A search for the latest rows reads about this share of its window.

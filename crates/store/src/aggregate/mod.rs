@@ -84,6 +84,8 @@ pub use wholes::Whole;
 /// node, the cells get only one part in so many of the memory for queries.
 const MAX_BYTES: usize = 64 << 20;
 const QUERIES_SHARE: u64 = 6;
+/// Most of so many buckets would be empty, and a scan pays nothing for those.
+const MAX_INTERVALS: u64 = 1 << 18;
 /// Finishing an inner group and adding it to an outer one takes as long as so many rows.
 const ROWS_PER_FOLDED_CELL: u64 = 4;
 /// The time that each round of a search backwards takes in. If those do not find every group, some
@@ -211,7 +213,7 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     let (mut sweep, groups) = (Sweep::new(question, &resolved), resolved.groups.len());
     let Some(time) = time else { return Ok((sweep, Strategy::Whole)) };
 
-    let most_intervals = most_cells(&sweep.partial) / groups as u64;
+    let most_intervals = MAX_INTERVALS.min(most_cells(&sweep.partial) / groups as u64);
     if count_intervals(time, grid) > most_intervals {
         return Err(declined("it has too many groups"));
     }
