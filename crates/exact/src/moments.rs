@@ -101,6 +101,14 @@ impl Moments {
         self.special += other.special;
     }
 
+    /// The moments of all but `some` of its values, if those are finite.
+    pub fn without(mut self, some: &Self) -> Option<Self> {
+        self.count = self.count.checked_sub(some.count).filter(|_| some.special == 0.0)?;
+        self.sum.merge(&some.sum.negated());
+        self.squares.merge(&some.squares.negated());
+        Some(self)
+    }
+
     /// How many values were added.
     pub fn count(&self) -> u64 {
         self.count

@@ -67,6 +67,17 @@ impl Sketch {
         self.take_in(&other.buckets);
     }
 
+    /// The sketch of all but `some` of its values, if it has kept each value exactly.
+    pub fn without(self, some: &Self) -> Option<Self> {
+        let mut rest = Some(self.settled().into_owned()).filter(|it| it.shift == 0)?;
+        for gone in &some.settled().buckets {
+            let at = rest.buckets.binary_search_by_key(&gone.least, |it| it.least).ok()?;
+            rest.buckets[at].count = rest.buckets[at].count.checked_sub(gone.count)?;
+        }
+        rest.buckets.retain(|bucket| bucket.count > 0);
+        Some(rest)
+    }
+
     /// An estimate of the value that `fraction` of the others precede, as `percentile_cont`
     /// defines it. Fractions of 0 and 1 give the exact extremes. There is none of an empty set.
     pub fn percentile(&self, fraction: f64) -> Option<f64> {

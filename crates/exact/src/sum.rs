@@ -128,6 +128,15 @@ impl Sum {
         }
     }
 
+    /// Takes out values that were added, given their sum, and says whether it could. If not, nothing has changed.
+    #[must_use]
+    pub fn take_out(&mut self, some: &Self) -> bool {
+        some.rest.is_none() && {
+            self.add_pair(-some.high, -some.low);
+            true
+        }
+    }
+
     /// The double nearest to the sum, with ties to even. A sum of zero is 0, never -0.
     ///
     /// It is NaN if a NaN or both infinities were added, and infinite if one infinity was, or if

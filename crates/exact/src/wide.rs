@@ -91,6 +91,10 @@ impl Wide {
         }
     }
 
+    pub fn negated(&self) -> Self {
+        Self { first: self.first, digits: self.digits.iter().map(|digit| -digit).collect() }
+    }
+
     /// The `len` digits from position `first` up.
     #[inline]
     fn stretch(&mut self, first: i32, len: usize) -> &mut [i128] {

@@ -1,29 +1,60 @@
 //! Where a replica's latest writes fell, so that an earlier answer can be told to be still true.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
-use trefoil_model::{Stamp, TimeRange};
+use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
 
 use crate::memtable::Chunk;
-use crate::rowset::range_of;
+use crate::rowset::{RowSet, range_of};
 use crate::series::Selection;
 
 /// The touches that are remembered: some minutes of a busy partition.
 const REMEMBERED: usize = 8192;
 /// A write is described by at most so many touches.
 const TOUCHES_PER_WRITE: usize = 32;
+/// Wider rows are not remembered.
+const MAX_EDITED_VALUES: usize = 8;
 /// Rows whose times are within so many microseconds of a touch join it.
 const NEAR: u64 = 2_000_000;
 
 /// A box around some rows of a write. The rows that they replace have the same keys, so it is around
 /// those too.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Touch {
     pub time: TimeRange,
     /// The least and the greatest.
     pub series: [u32; 2],
+    /// If the box has just one key, this may say what became of its row.
+    pub edit: Option<Arc<Edit>>,
+}
+
+/// A row's values, by their positions among the table's. Any that are left out are null.
+pub type Cells = Box<[Option<u64>]>;
+
+/// What a key held before a write, if anything, and after it.
+#[derive(Clone)]
+pub struct Edit {
+    pub old: Option<Cells>,
+    pub new: Cells,
+}
+
+impl Edit {
+    /// Whether a write of so many rows is described row by row.
+    pub fn suits(table: &Table, rows: usize) -> bool {
+        let is_text = |&column: &usize| table.columns[column].ty == ColumnType::Text;
+        rows <= TOUCHES_PER_WRITE
+            && table.values.len() <= MAX_EDITED_VALUES
+            && !table.values.iter().any(is_text)
+    }
+
+    pub fn cells(rows: &RowSet, row: usize) -> Cells {
+        let mut cells = vec![None; rows.values.iter().map(|it| it.value + 1).max().unwrap_or(0)];
+        rows.values.iter().for_each(|column| cells[column.value] = column.number(row));
+        cells.into()
+    }
 }
 
 impl Touch {
@@ -40,7 +71,17 @@ pub struct Touches(Vec<Touch>);
 impl Touches {
     /// Adds a box around some time, and the series from one to another.
     pub fn add_box(&mut self, time: TimeRange, series: [u32; 2]) {
-        self.0.push(Touch { time, series });
+        self.0.push(Touch { time, series, edit: None });
+    }
+
+    /// Describes each of a write's rows that is not `dropped`, given what some of them replace.
+    pub fn of_edits(rows: &RowSet, dropped: &[bool], mut replaced: Vec<(usize, Cells)>) -> Self {
+        let touch = |row: usize| {
+            let old = replaced.extract_if(.., |it| it.0 == row).next().map(|(_, cells)| cells);
+            let edit = Some(Arc::new(Edit { old, new: Edit::cells(rows, row) }));
+            Touch { time: range_of([rows.times[row]]), series: [rows.series[row]; 2], edit }
+        };
+        Self((0..rows.len()).filter(|&row| !dropped[row]).map(touch).collect())
     }
 
     /// Times that lie apart get boxes of their own while there are few, so that a correction which comes
@@ -52,7 +93,8 @@ impl Touches {
                 let nearest = time.first.clamp(it.time.first, it.time.last);
                 nearest.abs_diff(nearest.clamp(time.first, time.last))
             };
-            let (touch, is_full) = (Touch { time, series }, self.0.len() == TOUCHES_PER_WRITE);
+            let (touch, is_full) =
+                (Touch { time, series, edit: None }, self.0.len() == TOUCHES_PER_WRITE);
             match self.0.iter_mut().min_by_key(|it| distance(it)) {
                 Some(nearest) if is_full || distance(nearest) <= NEAR => nearest.widen(touch),
                 _ => self.0.push(touch),
@@ -114,6 +156,6 @@ impl Changes {
         let after = |stamp: Stamp| recent.touches.partition_point(|(at, _)| *at <= stamp);
         let touches = recent.touches.range(after(earlier)..after(later)).map(|(_, touch)| touch);
         let ours = |touch: &&Touch| series.is_none_or(|series| series.any_in(touch.series));
-        Some(touches.filter(ours).copied().collect())
+        Some(touches.filter(ours).cloned().collect())
     }
 }

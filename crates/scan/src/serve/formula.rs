@@ -181,6 +181,10 @@ impl Compiled for Decoded {
         self.outline.as_ref()
     }
 
+    fn without(&self, state: &[u8], some: &[u8]) -> Option<Vec<u8>> {
+        outline::without(self.call.as_deref()?, state, some)
+    }
+
     fn accumulator(&self) -> Result<Box<dyn Accumulator>> {
         let call = self.call()?.clone();
         let fields = call.state_fields().map_err(declined)?;

@@ -5,10 +5,15 @@ use datafusion::common::ScalarValue;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trefoil_exact::{Moments, Sketch};
 use trefoil_store::{Arithmetic, Outline, Step};
 
 /// The functions whose state is the moments of their argument.
 const OF_MOMENTS: [&str; 4] = ["var_samp", "var_pop", "stddev", "stddev_pop"];
+/// Those whose state is a sketch of it.
+const OF_SKETCHES: [&str; 2] = ["approx_median", "approx_percentile_cont"];
 
 /// For an expression, or a call with these arguments, that reads one column of doubles.
 pub(super) fn of(
@@ -22,6 +27,23 @@ pub(super) fn of(
             arithmetic(only).map(Outline::Moments)
         }
         Some(_) => None,
+    }
+}
+
+/// A call's state without some of its rows, whose state is given too.
+pub(super) fn without(call: &AggregateFunctionExpr, state: &[u8], some: &[u8]) -> Option<Vec<u8>> {
+    fn by<T: Serialize + DeserializeOwned>(
+        without: fn(T, &T) -> Option<T>,
+        states: [&[u8]; 2],
+    ) -> Option<Vec<u8>> {
+        let [state, some] = states.map(|bytes| postcard::from_bytes::<T>(bytes).ok());
+        postcard::to_stdvec(&without(state?, &some?)?).ok()
+    }
+    match call.fun().name() {
+        _ if call.is_distinct() => None,
+        name if OF_MOMENTS.contains(&name) => by(Moments::without, [state, some]),
+        name if OF_SKETCHES.contains(&name) => by(Sketch::without, [state, some]),
+        _ => None,
     }
 }
 

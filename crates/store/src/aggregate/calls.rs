@@ -135,6 +135,16 @@ pub fn compact(call: &dyn Compiled, all: &mut [States]) -> Result<()> {
     Ok(())
 }
 
+/// Takes the rows of `old`, which has at most one state, out of a cell, if the function can do that.
+pub fn take_out(call: &dyn Compiled, cell: &mut States, old: &States) -> Option<()> {
+    let Some(old) = old.iter().next() else { return Some(()) };
+    compact(call, std::slice::from_mut(cell)).ok()?;
+    let rest = call.without(cell.iter().next()?, old)?;
+    *cell = States::default();
+    cell.push(&rest);
+    Some(())
+}
+
 /// The function's result for each of `cells`.
 pub fn finish(call: &dyn Compiled, all: &[States], cells: &[usize]) -> Result<ArrayRef> {
     let has_rows = |cell: &&States| !cell.0.is_empty();

@@ -77,6 +77,12 @@ pub trait Compiled: Send + Sync {
         None
     }
 
+    /// For a call of an aggregate function: a state without some of its rows, whose state is given too,
+    /// if that can be told.
+    fn without(&self, _state: &[u8], _some: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     /// For a call of an aggregate function: an accumulator that has no groups yet.
     fn accumulator(&self) -> Result<Box<dyn Accumulator>>;
 

@@ -29,6 +29,7 @@ mod cache;
 mod calls;
 mod cost;
 mod deleted;
+mod differences;
 mod finish;
 mod fold;
 mod formulas;

@@ -1,8 +1,7 @@
 //! The cells of cached tiles that a write to a few series has spoilt.
 //!
-//! A site corrects some reading every second or so, and that falls in any tile of the last minutes. To
-//! work out all those tiles again would cost an overview of every sensor half its window at each refresh.
-//! So only the cells of the corrected groups are emptied, and only those groups' series are read.
+//! Where no [difference](super::differences) will do, working out those tiles again would cost an overview
+//! of every sensor half its window at each refresh. So only the cells of the corrected groups are emptied, and only those groups' series are read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,10 +21,11 @@ pub struct Patches(BTreeMap<usize, (Vec<u32>, Vec<TimeRange>)>);
 pub type Patch = (Arc<Resolved>, Vec<TimeRange>);
 
 impl Patches {
-    /// Empties the spoilt cells of one tile, once `partial` has been given all its pieces.
-    pub fn add(&mut self, pieces: &[Piece], partial: &mut Partial) {
+    /// Empties the spoilt cells of one tile, and some `more`, once `partial` has been given all its pieces.
+    pub fn add(&mut self, pieces: &[Piece], more: &[(TimeRange, u32)], partial: &mut Partial) {
         for piece in pieces {
-            for &(time, group) in piece.spoilt.iter().filter(|it| it.0.overlaps(piece.time)) {
+            let spoilt = piece.touched.groups.iter().chain(more);
+            for &(time, group) in spoilt.filter(|it| it.0.overlaps(piece.time)) {
                 let time = time.intersect(piece.time);
                 for at in partial.interval_at(time.first)..=partial.interval_at(time.last) {
                     partial.sheet.clear(at * partial.groups + group as usize);

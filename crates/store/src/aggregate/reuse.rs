@@ -3,7 +3,8 @@
 //! A tile is best served by a slab of just its time. Failing that, it is put together from the
 //! intervals of any slabs: smaller ones that it has outgrown, a larger one that the window's edge has
 //! entered, or its own earlier slab less the buckets that a correction touched. If that was of only a few
-//! groups, the rest of those buckets is kept too, and is [patched](super::patches).
+//! groups, the rest of those buckets is kept too, and is [patched](super::patches). Single rows are
+//! mended by their [differences](super::differences).
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -12,10 +13,11 @@ use std::sync::Arc;
 use trefoil_model::{Grid, Grouping, TimeRange};
 
 use super::cache::{Entry, Window};
+use super::differences::Difference;
 use super::groups::Resolved;
 use super::partial::{Slab, intervals};
 use super::question::Question;
-use crate::changes::Touch;
+use crate::changes::{Edit, Touch};
 
 /// A write spoils single cells if it spans at most so many series, in at most one in so many groups.
 const NARROW_SERIES: u32 = 1024;
@@ -31,7 +33,9 @@ pub struct Touched {
     /// The times in which any group may differ.
     times: Vec<TimeRange>,
     /// Those in which one may.
-    groups: Vec<(TimeRange, u32)>,
+    pub groups: Vec<(TimeRange, u32)>,
+    /// The single rows that differ, by time and series.
+    rows: Vec<Difference>,
 }
 
 /// Neighbouring intervals of a slab.
@@ -39,8 +43,14 @@ pub struct Piece<'a> {
     pub slab: &'a Slab,
     pub intervals: Range<usize>,
     pub time: TimeRange,
-    /// Its cells are wrong for these groups, if it has any of their times.
-    pub spoilt: &'a [(TimeRange, u32)],
+    /// What has changed since its cells were true.
+    pub touched: &'a Touched,
+}
+
+impl Piece<'_> {
+    pub fn differences(&self) -> &[Difference] {
+        self.touched.rows_in(self.time)
+    }
 }
 
 impl Touched {
@@ -51,7 +61,12 @@ impl Touched {
         let (can_patch, mut touched) = (row_keys.is_empty() && outer.is_none(), Self::default());
         let last = window.slabs.last().map_or(i64::MIN, |slab| slab.time.last);
         let touches = changes.between(window.stamp, stamp, resolved.series.as_ref())?;
-        for Touch { time, series } in touches.into_iter().filter(|it| it.time.first <= last) {
+        for Touch { time, series, edit } in touches.into_iter().filter(|it| it.time.first <= last) {
+            if let Some(edit) = edit.filter(|_| can_patch && window.stamp <= stamp) {
+                let Edit { old, new } = Arc::unwrap_or_clone(edit);
+                touched.rows.push(Difference { time: time.first, series: series[0], old, new });
+                continue;
+            }
             let most =
                 (resolved.groups.len() / NARROW_SHARE).min(MAX_SPOILT - touched.groups.len());
             let is_narrow = can_patch && most > 0 && series[1] - series[0] < NARROW_SERIES;
@@ -60,7 +75,21 @@ impl Touched {
                 None => touched.times.push(time),
             }
         }
+        // A key's edits stay in their order.
+        touched.rows.sort_by_key(|row| (row.time, row.series));
+        touched.rows.dedup_by(|later, kept| {
+            let is_same = (later.time, later.series) == (kept.time, kept.series);
+            if is_same {
+                kept.new = later.new.clone();
+            }
+            is_same
+        });
         Some(touched)
+    }
+
+    fn rows_in(&self, time: TimeRange) -> &[Difference] {
+        let from = &self.rows[self.rows.partition_point(|row| row.time < time.first)..];
+        &from[..from.partition_point(|row| row.time <= time.last)]
     }
 
     fn spares_some(&self, time: TimeRange) -> bool {
@@ -68,7 +97,9 @@ impl Touched {
     }
 
     fn spares_all(&self, time: TimeRange) -> bool {
-        self.spares_some(time) && !self.groups.iter().any(|it| it.0.overlaps(time))
+        self.spares_some(time)
+            && self.rows_in(time).is_empty()
+            && !self.groups.iter().any(|it| it.0.overlaps(time))
     }
 }
 
@@ -110,13 +141,13 @@ impl<'a> Reusable<'a> {
                 slab,
                 intervals: at..at + 1,
                 time,
-                spoilt: &touched.groups,
+                touched,
             }));
         }
         pieces.sort_by_key(|piece| (piece.time.first, Reverse(piece.time.last)));
         pieces.dedup_by(|next, kept| {
             let continues = std::ptr::eq(next.slab, kept.slab)
-                && std::ptr::eq(next.spoilt, kept.spoilt)
+                && std::ptr::eq(next.touched, kept.touched)
                 && next.intervals.start == kept.intervals.end;
             if continues {
                 (kept.intervals.end, kept.time.last) = (next.intervals.end, next.time.last);

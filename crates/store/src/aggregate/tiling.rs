@@ -7,11 +7,12 @@ use foldhash::fast::FixedState;
 use trefoil_model::{Result, TimeRange};
 
 use super::cache::{Cache, Entry, Key, Window};
+use super::differences;
 use super::groups::Resolved;
 use super::partial::{Partial, Slab, count_intervals, intervals};
 use super::patches::{Patch, Patches};
 use super::question::Question;
-use super::reuse::Reusable;
+use super::reuse::{Piece, Reusable};
 use super::tiles::{self, Tile};
 
 pub struct Tiling {
@@ -29,7 +30,7 @@ impl Tiling {
     /// Gives `partial` the intervals of each tile that has no slab, and what the cache holds of those.
     /// Returns the gaps that are left too, in order.
     pub fn new(
-        (question, resolved): (&Question, &Resolved),
+        (question, resolved): (&Arc<Question>, &Arc<Resolved>),
         (key, found): (Key, Option<Entry>),
         (tiles, reusable): (Vec<Tile>, &Reusable),
         partial: &mut Partial,
@@ -51,7 +52,12 @@ impl Tiling {
             for piece in &pieces {
                 partial.add_slab(piece.slab, piece.intervals.clone(), piece.time.first);
             }
-            patches.add(&pieces, partial);
+            let rows = Vec::from_iter(pieces.iter().flat_map(Piece::differences));
+            let spoilt = match rows.is_empty() {
+                true => Vec::new(),
+                false => differences::apply((question, resolved), &rows, partial),
+            };
+            patches.add(&pieces, &spoilt, partial);
             tiles::add_gaps(tile.time, pieces.iter().map(|piece| piece.time), &mut gaps);
             Some((tile, None))
         };

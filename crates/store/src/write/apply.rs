@@ -137,12 +137,17 @@ impl Applier {
         if change.found.kept_text > most_text {
             return Ok(refused());
         }
+        let edits = change.found.replaced.take();
+        let edits = edits.map(|old| Touches::of_edits(&rows, &change.found.dropped, old));
         let rows = without(rows, &change.found.dropped);
         for chunk in self.seating.chunks(rows, write.stamp, &version.dictionary, block_rows) {
             change.touches.add(&chunk);
             change.added.0 += chunk.len() as u64;
             change.added.1 += chunk.digest;
             change.chunks.push(WithReplacements::new(chunk));
+        }
+        if let Some(edits) = edits {
+            change.touches = edits;
         }
         if *rule == OnConflict::Nothing {
             change.verdict = Some(Verdict::Applied { added: change.added.0 });

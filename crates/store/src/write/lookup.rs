@@ -11,6 +11,7 @@ use std::ops::Range;
 use trefoil_exact::Digest;
 use trefoil_model::{Assignment, OnConflict, Result, Stamp, TimeRange};
 
+use crate::changes::{Cells, Edit};
 use crate::predicate::Predicate;
 use crate::replacements::Batch;
 use crate::rowset::{RowSet, Visibility, runs};
@@ -34,6 +35,8 @@ pub struct Findings {
     pub kept_text: usize,
     /// The rows of each key for which the write changes a value that is not null. Listed only if they are only compared.
     pub overwriting: Vec<u32>,
+    /// If the write is described by [edits](Edit): its rows that replace one, each with that one's values.
+    pub replaced: Option<Vec<(usize, Cells)>>,
 }
 
 /// The suspects by key.
@@ -164,7 +167,8 @@ pub fn look_up(
         let winner = index.winner(rows.times[loser], rows.series[loser]);
         rows.keep_of_own(winner.expect("a later row has its key"), loser, rule);
     }
-    let findings = Findings { dropped, ..Findings::default() };
+    let replaced = Edit::suits(&version.table, rows.len()).then(Vec::new);
+    let findings = Findings { dropped, replaced, ..Findings::default() };
     let mut lookup = Lookup { version, rows, rule, most_text, stamp, index, findings };
     for part in parts_of_time(lookup.rows, suspects) {
         lookup.search_memtable(part);
@@ -197,8 +201,7 @@ impl Lookup<'_> {
         let (mut found, mut predicate) = (RowSet::new(&self.version.table), None);
         for (at, chunk) in self.version.memtable.iter().enumerate() {
             let Some(time) = self.index.times_in(chunk.time.intersect(part)) else { continue };
-            let predicate =
-                predicate.get_or_insert_with(|| self.index.predicate(part));
+            let predicate = predicate.get_or_insert_with(|| self.index.predicate(part));
             predicate.time = time;
             if !chunk.may_match(predicate) {
                 continue;
@@ -223,7 +226,9 @@ impl Lookup<'_> {
                 continue;
             }
             let lists = index.lists(&segment.data.file.path, &blocks)?;
-            blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time.intersect(time)).is_some());
+            blocks.retain(|&at| {
+                self.index.times_in(lists.block(at).bounds.time.intersect(time)).is_some()
+            });
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
             let mut replacements = Batch::default();
             while self.findings.kept_text <= self.most_text
@@ -266,6 +271,9 @@ impl Lookup<'_> {
                 } else if findings.kept_text <= self.most_text {
                     if may_keep {
                         self.rows.keep_of_stored(new, stored, self.rule);
+                    }
+                    if let Some(all) = &mut findings.replaced {
+                        all.push((new, Edit::cells(found, old)));
                     }
                     replaced.push(old);
                 }

@@ -75,11 +75,17 @@ fn windows_of_one_aggregate_share_their_tiles_and_do_not_push_one_another_out() 
 }
 
 #[test]
-fn a_correction_spoils_only_the_bucket_that_it_falls_in() {
+fn a_correction_has_rows_read_only_if_it_takes_an_extreme_away_and_then_only_its_buckets() {
     let mut hour = Hour::new();
-    hour.blocks(&chart(), seconds(0, 3_000));
-    hour.model.write(1, &[reading(1_234, 1, 9.0)]);
-    assert!((1..10).contains(&hour.blocks(&chart(), seconds(0, 3_000))));
+    let measures = [Function::Mean, Function::Min, Function::Max, Function::Last];
+    let chart = Grouping { measures: measures.map(|it| Measure::of(it, 2)).into(), ..chart() };
+    hour.blocks(&chart, seconds(0, 3_000));
+    for value in [4.0, 9.0] {
+        hour.model.write(1, &[reading(1_234, 1, value), reading(77, 3, value)]);
+    }
+    assert_eq!(hour.blocks(&chart, seconds(0, 3_000)), 0);
+    hour.model.write(1, &[reading(1_234, 1, 8.0)]);
+    assert!((1..10).contains(&hour.blocks(&chart, seconds(0, 3_000))));
 }
 
 #[test]
