@@ -1,25 +1,21 @@
-//! Runs the store's aggregations for one request, and merges their totals.
+//! Runs one replica's aggregation, in turns and within the memory for queries.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{Mutex, MutexGuard};
+use datafusion::execution::memory_pool::MemoryReservation;
+use foldhash::HashMap;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use trefoil_model::{Error, PartitionId};
 use trefoil_sql::failure::from_datafusion;
 use trefoil_store::{Aggregation, Totals, declined};
 
 use super::morsels::TURN;
 use super::read_ahead::ReadAhead;
-use super::scheduler::Request;
 use crate::messages::Failure;
 
-/// Unrelated aggregations may share one, and then wait for nothing, but seldom.
-const FLIGHT_LOCKS: usize = 1 << 12;
 /// The query ahead may be one that its client has stopped reading.
 const MAX_WAIT: Duration = Duration::from_secs(2);
-const WAITING_AT_ONCE: usize = 4;
 const LARGE_BYTES: usize = 4 << 20;
 
 /// Lets aggregations that would fill the same tiles through one at a time.
@@ -27,49 +23,32 @@ const LARGE_BYTES: usize = 4 << 20;
 /// A hundred dashboards may show one panel. When it is cold, on a new node or after another is lost,
 /// all that arrive before the first has ended would each do all the work. That slows the first, so
 /// that still more arrive, and a busy node never gets warm.
-pub(crate) struct SingleFlight(Box<[Mutex<()>]>);
-
-impl Default for SingleFlight {
-    fn default() -> Self {
-        Self(std::iter::repeat_with(Mutex::default).take(FLIGHT_LOCKS).collect())
-    }
-}
+#[derive(Default)]
+pub(crate) struct SingleFlight(parking_lot::Mutex<HashMap<u64, Weak<Mutex<()>>>>);
 
 impl SingleFlight {
-    async fn pass(&self, aggregation: &mut Aggregation) -> Option<MutexGuard<'_, ()>> {
-        let lock = &self.0[aggregation.kin()? as usize % FLIGHT_LOCKS];
-        let held = tokio::time::timeout(MAX_WAIT, lock.lock()).await;
+    async fn pass(&self, aggregation: &mut Aggregation) -> Option<OwnedMutexGuard<()>> {
+        let lock = self.lock_of(aggregation.kin()?);
+        let held = tokio::time::timeout(MAX_WAIT, lock.lock_owned()).await;
         aggregation.reconsider();
         aggregation.kin().and(held.ok())
     }
-}
 
-/// The totals of all, and the blocks that were read. So many `lanes` of them run at once.
-pub(crate) async fn run(
-    all: Vec<(PartitionId, Aggregation)>,
-    (single_flight, pool): (&Arc<SingleFlight>, &Arc<dyn MemoryPool>),
-    (request, lanes): (&Request, usize),
-) -> Result<(Totals, u64), Failure> {
-    let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
-    let run = |(partition, aggregation): (_, Aggregation)| {
-        let (memory, single_flight) = (memory.clone(), single_flight.clone());
-        let job = Job { partition, aggregation, memory, single_flight };
-        async { request.run(async { Ok(job.finish().await) }).await? }
-    };
-    // Those that wait for the disk need no thread, and should wait together.
-    let waiting = all.iter().filter(|it| ReadAhead::new(it.1.has_buffered_rows()).is_on()).count();
-    let lanes = lanes.max(waiting.min(WAITING_AT_ONCE));
-    let runs: Vec<_> = all.into_iter().map(run).collect();
-    let mut done = Vec::with_capacity(runs.len());
-    if lanes > 1 {
-        done = stream::iter(runs).buffer_unordered(lanes).try_collect().await?;
-    } else {
-        for run in runs {
-            done.push(run.await?);
+    /// Each kin has a lock of its own: one that has given way may hold it for long.
+    fn lock_of(&self, kin: u64) -> Arc<Mutex<()>> {
+        let mut all = self.0.lock();
+        if all.len() == all.capacity() {
+            all.retain(|_, lock| lock.strong_count() > 0);
+            let live = all.len();
+            all.reserve(live);
         }
+        let known = all.entry(kin).or_default();
+        known.upgrade().unwrap_or_else(|| {
+            let lock = Arc::default();
+            *known = Arc::downgrade(&lock);
+            lock
+        })
     }
-    let blocks = done.iter().map(|(_, blocks)| blocks).sum();
-    Ok((Totals::merge(done.into_iter().map(|(totals, _)| totals).collect()), blocks))
 }
 
 /// Takes more memory for an aggregate. A large one that cannot have it is declined, since a scan can

@@ -6,7 +6,7 @@
 //! Whatever the store cannot compute by itself comes as a `formula`. A condition on tags comes in the
 //! filter, as one of its [`tag_tests`] if it is not a set of intervals. All must have a [`footprint`].
 //!
-//! A scan of many windows treats the `past` apart, and holds old partitions' series only under `loans`.
+//! An aggregate's `shares` in a node's replicas are one piece of work. It holds old partitions' series only under `loans`.
 
 mod aggregations;
 pub mod footprint;
@@ -16,11 +16,11 @@ mod listings;
 mod loans;
 mod morsels;
 mod outline;
-mod past;
 mod quotes;
 mod read_ahead;
 mod scanner;
 mod scheduler;
+mod shares;
 pub mod tag_tests;
 
 pub(crate) use aggregations::reserve;

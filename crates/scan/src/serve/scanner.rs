@@ -1,6 +1,6 @@
 //! The replicas' side of a leaf: runs scans.
 //!
-//! A scan is planned on the thread that received it, which gives it its price. A small scan for totals
+//! A scan is priced on the thread that received it. A small scan for totals
 //! then runs there too, and a large one waits its turn in the [scheduler](super::scheduler). A
 //! fragment's expressions may cost anything, so it moves to the *bulk* threads before it is planned.
 //! However many scans there are, the threads that serve panels and sockets stay free.
@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::MemoryPool;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, BoxStream, FuturesUnordered};
@@ -20,16 +20,16 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, Grouping, PartitionId, Result, Threshold};
-use trefoil_router::{Class, Load, SMALL, Starvation, price};
+use trefoil_router::{Class, Load, Starvation};
 use trefoil_sql::failure::{contain, from_datafusion};
-use trefoil_store::{Aggregate, Cache, Known, Totals, View};
+use trefoil_store::{Aggregate, Cache, Known, View};
 
-use super::aggregations::{self, SingleFlight};
+use super::aggregations::SingleFlight;
 use super::formula::Formulas;
 use super::loans::Loans;
 use super::morsels::Morsels;
-use super::past::{self, Begun, Question};
 use super::scheduler::{Request, Scheduler};
+use super::shares::Question;
 use super::{fragment, tag_tests};
 use crate::messages::{Failure, Fragment, Patience, Piece, Read, Summary, Work};
 use crate::operators::{stand_in, with_bounded_filters, with_stand_ins};
@@ -177,28 +177,12 @@ impl Scanner {
     ) -> Result<Summary, Failure> {
         let cache = self.cache_for(shortcuts, tiles);
         let aggregate = Aggregate { known, ..self.compile(&grouping)? };
-        let question = Question { scan: read.scan.clone(), aggregate, cache };
-        let (mut begun, mut put_off, mut done) = (Vec::new(), Vec::new(), Vec::new());
-        for (partition, share) in self.open(read, |view| question.begin(view)).await? {
-            match share {
-                Begun::Planned(aggregation) => begun.push((partition, *aggregation)),
-                Begun::Recalled(totals) => done.push((totals, 0)),
-                Begun::PutOff(view, whole) => put_off.push((partition, view, whole)),
-            }
-        }
-        let cost = begun.iter().map(|(_, aggregation)| aggregation.cost()).sum();
-        // Nothing is known of those that were put off, except that they are not small.
-        let lanes = request.priced_at(price(cost) + SMALL * put_off.len() as u32);
-        let shared = (&self.single_flight[pools::class() as usize], self.memory());
-        done.push(aggregations::run(begun, shared, (request, lanes)).await?);
-        done.extend(
-            past::run(put_off, (&question, &self.loans), shared, (request, self.states.threads))
-                .await?,
-        );
-        let blocks = done.iter().map(|(_, blocks)| blocks).sum();
-        let totals = Totals::merge(done.into_iter().map(|(totals, _)| totals).collect());
-        let totals = Some(totals.compacted(&question.aggregate)?);
-        Ok(Summary { blocks, totals, ..Summary::default() })
+        let memory = MemoryConsumer::new("an aggregate's totals").register(self.memory()).into();
+        let (scan, loans) = (read.scan.clone(), self.loans.clone());
+        let single_flight = self.single_flight[pools::class() as usize].clone();
+        let question = Question { scan, aggregate, cache, loans, single_flight, memory };
+        let (totals, blocks) = question.answer(self.open(read).await?, request).await?;
+        Ok(Summary { blocks, totals: Some(totals), ..Summary::default() })
     }
 
     async fn run(
@@ -209,7 +193,7 @@ impl Scanner {
         pieces: &mpsc::Sender<Piece>,
     ) -> Result<Summary, Failure> {
         let mut morsels = Morsels::new(read.scan.clone(), fragment, self.loans.clone());
-        morsels.add(self.open(read, Ok).await?).await?;
+        morsels.add(self.open(read).await?).await?;
         let ((count, price), morsels) = (morsels.size(), Arc::new(morsels));
         if count == 0 && !fragment.needs_empty_input {
             return Ok(Summary::default());
@@ -228,12 +212,8 @@ impl Scanner {
         Ok(Summary { blocks: morsels.blocks_taken.load(Relaxed), ..Summary::default() })
     }
 
-    /// Waits for each replica to reach its threshold, and has `begin` plan its part.
-    async fn open<T>(
-        &self,
-        read: &Read,
-        begin: impl Fn(View) -> Result<T>,
-    ) -> Result<Vec<(PartitionId, T)>, Failure> {
+    /// Waits for each replica to reach its threshold.
+    async fn open(&self, read: &Read) -> Result<Vec<(PartitionId, View)>, Failure> {
         // Most have nothing to wait for. But to ask about a bare stamp may send for a fence.
         let (mut ready, mut awaited) = (Vec::new(), Vec::new());
         // A view of a replica that is awake keeps its series, even once the replica has let go of them to make
@@ -281,8 +261,8 @@ impl Scanner {
             if let Ok(view) = &view {
                 tag_tests::evaluate(&read.scan.filter, view).await;
             }
-            match is_intact.and(view).and_then(&begin) {
-                Ok(part) => all.push((partition, part)),
+            match is_intact.and(view) {
+                Ok(view) => all.push((partition, view)),
                 Err(error) => failure.get_or_insert(error.into()).partitions.push(partition),
             }
         }

@@ -121,6 +121,11 @@ impl Request {
         lanes.clamp(1, self.scheduler.threads)
     }
 
+    /// How many threads any request could have.
+    pub fn most_threads(&self) -> usize {
+        self.scheduler.threads
+    }
+
     /// Runs some of its work, unless the request is refused, until that ends or the future is dropped.
     pub async fn run<T: Send + 'static>(
         &self,

@@ -1,0 +1,201 @@
+//! An aggregate's *shares* in the replicas of one node, as one piece of work.
+//!
+//! The first few are planned on the spot, and their price speaks for the rest. Then a few *lanes* each plan and
+//! run one share after another. So a share is planned and read on one processor, only a lane's worth of cells
+//! is held at a time, and a request wakes threads for each lane and not for each share. The lane that ends last
+//! merges the totals.
+//!
+//! A long window has hundreds of dormant replicas. Those that it takes in whole have their totals remembered. Any
+//! other may have to read files even to be planned, and then holds a dictionary, for which it takes a loan.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use trefoil_model::{Cost, Error, PartitionId, Result};
+use trefoil_router::{SMALL, price};
+use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
+
+use super::aggregations::{Job, SingleFlight};
+use super::loans::Loans;
+use super::morsels::TURN;
+use super::read_ahead::ReadAhead;
+use super::scheduler::Request;
+use crate::messages::{Failure, Scan};
+
+const PLANNED_AT_ONCE: usize = 2;
+/// Shares that wait for the disk need no thread, so this many lanes wait together.
+const WAITING_AT_ONCE: usize = 4;
+
+/// What is asked of each replica, and the means to answer it.
+pub(super) struct Question {
+    pub scan: Arc<Scan>,
+    pub aggregate: Aggregate,
+    pub cache: Option<Cache>,
+    pub loans: Arc<Loans>,
+    pub single_flight: Arc<SingleFlight>,
+    pub memory: Arc<MemoryReservation>,
+}
+
+enum Share {
+    Planned(Box<Aggregation>),
+    /// Planning it will be quick.
+    AtHand(View),
+    PutOff(View, Option<Whole>),
+}
+
+/// Some totals, and the blocks that were read for them.
+type Done = (Totals, u64);
+
+/// What the lanes of a request have in common.
+struct Progress {
+    waiting: Vec<(PartitionId, Share)>,
+    done: Vec<Done>,
+    lanes: usize,
+}
+
+fn blame(partition: PartitionId) -> impl Fn(Error) -> Failure {
+    move |error| Failure { partitions: vec![partition], ..error.into() }
+}
+
+impl Question {
+    /// The totals of some replicas together.
+    pub async fn answer(
+        self,
+        views: Vec<(PartitionId, View)>,
+        request: &Request,
+    ) -> Result<Done, Failure> {
+        let (Scan { stamp, filter, .. }, cache) = (&*self.scan, self.cache.as_ref());
+        let (mut waiting, mut done) = (Vec::with_capacity(views.len()), Vec::new());
+        let (mut cost, [mut planned, mut at_hand, mut put_off, mut on_disk]) =
+            (Cost::default(), [0; 4]);
+        for (partition, view) in views {
+            let whole = cache.and_then(|_| view.whole(*stamp, filter, &self.aggregate.grouping));
+            if let Some(totals) = cache.zip(whole.as_ref()).and_then(|(cache, it)| cache.recall(it))
+            {
+                done.push((self.of_whole(&view, totals), 0));
+                continue;
+            }
+            let mut ahead = ReadAhead::new(view.has_buffered_rows());
+            on_disk += usize::from(ahead.is_on());
+            let share = if whole.is_some() || !view.is_at_hand() {
+                Share::PutOff(view, whole)
+            } else if planned == PLANNED_AT_ONCE && !view.is_dormant() {
+                Share::AtHand(view)
+            } else if let Some(aggregation) = ahead.plan_at_once(|| self.plan(&view, false)) {
+                Share::Planned(aggregation.map_err(blame(partition))?.into())
+            } else {
+                Share::PutOff(view, None)
+            };
+            match &share {
+                Share::Planned(it) => (planned, cost) = (planned + 1, cost + it.cost()),
+                Share::AtHand(_) => at_hand += 1,
+                Share::PutOff(..) => put_off += 1,
+            }
+            waiting.push((partition, share));
+        }
+        // Nothing is known of those that were put off, except that they are not small.
+        let of_all = price(cost).mul_f64((planned + at_hand) as f64 / planned.max(1) as f64);
+        let threads = request.priced_at(of_all + SMALL * put_off as u32);
+        let question = Arc::new(self);
+        waiting.reverse();
+        let lanes =
+            threads.max(on_disk.min(WAITING_AT_ONCE)).max(put_off.min(request.most_threads()));
+        let lanes = lanes.min(waiting.len()).max(1);
+        let progress = Arc::new(Mutex::new(Progress { waiting, done, lanes }));
+        let lane = |_| {
+            let lane = question.clone().lane(progress.clone());
+            async move {
+                let lane = async { Ok(lane.await) };
+                if put_off > 0 {
+                    request.run_in_queue(lane).await?
+                } else {
+                    request.run(lane).await?
+                }
+            }
+        };
+        let ends = try_join_all((0..lanes).map(lane)).await?;
+        Ok(ends.into_iter().flatten().next().expect("some lane ends last"))
+    }
+
+    /// Gives the totals of all, if it is the last to end.
+    async fn lane(
+        self: Arc<Self>,
+        progress: Arc<Mutex<Progress>>,
+    ) -> Result<Option<Done>, Failure> {
+        let (mut own, mut turn_began) = (Vec::new(), Instant::now());
+        while let Some((partition, share)) = next_share(&progress) {
+            own.push(self.finish(partition, share).await?);
+            if turn_began.elapsed() > TURN && !progress.lock().waiting.is_empty() {
+                tokio::task::yield_now().await;
+                turn_began = Instant::now();
+            }
+        }
+        let all = {
+            let mut progress = progress.lock();
+            progress.done.append(&mut own);
+            progress.lanes -= 1;
+            (progress.lanes == 0).then(|| std::mem::take(&mut progress.done))
+        };
+        Ok(all.map(|all| self.merged(all)).transpose()?)
+    }
+
+    fn merged(&self, all: Vec<Done>) -> Result<Done> {
+        let blocks = all.iter().map(|(_, blocks)| blocks).sum();
+        let totals = Totals::merge(all.into_iter().map(|(totals, _)| totals).collect());
+        Ok((totals.compacted(&self.aggregate)?, blocks))
+    }
+
+    async fn finish(&self, partition: PartitionId, share: Share) -> Result<Done, Failure> {
+        let (view, whole, _loan) = match share {
+            Share::Planned(aggregation) => return self.job(partition, *aggregation).finish().await,
+            Share::AtHand(view) => (view, None, None),
+            Share::PutOff(view, whole) => {
+                let loan = self.loans.take(partition, &view).await.map_err(blame(partition))?;
+                (view, whole, Some(loan))
+            }
+        };
+        let plan = || self.plan(&view, whole.is_some());
+        let aggregation = ReadAhead::new(view.has_buffered_rows()).plan(plan).await;
+        let (totals, blocks) =
+            self.job(partition, aggregation.map_err(blame(partition))?).finish().await?;
+        let Some((cache, whole)) = self.cache.as_ref().zip(whole) else {
+            return Ok((totals, blocks));
+        };
+        cache.remember(whole, totals.clone());
+        Ok((self.of_whole(&view, totals), blocks))
+    }
+
+    fn job(&self, partition: PartitionId, aggregation: Aggregation) -> Job {
+        Job {
+            partition,
+            aggregation,
+            memory: self.memory.clone(),
+            single_flight: self.single_flight.clone(),
+        }
+    }
+
+    /// Totals that are to be remembered as `whole` must have the known buckets too.
+    fn plan(&self, view: &View, is_whole: bool) -> Result<Aggregation> {
+        let Scan { stamp, filter, .. } = &*self.scan;
+        let known = self.aggregate.known.filter(|_| !is_whole);
+        view.aggregate(
+            *stamp,
+            filter,
+            &Aggregate { known, ..self.aggregate.clone() },
+            self.cache.as_ref(),
+        )
+    }
+
+    /// The answer of a replica whose whole totals these are.
+    fn of_whole(&self, view: &View, mut totals: Totals) -> Totals {
+        totals.changed = self.aggregate.known.and_then(|known| view.changed_since(known));
+        totals
+    }
+}
+
+fn next_share(progress: &Mutex<Progress>) -> Option<(PartitionId, Share)> {
+    progress.lock().waiting.pop()
+}
