@@ -1,11 +1,12 @@
 //! Takes a node's queries, and has each run where that is safe.
 //!
 //! A query that differs from earlier ones only in the literals of its conditions takes its plan from a
-//! `template`, and if that is `bounded` it runs here. Any other is planned (`plan`) and run by a
-//! `worker` process. Either way it takes one snapshot, and its scans are routed and sent to replicas
+//! `template`, and if that is `bounded` it runs here. Any other is planned (`plan`) by a `worker` process, which
+//! hands it back if it has such a template, and otherwise runs it.
+//! Either way it takes one snapshot, and its scans are routed and sent to replicas
 //! (`leaf`). What is left above them may run in `stages` across nodes.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
@@ -16,7 +17,7 @@ use datafusion::execution::memory_pool::MemoryPool;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 use trefoil_cluster::{
     Answer, Audit, Cluster, Distribute, EngineOptions, MonitorRequest, Phase, QueriesRequest,
     QueryReport, QueryService, STACK_BYTES, Settings, Snapshot, WorkerUsage, recency,
@@ -51,6 +52,13 @@ use crate::{Running, WorkerCommand};
 
 /// A query with more than this in its parameters is not bound to a template in the node.
 const MAX_BOUND_BYTES: usize = 256 << 10;
+
+/// The threads that build templates. They hold up no panel, have more stack than a worker, and end when they are idle.
+static BUILDERS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.thread_name("template").thread_stack_size(2 * STACK_BYTES).max_blocking_threads(8);
+    builder.build().expect("it needs nothing of the system yet")
+});
 
 /// A node's query engine.
 pub struct Engine {
@@ -268,6 +276,7 @@ impl Engine {
                 keyed,
                 push_aggregates: true,
                 rehearse: None,
+                is_planned: false,
             };
             let starting = async {
                 match self.run_here(&mut start).await? {
@@ -317,8 +326,7 @@ impl Engine {
     /// Runs a query from its template, if the node has one that will do, or can now build one.
     async fn run_here(self: &Arc<Self>, start: &mut Start<'_>) -> Result<Option<Answer>> {
         let Start { statement, parameters, .. } = start;
-        let (settings, bytes) = (&statement.settings, parameters.iter().map(ScalarValue::size));
-        let is_small = bytes.sum::<usize>() <= MAX_BOUND_BYTES;
+        let (settings, is_small) = (&statement.settings, are_small(parameters));
         let Some((shape, key)) = start.keyed.as_ref().filter(|_| is_small) else { return Ok(None) };
         let (slot, rewrites) = (self.plans.get(key), Rewrites::allowed_by(settings));
         start.rehearse = slot.is_none().then_some(rewrites);
@@ -363,7 +371,9 @@ impl Engine {
         start.push_aggregates = execution.push_aggregates;
         start.rehearse = match answer {
             Ok(answer) => {
-                statement.note_cached();
+                if !start.is_planned {
+                    statement.note_cached();
+                }
                 return Ok(Some(answer));
             }
             Err(Declined::Failed(error)) => return Err(error),
@@ -394,10 +404,12 @@ impl Engine {
             permit.join_analysts(price, running).await?;
             place = start.statement.wait(Phase::Worker, self.workers.place()).await?;
         }
-        let Start { statement, query, parameters, keyed, push_aggregates, rehearse } = &*start;
+        let Start { statement, query, parameters, keyed, push_aggregates, rehearse, .. } = &*start;
+        let hands_back = !start.is_planned && are_small(parameters);
         let task = Task::Run {
             parameters: worker::encode_scalars(parameters)?,
             rehearse: *rehearse,
+            hands_back,
             push_aggregates: *push_aggregates,
         };
         let order = Order::Query(query.text.clone(), statement.settings.clone().into(), task);
@@ -419,8 +431,14 @@ impl Engine {
                     };
                     return Ok(Answer { schema, batches: batches_of(job, keep) });
                 }
+                (None, _) if hands_back => break,
                 _ => return Err(out_of_turn()),
             }
+        }
+        start.is_planned = true;
+        match self.run_here(start).await? {
+            Some(answer) => Ok(answer),
+            None => Box::pin(self.run_in_worker(start)).await,
         }
     }
 
@@ -431,19 +449,16 @@ impl Engine {
         rehearsal: Arc<Rehearsal>,
         (shape, key, parameters, snapshot): (Shape, Key, Vec<ScalarValue>, Snapshot),
     ) -> Result<Option<Arc<Template>>> {
-        let (engine, (done, built)) = (self.clone(), tokio::sync::oneshot::channel());
+        let engine = self.clone();
         let build = move || {
             let states = engine.states.in_zone(&statement.settings.time_zone).ok()?;
             let planner = Planner::new(&states, &*statement, Some(&snapshot))
                 .generic(statement.settings.conventions);
             let template = rehearsal.repeat(&shape, &parameters, &planner).map(Arc::new);
             engine.plans.insert(key, template.clone().map_or(Slot::Unfit, Slot::Ready));
-            done.send(template?).ok()
+            template
         };
-        // A thread of its own holds up no panel, and has more stack than the worker had.
-        let thread = std::thread::Builder::new().name("template".into());
-        pools::spawn_detached(thread.stack_size(2 * STACK_BYTES), move || _ = build())?;
-        Ok(built.await.ok())
+        Ok(BUILDERS.spawn_blocking(build).await.ok().flatten())
     }
 
     fn admit(&self, query: &Query, settings: &Settings) -> Result<Permit> {
@@ -504,6 +519,12 @@ struct Start<'a> {
     push_aggregates: bool,
     /// If it needs a new template, how far that may rewrite its joins.
     rehearse: Option<Rewrites>,
+    /// Whether a worker has rehearsed it, and handed it back.
+    is_planned: bool,
+}
+
+fn are_small(parameters: &[ScalarValue]) -> bool {
+    parameters.iter().map(ScalarValue::size).sum::<usize>() <= MAX_BOUND_BYTES
 }
 
 /// The rows that a worker sends. A task takes them, so that a short answer frees its worker whether

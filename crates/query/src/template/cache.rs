@@ -55,8 +55,7 @@ impl Key {
 pub(crate) enum Slot {
     /// They can have no template.
     Unfit,
-    /// A worker has built one. Most queries that are not panels never come again, so the node waits
-    /// for the next before it does the same.
+    /// A worker has built one, and the node has yet to do the same.
     Rehearsed(Arc<Rehearsal>),
     Ready(Arc<Template>),
     /// They are all the same query, which reads nothing and always has this answer.

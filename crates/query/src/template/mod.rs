@@ -11,8 +11,8 @@
 //! too large at any point is left to a worker, which then plans the query in full.
 //!
 //! Building a template means planning a client's text, which a node must not risk. So a worker
-//! *rehearses* it, and answers the first query from it. If building it was quick, the node does the
-//! very same thing when the next one comes. What the node runs is judged by its real values and
+//! *rehearses* it. If building it was quick, the node does the very same thing, and the worker is free again
+//! before any row is read. What the node runs is judged by its real values and
 //! rows, and must be [bounded](trefoil_dialect::bounded).
 
 mod cache;

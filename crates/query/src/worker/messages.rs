@@ -43,8 +43,9 @@ pub(crate) enum Task {
     /// Find its types, given those that the client declared.
     Describe { declared: Bytes },
     /// Run it. If the store has already declined its aggregates, it must not `push_aggregates`. If the node
-    /// lacks its template, it asks for one to be rehearsed, with its joins rewritten at most so far.
-    Run { parameters: Bytes, rehearse: Option<Rewrites>, push_aggregates: bool },
+    /// lacks its template, it asks for one to be rehearsed, with its joins rewritten at most so far. One that
+    /// `hands_back` then ends without an answer, if the node can build that template.
+    Run { parameters: Bytes, rehearse: Option<Rewrites>, hands_back: bool, push_aggregates: bool },
     /// Say which rows of its first table it gives, without reading them.
     PlanDeletion { parameters: Bytes },
 }

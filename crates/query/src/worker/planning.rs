@@ -42,6 +42,8 @@ struct Planning<'a> {
 /// What comes of rehearsing a query's template.
 enum Rehearsed {
     Answer(Answer),
+    /// The node is to run it.
+    HandedBack,
     /// It has one, but this query needs a plan of its own.
     Declined,
     Unfit,
@@ -61,8 +63,10 @@ pub(super) async fn answer(
         Task::PlanDeletion { parameters } => {
             planning.plan_deletion(&decode_scalars(&parameters)?).await
         }
-        Task::Run { parameters, rehearse, push_aggregates } => {
-            planning.run(&decode_scalars(&parameters)?, rehearse, push_aggregates).await
+        Task::Run { parameters, rehearse, hands_back, push_aggregates } => {
+            planning
+                .run(&decode_scalars(&parameters)?, (rehearse, hands_back), push_aggregates)
+                .await
         }
     }
 }
@@ -158,7 +162,7 @@ impl Planning<'_> {
     async fn run(
         &self,
         parameters: &[ScalarValue],
-        rehearse: Option<Rewrites>,
+        (rehearse, hands_back): (Option<Rewrites>, bool),
         push_aggregates: bool,
     ) -> Result<()> {
         let tree = self.tree().await?;
@@ -185,8 +189,9 @@ impl Planning<'_> {
         {
             let snapshot =
                 execution.snapshot.insert(self.snapshot(Freshness::AsSet).await?).clone();
-            match self.rehearse(shape, parameters, &snapshot, &mut execution).await? {
+            match self.rehearse(shape, parameters, &snapshot, &mut execution, hands_back).await? {
                 Rehearsed::Answer(answer) => return self.send(answer).await.map(drop),
+                Rehearsed::HandedBack => return Ok(()),
                 Rehearsed::Declined => {}
                 Rehearsed::Unfit => unfit_at = Some(snapshot.stamp),
             }
@@ -249,13 +254,14 @@ impl Planning<'_> {
         self.report(Report::Deletion(rows, is_exact)).await
     }
 
-    /// Builds a query's template, tells the node how to do the same, and runs the query from it.
+    /// Builds a query's template, tells the node how to do the same, and runs the query from it unless it `hands_back`.
     async fn rehearse(
         &self,
         shape: &Shape,
         parameters: &[ScalarValue],
         snapshot: &Snapshot,
         execution: &mut Execution,
+        hands_back: bool,
     ) -> Result<Rehearsed> {
         let planner = || {
             Planner::new(&self.states, &*self.node, Some(snapshot))
@@ -277,6 +283,9 @@ impl Planning<'_> {
                 Rehearsal { tables: draft.tables.clone(), sizes: sizes.clone(), rewrites };
             self.report(Report::Rehearsed(template.is_quick_to_build().then_some(rehearsal)))
                 .await?;
+            if hands_back && template.is_quick_to_build() {
+                return Ok(Rehearsed::HandedBack);
+            }
             match run.answer(&template).await {
                 Ok(answer) => return Ok(Rehearsed::Answer(answer)),
                 Err(Declined::Misjudged(fewer)) if fewer < rewrites => {

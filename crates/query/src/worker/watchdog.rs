@@ -58,6 +58,8 @@ pub(super) struct Watched {
     /// Whether its priority has been lowered, which cannot be undone.
     is_demoted: AtomicBool,
     has_own_memory: AtomicBool,
+    /// What it held when it was last looked at. That does not grow while it is idle.
+    last_bytes: AtomicU64,
     /// Once it has been killed: what its client is to hear, if anything.
     killed: Mutex<Option<Option<Error>>>,
 }
@@ -111,6 +113,7 @@ impl WorkerProcesses {
             statement: Mutex::default(),
             is_demoted: AtomicBool::default(),
             has_own_memory: AtomicBool::default(),
+            last_bytes: AtomicU64::default(),
             killed: Mutex::default(),
         });
         self.0.all.lock().push(watched.clone());
@@ -136,7 +139,11 @@ impl Shared {
             (all.extract_if(.., |worker| worker.reap()).collect(), all.clone())
         };
         let holding = |worker: &Arc<Watched>| Holding {
-            bytes: worker.private_bytes(),
+            bytes: if worker.is_idle() {
+                worker.last_bytes.load(Relaxed)
+            } else {
+                worker.private_bytes()
+            },
             borrowed: worker.borrowed.load(Relaxed) as u64,
             is_dying: worker.killed.lock().is_some(),
         };
@@ -217,7 +224,9 @@ impl Watched {
             }
             self.has_own_memory.store(true, Relaxed);
         }
-        pages(self.pid).map_or(0, |(resident, shared)| resident.saturating_sub(shared))
+        let bytes = pages(self.pid).map_or(0, |(resident, shared)| resident.saturating_sub(shared));
+        self.last_bytes.store(bytes, Relaxed);
+        bytes
     }
 
     fn wake_watchdog(&self) {
