@@ -201,7 +201,7 @@ async fn a_subquery_is_read_again_only_after_a_write_to_its_table_or_at_an_older
         cluster.rows(last).await.concat().contains("of_assets")
     };
     let before = Some(cluster.engine.cluster().snapshot(None).await.unwrap().id());
-    for reads_assets in [true, true, false] {
+    for reads_assets in [true, false, false] {
         assert_eq!((cluster.rows(sql).await, scans().await), (vec!["3".into()], reads_assets));
         cluster.write_readings(0..1).await;
     }
@@ -230,7 +230,7 @@ async fn a_quiet_small_table_is_filtered_by_the_node_until_it_is_written_to() {
     };
     cluster.world.pass(Duration::from_secs(10));
     assert_eq!(ask("f0").await, ("2 3".into(), true));
-    assert_eq!(ask("f1").await, ("4 5 7".into(), true));
+    assert_eq!(ask("f1").await, ("4 5 7".into(), false));
     assert_eq!(ask("f0").await, ("2 3".into(), false));
     write_assets(&cluster, 0..6, 99).await;
     assert_eq!(ask("f0").await, ("2 3 4 5".into(), true));
