@@ -50,6 +50,9 @@ On the whole fleet, at acc5e7a, that version still refused 27% of the turbines' 
 At 450 panels a second the same version refused 9% while no panel waited for a connection. Where a third of the panels are dear, a mean of 100 ms is no overload. So the wait that is tolerated now follows the typical cost, up to 200 ms.
 The price is a later start: in the model, twice the capacity is noticed after 6 s, where it was under 4 s.
 
+With the nodes starved of cores by other programs, the shedder refused almost nothing while the client's queue grew to its time-out. We infer that the overload had excused itself: replicas that fell behind counted as lost, and pauses as
+stalls. Now only a silent node is lost, and nothing excuses an overload that has begun. Slow queries were also looked at only when their wait had doubled, which made `tests/test_load.py` time out once in 14 runs on that host.
+
 ## What is left
 
 - A server cannot tell a load that it just carries from one that is queueing in the client. A load with a mean wait of over 200 ms on busy processors is shed, even if the pools are large enough for it.

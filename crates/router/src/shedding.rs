@@ -187,14 +187,12 @@ impl Shedder {
         for (id, (demand, came)) in Vec::from_iter(slow.map(|(&id, &query)| (id, query))) {
             let cost = Magnitude::of((now - came) / WAIT_PER_COST);
             holding += usize::from(demand.is_dashboards);
-            let dearer = Demand { cost, ..demand };
-            if cost > demand.cost {
-                self.remove(id);
-                // Its work so far would be lost, so it is refused only once it is long past use.
-                match !demand.is_dashboards || now - came < BURST || self.admits(dearer) {
-                    true => self.add(id, dearer, came),
-                    false => refused.push(id),
-                }
+            let demand = Demand { cost: cost.max(demand.cost), ..demand };
+            self.remove(id);
+            // Its work so far would be lost, so it is refused only once it is long past use.
+            match !demand.is_dashboards || now - came < BURST || self.admits(demand) {
+                true => self.add(id, demand, came),
+                false => refused.push(id),
             }
         }
         // Whatever these wait for, they hold their connections.
@@ -267,8 +265,11 @@ impl Shedder {
         self.last_busy.is_some_and(|last| self.now.saturating_duration_since(last) < time)
     }
 
+    /// An overload causes stalls and failures of its own, which must not end it.
     fn excuse(&mut self, until: Instant) {
-        self.excused_until = self.excused_until.max(until);
+        if self.overloaded_since.is_none() {
+            self.excused_until = self.excused_until.max(until);
+        }
     }
 
     /// Decides whether the node is overloaded.
