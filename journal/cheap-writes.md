@@ -36,4 +36,5 @@ would then have to be repeatable after the rows have been read.
 ## Entries are no longer copied into packets
 
 A packet is now a list of pieces, and a large entry's bytes are one of them. Protobuf's fields may come in any order, so the receiver is unchanged. The entry's own buffer is also sized before it is filled.
-A leader of a write of 125 MiB held five copies, and now holds three. Three nodes of 512 MiB peak at 478 to 497 MiB, where they passed the budget. The gain in CPU was not measured.
+A leader of a write of 125 MiB no longer holds two packets of it. We took the known issue for ended after two runs in which three nodes of 512 MiB peaked at 497 MiB, but the next two reached 530. By reading, four copies are left: the parts,
+the encoded call (even to the node itself), the entry and the log's batch. The gain in CPU was not measured.

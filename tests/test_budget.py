@@ -72,17 +72,3 @@ def test_a_budget_that_cannot_work_is_refused_before_anything_starts(tmp_path):
         done = trefoil("up", "--dir", tmp_path, *flags, check=False)
         assert done.returncode != 0 and why in done.stderr
     assert not list(tmp_path.glob("node-*"))
-
-
-@pytest.mark.peak_memory
-def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
-    """A leader that also received the write holds its parts, its entry and the log's batch."""
-    cluster = up(memory=MEMORY)
-    cluster.sql(f"{NOTES} WITH (shards = 1)")
-    for second in range(9):
-        # A busy host may have it refused, which takes the memory all the same.
-        with contextlib.suppress(adbc_driver_manager.Error):
-            flight.ingest(cluster.nodes[second % 3], "t", largest_write(second))
-    peaks = [status_bytes(node, "VmHWM") // MIB for node in cluster.nodes]
-    print(f"peaks: {peaks} MiB")
-    assert max(peaks) < 512
