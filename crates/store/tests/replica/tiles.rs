@@ -75,11 +75,17 @@ fn windows_of_one_aggregate_share_their_tiles_and_do_not_push_one_another_out() 
 }
 
 #[test]
-fn a_correction_spoils_only_the_bucket_that_it_falls_in() {
+fn a_correction_has_rows_read_only_if_it_takes_an_extreme_away_and_then_only_its_buckets() {
     let mut hour = Hour::new();
-    hour.blocks(&chart(), seconds(0, 3_000));
-    hour.model.write(1, &[reading(1_234, 1, 9.0)]);
-    assert!((1..10).contains(&hour.blocks(&chart(), seconds(0, 3_000))));
+    let measures = [Function::Mean, Function::Min, Function::Max, Function::Last];
+    let chart = Grouping { measures: measures.map(|it| Measure::of(it, 2)).into(), ..chart() };
+    hour.blocks(&chart, seconds(0, 3_000));
+    for value in [4.0, 9.0] {
+        hour.model.write(1, &[reading(1_234, 1, value), reading(77, 3, value)]);
+    }
+    assert_eq!(hour.blocks(&chart, seconds(0, 3_000)), 0);
+    hour.model.write(1, &[reading(1_234, 1, 8.0)]);
+    assert!((1..10).contains(&hour.blocks(&chart, seconds(0, 3_000))));
 }
 
 #[test]
@@ -133,6 +139,27 @@ fn a_few_silent_series_are_searched_for_by_themselves() {
         let view = hour.replica.view();
         assert_eq!(view.cached_share(&Filter::default(), &grouping.into(), &hour.cache), 0.0);
     }
+}
+
+#[test]
+fn old_buckets_are_dropped_once_the_asker_has_known_them_for_a_minute() {
+    let mut hour = Hour::new();
+    let filter = Filter { time: seconds(0, 3_600), ..Filter::default() };
+    hour.blocks(&chart(), filter.time);
+    let mut share_after = |passed: i64| {
+        let known = Known { stamp: hour.model.stamp(), time: seconds(0, 3_500) };
+        hour.model.write(passed * SECOND, &[reading(3_599, 0, 2.0)]);
+        hour.model.catch_up(&hour.replica);
+        let (view, asked) =
+            (hour.replica.view(), Aggregate { known: Some(known), ..chart().into() });
+        let mut work =
+            view.aggregate(hour.model.stamp(), &filter, &asked, Some(&hour.cache)).unwrap();
+        while work.step().unwrap().is_none() {}
+        view.cached_share(&filter, &asked.grouping, &hour.cache)
+    };
+    assert!(share_after(30) > 0.9);
+    assert!((0.15..0.3).contains(&share_after(40)));
+    assert!(hour.blocks(&chart(), filter.time) > 500);
 }
 
 #[test]
