@@ -20,7 +20,7 @@ Scans of over 32 ms have threads of their own at niceness 8, so that the operati
 | --- | --- |
 | A ceiling on the price, moved by a controller | It must be tuned, and lags. The count of cheaper queries is that ceiling, with no state. |
 | Limiting only queries older than 80 ms | In a flood of equal panels it admits 240 ms of work before it sees any, and then throws that away. Reasoned, not built. |
-| Seeing the client's queue in the gaps between a connection's queries, or in the share of connections in use | A pool that spans nodes shows neither. On one node of the whole fleet an exhausted pool had 62% of the known connections in use. |
+| Seeing the client's queue in the gaps between a connection's queries, or in the share of connections in use | A pool that spans nodes shows neither. |
 | Making other clients wait at a gate | A query that is stuck would hold up monitoring. They slow down by themselves. |
 
 ## What went wrong on the way
@@ -39,9 +39,10 @@ Three nodes shared three cores of a busy host, with 600 turbines and one pool of
 **Describing a prepared statement passed every gate**, old and new. Workers took 45% of the processors, mostly for statements that were then refused, and scans 13%. The 16 ms is a constant, fitted to that profile. Timing the planning would have counted the
 waits for a core as cost.
 
-On the whole fleet, at acc5e7a, that version still refused 27% of the turbines' panels, and one node had 56 queries under way where it had about ten places. There were four causes.
+On the whole fleet, at acc5e7a, that version still refused 27% of the turbines' panels. We found four causes by reading, and did not measure them apart. (We also took the 56 running queries
+of `system.queries` for one node's, and they were the cluster's.)
 
-- **22% of the queries came on connections that had not carried a refresh.** Time-outs close connections, and a query that is refused at the door is never seen to be a refresh. Those were never shed, and the dear ones among them filled the pool.
+- **22% of the queries came on connections that had not carried a refresh.** Time-outs close connections, and a query that is refused at the door is never seen to be a refresh. Those were never shed.
   Now all connections are treated alike on a node that has dashboards. That also made the rule for abandoned queries needless.
 - **Cheap queries were refused when eight of them came together.** Refusing what makes up under half of the work cannot help, so it no longer happens.
 - **Slow queries were stopped after 2 s,** with most of their work done. They now have 4 s, and as a rule are refused before they begin.
@@ -52,6 +53,9 @@ The price is a later start: in the model, twice the capacity is noticed after 6 
 
 With the nodes starved of cores by other programs, the shedder refused almost nothing while the client's queue grew to its time-out. We infer that the overload had excused itself: replicas that fell behind counted as lost, and pauses as
 stalls. Now only a silent node is lost, and nothing excuses an overload that has begun. Slow queries were also looked at only when their wait had doubled, which made `tests/test_load.py` time out once in 14 runs on that host.
+
+The next run of the whole fleet refused 4% and none of the cheap ones, but the pools were full, and every panel waited 3 s for a connection. The protected half had grown to cover nearly everything. It was weighed by the queries under way too, where one
+study outweighed a second of panels, and a panel that had waited for 2 s counted as one of 125 ms. Now only answers count, each for at most 128 ms, and a wait counts as cost only after 4 s.
 
 ## What is left
 

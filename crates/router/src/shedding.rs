@@ -27,7 +27,7 @@ const FEWEST_PLACES: f64 = 8.0;
 const BURST: Duration = Duration::from_secs(4);
 /// A query is slow after this long. Rates are of about this long too.
 const SLOW: Duration = Duration::from_secs(1);
-/// A slow query costs at least this share of its wait, whatever its price. So what is stuck holds up no cheap one.
+/// After a [`BURST`], a query costs at least this share of its wait, whatever its price. So what is stuck holds up no cheap one.
 const WAIT_PER_COST: u32 = 16;
 /// An overload is over once less than this share of the work is refused.
 const CALM_SHARE: f64 = 0.1;
@@ -62,8 +62,9 @@ impl Magnitude {
         last.min(Self(self.0 + 1))
     }
 
+    /// In units, and at most 128 ms, so that one study does not outweigh a second of panels.
     fn work(self) -> f64 {
-        f64::from(1_u32 << self.0)
+        f64::from(1_u32 << self.0.min(9))
     }
 }
 
@@ -182,15 +183,15 @@ impl Shedder {
     /// are refused, which have then left.
     pub fn tick(&mut self, is_busy: bool, now: Instant) -> Vec<QueryId> {
         self.advance(now);
-        let slow = self.queries.iter().take_while(|(_, (_, came))| now - *came > SLOW);
-        let (mut holding, mut refused) = (0, Vec::new());
-        for (id, (demand, came)) in Vec::from_iter(slow.map(|(&id, &query)| (id, query))) {
-            let cost = Magnitude::of((now - came) / WAIT_PER_COST);
-            holding += usize::from(demand.is_dashboards);
-            let demand = Demand { cost: cost.max(demand.cost), ..demand };
+        let older = |age| self.queries.iter().take_while(move |(_, (_, came))| now - *came > age);
+        let holding = older(SLOW).filter(|(_, (demand, _))| demand.is_dashboards).count();
+        let mut refused = Vec::new();
+        // Their work so far would be lost, so they are refused only once they are long past use.
+        for (id, (demand, came)) in Vec::from_iter(older(BURST).map(|(&id, &query)| (id, query))) {
+            let cost = demand.cost.max(Magnitude::of((now - came) / WAIT_PER_COST));
+            let demand = Demand { cost, ..demand };
             self.remove(id);
-            // Its work so far would be lost, so it is refused only once it is long past use.
-            match !demand.is_dashboards || now - came < BURST || self.admits(demand) {
+            match !demand.is_dashboards || self.admits(demand) {
                 true => self.add(id, demand, came),
                 false => refused.push(id),
             }
@@ -222,19 +223,15 @@ impl Shedder {
             || cost < self.typical_cost()
     }
 
-    /// The cost up to which half of the work goes, of the queries that are under way or have just been answered.
+    /// The cost up to which half of the work goes, of the queries that have just been answered.
     fn typical_cost(&self) -> Magnitude {
-        let work = |cost: Magnitude| {
-            let at = usize::from(cost.0);
-            self.by_cost[at] as f64 * cost.work() + self.recent.answered_work[at]
-        };
-        let mut costs = (0..=Magnitude::GREATEST.0).map(Magnitude);
-        let mut left = costs.clone().map(work).sum::<f64>() / 2.0;
-        let is_past_half = |&cost: &Magnitude| {
-            left -= work(cost);
+        let work = &self.recent.answered_work;
+        let mut left = work.iter().sum::<f64>() / 2.0;
+        let is_past_half = |work: &f64| {
+            left -= work;
             left <= 0.0
         };
-        costs.find(is_past_half).unwrap_or_default()
+        Magnitude(work.iter().position(is_past_half).unwrap_or(0) as u8)
     }
 
     fn admits(&mut self, demand: Demand) -> bool {

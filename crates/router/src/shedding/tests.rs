@@ -149,6 +149,20 @@ fn an_overload_refuses_only_the_dearest_and_at_once_whatever_the_scale_of_the_pr
 }
 
 #[test]
+fn neither_studies_nor_long_waits_make_the_dearest_panels_look_cheap() {
+    let study = Query { is_patient: true, user: 0, ..query(4_000) };
+    let kinds = [
+        (query(2), 12, ALWAYS),
+        (query(12), 30, ALWAYS),
+        (query(40), 6, ALWAYS),
+        (study, 3_000, ALWAYS),
+    ];
+    let queries = run(&kinds, 0..0);
+    assert_eq!(share(&queries, 2, LATER, true, 100), 1.0);
+    assert!(share(&queries, 12, LATER, true, 100) > 0.99);
+}
+
+#[test]
 fn a_flood_of_equal_panels_keeps_its_goodput_and_its_end_ends_the_refusals() {
     let queries = run(&[(query(12), 1, 0..30_000), (query(12), 5, 30_000..59_000)], 0..0);
     assert!(share(&queries, 12, 6_000..30_000, true, 100) > 0.31);
