@@ -14,6 +14,7 @@
 //! enough to be sorted together.
 
 use std::borrow::Cow;
+use std::hint::select_unpredictable;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -101,17 +102,23 @@ impl Sketch {
 
     /// Adds buckets that are in order, and no wider than its own.
     fn take_in(&mut self, others: &[Bucket]) {
+        let mut all = Vec::with_capacity(self.buckets.len() + others.len());
         let (mut own, mut others) = (&self.buckets[..], others);
-        let mut all = Vec::with_capacity(own.len() + others.len());
         while let ([a, ..], [b, ..]) = (own, others) {
             // Which comes next is as good as random, so nothing branches on it.
-            let is_own = a.least <= b.least;
-            all.push(*std::hint::select_unpredictable(is_own, a, b));
-            (own, others) = (&own[usize::from(is_own)..], &others[usize::from(!is_own)..]);
+            let (is_own, is_other) = (a.least <= b.least, b.least <= a.least);
+            let count = u64::from(is_own) * a.count + u64::from(is_other) * b.count;
+            let [of_own, of_other] = [(is_own, a), (is_other, b)]
+                .map(|(is, it)| select_unpredictable(is, it.greatest, i64::MIN));
+            all.push(Bucket { count, least: a.least.min(b.least), greatest: of_own.max(of_other) });
+            (own, others) = (&own[usize::from(is_own)..], &others[usize::from(is_other)..]);
         }
         all.extend_from_slice(own);
         all.extend_from_slice(others);
-        join(&mut all, self.shift);
+        // Without a shift, only equal values share a bucket, and those have just been joined.
+        if self.shift > 0 {
+            join(&mut all, self.shift);
+        }
         if all.len() > Self::BUCKETS {
             self.shift = least_shift(&all);
             join(&mut all, self.shift);
@@ -138,6 +145,10 @@ fn counted(ranks: &[i64]) -> Vec<Bucket> {
         }
     }
     counts.sort_unstable_by_key(|&(rank, _)| rank);
+    counts.dedup_by(|next, kept| {
+        kept.1 += if next.0 == kept.0 { next.1 } else { 0 };
+        next.0 == kept.0
+    });
     counts.into_iter().map(|(rank, count)| Bucket { count, least: rank, greatest: rank }).collect()
 }
 
@@ -174,7 +185,7 @@ fn join(buckets: &mut Vec<Bucket>, shift: u8) {
         };
         buckets[len] = open;
         len += usize::from(!is_same);
-        open = std::hint::select_unpredictable(is_same, joined, next);
+        open = select_unpredictable(is_same, joined, next);
     }
     buckets[len] = open;
     buckets.truncate(len + 1);
@@ -187,16 +198,16 @@ impl Serialize for Sketch {
         let Self { shift, buckets, .. } = &*self.settled();
         let most = buckets.iter().fold(1, |most, bucket| most | bucket.count);
         let width = most.ilog2() as usize / 8 + 1;
-        let mut bytes = Vec::with_capacity(10 + buckets.len() * (16 + width));
-        bytes.extend([*shift, width as u8]);
-        for bucket in buckets {
-            bytes.extend_from_slice(&bucket.least.to_le_bytes());
-            if *shift > 0 {
-                bytes.extend_from_slice(&bucket.greatest.to_le_bytes());
-            }
-            bytes.extend_from_slice(&bucket.count.to_le_bytes());
-            bytes.truncate(bytes.len() - 8 + width);
+        let (greatest, mut bytes) = (if *shift > 0 { 8 } else { 0 }, vec![*shift, width as u8]);
+        let each = 8 + greatest + width;
+        bytes.resize(2 + buckets.len() * each + 8, 0);
+        for (at, bucket) in buckets.iter().enumerate() {
+            let own = &mut bytes[2 + at * each..][..16 + greatest];
+            own[greatest..][..8].copy_from_slice(&bucket.greatest.to_le_bytes());
+            own[..8].copy_from_slice(&bucket.least.to_le_bytes());
+            own[greatest + 8..].copy_from_slice(&bucket.count.to_le_bytes());
         }
+        bytes.truncate(bytes.len() - 8);
         to.serialize_bytes(&bytes)
     }
 }

@@ -236,6 +236,10 @@ pub enum Function {
     Sum,
     /// `avg`.
     Mean,
+    /// `sum`, where a row that fails the measure's condition counts as zero.
+    SumElseZero,
+    /// The same for `avg`.
+    MeanElseZero,
     /// `min`.
     Min,
     /// `max`.

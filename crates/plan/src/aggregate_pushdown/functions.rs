@@ -62,20 +62,9 @@ pub(super) fn translate<'a>(
 /// `sum(CASE WHEN condition THEN 1 ELSE 0 END)`, or the same `avg`, in terms of counts. Those need no
 /// formula, so summaries can often answer them.
 fn as_count(request: &mut Request, call: &AggregateFunction) -> Option<Expr> {
-    let (params, name) = (&call.params, call.func.name());
-    let is_plain = !params.distinct && params.filter.is_none() && ["sum", "avg"].contains(&name);
-    let argument = unwidened(request, params.args.first().filter(|_| is_plain)?);
-    let Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(other) }) = argument else {
-        return None;
-    };
-    let is = |expr: &Expr, number: f64| {
-        let value = expr.as_literal().filter(|it| it.data_type().is_numeric());
-        value.is_some_and(|it| it.cast_to(&DataType::Float64).ok() == Some(number.into()))
-    };
-    let [(guard, value)] = &when_then_expr[..] else { return None };
+    let ((guard, value), name) = (else_zero(request, call)?, call.func.name());
     let ty = request.type_of(&Expr::AggregateFunction(call.clone()))?;
-    (is(value, 1.0) && is(other, 0.0) && matches!(ty, DataType::Int64 | DataType::Float64))
-        .then_some(())?;
+    (is(value, 1.0) && matches!(ty, DataType::Int64 | DataType::Float64)).then_some(())?;
 
     let only = Some(condition(request, std::slice::from_ref(guard))?);
     let [some, all] =
@@ -87,6 +76,39 @@ fn as_count(request: &mut Request, call: &AggregateFunction) -> Option<Expr> {
     when(all.gt(lit(0i64)), result).end().ok()
 }
 
+/// The condition and the value of `sum(CASE WHEN condition THEN value ELSE 0 END)`, or of the same `avg`.
+fn else_zero<'e>(request: &Request, call: &'e AggregateFunction) -> Option<(&'e Expr, &'e Expr)> {
+    let (params, name) = (&call.params, call.func.name());
+    let is_plain = !params.distinct && params.filter.is_none() && ["sum", "avg"].contains(&name);
+    let argument = unwidened(request, params.args.first().filter(|_| is_plain)?);
+    let Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(other) }) = argument else {
+        return None;
+    };
+    let [(guard, value)] = &when_then_expr[..] else { return None };
+    is(other, 0.0).then_some((guard, value))
+}
+
+fn is(expr: &Expr, number: f64) -> bool {
+    let value = expr.as_literal().filter(|it| it.data_type().is_numeric());
+    value.is_some_and(|it| it.cast_to(&DataType::Float64).ok() == Some(number.into()))
+}
+
+/// Such a call as a measure of just its value, which summaries or vectors can often work out.
+fn as_measure_else_zero(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
+    let ((guard, value), mut trial, mut plain) =
+        (else_zero(request, call)?, request.clone(), call.clone());
+    plain.params.args[0] = value.clone();
+    let (function, of) = own_measure(&mut trial, &plain).filter(|_| value.any_column_refs())?;
+    let function =
+        if function == Function::Sum { Function::SumElseZero } else { Function::MeanElseZero };
+    let measure =
+        Measure { function, of, only: Some(condition(&mut trial, std::slice::from_ref(guard))?) };
+    let whole = Expr::AggregateFunction(call.clone());
+    (Some(trial.result_of(measure)) == request.type_of(&whole)).then_some(())?;
+    *request = trial;
+    Some(measure)
+}
+
 /// The position of a condition among those of the measures.
 fn condition(request: &mut Request, predicates: &[Expr]) -> Option<usize> {
     let condition = conditions::of(request, predicates)?;
@@ -96,6 +118,9 @@ fn condition(request: &mut Request, predicates: &[Expr]) -> Option<usize> {
 
 /// The measure that a call is, unless a replica may not run it.
 fn measure(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
+    if let Some(measure) = as_measure_else_zero(request, call) {
+        return Some(measure);
+    }
     let mut call = call.clone();
     let mut guards = Vec::from_iter(call.params.filter.take().map(|filter| *filter));
     while let Some((guard, value)) = guarded(&call) {

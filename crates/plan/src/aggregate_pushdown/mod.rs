@@ -191,9 +191,11 @@ impl<'a> Request<'a> {
         };
         match measure.function {
             Function::Count | Function::Distinct => DataType::Int64,
-            Function::Sum if *of == DataType::Int64 => WHOLE_NUMBER,
-            Function::Sum if of.is_integer() => DataType::Int64,
-            Function::Sum | Function::Mean => DataType::Float64,
+            Function::Sum | Function::SumElseZero if *of == DataType::Int64 => WHOLE_NUMBER,
+            Function::Sum | Function::SumElseZero if of.is_integer() => DataType::Int64,
+            Function::Sum | Function::Mean | Function::SumElseZero | Function::MeanElseZero => {
+                DataType::Float64
+            }
             _ => of.clone(),
         }
     }

@@ -95,6 +95,8 @@ fn describe(table: &Table, grouping: &Grouping) -> String {
             Function::Count => format!("count({of})"),
             Function::Sum => format!("sum({of})"),
             Function::Mean => format!("avg({of})"),
+            Function::SumElseZero => format!("sum({of} ELSE 0)"),
+            Function::MeanElseZero => format!("avg({of} ELSE 0)"),
             Function::First if !is_of_time => format!("first({of})"),
             Function::Last if !is_of_time => format!("last({of})"),
             Function::Min | Function::First => format!("min({of})"),

@@ -1,6 +1,6 @@
 //! Which cell of a partial aggregate each reading of a [strip](crate::strip) belongs in.
 //!
-//! A cell is an interval and a group. Rows that lie in one interval are a *band*, and lanes that are of one
+//! A cell is an interval and a group. Rows that lie in one interval are a *band*, and neighbouring lanes of one
 //! group are a *set*. So a strip is added with one update of each state for each set of each band.
 
 use trefoil_kernels::lanes::{Band, LANES, Portions, lanes_in};
@@ -58,13 +58,11 @@ impl Bands {
         self.groups.extend(strip.series.iter().map(|&series| groups.of(series)));
         self.sets.clear();
         self.set_groups.clear();
-        let mut left = u16::MAX >> (LANES - self.groups.len());
-        while let Some(lane) = lanes_in(left).next() {
-            let group = self.groups[lane];
-            let set = self.groups.iter().rfold(0, |set, &it| set << 1 | u16::from(it == group));
-            self.sets.push(set);
-            self.set_groups.push(group);
-            left &= !set;
+        let mut lane = 0;
+        for same in self.groups.chunk_by(|a, b| a == b) {
+            self.sets.push(u16::MAX >> (LANES - same.len()) << lane);
+            self.set_groups.push(same[0]);
+            lane += same.len();
         }
     }
 

@@ -190,8 +190,15 @@ fn finish(
     states: &[&Column],
     cells: &[usize],
 ) -> Result<ArrayRef> {
-    let counts = if let [Column::Counts(counts), ..] = states { counts } else { rows };
-    let present = cells.iter().map(|&cell| (counts[cell] > 0).then_some(cell));
+    let count = |cell: usize| match states {
+        // The rows that fail the condition are zeros.
+        [Column::Counts(passing), Column::Counts(values), _] => {
+            rows[cell] - passing[cell] + values[cell]
+        }
+        [Column::Counts(counts), ..] => counts[cell],
+        _ => rows[cell],
+    };
+    let present = cells.iter().map(|&cell| (count(cell) > 0).then_some(cell));
     let floats = |of: &dyn Fn(usize) -> f64| {
         Arc::new(present.clone().map(|cell| cell.map(of)).collect::<Float64Array>())
     };
@@ -199,9 +206,11 @@ fn finish(
         Arc::new(Int64Array::from_iter_values(cells.iter().map(|&at| of(at) as i64)))
     };
     Ok(match (measure.function, states.last()) {
-        (Function::Mean, Some(Column::Sums(sums))) => floats(&|at| sums[at].mean(counts[at])),
-        (Function::Mean, Some(Column::IntegerSums(sums))) => {
-            floats(&|at| quotient(sums[at], counts[at]))
+        (Function::Mean | Function::MeanElseZero, Some(Column::Sums(sums))) => {
+            floats(&|at| sums[at].mean(count(at)))
+        }
+        (Function::Mean | Function::MeanElseZero, Some(Column::IntegerSums(sums))) => {
+            floats(&|at| quotient(sums[at], count(at)))
         }
         (_, Some(Column::Sums(sums))) => floats(&|at| sums[at].value()),
         (_, Some(Column::IntegerSums(sums))) if ty == ColumnType::Int64 => {
@@ -224,7 +233,7 @@ fn finish(
             from_keys(ty, cells.iter().map(|&at| latest[at].1.map(|key| key ^ flip)))?
         }
         (_, Some(Column::Members(sets))) => integers(&|at| sets[at].count()),
-        (_, Some(Column::Counts(_)) | None) => integers(&|at| counts[at]),
+        (_, Some(Column::Counts(_)) | None) => integers(&|at| count(at)),
         (_, Some(Column::Calls(..))) => unreachable!("a call finishes itself"),
     })
 }

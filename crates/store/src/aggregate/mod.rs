@@ -25,6 +25,7 @@
 
 mod backlog;
 mod bands;
+mod branch;
 mod cache;
 mod calls;
 mod cost;
@@ -63,6 +64,7 @@ use crate::View;
 use crate::rowset::range_of;
 use crate::series::Selection;
 use crate::version::Version;
+pub use branch::Branch;
 pub use cache::Cache;
 use cache::{Entry, Key};
 pub use formulas::{Accumulator, Aggregate, Compiled, Known, Outline, declined};

@@ -48,7 +48,9 @@ impl Part {
         let kinds: &[Kind] = match function {
             _ if measure == Measure::ROWS => &[],
             Function::Count => &[Kind::Count],
-            Function::Sum | Function::Mean => &[Kind::Count, Kind::Sum],
+            Function::Sum | Function::Mean | Function::SumElseZero | Function::MeanElseZero => {
+                &[Kind::Count, Kind::Sum]
+            }
             Function::Min => &[Kind::Count, Kind::Least],
             Function::Max => &[Kind::Count, Kind::Greatest],
             Function::First => &[Kind::First],
@@ -60,7 +62,9 @@ impl Part {
         let ty = operand_type(table, aggregate, measure)
             .filter(|_| only.is_none_or(|only| only < aggregate.grouping.conditions.len()))
             .ok_or_else(|| ErrorKind::Internal.error(format!("cannot measure {measure:?}")))?;
-        Ok(kinds.iter().map(|&kind| Self { only, of, kind, ty }).collect())
+        let passing = matches!(function, Function::SumElseZero | Function::MeanElseZero)
+            .then_some(Self { only, of: Operand::Row, kind: Kind::Count, ty: ColumnType::Int64 });
+        Ok(kinds.iter().map(|&kind| Self { only, of, kind, ty }).chain(passing).collect())
     }
 
     /// The parts of all a grouping's measures, each once. Those that have the same condition, and

@@ -318,6 +318,31 @@ impl Sweep {
         }
     }
 
+    /// Deals its tasks out to so many others, which have the same cells and no rows yet.
+    pub fn divide(&mut self, count: usize) -> Vec<Self> {
+        let each = self.blocks_left().div_ceil(count as u64);
+        let new = |_| {
+            let mut other = Self::new(&self.question, &self.resolved);
+            other.partial.add_intervals(self.partial.intervals.iter().copied());
+            other
+        };
+        let (mut others, mut at) = (Vec::from_iter((0..count).map(new)), 0);
+        while let Some(mut task) = self.tasks.pop_front() {
+            at += usize::from(others[at].blocks >= each && at + 1 < count);
+            let room = each.saturating_sub(others[at].blocks) as usize;
+            if let Work::Blocks(segment, blocks) = &mut task.work
+                && (1..blocks.len()).contains(&room)
+            {
+                let work = Work::Blocks(*segment, blocks.split_off(room));
+                self.tasks.push_front(Task { time: task.time, series: task.series.clone(), work });
+            }
+            others[at].blocks += task.blocks();
+            others[at].tasks.push_back(task);
+        }
+        self.blocks = self.blocks_read;
+        others
+    }
+
     /// Leaves only the series of groups that have no row yet, and says whether there are any.
     pub fn narrow_to_unseen(&mut self) -> bool {
         let (rows, groups) = (&self.partial.sheet.rows, &self.resolved.groups);

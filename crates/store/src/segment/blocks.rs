@@ -105,6 +105,13 @@ impl Part for List {
 }
 
 impl List {
+    /// The positions of the blocks whose leading tags lie among those of some ranks, or of all.
+    fn near(&self, ranks: Option<&SelectedRanks>) -> Range<usize> {
+        let ends = |Block { bounds, .. }: &Block| [bounds.series[0][0], bounds.series[1][1]];
+        let near = ranks.map_or(0..self.blocks.len(), |ranks| ranks.among(&self.blocks, ends));
+        near.start..near.end.max(near.start)
+    }
+
     /// Appends the number of pages, all the checksums, and a pack with a sequence for each other field.
     pub fn encode(&self, packer: &mut Packer, out: &mut Vec<u8>) {
         let pages: Vec<Extent> = self.pages.iter().map(|page| page.extent).collect();
@@ -271,7 +278,9 @@ impl Segment {
         };
         let mut matching = Vec::new();
         for (&stripe, list) in stripes.iter().zip(lists) {
-            let all = (blocks.of_stripe(stripe).start as u32..).zip(&list.blocks);
+            let near = list.near(ranks);
+            let all =
+                ((blocks.of_stripe(stripe).start + near.start) as u32..).zip(&list.blocks[near]);
             matching.extend(all.filter(|(_, it)| it.bounds.admit(time, ranks)).map(|(at, _)| at));
         }
         matching
@@ -292,7 +301,8 @@ impl Segment {
         let is_at_hand = || sample.iter().all(|&at| cached.has(blocks.stripes[at].list));
         (!sample.is_empty() && (may_read || is_at_hand())).then_some(())?;
         let lists = self.index.lists_of(&self.file.path, &sample).ok()?;
-        let all = || lists.iter().flat_map(|list| &list.blocks);
-        Some((all().filter(|block| block.bounds.admit(time, ranks)).count(), all().count()))
+        let near = lists.iter().flat_map(|list| &list.blocks[list.near(ranks)]);
+        let all = lists.iter().map(|list| list.blocks.len()).sum();
+        Some((near.filter(|block| block.bounds.admit(time, ranks)).count(), all))
     }
 }

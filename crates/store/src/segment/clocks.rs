@@ -53,6 +53,25 @@ pub struct Clocks {
     short: Vec<i64>,
     /// How many times all those have.
     pub times: usize,
+    /// What was worked out for the last vector, which mostly holds for the next.
+    last_page: Option<(u32, u32)>,
+    period: Period,
+    window: Window,
+}
+
+/// A period of the segment's grain, and the first tick of some length that the segment has in it.
+#[derive(Default)]
+struct Period {
+    time: Range<i64>,
+    step: i64,
+    first_tick: i64,
+}
+
+/// The tick and the phase of each end of the wanted time, for ticks of some length.
+#[derive(Default)]
+struct Window {
+    step: i64,
+    ends: [(i64, i64); 2],
 }
 
 impl Clocks {
@@ -60,10 +79,10 @@ impl Clocks {
         self.pages.clear();
         self.positions.clear();
         self.short.clear();
-        self.times = 0;
+        (self.times, self.last_page, self.period, self.window) = Default::default();
     }
 
-    /// That of one of the vectors of the block at hand.
+    /// That of one of the vectors of the block at hand. The segment and the time stay the same until it is cleared.
     pub fn open(
         &mut self,
         (index, source, keys): (&Index, &Source, &Keys),
@@ -86,34 +105,58 @@ impl Clocks {
             }
         };
         let mut clock = Clock { page, start: start as u32, ..Clock::default() };
-        let period = |time| Grid { width: index.grain.max(1), origin: 0 }.bucket(time).first;
         let Some(Beat { step, first_tick, phases, jumps }) = beat else {
             let times = &self.times_of(&clock)[..len as usize];
             let end = times.partition_point(|&it| it <= time.last);
             let end = if times[..end].last() >= Some(&time.first) { end as u32 } else { 0 };
-            return Ok(Clock { axis: Axis { step: 0, origin: period(times[0]) }, end, ..clock });
+            let first = times[0];
+            let origin = self.period_of(first, 1, index).time.start;
+            return Ok(Clock { axis: Axis { step: 0, origin }, end, ..clock });
         };
 
         let start = first_tick.wrapping_mul(step);
-        let earliest = period(start.wrapping_add(phases[0])).max(index.time.first);
-        let first_row =
-            first_tick.wrapping_sub(earliest.div_euclid(step)).rem_euclid(MAX_FIRST_ROW);
+        let earliest = self.period_of(start.wrapping_add(phases[0]), step, index).first_tick;
+        let first_row = first_tick.wrapping_sub(earliest).rem_euclid(MAX_FIRST_ROW);
         clock.axis = Axis { step, origin: start.wrapping_sub(first_row.wrapping_mul(step)) };
         (clock.first_row, clock.phases, clock.jumps) = (first_row as u32, phases, jumps);
-        let jumps = self.jumps_of(&clock);
-        let ticks = tick_at(jumps, len - 1) + 1;
-        let wanted = rows_within(Axis { step, origin: start }, phases, time, ticks);
+        if self.window.step != step {
+            let ends =
+                [time.first, time.last].map(|end| (end.div_euclid(step), end.rem_euclid(step)));
+            self.window = Window { step, ends };
+        }
+        let (jumps, [first, last]) = (self.jumps_of(&clock), self.window.ends);
+        let ticks = i64::from(tick_at(jumps, len - 1)) + 1;
+        let own = |tick: i64, is_past: bool| {
+            tick.saturating_sub(first_tick).saturating_add(is_past.into()).clamp(0, ticks)
+        };
+        let wanted = own(first.0, phases[1] < first.1)..own(last.0, phases[0] <= last.1);
         if !wanted.is_empty() {
-            clock.end = times_before(jumps, wanted.end);
+            clock.end = times_before(jumps, wanted.end as u32);
         }
         Ok(clock)
+    }
+
+    #[inline]
+    fn period_of(&mut self, time: i64, step: i64, index: &Index) -> &Period {
+        if self.period.step != step || !self.period.time.contains(&time) {
+            let TimeRange { first, last } =
+                Grid { width: index.grain.max(1), origin: 0 }.bucket(time);
+            self.period = Period {
+                time: first..last,
+                step,
+                first_tick: first.max(index.time.first).div_euclid(step),
+            };
+        }
+        &self.period
     }
 
     fn page_with(&mut self, number: u32, index: &Index, source: &Source) -> Result<(u32, usize)> {
         let page = super::vectors::page_with(source.pages(), number);
         let page = page.ok_or_else(|| malformed(&source.path))?;
         let at = (number - page.first) as usize;
-        if let Some(&held) = self.positions.get(&page.first) {
+        let last = self.last_page.filter(|last| last.0 == page.first).map(|last| last.1);
+        if let Some(held) = last.or_else(|| self.positions.get(&page.first).copied()) {
+            self.last_page = Some((page.first, held));
             return Ok((held, at));
         }
         let own = index.cached.get(&source.path, page.extent, |it| Page::decode(it, false))?;
@@ -159,35 +202,64 @@ impl Clocks {
         let leading = gaps.first().filter(|gap| gap.kept == 0).map(|gap| gap.skipped);
         gaps = &gaps[usize::from(leading.is_some())..];
         let start = Some(leading.unwrap_or(0)).filter(|&start| start < end)?;
-        let row_at = |position| clock.first_row + tick_at(jumps, position);
-        let rows = row_at(start)..row_at(end - 1) + 1;
-        let (first, last) = (rows.start as usize / LANES, (rows.end as usize - 1) / LANES);
-        if places.len() <= last {
-            places.resize(last + 1, Places::default());
-        }
-        places[first..=last].iter_mut().for_each(|chunk| chunk[lane] = 0xffff);
-        places[first][lane] &= 0xffff << (rows.start as usize % LANES);
-        places[last][lane] &= 0xffff >> (LANES - 1 - (rows.end as usize - 1) % LANES);
-
-        let mut clear = |row: u32| places[row as usize / LANES][lane] &= !(1 << (row % 16));
-        for jump in &jumps[jumps.partition_point(|it| it.position <= start)..] {
-            if jump.position < end {
-                (row_at(jump.position - 1) + 1..clock.first_row + jump.tick).for_each(&mut clear);
+        let gaps = (gaps, start..end);
+        let (first_row, places) = (clock.first_row, (places, lane));
+        // Nearly always the run begins after the last jump.
+        Some(match jumps.last() {
+            Some(last) if last.position > start => {
+                let later = &jumps[jumps.partition_point(|it| it.position <= start)..];
+                mark(gaps, later, places, |position| first_row + tick_at(jumps, position))
             }
-        }
-        let (mut at, mut count) = (start, end - start);
-        for gap in gaps {
-            at += gap.kept;
-            if at >= end {
-                break;
+            last => {
+                let ahead = first_row + last.map_or(0, |it| it.tick - it.position);
+                mark(gaps, &[], places, |position| ahead + position)
             }
-            clear(row_at(at));
-            let next = end.min(at + gap.skipped);
-            (at + 1..next).for_each(|position| clear(row_at(position)));
-            (at, count) = (next, count - (next - at));
-        }
-        Some((rows, count as usize))
+        })
     }
+}
+
+/// Marks the rows of some positions but for their gaps, which are counted from the first, and for the rows
+/// that some jumps pass over.
+#[inline(always)]
+fn mark(
+    (gaps, Range { start, end }): (&[Gap], Range<u32>),
+    jumps: &[Jump],
+    (places, lane): (&mut Vec<Places>, usize),
+    row_at: impl Fn(u32) -> u32,
+) -> (Range<u32>, usize) {
+    let rows = row_at(start)..row_at(end - 1) + 1;
+    let (first, last) = (rows.start as usize / LANES, (rows.end as usize - 1) / LANES);
+    if places.len() <= last {
+        places.resize(last + 1, Places::default());
+    }
+    places[first..=last].iter_mut().for_each(|chunk| chunk[lane] = 0xffff);
+    places[first][lane] &= 0xffff << (rows.start as usize % LANES);
+    places[last][lane] &= 0xffff >> (LANES - 1 - (rows.end as usize - 1) % LANES);
+
+    let places = &mut places[..];
+    let mut clear = |mut rows: Range<u32>| loop {
+        let (chunk, bit) = (rows.start as usize / LANES, rows.start % LANES as u32);
+        let len = (rows.end - rows.start).min(LANES as u32 - bit);
+        places[chunk][lane] &= !(((1 << len) - 1) << bit);
+        rows.start += len;
+        if rows.is_empty() {
+            break;
+        }
+    };
+    for jump in jumps.iter().take_while(|jump| jump.position < end) {
+        clear(row_at(jump.position - 1) + 1..row_at(jump.position));
+    }
+    let (mut at, mut count) = (start, end - start);
+    for gap in gaps {
+        at += gap.kept;
+        if at >= end {
+            break;
+        }
+        let next = end.min(at + gap.skipped);
+        clear(row_at(at)..row_at(next - 1) + 1);
+        (at, count) = (next, count - (next - at));
+    }
+    (rows, count as usize)
 }
 
 /// Those of the first `rows` of ticks that may have a time in a range, with such phases.

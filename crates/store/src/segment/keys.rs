@@ -15,7 +15,7 @@
 use std::ops::Range;
 
 use trefoil_kernels::rice::{Packer, Unpacker};
-use trefoil_kernels::varint::{Cursor, put_section, put_unsigned};
+use trefoil_kernels::varint::{Cursor, put_section, put_unsigned, zigzag};
 
 use super::vectors::{MAX_TIMES, MIN_PAGED, common_unit};
 
@@ -86,7 +86,7 @@ pub struct Keys {
     pub restamped: Vec<(u32, i64)>,
     /// When each row of the replaced runs was replaced.
     pub untils: Vec<i64>,
-    scratch: [Vec<i64>; 3],
+    scratch: [Vec<i64>; 5],
 }
 
 impl Keys {
@@ -185,20 +185,21 @@ impl Keys {
         let fits = (1..=rows as usize).contains(&runs) && vectors <= runs && replaced <= runs;
         let mut pack = Unpacker::new(bytes.0).filter(|_| fits)?;
 
-        pack.read(runs - 1, &mut self.scratch[0])?;
-        let (mut any_wanted, mut greatest) = (false, 0);
-        self.runs.extend([0].iter().chain(&self.scratch[0]).map(|&step| {
-            series = series.wrapping_add(step as u32);
-            (any_wanted, greatest) = (any_wanted | is_wanted(series), greatest.max(series));
-            Run { series, ..Run::default() }
-        }));
+        let [.., all] = &mut self.scratch;
+        all.resize(runs, 0);
+        all[0] = 0;
+        pack.read_start(runs - 1, &mut all[1..])?;
+        let mut greatest = 0;
+        for step in &mut *all {
+            series = series.wrapping_add(*step as u32);
+            (*step, greatest) = (series.into(), greatest.max(series));
+        }
         (greatest < series_bound).then_some(())?;
-        if !any_wanted {
-            self.runs.clear();
+        if !all.iter().any(|&series| is_wanted(series as u32)) {
             return Some(());
         }
         self.decode_vectors(&mut pack, vectors, origin, unit)?;
-        self.decode_gaps(&mut pack, rows)?;
+        self.decode_runs(&mut pack, rows)?;
         pack.read(replaced, &mut self.scratch[0])?;
         for &run in &self.scratch[0] {
             self.runs.get_mut(run as usize)?.is_replaced = true;
@@ -213,7 +214,7 @@ impl Keys {
         origin: i64,
         unit: i64,
     ) -> Option<()> {
-        let [lens, firsts, steps] = &mut self.scratch;
+        let [lens, firsts, steps, ..] = &mut self.scratch;
         pack.read(count, lens)?;
         lens.iter().all(|len| (1..=MAX_TIMES as i64).contains(len)).then_some(())?;
         let inline = || lens.iter().map(|&len| len as usize).filter(|&len| len < MIN_PAGED);
@@ -256,46 +257,55 @@ impl Keys {
         Some(())
     }
 
-    fn decode_gaps(&mut self, pack: &mut Unpacker, rows: u32) -> Option<()> {
-        let [first, second, _] = &mut self.scratch;
+    /// The last of its scratch has their series.
+    fn decode_runs(&mut self, pack: &mut Unpacker, rows: u32) -> Option<()> {
+        /// No vector is as long as this, and the gaps of a block cannot add up to 32 bits with it.
+        const MAX_COUNT: u64 = 2 * MAX_TIMES as u64 - 1;
+        let [vectors, counts, kept, skipped, series] = &mut self.scratch;
         if self.vectors.len() > 1 {
-            pack.read(self.runs.len(), first)?;
-            self.runs.iter_mut().zip(&*first).for_each(|(run, &at)| run.vector = at as u32);
+            pack.read(series.len(), vectors)?;
+        } else {
+            vectors.clear();
+            vectors.resize(series.len(), 0);
         }
-        pack.read_counts(self.runs.len(), first)?;
-        let mut end = 0u32;
-        for (run, &count) in self.runs.iter_mut().zip(&*first) {
-            run.gaps = end..end.checked_add(count as u32)?;
-            end = run.gaps.end;
-        }
+        pack.read(series.len(), counts)?;
+        let count = |coded: i64| (zigzag(coded) & MAX_COUNT) as u32;
+        let gaps = counts.iter().map(|&it| count(it)).sum::<u32>() as usize;
         // A row lies between any two gaps of a run.
-        (end / 2 <= rows).then_some(())?;
-        pack.read_counts(end as usize, first)?;
-        pack.read_counts(end as usize, second)?;
-        // No vector is as long as these can count, so what follows cannot overflow.
-        let gap = |(&kept, &skipped): (&i64, &i64)| Gap {
-            kept: (kept as u16).into(),
-            skipped: u32::from(skipped as u16) + 1,
-        };
-        self.gaps.extend(first.iter().zip(&*second).map(gap));
+        (gaps / 2 <= rows as usize).then_some(())?;
+        // The totals before each gap, both in one word, so that no run needs a loop of its own.
+        let (totals, mut total) = (kept, 0);
+        totals.resize(gaps + 1, 0);
+        totals[0] = 0;
+        pack.read_start(gaps, &mut totals[1..])?;
+        pack.read(gaps, skipped)?;
+        self.gaps.extend(totals[1..].iter_mut().zip(&*skipped).map(|(kept, &skipped)| {
+            let gap = Gap { kept: count(*kept), skipped: count(skipped) + 1 };
+            total += u64::from(gap.kept) << 32 | u64::from(gap.skipped);
+            *kept = total as i64;
+            gap
+        }));
 
-        // The totals before each gap, so that no run needs a loop of its own.
-        let mut totals = [0; 2];
-        for ((kept, skipped), gap) in first.iter_mut().zip(&mut *second).zip(&self.gaps) {
-            [*kept, *skipped] = totals;
-            totals = [totals[0] + i64::from(gap.kept), totals[1] + i64::from(gap.skipped)];
-        }
-        first.push(totals[0]);
-        second.push(totals[1]);
-        let mut row = 0;
-        for run in &mut self.runs {
-            let own = |all: &[i64]| all[run.gaps.end as usize] - all[run.gaps.start as usize];
-            let len = i64::from(self.vectors.get(run.vector as usize)?.len) - own(second);
-            (len >= own(first).max(1)).then_some(())?;
-            (run.row, run.len) = (row, len as u32);
-            row += run.len;
-        }
-        (row == rows).then_some(())
+        let (mut row, mut end, mut before, mut fits) = (0u32, 0, 0i64, true);
+        let all = series.iter().zip(&*vectors).zip(&*counts);
+        self.runs.extend(all.map(|((&series, &vector), &gaps)| {
+            let gaps = end..end + count(gaps);
+            let own = totals[gaps.end as usize].wrapping_sub(before) as u64;
+            (end, before) = (gaps.end, totals[gaps.end as usize]);
+            let times = self.vectors.get(vector as usize).map_or(0, |it| it.len);
+            let len = times.saturating_sub(own as u32);
+            fits &= len >= ((own >> 32) as u32).max(1);
+            row += len;
+            Run {
+                series: series as u32,
+                vector: vector as u32,
+                gaps,
+                row: row - len,
+                len,
+                is_replaced: false,
+            }
+        }));
+        (fits && row == rows).then_some(())
     }
 
     /// Fills in the visibilities, after the keys.
@@ -306,7 +316,7 @@ impl Keys {
             return (replaced + self.times.len() == 0).then_some(());
         }
         let restamped = bytes.size().filter(|&count| count <= self.rows())?;
-        let (mut pack, [rows, stamps, _]) = (Unpacker::new(bytes.0)?, &mut self.scratch);
+        let (mut pack, [rows, stamps, ..]) = (Unpacker::new(bytes.0)?, &mut self.scratch);
         pack.read(self.times.len(), &mut self.stamps)?;
         pack.read(restamped, rows)?;
         pack.read(restamped, stamps)?;

@@ -151,7 +151,7 @@ impl StripReader {
             let chosen = strips.gathering_for(clock.axis, (of, predicate), visit)?;
             let gathering = &mut strips.gathering[chosen];
             let lane = gathering.lanes.len();
-            let gaps = &keys.gaps[run.gaps.start as usize..run.gaps.end as usize];
+            let gaps = keys.gaps_of(run);
             let Some((rows, count)) =
                 strips.clocks.place(clock, gaps, (&mut gathering.places, lane))
             else {

@@ -6,7 +6,7 @@ use trefoil_model::{Filter, Grid, TimeRange};
 use trefoil_store::{Cache, Options};
 
 use crate::aggregates::{aggregate, rows};
-use crate::groupings::{expected, panel};
+use crate::groupings::{compiled, expected, panel};
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, table};
 use crate::random::Random;
@@ -96,4 +96,46 @@ fn strips_give_the_bits_of_a_scan_with_any_clocks() {
             assert_eq!(rows(totals, &table, &grouping), expected, "{filter:?} {grouping:?}");
         }
     }
+}
+
+#[test]
+fn branches_give_the_bits_of_a_scan() {
+    let table = table(
+        &[("time", Timestamp), ("machine", Int32), ("sensor", Int32), ("double", Float64)],
+        3,
+        &[],
+    );
+    let (mut random, mut model, dir) =
+        (Random::new(1), Model::new(&table), tempfile::tempdir().unwrap());
+    let options = Options { block_rows: 16, ..Options::default() };
+    let replica = open(dir.path(), &table, 0, &options).unwrap();
+    for second in 0..SECONDS {
+        let mut row =
+            |at| reading(EPOCH + second * SECOND, at / 10, at % 10, false, &mut random.rng);
+        model.write(SECOND, &Vec::from_iter((0..100).map(|at| row(at)[..4].to_vec())));
+        if second % 40 == 39 {
+            model.catch_up(&replica);
+            replica.flush().unwrap();
+        }
+    }
+    model.catch_up(&replica);
+    let (filter, stamp, mut branched) = (Filter::default(), model.stamp(), 0);
+    for round in 0..40 {
+        let ((_, grouping, _), cache) = (panel(&mut random, &table), Cache::new(1 << 20));
+        let cache = Some(&cache).filter(|_| round % 4 > 0);
+        let mut whole =
+            replica.view().aggregate(stamp, &filter, &compiled(&grouping), cache).unwrap();
+        for mut branch in whole.branch(3) {
+            while !branch.step().unwrap() {}
+            whole.join(branch);
+            branched += 1;
+        }
+        let totals = std::iter::repeat_with(|| whole.step().unwrap()).flatten().next().unwrap();
+        assert_eq!(
+            rows(totals, &table, &grouping),
+            expected(&model, stamp, &filter, &grouping),
+            "{grouping:?}"
+        );
+    }
+    assert!(branched > 10, "only {branched} branches");
 }
