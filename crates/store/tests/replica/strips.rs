@@ -111,7 +111,7 @@ fn branches_give_the_bits_of_a_scan() {
     let replica = open(dir.path(), &table, 0, &options).unwrap();
     for second in 0..SECONDS {
         let mut row =
-            |at| reading(EPOCH + second * SECOND, at / 10, at % 10, false, &mut random.rng);
+            |at: i64| reading(EPOCH + second * SECOND, at / 10, at % 10, false, &mut random.rng);
         model.write(SECOND, &Vec::from_iter((0..100).map(|at| row(at)[..4].to_vec())));
         if second % 40 == 39 {
             model.catch_up(&replica);
