@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, MutexGuard};
 use trefoil_model::{Error, PartitionId};
 use trefoil_sql::failure::from_datafusion;
-use trefoil_store::{Aggregation, Branch, Totals, declined};
+use trefoil_store::{Aggregation, Totals, declined};
 
 use super::morsels::TURN;
 use super::read_ahead::ReadAhead;
@@ -45,23 +44,17 @@ impl SingleFlight {
     }
 }
 
-/// The totals of all, and the blocks that were read. They have so many threads, or `lanes`, between them.
+/// The totals of all, and the blocks that were read. So many `lanes` of them run at once.
 pub(crate) async fn run(
     all: Vec<(PartitionId, Aggregation)>,
     (single_flight, pool): (&Arc<SingleFlight>, &Arc<dyn MemoryPool>),
     (request, lanes): (&Request, usize),
 ) -> Result<(Totals, u64), Failure> {
     let memory = Arc::new(MemoryConsumer::new("an aggregate's totals").register(pool));
-    let spare = lanes / all.len().max(1);
     let run = |(partition, aggregation): (_, Aggregation)| {
         let (memory, single_flight) = (memory.clone(), single_flight.clone());
         let job = Job { partition, aggregation, memory, single_flight };
-        async move {
-            match spare {
-                2.. => Box::pin(job.spread(request, spare)).await,
-                _ => request.run(async { Ok(job.finish().await) }).await?,
-            }
-        }
+        async { request.run(async { Ok(job.finish().await) }).await? }
     };
     // Those that wait for the disk need no thread, and should wait together.
     let waiting = all.iter().filter(|it| ReadAhead::new(it.1.has_buffered_rows()).is_on()).count();
@@ -88,22 +81,6 @@ pub(crate) fn reserve(memory: &MemoryReservation, more: usize) -> Result<(), Err
     })
 }
 
-async fn run_branch(
-    mut branch: Branch,
-    memory: MemoryReservation,
-) -> Result<(Branch, MemoryReservation), Error> {
-    loop {
-        reserve(&memory, branch.bytes().saturating_sub(memory.size()))?;
-        let turn_began = Instant::now();
-        while turn_began.elapsed() <= TURN {
-            if branch.step()? {
-                return Ok((branch, memory));
-            }
-        }
-        tokio::task::yield_now().await;
-    }
-}
-
 /// One partition's aggregation.
 pub(crate) struct Job {
     pub partition: PartitionId,
@@ -115,33 +92,7 @@ pub(crate) struct Job {
 impl Job {
     /// Its totals, and the blocks that it read.
     pub async fn finish(mut self) -> Result<(Totals, u64), Failure> {
-        let single_flight = self.single_flight.clone();
-        let _turn = single_flight.pass(&mut self.aggregation).await;
-        self.work().await
-    }
-
-    /// The same, on up to so many threads.
-    async fn spread(mut self, request: &Request, threads: usize) -> Result<(Totals, u64), Failure> {
-        let (single_flight, partition) = (self.single_flight.clone(), self.partition);
-        let _turn = single_flight.pass(&mut self.aggregation).await;
-        let run = |branch| {
-            let work = run_branch(branch, self.memory.new_empty());
-            async move {
-                request
-                    .run_in_queue(async { Ok(work.await) })
-                    .await?
-                    .map_err(|error| Failure { partitions: vec![partition], ..error.into() })
-            }
-        };
-        let branches = try_join_all(self.aggregation.branch(threads).into_iter().map(run)).await?;
-        let rest = async move {
-            branches.into_iter().for_each(|(branch, _memory)| self.aggregation.join(branch));
-            Ok(self.work().await)
-        };
-        request.run(rest).await?
-    }
-
-    async fn work(mut self) -> Result<(Totals, u64), Failure> {
+        let _turn = self.single_flight.pass(&mut self.aggregation).await;
         let (mut reserved, mut turn_began) = (self.aggregation.bytes(), Instant::now());
         reserve(&self.memory, reserved)?;
         let mut ahead = ReadAhead::new(self.aggregation.has_buffered_rows());
