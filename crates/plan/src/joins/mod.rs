@@ -142,6 +142,15 @@ impl Rewriter<'_> {
                 return Ok(Transformed::yes(plan));
             }
         }
+        for is_left_small in [false, true] {
+            let sides = Sides::of(&join, is_left_small);
+            if self.sizes.stays_smaller(sides.small, sides.large)
+                && scans_of(sides.small).len() <= MAX_SMALL_SCANS
+                && let Some(plan) = self.as_lookup(&sides)?
+            {
+                return Ok(Transformed::yes(plan));
+            }
+        }
         // The left side comes first, since a subquery that it has pruned may still become a filter.
         for is_left_small in [true, false] {
             let sides = Sides::of(&join, is_left_small);

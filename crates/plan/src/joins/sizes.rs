@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use datafusion::common::JoinType;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{Expr, FetchType, LogicalPlan};
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, TableScan};
 use serde::{Deserialize, Serialize};
 
 use crate::inputs::MAX_ROWS;
-use crate::table::UserTable;
+use crate::table::{UserTable, scans_of};
 
 /// A side is run first only if the other is so many times as large. Otherwise both run at once.
 const RATIO: u64 = 4;
@@ -32,6 +32,19 @@ impl Sizes {
         self.rows(small) <= MAX_ROWS as u64
             && (is_less(self.rows(small), self.rows(large))
                 || is_less(self.rows_read(small), self.rows_read(large)))
+    }
+
+    /// Whether a plan reads a small table whole, and another a range of time. That may have few rows now, but
+    /// the plan is kept for later ranges.
+    pub(super) fn stays_smaller(&self, small: &LogicalPlan, large: &LogicalPlan) -> bool {
+        let bounds_time = |scan: &TableScan| {
+            let table = UserTable::of(scan).map(|it| &it.entry.table);
+            let time = table.map(|table| &table.columns[table.time].name);
+            scan.filters.iter().flat_map(Expr::column_refs).any(|it| Some(&it.name) == time)
+        };
+        self.rows(small).max(self.rows_read(small)) <= MAX_ROWS as u64
+            && !scans_of(small).iter().any(bounds_time)
+            && scans_of(large).iter().any(bounds_time)
     }
 
     /// About how many rows a plan gives.

@@ -63,6 +63,11 @@ const QUERIES: &[(&str, bool)] = &[
         "SELECT turbine, count(*) FROM readings WHERE turbine IN (SELECT turbine FROM readings WHERE sensor = 's?' GROUP BY 1 ORDER BY avg(value) LIMIT 3) GROUP BY 1",
         false,
     ),
+    // Its range has fewer rows than the assets, but a later one may not.
+    (
+        "SELECT farm, count(*) FROM readings JOIN assets USING (turbine) WHERE sensor = 's?' AND time >= now() - interval '1 second' GROUP BY 1",
+        false,
+    ),
     // The key is there twice if the number is 1.
     (
         "SELECT count(*) FROM readings JOIN (VALUES ('s' || 1), ('s?')) v (sensor) USING (sensor) WHERE turbine = 2",
