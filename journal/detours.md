@@ -17,7 +17,15 @@ The router was meant to prevent that. A saturated node priced other replicas as 
 ## The design
 
 [`rank.rs`](../crates/router/src/rank.rs) multiplies prices by the scan's partitions for each node. A cluster is busy for two seconds after it was seen to be. Then work away from
-home counts eight times, for hedges and for stepping round a lagging replica too, and a queue is no reason to go to a replica that is over twice as dear. Home is chosen as on an idle
+home counts eight times, for hedges and for stepping round a lagging replica too. At first a queue could still send a scan to a replica that was up to twice as dear. Home is chosen as on an idle
 cluster, over 32 refreshes.
+
+That was not enough: mixed layouts still had half of the replicas' time in a later run, mostly for regions and models. With `fewest_blocks` and twice the memory, the same program missed only 1.8%. Five more causes were found by reading.
+
+- A node that had a chart's finished buckets took *every* replica for warm, so a detour looked 64 times cheaper than it was. Now only the one that answered is.
+- A first sight waited only a few milliseconds for the slower quotes, and a replica without one comes last. A busy node now waits up to 150 ms, and a witness's missing quote is filled in from the others.
+- The vector engine made nearly every partition's price "small", and for those the warm replica had no advantage. Smallness is now that of the node's whole share, and being warm is worth a quarter.
+- Where summaries answer, all layouts cost about the same, and a tie went to `by_time`. Its edges then cost several times as much at each refresh. Far fewer blocks now win a near tie.
+- Lateness of tens of milliseconds is usual when all are busy. Queues, and lag or lateness of up to 150 ms, then move nothing.
 
 Forbidding all detours in a busy cluster was rejected without a trial: a node that is paused or far behind must still be left. The weights are judgements, and were not tuned.

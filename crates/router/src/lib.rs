@@ -26,6 +26,6 @@ pub use gate::{Gate, Ticket, Verdict};
 pub use hedge::{Allowance, hedge_delay};
 pub use lateness::{RecentWait, UsualWait, wait_in};
 pub use queue::{Load, Queue, RequestId, SMALL, Tier};
-pub use rank::{Candidate, Policy, is_displaced, rank};
+pub use rank::{BUSY_PATIENCE, Candidate, Policy, is_displaced, rank};
 pub use shedding::{Demand, Magnitude, QueryId, Shedder};
 pub use starvation::Starvation;

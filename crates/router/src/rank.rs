@@ -26,10 +26,10 @@ const LEAST_GAIN: (Duration, u32) = (Duration::from_millis(4), 4);
 
 /// A panel that leaves home for being late or busy is expected back after so many runs at most.
 const DETOUR_RUNS: u32 = 4;
-/// In a busy cluster, work away from home counts so many times, and a queue is no reason to go to a
-/// replica that is more than so many times as dear.
+/// In a busy cluster, work away from home counts so many times.
 const BUSY_WEIGHT: u32 = 8;
-const BUSY_DEAREST: u32 = 2;
+/// In a busy cluster, no wait up to this long is a reason to go elsewhere.
+pub const BUSY_PATIENCE: Duration = Duration::from_millis(150);
 
 /// How to choose among a partition's replicas: the setting `trefoil.routing`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,23 +104,24 @@ pub fn rank(
 /// A scan waits once for all its partitions on a node, and gains nothing unless they all leave. So a wait is
 /// held against the price of so many `together`.
 fn rank_by_finish(candidates: &mut [Candidate], (runs, is_busy): (u32, bool), together: u32) {
-    let home = home(candidates, runs);
+    let home = home(candidates, runs, together);
     let (weight, detour_runs) = if is_busy { (BUSY_WEIGHT, 1) } else { (1, runs.min(DETOUR_RUNS)) };
-    let wait = |it: &Candidate| it.load.wait_for(it.price_over(1) * together);
-    let finish = |candidate: &Candidate| match home {
-        Some(home) if home.node == candidate.node => home.price_over(runs) * together + wait(&home),
-        _ => {
-            let is_far =
-                |home: &Candidate| candidate.price_over(1) > home.price_over(1) * BUSY_DEAREST;
-            let at_home = home.filter(|home| is_busy && is_far(home)).map(|home| wait(&home));
-            let detour = candidate.price_over(detour_runs) * together * weight;
-            detour
-                + LEAST_GAIN.0
-                + detour / LEAST_GAIN.1
-                + wait(candidate).max(at_home.unwrap_or_default())
+    let finish = |candidate: &Candidate| {
+        let detour = candidate.price_over(detour_runs) * together * weight;
+        let work = match Some(candidate.node) == home {
+            true if is_busy => Duration::ZERO,
+            true => candidate.price_over(runs) * together,
+            false => detour + LEAST_GAIN.0 + detour / LEAST_GAIN.1,
+        };
+        match is_busy {
+            true => work + candidate.lateness.saturating_sub(BUSY_PATIENCE),
+            false => {
+                work + candidate.lateness
+                    + candidate.load.wait_for(candidate.price_over(1) * together)
+            }
         }
     };
-    candidates.sort_by_cached_key(|candidate| finish(candidate) + candidate.lateness);
+    candidates.sort_by_cached_key(finish);
     for one in candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero()) {
         one.hedge_price = one.quote.map(|quote| quote.price() * weight);
     }
@@ -140,21 +141,30 @@ pub fn is_displaced(ranked: &[Candidate]) -> bool {
     ranked.iter().any(|other| other.suspect && other.quote.is_some() && is_cheaper(other))
 }
 
-fn home(candidates: &[Candidate], runs: u32) -> Option<Candidate> {
-    // A cache that is small to fill is no reason to stay away from the best layout.
+fn home(candidates: &[Candidate], runs: u32, together: u32) -> Option<NodeId> {
+    // A cache that is small to fill is no reason to stay away from the best layout. It only keeps a
+    // scan from going to and fro between two that are nearly as good.
     let price = |candidate: &Candidate| match candidate.quote {
-        Some(quote) if quote.cold <= SMALL => Quote { cached: 1.0, ..quote }.price(),
+        Some(quote) if quote.cold * together <= SMALL => {
+            Quote { cached: 1.0, ..quote }.price().mul_f32(1.0 - quote.cached.clamp(0.0, 1.0) / 4.0)
+        }
         _ => candidate.price_over(runs),
     };
     let mut sound = candidates.iter().filter(|candidate| candidate.is_doubtful() == (false, false));
     let cheapest = sound.clone().min_by_key(|candidate| price(candidate))?;
     let blocks = |candidate: &Candidate| candidate.quote.map_or(0, |quote| quote.blocks);
     let (least, fewest) = (price(cheapest), blocks(cheapest));
+    // Summaries cost much the same in every order, but the edges of each refresh are read from blocks.
+    let is_leaner = |it: &&Candidate| 2 * blocks(it) < fewest && price(it) <= least + least / 2;
+    if let Some(leanest) = sound.clone().filter(is_leaner).min_by_key(|candidate| blocks(candidate))
+    {
+        return Some(leanest.node);
+    }
     let ties = |candidate: &&Candidate| {
         let is_alike = blocks(candidate).abs_diff(fewest) <= fewest / u64::from(TIE / 2);
         price(candidate) - least <= least / if is_alike { WIDE_TIE } else { TIE }
     };
-    sound.find(ties).copied()
+    sound.find(ties).map(|home| home.node)
 }
 
 fn fill_in_empty(partitions: &mut [Vec<Candidate>]) {
@@ -215,7 +225,8 @@ mod tests {
         let swamped: Change = |best| best.load = Load::of_requests(50, MS * 9, 4);
         let lagging: Change = |best| best.lateness = Duration::from_secs(2);
         let dear_blocks: Change = |best| quote(best).cold = MS * 90;
-        let nearly_tied: Change = |best| quote(best).cold = MS * 49;
+        let nearly_tied: Change = |best| (quote(best).cold, quote(best).blocks) = (MS * 49, 40);
+        let lean: Change = |best| quote(best).cold = MS * 60;
         let silent: Change = |best| best.quote = None;
         let suspect: Change = |best| best.suspect = true;
         for (case, policy, turn, change, expected) in [
@@ -224,6 +235,7 @@ mod tests {
             ("a small gain is not worth a cold cache", Adaptive, 0, crowded, [2, 1, 0]),
             ("few blocks that are dear", Adaptive, 0, dear_blocks, [1, 2, 0]),
             ("nearly tied", Adaptive, 0, nearly_tied, [1, 2, 0]),
+            ("a little dearer, with far fewer blocks", Adaptive, 0, lean, [2, 1, 0]),
             ("swamped", Adaptive, 0, swamped, [1, 2, 0]),
             ("lagging", Adaptive, 0, lagging, [1, 0, 2]),
             ("silent", Adaptive, 0, silent, [1, 0, 2]),
@@ -267,7 +279,7 @@ mod tests {
             ("one partition", 1, 200, (queue, MS * 0), false, true),
             ("many that would all be as dear", 64, 200, (queue, MS * 0), false, false),
             ("a queue, when all are busy", 1, 25, (queue, MS * 0), true, false),
-            ("the same, and a like replica", 1, 15, (queue, MS * 0), true, true),
+            ("a little late, when all are busy", 1, 11, (queue, MS * 140), true, false),
             ("a stuck replica, when all are busy", 1, 25, (Load::default(), late), true, true),
             ("the same, and a far dearer one", 1, 200, (Load::default(), late), true, false),
         ] {

@@ -207,15 +207,12 @@ impl Dispatcher {
     }
 
     /// Notes that the replicas which a route chose have worked out its aggregate, and so have its tiles.
-    /// If this node `has_buckets` of its own, the others are as good as warm too.
-    pub(super) fn note_cached(&self, route: &Route, has_buckets: bool) {
+    pub(super) fn note_cached(&self, route: &Route) {
         let Some(fingerprint) = route.fingerprint.filter(|_| route.shortcuts && route.tiles) else {
             return;
         };
-        let count = if has_buckets { usize::MAX } else { 1 };
-        let warm = route.targets.iter().filter(|target| !target.is_long_ago).flat_map(|target| {
-            target.replicas.iter().take(count).map(|choice| (target.partition, choice.node))
-        });
+        let asked = route.targets.iter().filter(|target| !target.is_long_ago);
+        let warm = asked.map(|target| (target.partition, target.replicas[0].node));
         self.remembered.note_cached((route.entry.id, fingerprint), warm);
     }
 

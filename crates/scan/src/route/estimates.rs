@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use trefoil_catalog::Partition;
 use trefoil_model::{NodeId, PartitionId, TableId, TimeRange};
 use trefoil_resources::{Cache, Share};
-use trefoil_router::{Agreement, FilterFingerprint, Quote, is_refresh};
+use trefoil_router::{Agreement, BUSY_PATIENCE, FilterFingerprint, Quote, is_refresh};
 
 use super::dispatcher::Dispatcher;
 use super::inquiry::{ByNode, PATIENCE};
@@ -332,7 +332,13 @@ impl Dispatcher {
             return Vec::new();
         }
         let mut inquiry = self.inquire(&partitions, subject);
-        let fresh = memories.learn(&partitions, inquiry.wait(self.estimate_grace).await);
+        // A replica that has given no quote is passed over, however good it is. When all are busy, that is a matter of luck.
+        let grace = if self.is_busy() {
+            self.estimate_grace.max(BUSY_PATIENCE)
+        } else {
+            self.estimate_grace
+        };
+        let fresh = memories.learn(&partitions, inquiry.wait(grace).await);
         if !inquiry.is_over() {
             tokio::spawn(async move { memories.learn(&partitions, inquiry.wait(PATIENCE).await) });
         }

@@ -10,7 +10,9 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use trefoil_cluster::EngineOptions;
 use trefoil_model::{NodeId, PartitionId};
-use trefoil_router::{Allowance, Candidate, Class, Load, RecentWait, UsualWait, hedge_delay};
+use trefoil_router::{
+    Allowance, BUSY_PATIENCE, Candidate, Class, Load, RecentWait, UsualWait, hedge_delay,
+};
 
 const LOAD_LIFE: Duration = Duration::from_millis(250);
 /// Queues come and go within milliseconds, so a cluster counts as busy for a while after it was seen to be.
@@ -145,6 +147,16 @@ impl ReplicaHealth {
     /// How long to wait before a hedge of this price.
     pub fn hedge_delay(&self, price: Duration) -> Duration {
         hedge_delay(self.0.lock().usual, price)
+    }
+
+    /// How far a replica may lag before one of this price is asked instead.
+    pub fn tolerated_lag(&self, price: Duration) -> Duration {
+        let least = if self.was_lately_busy() { BUSY_PATIENCE } else { Duration::ZERO };
+        self.hedge_delay(price).max(least)
+    }
+
+    fn was_lately_busy(&self) -> bool {
+        self.0.lock().was_busy.is_some_and(|at| at.elapsed() < BUSY_LIFE)
     }
 
     /// Pays for that hedge, if this node can afford it.

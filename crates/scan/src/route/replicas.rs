@@ -99,7 +99,7 @@ impl Dispatcher {
         totals: Vec<Totals>,
         refresh: Option<Refresh<'_>>,
     ) -> Result<Groups> {
-        self.note_cached(route, refresh.as_ref().and_then(Refresh::known).is_some());
+        self.note_cached(route);
         let scanner = &self.scanner;
         let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
         reserve(&memory, totals.iter().map(Totals::bytes).sum())?;

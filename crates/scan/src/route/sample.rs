@@ -81,10 +81,17 @@ impl<'a> Sample<'a> {
         let means =
             BTreeMap::from_iter(heard.into_iter().map(|(key, all)| (key, Quote::mean(all))));
         let mut known = known.into_iter();
-        let estimate = |(partition, role): (&Arc<Partition>, &Role)| match role {
-            Role::Asked => known.next().unwrap_or_default(),
-            Role::Peer => guess(partition, |layout| means.get(&(partition.time.first, layout))),
-            Role::LongAgo => ByNode::new(),
+        let has_peers = self.roles.contains(&Role::Peer);
+        let estimate = |(partition, role): (&Arc<Partition>, &Role)| {
+            let as_peer = || guess(partition, |layout| means.get(&(partition.time.first, layout)));
+            match role {
+                Role::Asked if has_peers => {
+                    as_peer().into_iter().chain(known.next().unwrap_or_default()).collect()
+                }
+                Role::Asked => known.next().unwrap_or_default(),
+                Role::Peer => as_peer(),
+                Role::LongAgo => ByNode::new(),
+            }
         };
         let mut all = Vec::from_iter(self.all.iter().zip(&self.roles).map(estimate));
         if self.roles.contains(&Role::LongAgo) {

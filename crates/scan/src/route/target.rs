@@ -33,7 +33,7 @@ impl Target {
     pub(crate) fn patience(&self, health: &ReplicaHealth) -> Option<Patience> {
         let lag = self.relief().and_then(|at| match self.replicas[at] {
             Choice { lag: Some(lag), .. } => Some(lag / 2),
-            Choice { hedge_price, .. } => hedge_price.map(|price| health.hedge_delay(price)),
+            Choice { hedge_price, .. } => hedge_price.map(|price| health.tolerated_lag(price)),
         });
         let wait = FIRST_WAIT * (self.replicas[0].passes + 1);
         (self.replicas.len() > 1).then_some(Patience { wait, lag })
