@@ -28,4 +28,6 @@ That was not enough: mixed layouts still had half of the replicas' time in a lat
 - Where summaries answer, all layouts cost about the same, and a tie went to `by_time`. Its edges then cost several times as much at each refresh. Far fewer blocks now win a near tie.
 - Lateness of tens of milliseconds is usual when all are busy. Queues, and lag or lateness of up to 150 ms, then move nothing.
 
+Saturation is a late sign: at four fifths of the cores no queue is long, yet replies are often late. So detours also have an allowance, as hedges do, and a node that has spent it routes as if the cluster were busy.
+
 Forbidding all detours in a busy cluster was rejected without a trial: a node that is paused or far behind must still be left. The weights are judgements, and were not tuned.

@@ -74,7 +74,7 @@ impl Candidate {
 
 /// Sorts the candidates of each partition of one scan, best first. `turn` counts the scans so far.
 /// The price of filling a replica's cache is spread over so many `runs` of the scan. The cluster `is_busy` if it has
-/// no processors to spare.
+/// no processors to spare. Returns the price of the detours that it has chosen.
 ///
 /// Under every policy suspects come last, behind those that gave no quote. A quote may have been made
 /// for other constants, so a partition that had nothing to read is given the quotes of one that had.
@@ -83,14 +83,14 @@ pub fn rank(
     turn: u64,
     (runs, is_busy): (u32, bool),
     partitions: &mut [Vec<Candidate>],
-) {
+) -> Duration {
     fill_in_empty(partitions);
-    let together = partitions_per_node(partitions);
+    let (together, mut detours) = (partitions_per_node(partitions), Duration::ZERO);
     for candidates in partitions.iter_mut().filter(|candidates| !candidates.is_empty()) {
         // Each sort is stable, so the order so far settles whatever its key leaves open.
         candidates.sort_by_key(|candidate| (candidate.layout, candidate.node));
         match policy {
-            Policy::Adaptive => rank_by_finish(candidates, (runs, is_busy), together),
+            Policy::Adaptive => detours += rank_by_finish(candidates, (runs, is_busy), together),
             Policy::FewestBlocks => candidates.sort_by_key(|it| it.quote.map(|it| it.blocks)),
             Policy::RoundRobin => {
                 let first = turn % candidates.len() as u64;
@@ -99,11 +99,16 @@ pub fn rank(
         }
         candidates.sort_by_key(Candidate::is_doubtful);
     }
+    detours
 }
 
 /// A scan waits once for all its partitions on a node, and gains nothing unless they all leave. So a wait is
-/// held against the price of so many `together`.
-fn rank_by_finish(candidates: &mut [Candidate], (runs, is_busy): (u32, bool), together: u32) {
+/// held against the price of so many `together`. Returns the price of the first, unless that is home.
+fn rank_by_finish(
+    candidates: &mut [Candidate],
+    (runs, is_busy): (u32, bool),
+    together: u32,
+) -> Duration {
     let home = home(candidates, runs, together);
     let (weight, detour_runs) = if is_busy { (BUSY_WEIGHT, 1) } else { (1, runs.min(DETOUR_RUNS)) };
     let finish = |candidate: &Candidate| {
@@ -125,6 +130,8 @@ fn rank_by_finish(candidates: &mut [Candidate], (runs, is_busy): (u32, bool), to
     for one in candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero()) {
         one.hedge_price = one.quote.map(|quote| quote.price() * weight);
     }
+    let first = candidates.iter().find(|it| it.is_doubtful() == (false, false));
+    first.filter(|first| Some(first.node) != home).map_or(Duration::ZERO, |it| it.price_over(1))
 }
 
 /// About how many of a scan's partitions go to each node that gets any.
@@ -155,7 +162,7 @@ fn home(candidates: &[Candidate], runs: u32, together: u32) -> Option<NodeId> {
     let blocks = |candidate: &Candidate| candidate.quote.map_or(0, |quote| quote.blocks);
     let (least, fewest) = (price(cheapest), blocks(cheapest));
     // Summaries cost much the same in every order, but the edges of each refresh are read from blocks.
-    let is_leaner = |it: &&Candidate| 2 * blocks(it) < fewest && price(it) <= least + least / 2;
+    let is_leaner = |it: &&Candidate| 2 * blocks(it) < fewest && price(it) <= least + least / 3;
     if let Some(leanest) = sound.clone().filter(is_leaner).min_by_key(|candidate| blocks(candidate))
     {
         return Some(leanest.node);
@@ -285,7 +292,8 @@ mod tests {
         ] {
             let mut partitions = vec![replicas([9_000, other_ms, 10]); count];
             partitions.iter_mut().for_each(|it| (it[0].load, it[0].lateness) = (load, lateness));
-            rank(Adaptive, 0, (1, is_busy), &mut partitions);
+            let detours = rank(Adaptive, 0, (1, is_busy), &mut partitions);
+            assert_eq!(detours, if leaves { MS * other_ms } else { MS * 0 }, "{case}");
             assert_eq!(partitions[0][0].layout != 2, leaves, "{case}");
         }
     }

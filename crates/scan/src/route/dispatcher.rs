@@ -156,7 +156,12 @@ impl Dispatcher {
         }
         late.into_iter().for_each(|(node, replicas)| self.probe(node, replicas));
         self.savings.note(entry.id, &candidates);
-        rank(settings.routing, self.turns.fetch_add(1, Relaxed), (runs, is_busy), &mut candidates);
+        let turn = self.turns.fetch_add(1, Relaxed);
+        let detours = rank(settings.routing, turn, (runs, is_busy), &mut candidates);
+        if !is_busy && !is_explained && !detours.is_zero() && !self.health.pay_for_detours(detours)
+        {
+            rank(settings.routing, turn, (runs, true), &mut candidates);
+        }
         // A replica that is only behind is suspect too, which an overload is enough to cause.
         let has_lost_one = |ranked: &[Candidate]| ranked.iter().any(|it| self.is_suspect(it.node));
         let is_displaced = candidates.iter().any(|it| is_displaced(it) && has_lost_one(it));

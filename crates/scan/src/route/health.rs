@@ -17,6 +17,10 @@ use trefoil_router::{
 const LOAD_LIFE: Duration = Duration::from_millis(250);
 /// Queues come and go within milliseconds, so a cluster counts as busy for a while after it was seen to be.
 const BUSY_LIFE: Duration = Duration::from_secs(2);
+/// A detour also fills a second cache, which pushes out others, and its panel comes back cold.
+const DETOUR_COST: u32 = 4;
+/// No detour is charged for more than this, so that even a node of one thread can afford one now and then.
+const DEAREST_DETOUR: Duration = Duration::from_millis(10);
 const FAILURE_LIFE: Duration = Duration::from_secs(2);
 const WAIT_LIFE: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -32,6 +36,7 @@ struct State {
     was_busy: Option<Instant>,
     usual: UsualWait,
     hedges: Allowance,
+    detours: Allowance,
 }
 
 struct Record {
@@ -65,6 +70,7 @@ impl ReplicaHealth {
             was_busy: None,
             usual,
             hedges,
+            detours: Allowance::new(options.threads),
         }))
     }
 
@@ -157,6 +163,14 @@ impl ReplicaHealth {
 
     fn was_lately_busy(&self) -> bool {
         self.0.lock().was_busy.is_some_and(|at| at.elapsed() < BUSY_LIFE)
+    }
+
+    /// Pays for detours of this price. A node that cannot has made so many that the cluster counts as busy.
+    pub fn pay_for_detours(&self, price: Duration) -> bool {
+        let (State { detours, was_busy, .. }, now) = (&mut *self.0.lock(), Instant::now());
+        let is_paid = detours.spend(price.min(DEAREST_DETOUR) * DETOUR_COST, now);
+        *was_busy = if is_paid { *was_busy } else { Some(now) };
+        is_paid
     }
 
     /// Pays for that hedge, if this node can afford it.
