@@ -1,14 +1,17 @@
-//! The program's allocator: mimalloc, except for very large buffers.
+//! The program's allocator: mimalloc, except for very large buffers, behind each thread's [`recent`] blocks.
 //!
 //! mimalloc grows a buffer by copying it, and keeps what is freed for a while. The buffers through which a large
 //! write passes would then be in memory twice or more. The C library maps each of these by itself, grows it
 //! without a copy, and gives it back at once.
+
+pub mod recent;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_long;
 
 use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
+use recent::Class;
 
 /// glibc maps a buffer of this size by itself, however it has tuned itself since the start.
 const LARGE_BYTES: usize = 32 << 20;
@@ -22,39 +25,50 @@ fn is_large(bytes: usize) -> bool {
     bytes >= LARGE_BYTES
 }
 
-// SAFETY: a buffer's size says which allocator has it, and callers must give that size back with the buffer.
+// SAFETY: a buffer's layout says which allocator has it, and callers must give that layout back with the buffer.
 #[allow(unsafe_code)]
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe {
-            if is_large(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) }
+        match Class::of(layout) {
+            Some(class) => recent::take(class),
+            None if is_large(layout.size()) => unsafe { System.alloc(layout) },
+            None => unsafe { MiMalloc.alloc(layout) },
         }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        match is_large(layout.size()) {
-            true => unsafe { System.alloc_zeroed(layout) },
-            false => unsafe { MiMalloc.alloc_zeroed(layout) },
+        match Class::of(layout).map(recent::take) {
+            Some(buffer) => {
+                if !buffer.is_null() {
+                    unsafe { buffer.write_bytes(0, layout.size()) };
+                }
+                buffer
+            }
+            None if is_large(layout.size()) => unsafe { System.alloc_zeroed(layout) },
+            None => unsafe { MiMalloc.alloc_zeroed(layout) },
         }
     }
 
     #[inline]
     unsafe fn dealloc(&self, buffer: *mut u8, layout: Layout) {
-        match is_large(layout.size()) {
-            true => unsafe { System.dealloc(buffer, layout) },
-            false => unsafe { MiMalloc.dealloc(buffer, layout) },
+        match Class::of(layout) {
+            Some(class) => unsafe { recent::give_back(buffer, class) },
+            None if is_large(layout.size()) => unsafe { System.dealloc(buffer, layout) },
+            None => unsafe { MiMalloc.dealloc(buffer, layout) },
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, buffer: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        match (is_large(layout.size()), is_large(bytes)) {
-            (true, true) => unsafe { System.realloc(buffer, layout, bytes) },
-            (false, false) => unsafe { MiMalloc.realloc(buffer, layout, bytes) },
+        let new = unsafe { Layout::from_size_align_unchecked(bytes, layout.align()) };
+        match [layout, new].map(|it| (Class::of(it), is_large(it.size()))) {
+            [(Some(from), _), (Some(to), _)] if from == to => buffer,
+            [(None, true), (None, true)] => unsafe { System.realloc(buffer, layout, bytes) },
+            [(None, false), (None, false)] => unsafe { MiMalloc.realloc(buffer, layout, bytes) },
             _ => unsafe {
-                let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
+                let moved = self.alloc(new);
                 if !moved.is_null() {
                     moved.copy_from_nonoverlapping(buffer, layout.size().min(bytes));
                     self.dealloc(buffer, layout);
