@@ -5,6 +5,7 @@
 pub mod bits;
 pub mod bitset;
 pub mod lanes;
+pub mod mixing;
 pub mod rice;
 pub mod scale;
 pub mod varint;

@@ -14,8 +14,8 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::{join_all, try_join_all};
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use trefoil_cluster::Cluster;
@@ -123,11 +123,6 @@ impl Scanner {
                 };
                 stream::once(total).boxed()
             }
-            Work::Probe => stream::once(async move {
-                let opened = self.open(&read, |_| Ok(())).map_ok(|_| Summary::default());
-                self.end(&self.scheduler.request(), opened).await
-            })
-            .boxed(),
             Work::Fragment(fragment) => {
                 pools::produce(&self.pools.handle(pools::class()).clone(), |pieces| async move {
                     let request = self.scheduler.request();
@@ -140,6 +135,18 @@ impl Scanner {
         }
     }
 
+    /// Each of some partitions, as soon as its replica has reached its threshold or has failed to.
+    pub(crate) fn reached(
+        &self,
+        replicas: Vec<(PartitionId, Threshold)>,
+    ) -> BoxStream<'static, PartitionId> {
+        let reach = |(partition, threshold)| {
+            let cluster = self.cluster.clone();
+            async move { cluster.view(partition, Some(threshold)).map(|_| partition).await }
+        };
+        FuturesUnordered::from_iter(replicas.into_iter().map(reach)).boxed()
+    }
+
     /// The last piece of a reply, with what the `work` cost.
     fn end(
         &self,
@@ -148,6 +155,7 @@ impl Scanner {
     ) -> impl Future<Output = Piece> {
         let (meter, work) = (&request.meter, Box::pin(contain(work.map(Ok))));
         async move {
+            let began = Instant::now();
             let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
             // What has been queued runs at a lower priority, and so loses time by design.
             if pools::class() == Class::Panel && !request.is_queued() {
@@ -156,7 +164,9 @@ impl Scanner {
             // This scan is over, and must not count in the load that its own reply reports.
             let (queued, load) = (request.finish(), self.load());
             let (work, reads) = (meter.total(), meter.reads());
-            let fair_wait = queued.min(work * FAIR_STRETCH);
+            // What has given way by design does not show that its replicas would keep others waiting.
+            let fair_wait =
+                if request.gives_way() { began.elapsed() } else { queued.min(work * FAIR_STRETCH) };
             Piece::End(end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }))
         }
     }

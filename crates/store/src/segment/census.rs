@@ -4,56 +4,100 @@
 use std::ops::Range;
 
 use trefoil_exact::Splitter;
-use trefoil_model::ColumnType;
+use trefoil_kernels::lanes::{Isa, Stretch};
+use trefoil_model::{ColumnType, TimeRange};
 
 use super::page::{self, PAGE_RANKS};
 use super::{Periods, Summary};
+use crate::rowset::RowSet;
 use crate::value_column::ValueColumn;
 
-/// The values of a block, ready to be added up.
-pub struct Values<'a>(Vec<(&'a ValueColumn, Option<Splitter>)>);
+/// The rows of a block, ready to be added up.
+pub struct Values<'a> {
+    times: &'a [i64],
+    columns: Vec<(&'a ValueColumn, Option<Splitter>)>,
+    stretches: Vec<Stretch>,
+}
 
 impl<'a> Values<'a> {
-    pub fn new(columns: &'a [ValueColumn]) -> Self {
+    pub fn new(rows: &'a RowSet) -> Self {
         let splitter = |cells: &ValueColumn| {
             let is_plain = cells.ty == ColumnType::Float64 && !cells.has_nulls();
             is_plain.then(|| Splitter::for_bits(&cells.bits)).flatten()
         };
-        Self(columns.iter().map(|cells| (cells, splitter(cells))).collect())
+        Self {
+            times: &rows.times,
+            stretches: Vec::new(),
+            columns: rows.values.iter().map(|cells| (cells, splitter(cells))).collect(),
+        }
     }
 
-    /// Adds a live run that has these `times`, from this `row` of the block on, to some censuses, each
-    /// under a rank. The rows between two ends of anyone's periods are summed once for them all.
+    /// Adds the rows of a live run to a census under a rank, and to any other, whose periods should be the longer.
+    /// Each row is summed once for both.
     #[inline]
-    pub fn add_run<const N: usize>(
-        &self,
-        mut row: usize,
-        mut times: &[i64],
-        mut censuses: [(&mut Census, u32); N],
+    pub fn add_run(
+        &mut self,
+        mut rows: Range<usize>,
+        (fine, rank): (&mut Census, u32),
+        mut coarse: Option<(&mut Census, u32)>,
     ) {
-        let mut periods = [0; N];
-        while let [first, ..] = *times {
-            let (mut places, mut last) = ([0; N], i64::MAX);
-            for (at, (census, rank)) in censuses.iter().enumerate() {
-                let (period, its_last) = census.period_of(first, periods[at]);
-                (periods[at], last) = (period, last.min(its_last));
-                places[at] = period * census.ranks + *rank as usize;
-            }
-            let is_whole = times[times.len() - 1] <= last;
-            let within = || times.iter().take_while(|&&time| time <= last).count();
-            let len = if is_whole { times.len() } else { within() };
-            for ((census, _), place) in censuses.iter_mut().zip(places) {
-                census.rows[place] += len as u32;
-            }
-            for (column, &(cells, splitter)) in self.0.iter().enumerate() {
-                if cells.ty != ColumnType::Text {
-                    let summary = Summary::of(cells, row..row + len, splitter);
-                    for ((census, _), place) in censuses.iter_mut().zip(places) {
-                        census.columns[column].1[place].merge(&summary);
+        while !rows.is_empty() {
+            let (times, mut len) = (&self.times[rows.start..], rows.len().min(Splitter::MOST));
+            let mut coarse = coarse.as_mut().map(|(census, rank)| {
+                let (period, last) = census.period_of(times[0]);
+                len = if times[len - 1] <= last {
+                    len
+                } else {
+                    times[..len].partition_point(|&it| it <= last)
+                };
+                (period * census.ranks + *rank as usize, &mut **census)
+            });
+            let mut has_counted = false;
+            for (column, &(cells, splitter)) in self.columns.iter().enumerate() {
+                let all = match splitter {
+                    Some(splitter) => {
+                        let ((first, last), cells) =
+                            (fine.period_of(times[0]), &cells.bits[rows.start..]);
+                        Isa::chosen().by_periods(
+                            splitter,
+                            (times, cells),
+                            len,
+                            (last, fine.periods.length()),
+                            &mut self.stretches,
+                        );
+                        for stretch in &self.stretches {
+                            let place = (first + stretch.period) * fine.ranks + rank as usize;
+                            fine.columns[column].1[place].merge(&Summary::of_doubles(*stretch));
+                            fine.rows[place] += if has_counted { 0 } else { stretch.len as u32 };
+                        }
+                        has_counted = true;
+                        Summary::of_doubles(
+                            self.stretches.iter().fold(Stretch::EMPTY, Stretch::and),
+                        )
                     }
-                }
+                    None if cells.ty == ColumnType::Text => continue,
+                    None => {
+                        let mut all = Summary::default();
+                        fine.for_each_period(&times[..len], rank, |fine, place, some| {
+                            let summary =
+                                Summary::of(cells, rows.start + some.start..rows.start + some.end);
+                            fine.columns[column].1[place].merge(&summary);
+                            all.merge(&summary);
+                        });
+                        all
+                    }
+                };
+                coarse
+                    .iter_mut()
+                    .for_each(|(place, census)| census.columns[column].1[*place].merge(&all));
             }
-            (times, row) = (&times[len..], row + len);
+            if !has_counted {
+                fine.for_each_period(&times[..len], rank, |fine, place, some| {
+                    fine.rows[place] += some.len() as u32
+                });
+            }
+            coarse.into_iter().for_each(|(place, census)| census.rows[place] += len as u32);
+            rows.start += len;
         }
     }
 }
@@ -61,6 +105,8 @@ impl<'a> Values<'a> {
 pub struct Census {
     pub periods: Periods,
     ranks: usize,
+    /// The period that was last asked for, and its time.
+    recent: (usize, TimeRange),
     /// The live rows of each rank in the first period, then in the next, and so on.
     rows: Vec<u32>,
     /// For each value column, its type and a summary of the same rows, unless it is text.
@@ -73,7 +119,14 @@ impl Census {
         let column = |&ty: &ColumnType| {
             (ty, vec![Summary::default(); if ty == ColumnType::Text { 0 } else { places }])
         };
-        Self { periods, ranks, rows: vec![0; places], columns: types.iter().map(column).collect() }
+        let recent = (0, periods.time(0));
+        Self {
+            periods,
+            ranks,
+            recent,
+            rows: vec![0; places],
+            columns: types.iter().map(column).collect(),
+        }
     }
 
     /// The memory that each rank takes in one of these periods and so many columns.
@@ -89,13 +142,33 @@ impl Census {
         self.ranks.div_ceil(PAGE_RANKS)
     }
 
-    /// The period of a time, and its last time. It is likely to be `guess`, or the next.
+    /// Gives `visit` a rank's place in each period that some rising times have, and their positions.
     #[inline]
-    fn period_of(&self, time: i64, guess: usize) -> (usize, i64) {
-        let is_it = |&period: &usize| self.periods.time(period).contains(time);
-        let near = [guess, guess + 1].into_iter().find(is_it).filter(|&it| it < self.periods.len());
-        let period = near.unwrap_or_else(|| self.periods.of(time));
-        (period, self.periods.time(period).last.max(time))
+    fn for_each_period(
+        &mut self,
+        times: &[i64],
+        rank: u32,
+        mut visit: impl FnMut(&mut Self, usize, Range<usize>),
+    ) {
+        let mut start = 0;
+        while let Some(&first) = times.get(start) {
+            let (period, last) = self.period_of(first);
+            let end = start + times[start..].iter().take_while(|&&time| time <= last).count();
+            visit(self, period * self.ranks + rank as usize, start..end);
+            start = end;
+        }
+    }
+
+    /// The period of a time, and its last time.
+    #[inline(always)]
+    fn period_of(&mut self, time: i64) -> (usize, i64) {
+        if !self.recent.1.contains(time) {
+            let next = self.recent.0 + 1;
+            let is_next = next < self.periods.len() && self.periods.time(next).contains(time);
+            let period = if is_next { next } else { self.periods.of(time) };
+            self.recent = (period, self.periods.time(period));
+        }
+        (self.recent.0, self.recent.1.last.max(time))
     }
 
     /// Takes in so many `rows` of a rank in a period, given a summary of them in each column that is
