@@ -57,6 +57,8 @@ pub struct Governor {
     total: u64,
     /// The headroom below which memory is short.
     reserve: u64,
+    /// The most headroom since the allocator last gave memory back.
+    most_headroom: u64,
     scale: f64,
     pause: Duration,
     is_tight: bool,
@@ -66,7 +68,14 @@ impl Governor {
     /// A governor for this budget.
     pub fn new(budget: &Budget) -> Self {
         let (total, reserve) = (budget.total(), budget.of(Share::Runtime));
-        Self { total, reserve, scale: 1.0, pause: Duration::ZERO, is_tight: false }
+        Self {
+            total,
+            reserve,
+            most_headroom: total,
+            scale: 1.0,
+            pause: Duration::ZERO,
+            is_tight: false,
+        }
     }
 
     /// Whether the allocator should keep no free memory at all. To ask for it back is not enough, since much has
@@ -94,10 +103,13 @@ impl Governor {
         let mut headroom = self.total.saturating_sub(used());
         // Being tight makes room, so it ends only once there is more.
         self.is_tight = headroom < TIGHT_BELOW + if self.is_tight { TIGHT_BELOW / 4 } else { 0 };
-        if headroom < 2 * self.reserve {
+        // Full caches keep a node here for good, and what it gives back is soon faulted in again.
+        let has_grown = headroom + self.reserve / 4 < self.most_headroom;
+        if headroom < self.reserve / 4 * 5 || has_grown && headroom < 2 * self.reserve {
             purge();
-            headroom = self.total.saturating_sub(used());
+            (headroom, self.most_headroom) = (self.total.saturating_sub(used()), 0);
         }
+        self.most_headroom = self.most_headroom.max(headroom);
         let rate = match headroom {
             _ if headroom < self.reserve / 4 * 3 => -SHRINK_RATE,
             _ if headroom > self.reserve / 4 * 5 => GROW_RATE,
@@ -132,6 +144,17 @@ mod tests {
             time += governor.pause;
         }
         ((governor.scale * 10.0).round() / 10.0, pressure, left.get() < free)
+    }
+
+    #[test]
+    fn a_process_that_keeps_its_size_with_room_to_spare_is_purged_once() {
+        let (mut governor, mut purges) = (Governor::new(&Budget::new(1000 * MB)), 0);
+        for (used, expected) in
+            [(700, 1), (700, 1), (730, 1), (750, 2), (750, 2), (810, 3), (810, 4)]
+        {
+            governor.decide(|| used * MB, || purges += 1);
+            assert_eq!(purges, expected, "{used}");
+        }
     }
 
     #[test]

@@ -33,12 +33,12 @@ const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 
 /// Starts the thread that keeps the process within the budget that it has installed.
 pub fn start_governor() -> std::io::Result<()> {
-    if let Ok(it) = std::env::var("LIFO") { allocator::recent::LIMIT.store(it.parse().unwrap(), std::sync::atomic::Ordering::Relaxed); }
     let mut governor = Governor::new(Budget::current());
     let govern = move || {
         loop {
             let pause = governor.step(|| resident_memory().unwrap_or(0), allocator::purge);
             allocator::set_purge_delay(if governor.is_tight() { 0 } else { PURGE_DELAY_MS });
+            allocator::recent::set_tight(governor.is_tight());
             std::thread::sleep(pause);
         }
     };

@@ -40,7 +40,7 @@ pub struct Chunk {
     series: [u32; 2],
     /// The code of each tag that is the same in every row. A write tends to come from one source,
     /// so this spares most scans most chunks.
-    shared_codes: Vec<Option<u32>>,
+    shared_codes: Arc<[Option<u32>]>,
     keys: Keys,
     /// By a frame's slot, or by a list's row. It may lack those that are null in all its rows.
     values: Vec<ValueColumn>,
@@ -67,7 +67,7 @@ impl Chunk {
             time: range_of(list.instants().map(|(instant, ..)| instant.time)),
             digest,
             series: list.ends(),
-            shared_codes,
+            shared_codes: shared_codes.into(),
             bytes: list.bytes() + bytes_of(&rows.values),
             keys: Keys::List(list),
             rows: rows.len(),
@@ -82,7 +82,7 @@ impl Chunk {
             time: frame.times.range(),
             digest,
             series: roster.ends(),
-            shared_codes: roster.shared_codes.clone(),
+            shared_codes: Arc::clone(&roster.shared_codes),
             bytes: frame.bytes() + bytes_of(&values) + if is_first { roster.bytes() } else { 0 },
             rows: frame.rows_of_lines.iter().sum::<u32>() as usize,
             keys: Keys::Frame(frame),
@@ -198,7 +198,7 @@ impl WithReplacements<Chunk> {
         rows.reserve(first.rows + second.rows);
         self.read_stored(&Predicate::ALL, &mut rows)?;
         next.read_stored(&Predicate::ALL, &mut rows)?;
-        let codes = first.shared_codes.iter().zip(&second.shared_codes);
+        let codes = first.shared_codes.iter().zip(&*second.shared_codes);
         let shared_codes = codes.map(|(&own, &next)| own.filter(|_| own == next)).collect();
         let instants = rows.instants().map(|it| (it.clone(), rows.visibility_of(it.start)));
         let list = List::new(&rows, instants);

@@ -4,6 +4,7 @@
 //! the last tag: one sensor of all the machines. A series' *slot* is `column * lines + line`, so a column lies
 //! together, and that is what most panels read. Series that make no such matrix are one column.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use trefoil_kernels::bitset::BitSet;
@@ -23,7 +24,7 @@ pub struct Roster {
     /// That of each slot. No series has two.
     pub series: Box<[u32]>,
     /// The code of each tag that is the same in all of them.
-    pub(super) shared_codes: Vec<Option<u32>>,
+    pub(super) shared_codes: Arc<[Option<u32>]>,
     /// The series in ascending order, where each stretch begins among them, and the slot of each.
     stretches: Box<[Stretch]>,
     starts: Box<[u16]>,
@@ -45,7 +46,7 @@ impl Roster {
             id: NEXT_ID.fetch_add(1, Relaxed),
             lines,
             series: series.into(),
-            shared_codes: all.shared_codes(&ids),
+            shared_codes: all.shared_codes(&ids).into(),
             starts: stretches.iter().scan(0, start).collect(),
             stretches: stretches.into(),
             slots: slots.into(),

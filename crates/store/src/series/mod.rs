@@ -313,13 +313,20 @@ impl Series {
         };
         let own_last = &own[stem_tags.len()][..];
         let (mut stem, mut members) = (vec![UNKNOWN; stem_tags.len()], None);
-        let mut ids = Vec::with_capacity(rows.len());
-        for (burst, &end) in rows.keys.ends.iter().enumerate() {
+        let members_of = |burst: usize| {
             let mut is_new = burst == 0;
             for ((code, column), own) in stem.iter_mut().zip(stem_tags).zip(&own) {
                 is_new |= std::mem::replace(code, own[column.codes[burst] as usize]) != *code;
             }
-            members = if is_new { self.stems.members(&stem) } else { members };
+            if is_new {
+                members = self.stems.members(&stem).inspect(|members| members.warm());
+            }
+            members
+        };
+        // A replica sees a stem once a second, and so finds none in the cache. In a loop of their own the misses overlap.
+        let all = Vec::from_iter((0..rows.keys.ends.len()).map(members_of));
+        let mut ids = Vec::with_capacity(rows.len());
+        for (members, &end) in all.into_iter().zip(&rows.keys.ends) {
             let codes = last.codes[ids.len()..end as usize].iter();
             match members {
                 Some(members) => members.find_all(codes.map(|&it| own_last[it as usize]), &mut ids),

@@ -41,6 +41,14 @@ pub enum Members {
 }
 
 impl Members {
+    /// Begins to load the first of them into the processor's cache.
+    #[inline]
+    pub fn warm(&self) {
+        if let Self::Dense { ids, .. } = self {
+            std::hint::black_box(ids.iter().step_by(16).take(8).fold(0, |all, id| all | id));
+        }
+    }
+
     /// Appends the series of each of some last codes.
     #[inline]
     pub fn find_all(&self, codes: impl Iterator<Item = u32>, out: &mut Vec<u32>) {

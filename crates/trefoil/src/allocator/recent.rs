@@ -6,6 +6,7 @@
 use std::alloc::Layout;
 use std::cell::Cell;
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use libmimalloc_sys::{mi_free, mi_malloc};
 
@@ -18,7 +19,19 @@ const BYTES_OF_A_CLASS: usize = 8 << 10;
 const MOST_BLOCKS: usize = 128;
 const CLASSES: usize = Class::of_size(MOST_BYTES).0 + 1;
 
-pub static LIMIT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(MOST_BYTES);
+/// Keeping only blocks up to this size takes a thread 150 KiB at most, where all classes take 1 MiB.
+const MOST_BYTES_WHEN_TIGHT: usize = 1 << 10;
+
+/// The largest class that is kept now.
+static LARGEST: AtomicUsize = AtomicUsize::new(CLASSES - 1);
+
+/// While memory is tight, threads keep no further large blocks.
+pub fn set_tight(is_tight: bool) {
+    LARGEST.store(
+        Class::of_size(if is_tight { MOST_BYTES_WHEN_TIGHT } else { MOST_BYTES }).0,
+        Relaxed,
+    );
+}
 
 /// Sizes whose blocks stand in for one another: steps of 16 bytes, and then four to each doubling, as in mimalloc.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,7 +40,8 @@ pub struct Class(usize);
 impl Class {
     #[inline]
     pub fn of(layout: Layout) -> Option<Self> {
-        (layout.size() <= MOST_BYTES && layout.align() <= ALIGNMENT).then(|| Self::of_size(layout.size()))
+        (layout.size() <= MOST_BYTES && layout.align() <= ALIGNMENT)
+            .then(|| Self::of_size(layout.size()))
     }
 
     #[inline]
@@ -103,7 +117,7 @@ pub fn take(class: Class) -> *mut u8 {
 pub unsafe fn give_back(block: *mut u8, class: Class) {
     let keep = |stacks: &Stacks| {
         let stack = &stacks.0[class.0];
-        (class.bytes() <= LIMIT.load(std::sync::atomic::Ordering::Relaxed)).then_some(())?;
+        (class.0 <= LARGEST.load(Relaxed)).then_some(())?;
         stack.room.set(stack.room.get().checked_sub(1)?);
         // SAFETY: the least class has the size and the alignment of an address, and more.
         unsafe { block.cast::<*mut u8>().write(stack.top.replace(block)) };
