@@ -1,4 +1,4 @@
-"""Keys that are constant, or buckets of a shifted time, give the groups of a scan without its cost."""
+"""Keys that are constant, buckets of a shifted time or bands of values give the groups of a scan without its cost."""
 
 import pytest
 
@@ -38,3 +38,23 @@ def test_a_shifted_time_has_buckets(node, key, shift):
     for _ in range(3):
         assert node.sql(query) == node.sql(query, distribute="on")
     assert "Totals: by=[every " in "".join(line for line, in node.sql(f"EXPLAIN {query}"))
+
+
+BANDS = "(VALUES (1, -1e9, 200.5, 2), (2, 200.5, 700, 3), (3, 600, 1e9, 3), (4, 2e9, 3e9, 1), (5, NULL, 1, 1)) AS b (band, low, high, weight)"
+
+
+@pytest.mark.parametrize(
+    "columns, keys, is_pushed",
+    [
+        ("band, count(*)", "1", True),
+        ("site, band * 2, avg(value * weight), max(value), count(DISTINCT turbine)", "1, 2", True),
+        ("date_bin('7 s', time), low, high, stddev(value)", "1, 2, 3", True),
+        ("weight, count(*)", "1", False),
+        ("band, count(*) FILTER (WHERE site = 's001')", "1", False),
+    ],
+)
+def test_bands_of_values_are_counted_by_the_store(node, columns, keys, is_pushed):
+    query = f"SELECT {columns} FROM readings JOIN {BANDS} ON value >= low AND value < high GROUP BY {keys} ORDER BY {keys}"
+    for _ in range(3):
+        assert node.sql(query) == node.sql(query, distribute="on") != []
+    assert ("Totals: " in "".join(line for line, in node.sql(f"EXPLAIN {query}"))) == is_pushed

@@ -9,6 +9,11 @@ use std::sync::OnceLock;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 
+/// The percentages suit a small node. A larger one serves more dashboards, and each that finds no tiles costs
+/// many refreshes. So tiles first get a quarter of what it has beyond a small one, up to a limit.
+const SMALL_NODE: u64 = 4 * GIB;
+const MOST_FOR_TILES: u64 = GIB;
+
 static CURRENT: OnceLock<Budget> = OnceLock::new();
 
 /// Declares [`Share`] and its rows together, so that neither can lack one of the other's.
@@ -84,11 +89,15 @@ impl Budget {
 
     /// Divides `total` bytes by the table.
     pub fn new(total: u64) -> Self {
+        let for_tiles = (total.saturating_sub(SMALL_NODE) / 4).min(MOST_FOR_TILES);
+        let (whole, total) = (total, total - for_tiles);
         let capped = |row: &Row| Some((total / 100 * row.percent).min(row.ceiling?));
         let left = total - TABLE.iter().filter_map(capped).sum::<u64>();
         let open: u64 = TABLE.iter().filter(|it| it.ceiling.is_none()).map(|it| it.percent).sum();
         let share = |at: usize| capped(&TABLE[at]).unwrap_or(left / open * TABLE[at].percent);
-        Self { total, shares: std::array::from_fn(share) }
+        let mut shares = std::array::from_fn(share);
+        shares[Share::Tiles as usize] += for_tiles;
+        Self { total: whole, shares }
     }
 
     /// Makes this the process's budget. It must come before anything asks for a share.

@@ -48,16 +48,24 @@ fn inline(expr: Expr, plan: &LogicalPlan, steps_left: &Cell<usize>) -> Option<Ex
             _ => Some(Column::from_name(&column.name).into()),
         }
     };
-    let mut is_whole = true;
-    let inlined = expr.transform_up(|expr| {
-        Ok(Transformed::yes(match expr {
-            Expr::Alias(alias) => *alias.expr,
-            Expr::Column(column) => definition(&column).unwrap_or_else(|| {
-                is_whole = false;
-                column.into()
-            }),
-            other => other,
-        }))
+    let bare = expr.transform_up(|expr| match expr {
+        Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
+        other => Ok(Transformed::no(other)),
     });
-    inlined.ok().filter(|_| is_whole).map(|inlined| inlined.data)
+    with_columns(bare.ok()?.data, definition)
+}
+
+/// An expression with each of its columns replaced.
+pub(super) fn with_columns(
+    expr: Expr,
+    definition: impl Fn(&Column) -> Option<Expr>,
+) -> Option<Expr> {
+    let mut is_whole = true;
+    let replaced = expr.transform_up(|expr| {
+        let Expr::Column(column) = &expr else { return Ok(Transformed::no(expr)) };
+        let replacement = definition(column);
+        is_whole &= replacement.is_some();
+        Ok(Transformed::yes(replacement.unwrap_or(expr)))
+    });
+    replaced.ok().filter(|_| is_whole).map(|replaced| replaced.data)
 }

@@ -4,8 +4,9 @@
 //! taken apart into a [`Grouping`]: its `keys`, its `conditions` and its `functions`, each sorted
 //! by what it depends on. It then reads a scan of the groups in place of the rows. Mostly that leaves
 //! it nothing to do, and it becomes a projection. A window that only picks the `latest` rows reads
-//! such a scan too, and so does an `outer` aggregate over a chart's groups.
+//! such a scan too, and so do an `outer` aggregate over a chart's groups, and one over `bands`.
 
+mod bands;
 mod calendar;
 mod conditions;
 mod distinct;
@@ -52,6 +53,13 @@ pub fn rewrite(
             && admits(table, scan, &found.request.grouping)
         {
             return found.plan(aggregate, table, scan).map(Transformed::yes);
+        }
+        if let LogicalPlan::Aggregate(aggregate) = &node
+            && let Some(banded) = bands::Banded::find(aggregate, states)
+            && let Some(table) = UserTable::of(banded.scan)
+            && admits(table, banded.scan, &banded.found.request.grouping)
+        {
+            return banded.plan(aggregate, table).map(Transformed::yes);
         }
         if let LogicalPlan::Filter(filter) = &node
             && let Some((scan, request, columns)) = latest::find(filter, states)

@@ -6,8 +6,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
 use trefoil_model::{ColumnType, Outer};
@@ -69,15 +68,8 @@ pub(super) fn find<'a>(
 
 /// Expressions over an aggregate's columns, with each of those replaced by its own of `outputs`.
 fn in_terms_of(exprs: Vec<Expr>, lower: &Aggregate, outputs: &[Expr]) -> Option<Vec<Expr>> {
-    let mut is_whole = true;
-    let mut replace = |expr: Expr| {
-        let Expr::Column(column) = &expr else { return Ok(Transformed::no(expr)) };
-        let output = super::position_of(column, lower).and_then(|at| outputs.get(at));
-        is_whole &= output.is_some();
-        Ok(Transformed::yes(output.cloned().unwrap_or(expr)))
-    };
-    let all = exprs.into_iter().map(|expr| Some(expr.transform_up(&mut replace).ok()?.data));
-    all.collect::<Option<_>>().filter(|_| is_whole)
+    let output = |column: &Column| outputs.get(super::position_of(column, lower)?).cloned();
+    exprs.into_iter().map(|expr| inline::with_columns(expr, output)).collect()
 }
 
 fn column_type(arrow: &arrow::datatypes::DataType) -> Option<ColumnType> {

@@ -82,7 +82,7 @@ impl Default for Buckets {
 impl Buckets {
     /// Their part of the memory for tiles.
     pub fn bytes() -> u64 {
-        Share::Tiles.bytes() / 6
+        Share::Tiles.bytes() / 10
     }
 
     /// Nothing, unless each of the grouping's groups lies in one bucket.

@@ -17,7 +17,7 @@ use trefoil_model::{Filter, Grouping, Outer, Result, Stamp, TagSet, TagTest, Tim
 use trefoil_resources::Share;
 
 use super::partial::Slab;
-use super::scope::Scope;
+use super::scope::{KeptScope, Scope};
 use super::tiles::SECOND;
 use super::{Totals, Whole};
 use crate::version::Version;
@@ -28,7 +28,7 @@ const KEY_BYTES: usize = 1 << 10;
 /// Finding the groups of so many series takes longer than looking them up, so their scope is kept, in this
 /// share of the cache.
 const CROWD: usize = 32;
-const SCOPES_SHARE: u64 = 5;
+const SCOPES_SHARE: u64 = 8;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
 const WHOLES_SHARE: u64 = 16;
 /// An entry has at most so many windows, and drops one that has not been asked for in so long.
@@ -43,7 +43,7 @@ type Named<K, V> = trefoil_resources::Cache<K, V>;
 #[derive(Clone)]
 pub struct Cache {
     tiles: Named<Key, Entry>,
-    scopes: Named<Series, Scope>,
+    scopes: Named<Series, Arc<KeptScope>>,
     wholes: Named<Whole, Totals>,
     has_tiles: bool,
 }
@@ -97,14 +97,16 @@ impl Cache {
         most: usize,
         resolve: impl FnOnce(&mut Scope) -> Result<T>,
     ) -> Result<T> {
+        let bound = version.dictionary.len();
         let known = (most >= CROWD).then(|| self.scopes.get(&key.series)).flatten();
-        let known = known.filter(|known| known.bound == version.dictionary.len());
-        let before = known.as_ref().map(Scope::bytes);
-        let mut scope = known.unwrap_or_else(|| Scope::of(version, filter));
+        let known = known.filter(|known| known.bound == bound);
+        let mut scope =
+            known.as_ref().map_or_else(|| Scope::of(version, filter), |it| it.scope(version));
         let resolved = resolve(&mut scope)?;
-        if most >= CROWD && before != Some(scope.bytes()) {
-            let bytes = key.series.bytes() + scope.bytes();
-            self.scopes.insert(key.series.clone(), scope, bytes as u64);
+        if most >= CROWD && !known.is_some_and(|it| it.has_all_of(&scope)) {
+            let kept = scope.kept(bound);
+            let bytes = key.series.bytes() + kept.bytes();
+            self.scopes.insert(key.series.clone(), Arc::new(kept), bytes as u64);
         }
         Ok(resolved)
     }

@@ -25,6 +25,7 @@ const MAX_SPARSENESS: usize = 8;
 const UNSEEN: u32 = u32::MAX;
 
 /// A question's series, and what it makes of each.
+#[derive(Clone)]
 pub struct Resolved {
     /// Those that pass its filter and its condition on tags, unless all do.
     pub series: Option<Selection>,
@@ -64,9 +65,12 @@ impl Resolved {
 
     /// The same, for only some of its series.
     pub fn narrowed(&self, series: Selection) -> Self {
-        let (groups, tests, members) =
-            (self.groups.clone(), self.tests.clone(), self.members.clone());
-        Self { series: Some(series), groups, tests, members }
+        Self { series: Some(series), ..self.clone() }
+    }
+
+    /// The same series, in other groups.
+    pub fn regrouped(&self, groups: Arc<Groups>) -> Self {
+        Self { groups, ..self.clone() }
     }
 
     /// The groups of its series from one to another, both included.

@@ -34,10 +34,12 @@ const WIDE: i64 = 600 * SECOND;
 
 pub struct Nested {
     pub question: Arc<Question>,
+    /// The series whose inner groups the gaps are for: all, and then those of each patch.
     resolved: Arc<Resolved>,
+    is_patching: bool,
     grid: Grid,
     fold: Fold,
-    groups: Groups,
+    groups: Arc<Groups>,
     /// For each inner group, its outer one, unless its tags are shared.
     targets: Vec<Option<u32>>,
     /// The buckets that lie within the partition's window.
@@ -66,7 +68,7 @@ impl Nested {
         };
         let (Outer { grouping, shared, is_census, .. }, grid) = (&**outer, *grid);
         let window = version.table.window_of(time.first);
-        let groups = Groups::new(version, resolved.series.as_ref(), &grouping.tags);
+        let groups = Arc::new(Groups::new(version, resolved.series.as_ref(), &grouping.tags));
         let mut claims = resolved.groups.hashes(version, window.first);
         let is_alone = |claim: &ShardKey| shared.binary_search(claim).is_err();
         let target = |(&leader, claim)| is_alone(claim).then(|| groups.of(leader));
@@ -91,6 +93,7 @@ impl Nested {
                 let origin =
                     shift.and_then(|it| it.checked_add(grid.origin)).unwrap_or(grid.origin);
                 let tiles = tiles_of(Grid { origin, ..grid }, (filter.time, time, now), own);
+                let resolved = Arc::new(resolved.regrouped(Arc::clone(&groups)));
                 let reusable = Reusable::of(found.as_ref(), question, &resolved);
                 let (tiling, gaps) = Tiling::new(
                     (question, &resolved),
@@ -114,6 +117,7 @@ impl Nested {
         Ok(Self {
             question: Arc::clone(question),
             resolved,
+            is_patching: false,
             grid,
             fold,
             groups,
@@ -130,9 +134,15 @@ impl Nested {
 
     /// The work for the next slice, if there is one.
     pub fn next_slice(&mut self) -> Result<Option<(Sweep, Strategy)>> {
+        if self.gaps.is_empty()
+            && let Some((outer, times)) = self.tiling.as_mut().and_then(|it| it.patches.pop())
+        {
+            self.resolved = Arc::new(outer.regrouped(Arc::clone(&self.resolved.groups)));
+            (self.gaps, self.is_patching) = (times.into(), true);
+        }
         let Some(&first) = self.gaps.front() else { return Ok(None) };
-        let grid = self.grid;
-        let is_edge = |gap: TimeRange| grid.width > WIDE && count_intervals(gap, Some(grid)) <= 2;
+        let (grid, is_wide) = (self.grid, self.grid.width > WIDE && !self.is_patching);
+        let is_edge = |gap: TimeRange| is_wide && count_intervals(gap, Some(grid)) <= 2;
         if is_edge(first) {
             self.slice_length = first.length();
             self.gaps.pop_front();

@@ -21,7 +21,7 @@ use crate::changes::{Edit, Touch};
 
 /// A write spoils single cells if it spans at most so many series, in at most one in so many groups.
 const NARROW_SERIES: u32 = 1024;
-const NARROW_SHARE: usize = 4;
+const NARROW_SHARE: usize = 2;
 /// Each patch opens its files again, so beyond this many spoilt groups whole intervals are read.
 const MAX_SPOILT: usize = 256;
 
@@ -58,11 +58,13 @@ impl Touched {
     fn since(window: &Window, question: &Question, resolved: &Resolved) -> Option<Self> {
         let (changes, stamp) = (&question.version.changes, question.effective_stamp());
         let Grouping { row_keys, outer, .. } = question.grouping();
-        let (can_patch, mut touched) = (row_keys.is_empty() && outer.is_none(), Self::default());
+        let (can_patch, mut touched) = (row_keys.is_empty(), Self::default());
         let last = window.slabs.last().map_or(i64::MIN, |slab| slab.time.last);
         let touches = changes.between(window.stamp, stamp, resolved.series.as_ref())?;
         for Touch { time, series, edit } in touches.into_iter().filter(|it| it.time.first <= last) {
-            if let Some(edit) = edit.filter(|_| can_patch && window.stamp <= stamp) {
+            if let Some(edit) =
+                edit.filter(|_| can_patch && outer.is_none() && window.stamp <= stamp)
+            {
                 let Edit { old, new } = Arc::unwrap_or_clone(edit);
                 touched.rows.push(Difference { time: time.first, series: series[0], old, new });
                 continue;

@@ -7,28 +7,51 @@ use std::sync::Arc;
 use trefoil_model::Filter;
 
 use super::groups::Groups;
-use crate::series::Selection;
+use crate::series::{ListedSelection, Selection};
 use crate::version::Version;
 
-#[derive(Clone)]
 pub struct Scope {
-    /// How many series the replica had when it was made, at least.
-    pub bound: usize,
     /// Unless all pass.
     pub series: Option<Selection>,
-    /// Each with the positions in the table of its tags.
-    groups: Vec<(Box<[usize]>, Arc<Groups>)>,
+    groups: Groupings,
+}
+
+/// Each with the positions in the table of its tags.
+type Groupings = Vec<(Box<[usize]>, Arc<Groups>)>;
+
+/// A scope as the cache keeps it.
+pub struct KeptScope {
+    /// How many series the replica had before it was made.
+    pub bound: usize,
+    series: Option<ListedSelection>,
+    groups: Groupings,
+}
+
+impl KeptScope {
+    pub fn scope(&self, version: &Version) -> Scope {
+        let series = self.series.as_ref().map(|it| it.selection(version.dictionary.len()));
+        Scope { series, groups: self.groups.clone() }
+    }
+
+    /// Whether it lacks nothing that a scope which was made of it has.
+    pub fn has_all_of(&self, scope: &Scope) -> bool {
+        self.groups.len() == scope.groups.len()
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let series = self.series.as_ref().map_or(0, |some| size_of::<u32>() * some.len());
+        series + self.groups.iter().map(|it| it.1.bytes()).sum::<usize>()
+    }
 }
 
 impl Scope {
     pub fn of(version: &Version, filter: &Filter) -> Self {
-        let bound = version.dictionary.len();
-        Self { bound, ..Self::with(Selection::matching(&version.dictionary, filter)) }
+        Self::with(Selection::matching(&version.dictionary, filter))
     }
 
-    /// One that is not to be kept.
     pub fn with(series: Option<Selection>) -> Self {
-        Self { bound: 0, series, groups: Vec::new() }
+        Self { series, groups: Vec::new() }
     }
 
     /// Its groups by these tags, which it has from then on.
@@ -41,9 +64,8 @@ impl Scope {
         groups
     }
 
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        let selection = self.series.as_ref().map_or(0, |some| 4 * some.len() + self.bound / 8);
-        selection + self.groups.iter().map(|it| it.1.bytes()).sum::<usize>()
+    /// What to keep of it, if the replica had `bound` series before it was made.
+    pub fn kept(self, bound: usize) -> KeptScope {
+        KeptScope { bound, series: self.series.map(|it| it.listed()), groups: self.groups }
     }
 }

@@ -33,7 +33,7 @@ pub use listing::ListedValues;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use posting::Posting;
 pub use ranking::Ranking;
-pub use selection::{SelectedRanks, Selection};
+pub use selection::{ListedSelection, SelectedRanks, Selection};
 use stems::{Stems, UNKNOWN};
 use trefoil_exact::Digest;
 use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};

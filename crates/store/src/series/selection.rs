@@ -22,7 +22,32 @@ pub struct Selection {
     allowed: Arc<[(usize, BitSet)]>,
 }
 
+/// A selection without its set of members, which has a bit for every series of the replica.
+#[derive(Clone)]
+pub struct ListedSelection {
+    ids: Arc<[u32]>,
+    allowed: Arc<[(usize, BitSet)]>,
+}
+
+impl ListedSelection {
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    /// The selection again, out of `total` series.
+    pub fn selection(&self, total: usize) -> Selection {
+        let total = if self.ids.is_empty() { 0 } else { total };
+        let members = BitSet::of(total, self.ids.iter().copied()).into();
+        Selection { ids: self.ids.clone(), members, allowed: self.allowed.clone() }
+    }
+}
+
 impl Selection {
+    /// The form in which it is kept for long.
+    pub fn listed(&self) -> ListedSelection {
+        ListedSelection { ids: self.ids.clone(), allowed: self.allowed.clone() }
+    }
+
     /// The series that pass `filter`, or `None` if all do.
     pub fn matching(dictionary: &Dictionary, filter: &Filter) -> Option<Self> {
         Self::matching_with(dictionary, filter, Failures::Exclude)
@@ -101,9 +126,7 @@ impl Selection {
 
     /// These series, out of `total`.
     pub fn of(total: usize, ids: Vec<u32>) -> Self {
-        let total = if ids.is_empty() { 0 } else { total };
-        let members = BitSet::of(total, ids.iter().copied()).into();
-        Self { members, ids: ids.into(), allowed: Arc::default() }
+        ListedSelection { ids: ids.into(), allowed: Arc::default() }.selection(total)
     }
 
     pub fn len(&self) -> usize {
