@@ -48,6 +48,10 @@ def test_a_refresh_sees_new_rows_corrections_and_a_turbine_that_has_moved(shared
     readings.copy(shared_cluster, readings.grid(SECONDS[-20:], turbines=24, sensors=2), "moving")
     readings.copy(shared_cluster, [readings.row(SECONDS[50], turbine=3, value=1e4)], "moving")
     check(shared_cluster, "moving", SECONDS[5])
+    # One is in a bucket that the node has finished, and the other in the last.
+    for second, sensor in [(SECONDS[200], 0), (SECONDS[-1], 1)]:
+        readings.copy(shared_cluster, [readings.row(second, turbine=5, sensor=sensor, value=-1.0)], "moving")
+    check(shared_cluster, "moving", SECONDS[0])
     # Of so many sites, some are in another shard than its own.
     elsewhere = [readings.row(SECONDS[300] + 1, turbine=3, value=site)._replace(site=f"s{site:03}") for site in range(12)]
     readings.copy(shared_cluster, elsewhere, "moving")

@@ -268,22 +268,19 @@ fn phase(question: &Question, key: &Key) -> i64 {
 
 impl Aggregation {
     fn new(question: &Arc<Question>) -> Result<Self> {
-        let ((sweep, strategy), nested) = if question.aggregate.outer.is_some() {
+        let (resolved, (sweep, strategy), nested) = if question.aggregate.outer.is_some() {
             let Start { resolved, time, cached } = Start::of(question)?;
             let nested = time.map(|time| Nested::new(question, resolved.clone(), time, cached));
             let mut nested = nested.transpose()?.map(Box::new);
             let first = nested.as_mut().map_or(Ok(None), |it| it.next_slice())?;
-            (first.unwrap_or_else(|| (Sweep::new(question, &resolved), Strategy::Whole)), nested)
+            let first = first.unwrap_or_else(|| (Sweep::new(question, &resolved), Strategy::Whole));
+            (resolved, first, nested)
         } else {
-            (
-                plan(
-                    question,
-                    question.cache.is_some() && question.grouping().needs_only_latest(),
-                )?,
-                None,
-            )
+            let searches = question.cache.is_some() && question.grouping().needs_only_latest();
+            let (sweep, strategy) = plan(question, searches)?;
+            (Arc::clone(&sweep.resolved), (sweep, strategy), None)
         };
-        let changed = question.changed(sweep.resolved.series.as_ref());
+        let changed = question.changed(resolved.series.as_ref());
         let mut aggregation = Self { sweep, strategy, nested, changed, blocks_before: 0 };
         aggregation.search_further();
         Ok(aggregation)
