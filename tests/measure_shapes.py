@@ -8,8 +8,8 @@ Each shape is one site's readings, sent through Flight SQL and timed until CHECK
 import re
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -39,7 +39,8 @@ def shapes() -> Iterator[Shape]:
     seconds, bulk = cut(rows, SECOND), cut(rows, 30 * SECOND)
     yield "a second at a time", [], seconds
     yield "in another order each time", [], [it.take(random.permutation(SECOND)) for it in seconds]
-    yield "sparse: a tenth of the series", [], [it.filter(random.random(10 * SECOND) < 0.1) for it in cut(rows, 10 * SECOND)]
+    longer = cut(generate("narrow", 5 * SECONDS * SECOND), 10 * SECOND)
+    yield "sparse: a tenth of the series", [], [it.filter(random.random(it.num_rows) < 0.1) for it in longer]
     yield "late: the seconds in any order", [], [seconds[at] for at in random.permutation(SECONDS)]
     yield "64 bits", [], cut(with_values(rows, random.normal(0, 1, rows.num_rows)), SECOND)
     own_times = pc.add(rows["time"], pa.array(random.integers(0, 10**6, rows.num_rows), pa.duration("us")))
