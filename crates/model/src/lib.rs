@@ -50,10 +50,10 @@ pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };
 pub use rows::{
-    Assignment, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Gathered, Keys, MAX_ENCODED_BYTES,
-    MAX_KEPT_TEXT_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, Nulls, OnConflict, PART_BYTES, Parts,
-    Rounded, Rows, Saved, Tag, TagColumn, decode_sharing, is_all_null, row_too_large,
-    too_large_for_the_log,
+    Assignment, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Expectation, Gathered, Keys,
+    MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, Nulls, OnConflict,
+    PART_BYTES, Parts, Rounded, Rows, Saved, Tag, TagColumn, decode_sharing, is_all_null,
+    row_too_large, too_large_for_the_log,
 };
 pub use sharding::{ShardKey, ShardMap};
 pub use stamp::{SnapshotId, Stamp};

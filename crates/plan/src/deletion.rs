@@ -97,9 +97,7 @@ fn gives_nothing(plan: &LogicalPlan) -> bool {
     matches!(beneath_names(plan), LogicalPlan::EmptyRelation(empty) if !empty.produce_one_row)
 }
 
+/// The session then deletes the rows by their keys.
 fn unsupported(message: String) -> Error {
-    ErrorKind::Unsupported.error(message).with_hint(
-        "Join any conditions on tags, and comparisons of the time column with constants, by AND. \
-         Use several statements for the rest.",
-    )
+    ErrorKind::Unsupported.error(message)
 }

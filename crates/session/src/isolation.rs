@@ -49,9 +49,9 @@ impl HeldSnapshot {
                 self.has_read = self.has_read || may_read(statement);
                 return Ok(());
             }
-            Delete(_) if self.has_read => return refuse("a deletion after a read"),
+            Modify(_) if self.has_read => return refuse("an update or a deletion after a read"),
             InsertValues(to, _) | InsertQuery(to, _) | CopyIn(to, ..) => Some(&to.table),
-            Delete(_) | CreateTable { .. } | Trash(_) => None,
+            Modify(_) | CreateTable { .. } | Trash(_) => None,
             Define(it) if matches!(**it, Definition::Drop { .. }) => return Ok(()),
             Define(_) => None,
             Backup(request) if matches!(request.action, trefoil_backup::Action::Restore { .. }) => {

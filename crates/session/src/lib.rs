@@ -6,9 +6,9 @@
 
 mod backup;
 mod definitions;
-mod delete;
 mod isolation;
 mod message;
+mod modification;
 mod parameters;
 mod rights;
 mod setting_functions;
@@ -39,7 +39,7 @@ use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::Query;
 use trefoil_sql::modes::{GivenModes, Modes};
 use trefoil_sql::statement::{
-    Command, CopyFormat, Declaration, Named, Statement, TableName, Target, Values, long_names,
+    Command, CopyFormat, Declaration, Named, Noun, Statement, TableName, Target, Values, long_names,
 };
 use trefoil_sql::variables::{self, Variables};
 pub use write::{
@@ -325,9 +325,15 @@ impl Session {
                 let has_rows = matches!(*statement.0, Command::Query(_));
                 (prepared.parameters, has_rows.then_some(prepared.schema))
             }
+            Command::Modify(update) if !update.assignments.is_empty() => {
+                let entry =
+                    self.find_as(&self.fresh_snapshot().await?, &update.table, Some(Noun::Table))?;
+                let (query, _) = modification::new_rows(update, &entry.table)?;
+                (engine.prepare(&query, declared, settings).await?.parameters, None)
+            }
             Command::InsertQuery(_, query)
             | Command::CopyOut(query, _)
-            | Command::Delete(trefoil_sql::statement::Delete { rows: query, .. }) => {
+            | Command::Modify(trefoil_sql::statement::Modification { rows: query, .. }) => {
                 (engine.prepare(query, declared, settings).await?.parameters, None)
             }
             Command::Define(it) if let Some(query) = it.query() => {
@@ -585,9 +591,9 @@ impl Session {
                 self.check_may_recover().await?;
                 Outcome::Rows(recovered(&engine.cluster().recover(lost, emptied).await?))
             }
-            Command::Delete(delete) => {
+            Command::Modify(delete) => {
                 let parameters = coerce(parameters, types, &self.variables.settings)?;
-                let outcome = self.delete(delete, parameters).await?;
+                let outcome = self.modify(delete, parameters).await?;
                 self.note_deletion(&outcome);
                 outcome
             }

@@ -23,13 +23,13 @@ impl Deletions {
         let mut tables = self.waiting.iter().flat_map(|it| it.0.changed_tables());
         match &*statement.0 {
             Rollback | Show(_) | Named(_) => true,
-            Delete(delete) if delete.is_truncate => true,
+            Modify(delete) if delete.is_truncate => true,
             Query(_)
             | CopyOut(..)
             | InsertValues(..)
             | InsertQuery(..)
             | CopyIn(..)
-            | Delete(_)
+            | Modify(_)
             | CreateTable { .. } => {
                 !tables.any(|table| statement.has_name(|name| name == cut_name(table)))
                     && !self.waiting.iter().any(|it| changes_the_same(it, statement))
@@ -77,7 +77,7 @@ impl Session {
 
     /// Leaves a statement for the end of its message, if it is a `TRUNCATE` that can wait.
     pub(super) async fn put_off(&mut self, statement: &Statement) -> Result<Option<Outcome>> {
-        let Command::Delete(delete) = &*statement.0 else { return Ok(None) };
+        let Command::Modify(delete) = &*statement.0 else { return Ok(None) };
         let is_implicit = self.is_in_message && self.transaction.is_none();
         // A snapshot that is held would be from before a deletion that came late.
         if !delete.is_truncate || !is_implicit || self.is_isolated() {
@@ -91,7 +91,9 @@ impl Session {
 
     /// Takes note of a deletion that was made.
     pub(super) fn note_deletion(&mut self, outcome: &Outcome) {
-        if self.is_in_message && !matches!(outcome, Outcome::Counted(_, 0)) {
+        if self.is_in_message
+            && !matches!(outcome, Outcome::Counted(_, 0) | Outcome::Counted("UPDATE", _))
+        {
             self.current().deletions.has_deleted = true;
         }
     }
@@ -99,8 +101,8 @@ impl Session {
     async fn run_truncations(&mut self) -> Result<()> {
         let Some(open) = &mut self.implicit else { return Ok(()) };
         for statement in std::mem::take(&mut open.deletions.waiting) {
-            let Command::Delete(delete) = &*statement.0 else { unreachable!("only these wait") };
-            Box::pin(self.delete(delete, Vec::new())).await?;
+            let Command::Modify(delete) = &*statement.0 else { unreachable!("only these wait") };
+            Box::pin(self.modify(delete, Vec::new())).await?;
             self.current().deletions.has_deleted = true;
         }
         Ok(())

@@ -39,7 +39,7 @@ impl Access {
             Query(_) | CopyOut(..) | Declare(..) => Self::Read,
             // What they name is checked itself, each time that it is run or fetched from.
             Named(_) => Self::Anyone,
-            InsertValues(..) | InsertQuery(..) | CopyIn(..) | Delete(_) => Self::Write,
+            InsertValues(..) | InsertQuery(..) | CopyIn(..) | Modify(_) => Self::Write,
             Users(statement) if statement.sets_own_password(client) => Self::Own,
             Define(it) if matches!(**it, Definition::DropTemporary) => Self::Anyone,
             CreateTable { .. } | Define(_) | Users(_) => Self::Admin,

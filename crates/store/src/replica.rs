@@ -293,7 +293,7 @@ impl Replica {
         }
         let mut may_keep_text = !texts.is_empty();
         for part in parts {
-            if !may_keep_text && !part.may_be_refused_for_collisions() {
+            if !may_keep_text && !part.may_be_refused_for_keys() {
                 continue;
             }
             // Applying it will tell what is wrong.
@@ -302,7 +302,7 @@ impl Replica {
             may_keep_text = rows.on_conflict != OnConflict::Nothing
                 && texts.iter().any(|&value| rows.on_conflict.of(value) != Assignment::New);
             self.prepare_for(&rows, &mut version, &mut applier)?;
-            if let Some(refusal) = applier.refusal_of_part(&version, &rows)? {
+            if let Some(refusal) = applier.refusal_of_part(&version, &rows, last)? {
                 check_order(version.applied.stamp, last)?;
                 let mut current = self.current.write();
                 let version = Arc::make_mut(&mut current);

@@ -1,14 +1,14 @@
 //! What a row does to an earlier one that has its key.
 //!
 //! Rows take effect one after another, also within a write. Every rule here is associative, so a replica may
-//! first merge a write's own rows of one key. Each is idempotent too, so sending rows again changes nothing.
+//! first merge a write's own rows of one key. Sending rows again changes nothing, or is refused.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::Rows;
-use crate::Table;
+use crate::{Error, ErrorKind, Stamp, Table};
 
 /// The most text that one part of a write may leave as it is in rows that exist. A replica copies it into its buffer,
 /// and the size of the write says nothing of it.
@@ -24,6 +24,35 @@ pub enum OnConflict {
     Update(Arc<[Assignment]>),
     /// It stays as it is, and the rows that are added are counted.
     Nothing,
+    /// The partition refuses the write.
+    Fail,
+    /// As for `Update`, but the partition refuses the write if any of its rows has changed since this stamp.
+    UpdateAsRead(Stamp, Arc<[Assignment]>),
+    /// It is deleted, and no row is added. The partition refuses the write likewise.
+    DeleteAsRead(Stamp),
+}
+
+/// What a write needs of the rows that have its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expectation {
+    /// There are none.
+    Absent,
+    /// They are as they were at this stamp.
+    AsRead(Stamp),
+}
+
+impl Expectation {
+    /// What a statement is told if it is not met.
+    pub fn error(self) -> Error {
+        match self {
+            Self::Absent => ErrorKind::DuplicateKey
+                .error("duplicate key value violates the table's primary key")
+                .with_hint("Use UPDATE, or INSERT ... ON CONFLICT."),
+            Self::AsRead(_) => ErrorKind::Conflict
+                .error("some of the rows were changed meanwhile, or were read over ten minutes ago")
+                .with_hint("Run the statement again."),
+        }
+    }
 }
 
 /// Which of its two values a column gets.
@@ -59,12 +88,25 @@ impl OnConflict {
         Self::Update(table.values.iter().map(of).collect())
     }
 
+    /// What it needs of the rows that exist, if anything.
+    pub fn expectation(&self) -> Option<Expectation> {
+        match *self {
+            Self::Fail => Some(Expectation::Absent),
+            Self::UpdateAsRead(stamp, _) | Self::DeleteAsRead(stamp) => {
+                Some(Expectation::AsRead(stamp))
+            }
+            Self::Replace | Self::Update(_) | Self::Nothing => None,
+        }
+    }
+
     /// The rule for one of [`Table::values`].
     #[inline]
     pub fn of(&self, value: usize) -> Assignment {
         match self {
-            Self::Replace => Assignment::New,
-            Self::Update(rules) => rules.get(value).copied().unwrap_or(Assignment::Old),
+            Self::Replace | Self::Fail | Self::DeleteAsRead(_) => Assignment::New,
+            Self::Update(rules) | Self::UpdateAsRead(_, rules) => {
+                rules.get(value).copied().unwrap_or(Assignment::Old)
+            }
             Self::Nothing => Assignment::Old,
         }
     }

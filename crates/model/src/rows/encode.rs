@@ -131,9 +131,10 @@ impl EncodedRows {
         if xxh3_64(&self.bytes) == self.hash { Ok(()) } else { Err(damaged("wrong checksum")) }
     }
 
-    /// Whether a collision among them has their write refused whole. It decodes no row.
-    pub fn may_be_refused_for_collisions(&self) -> bool {
-        matches!(take_sections(&self.bytes), Some((.., Some((_, Some((false, _)))))))
+    /// Whether the stored rows that have their keys can have their write refused whole. It decodes no row.
+    pub fn may_be_refused_for_keys(&self) -> bool {
+        let Some((.., Some((rule, rounded)))) = take_sections(&self.bytes) else { return false };
+        matches!(rounded, Some((false, _))) || rule.expectation().is_some()
     }
 
     /// The distinct values of each tag, of rows that are not of format 12. It decodes no row.

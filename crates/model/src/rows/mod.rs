@@ -21,7 +21,7 @@ use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Deserializer, Serialize};
 
-pub use conflict::{Assignment, MAX_KEPT_TEXT_BYTES, OnConflict};
+pub use conflict::{Assignment, Expectation, MAX_KEPT_TEXT_BYTES, OnConflict};
 pub use encode::{EncodedRows, decode_sharing};
 pub use keys::{Keys, TagColumn};
 pub use parts::{Gathered, MAX_ENCODED_BYTES, Parts, too_large_for_the_log};

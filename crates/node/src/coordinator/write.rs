@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
-use trefoil_model::{
+use trefoil_model::{Expectation, 
     Attempt, EncodedRows, Error, ErrorKind, Gathered, MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES,
     OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Stamp, TableId, TimeRange, WriteId,
     too_large_for_the_log,
@@ -198,6 +198,10 @@ impl Writer {
                         if write.skips_collisions { write.count - collisions.count } else { 0 };
                     break (Saved { rows, collisions }, recovered);
                 }
+                (Verdict::Unexpected, _) => {
+                    let error = write.expectation.unwrap_or(Expectation::Absent).error();
+                    return Err(Unconfirmed { maybe_done: false, error });
+                }
                 (Verdict::Superseded, _) => {
                     return Err(Unconfirmed { maybe_done: true, error: attempt_is_stale() });
                 }
@@ -228,7 +232,7 @@ impl Writer {
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let (is_attempt, rows) = (attempt.is_some(), rows.clone());
-        let wants_verdict = is_attempt || write.counts_new_rows || write.may_be_refused;
+        let wants_verdict = is_attempt || write.counts_new_rows || write.may_be_refused || write.expectation.is_some();
         let save = Save {
             partition: partition.id,
             id,
@@ -339,6 +343,7 @@ struct Write {
     /// Whether rows may collide, or keep too much text.
     may_be_refused: bool,
     skips_collisions: bool,
+    expectation: Option<Expectation>,
 }
 
 impl Write {
@@ -354,6 +359,7 @@ impl Write {
             counts_new_rows,
             may_be_refused,
             skips_collisions,
+            expectation: None,
         }
     }
 }
@@ -380,6 +386,7 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.may_be_duplicates |= may_be_duplicates(&rows, now);
             write.may_be_refused |= rows.may_keep_text() || !rows.rounded.is_empty();
             write.skips_collisions |= rows.rounded.skips_collisions;
+            write.expectation = rows.on_conflict.expectation();
             write.values = rows.values.len();
             write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_cluster::Settings;
-use trefoil_model::{OnConflict, Result};
+use trefoil_model::Result;
 use trefoil_query::Engine;
 use trefoil_sql::statement::{Target, Values};
 
@@ -37,7 +37,7 @@ impl Batch {
     /// An empty batch, for statements like this one.
     pub fn new(mut load: Load, target: &Target, values: &Values) -> Result<Self> {
         let columns = target_columns(&load.table, &target.columns, values.width)?;
-        load.on_conflict = OnConflict::set(&load.table, &columns);
+        load.assign(&columns);
         load.obey(target)?;
         let builder = load.builder(&columns);
         let (rows, statements, bytes) = Default::default();

@@ -2,7 +2,7 @@
 //!
 //! A short line may make a wide row, so the rows are handed on whenever they are enough for a part.
 
-use trefoil_model::{Attempt, Error, ErrorKind, OnConflict, PART_BYTES, Result};
+use trefoil_model::{Attempt, Error, ErrorKind, PART_BYTES, Result};
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::CopyFormat;
 
@@ -118,10 +118,11 @@ impl CopyIn {
         attempt: Option<Attempt>,
     ) -> Result<Self> {
         let columns = copied_columns(&load.table, names)?;
-        load.on_conflict = OnConflict::set(&load.table, &columns);
+        load.attempt = attempt;
+        load.assign(&columns);
         let builder = load.builder(&columns);
         let decoder = Decoder::new(format, builder)?;
-        (load.numbering, load.attempt) = (decoder.numbering, attempt);
+        load.numbering = decoder.numbering;
         Ok(Self { load, decoder, batch_bytes: 0, part_bytes: 0, chunk_bytes: 0 })
     }
 

@@ -62,6 +62,12 @@ impl Rules {
         })
     }
 
+    /// The same, for rows whose keys come as they are stored.
+    pub fn with_stored_keys(mut self) -> Self {
+        self.table.tags.iter().for_each(|&tag| self.columns[tag].ty = None);
+        self
+    }
+
     /// Works out the defaults, for one statement.
     pub async fn with_defaults(
         mut self,

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
-use trefoil_model::{ErrorKind, Gathered, Nulls, OnConflict, PART_BYTES, Result, Rows};
+use trefoil_model::{ErrorKind, Gathered, Nulls, PART_BYTES, Result, Rows};
 use trefoil_sql::off_the_reactor;
 
 use super::builder::in_column;
@@ -42,9 +42,14 @@ pub struct Ingest {
 impl Ingest {
     pub(crate) fn new(mut load: Load, names: &[String], width: usize) -> Result<Self> {
         let columns = target_columns(&load.table, names, width)?;
-        load.on_conflict = OnConflict::set(&load.table, &columns);
+        load.assign(&columns);
+        Ok(Self::of_columns(load, columns))
+    }
+
+    /// For a load that has its rule, and batches that have these of its table's columns.
+    pub(super) fn of_columns(load: Load, columns: Vec<usize>) -> Self {
         let (batches, batch_bytes, waiting, sent_bytes, rows) = Default::default();
-        Ok(Self { load, columns, batches, batch_bytes, waiting, sent_bytes, rows })
+        Self { load, columns, batches, batch_bytes, waiting, sent_bytes, rows }
     }
 
     /// The memory that it holds.
@@ -134,7 +139,7 @@ impl Ingest {
             self.check(&slice)?;
         }
         (self.load.held, self.load.oldest) = (Gathered::default(), None);
-        (self.load.rounded_off, self.load.traces) = Default::default();
+        (self.load.rounded_off, self.load.traces, self.load.keys) = Default::default();
         (self.batch_bytes, self.sent_bytes) = (0, 0);
         self.load.memory.release();
         Ok(())

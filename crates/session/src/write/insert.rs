@@ -11,7 +11,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, ScalarValue};
 use foldhash::HashMap;
 use futures::TryStreamExt;
-use trefoil_cluster::Settings;
+use futures::future::BoxFuture;
+use trefoil_cluster::{Answer, Settings};
 use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{ErrorKind, Result, Table};
 use trefoil_query::Engine;
@@ -260,9 +261,36 @@ pub(crate) async fn query(
     parameters: Vec<ScalarValue>,
 ) -> Result<usize> {
     let settings = at_snapshot_of(&load, settings);
-    let mut answer = engine.run(query, parameters.clone(), &settings).await?;
+    let answer = engine.run(query, parameters.clone(), &settings).await?;
     let mut ingest = Ingest::new(load, &target.columns, answer.schema.fields().len())?;
     ingest.load.obey(target)?;
+    save(ingest, answer, Box::pin(engine.run(query, parameters, &settings))).await
+}
+
+/// The same for the query of an `UPDATE` or a `DELETE`, which gives these columns of the table.
+pub(crate) async fn of_stored_rows(
+    load: Load,
+    engine: &Arc<Engine>,
+    settings: &Settings,
+    columns: Vec<usize>,
+    query: &Query,
+    parameters: Vec<ScalarValue>,
+) -> Result<usize> {
+    let settings = at_snapshot_of(&load, settings);
+    let answer = engine.run(query, parameters.clone(), &settings).await?;
+    save(
+        Ingest::of_columns(load, columns),
+        answer,
+        Box::pin(engine.run(query, parameters, &settings)),
+    )
+    .await
+}
+
+async fn save(
+    mut ingest: Ingest,
+    mut answer: Answer,
+    again: BoxFuture<'_, Result<Answer>>,
+) -> Result<usize> {
     let mut too_long = false;
     while let Some(batch) = answer.batches.try_next().await? {
         let bytes = batch_bytes(&batch);
@@ -274,7 +302,7 @@ pub(crate) async fn query(
     }
     if too_long {
         ingest.rewind();
-        answer = engine.run(query, parameters, &settings).await?;
+        answer = again.await?;
         while let Some(batch) = answer.batches.try_next().await? {
             ingest.append(&batch, batch_bytes(&batch)).await?;
         }

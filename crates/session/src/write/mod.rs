@@ -29,6 +29,7 @@ mod rounding;
 mod slices;
 
 use std::borrow::Cow;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -45,8 +46,9 @@ pub use rounding::{RoundedOff, nanoseconds_in};
 use trefoil_catalog::Redefinition;
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require};
 use trefoil_model::{
-    Attempt, Client, Collisions, Error, ErrorKind, Gathered, MAX_PART_BYTES, OnConflict,
-    PART_BYTES, Result, Role, Rows, Saved, SearchPath, Table, TableId, TableKind,
+    Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
+    OnConflict, PART_BYTES, Result, Role, Rows, Saved, SearchPath, Stamp, Table, TableId,
+    TableKind,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
@@ -82,11 +84,16 @@ struct Tally {
     saved: usize,
     /// Rows that were handed to the cluster, with no word yet that they are saved or refused.
     in_doubt: usize,
-    /// Whether a row that is sent again is saved again.
-    repeats: bool,
+    /// What to do instead of sending it again, if that could do harm.
+    caution: Option<&'static str>,
 }
 
 impl Progress {
+    /// Whether the load that has just failed was refused whole.
+    pub fn has_saved_nothing(&self) -> bool {
+        self.unfinished.is_none_or(|it| it.saved + it.in_doubt == 0)
+    }
+
     /// The error to report for the statement that has just failed with `error`.
     pub fn account_for(&mut self, error: Error) -> Error {
         if std::mem::take(&mut self.defining) {
@@ -100,7 +107,7 @@ impl Progress {
             return ErrorKind::OutcomeUnknown
                 .error(format!("{error}; the rows may still be deleted"));
         }
-        let Some(Tally { saved, in_doubt, repeats }) = self.unfinished.take() else { return error };
+        let Some(Tally { saved, in_doubt, caution }) = self.unfinished.take() else { return error };
         self.changed |= in_doubt > 0;
         let message = format!("{error}; {saved} rows were saved");
         let error = match (saved, in_doubt) {
@@ -111,13 +118,7 @@ impl Progress {
             _ => ErrorKind::OutcomeUnknown
                 .error(format!("{message} for certain, and the next {in_doubt} may have been")),
         };
-        match repeats {
-            true => error.with_hint(
-                "The table has no primary key, so rows that are sent again are saved twice. Wait a \
-                 minute, look which are there, and send only the others.",
-            ),
-            false => error,
-        }
+        Error { hint: caution.map(Into::into).or(error.hint), ..error }
     }
 }
 
@@ -171,6 +172,8 @@ pub(super) struct Load {
     rounded_off: RoundedOff,
     /// Of the rows that are held, if a time among them was rounded.
     traces: Vec<Trace>,
+    /// The hashes of their keys, if no key may come twice.
+    keys: foldhash::HashSet<[u64; 2]>,
     /// The rows that were left out for stored ones, if it goes on without those.
     collisions: Option<Collisions>,
     saved: usize,
@@ -213,6 +216,7 @@ impl Load {
             oldest: None,
             rounded_off: RoundedOff::default(),
             traces: Vec::new(),
+            keys: Default::default(),
             collisions: None,
             saved,
             skipped: 0,
@@ -244,8 +248,76 @@ impl Load {
         RowsBuilder::following(self.rules.clone(), self.table.clone(), columns, self.style)
     }
 
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// The same, for rows that exist at its snapshot and come with their keys as stored. It deletes them, or sets these columns.
+    pub fn of_stored_rows(mut self, columns: &[usize], deletes: bool) -> Self {
+        self.rules =
+            self.rules.take().and_then(Arc::into_inner).map(|it| it.with_stored_keys().into());
+        self.on_conflict = match OnConflict::set(&self.table, columns) {
+            OnConflict::Update(rules) if !deletes => {
+                OnConflict::UpdateAsRead(self.snapshot.stamp, rules)
+            }
+            _ => OnConflict::DeleteAsRead(self.snapshot.stamp),
+        };
+        self
+    }
+
+    /// The stamp at which its rows were read, if they are stored ones.
+    fn read_at(&self) -> Option<Stamp> {
+        match self.on_conflict.expectation()? {
+            Expectation::AsRead(stamp) => Some(stamp),
+            Expectation::Absent => None,
+        }
+    }
+
+    /// Has each of its rows change these columns of a row with the same key. An ordinary table refuses such a row.
+    fn assign(&mut self, columns: &[usize]) {
+        self.on_conflict = match self.table.declaration.kind {
+            TableKind::Keyed if self.attempt.is_none() => OnConflict::Fail,
+            _ => OnConflict::set(&self.table, columns),
+        };
+    }
+
+    /// Whether its rows have yet to get their keys.
     fn is_keyless(&self) -> bool {
-        self.table.declaration.kind == TableKind::Keyless
+        self.table.declaration.kind == TableKind::Keyless && self.read_at().is_none()
+    }
+
+    fn caution(&self) -> Option<&'static str> {
+        match self.on_conflict {
+            OnConflict::UpdateAsRead(..) => {
+                Some("Look which rows have changed before you run it again.")
+            }
+            OnConflict::DeleteAsRead(_) => Some("Run it again."),
+            OnConflict::Fail => {
+                Some("Send it again with ON CONFLICT, since some rows may be there.")
+            }
+            _ => self.is_keyless().then_some(
+                "The table has no primary key, so rows that are sent again are saved twice. Wait a \
+                 minute, look which are there, and send only the others.",
+            ),
+        }
+    }
+
+    /// Refuses the next rows if one has the key of another in its batch.
+    fn check_unique(&mut self, rows: &Rows) -> Result<()> {
+        for place in rows.keys.rows() {
+            let half = |seed| {
+                let mut hasher = foldhash::quality::FixedState::with_seed(seed).build_hasher();
+                (0..rows.keys.tags.len())
+                    .for_each(|tag| rows.keys.tag(tag, place).hash(&mut hasher));
+                hasher.finish()
+            };
+            if !self.keys.insert([half(1), half(2)]) {
+                return Err(self
+                    .numbering
+                    .locate(Expectation::Absent.error(), self.next_row() + place.1));
+            }
+        }
+        Ok(())
     }
 
     /// Has it follow the statement's `ON CONFLICT`, if there is one, and not change each column that is named.
@@ -264,6 +336,7 @@ impl Load {
 
     /// The first of these that the table does not accept, and why.
     fn first_bad_time(&self, times: &[i64]) -> Option<(usize, Error)> {
+        self.read_at().is_none().then_some(())?;
         let accepted = self.snapshot.catalog.accepted_times(&self.table, self.snapshot.stamp);
         let range = accepted.first..=accepted.last;
         let row = times.iter().position(|time| !range.contains(time))?;
@@ -327,7 +400,11 @@ impl Load {
             return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
         }
         self.trace(rows)?;
-        let own = self.held.earlier.size() + size_of_val(&self.traces[..]);
+        if self.on_conflict == OnConflict::Fail {
+            off_the_reactor(rows.len(), || self.check_unique(rows))?;
+        }
+        let keys = self.keys.capacity() * size_of::<[u64; 2]>();
+        let own = self.held.earlier.size() + size_of_val(&self.traces[..]) + keys;
         self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
         let Some((burst, error)) = self.first_bad_time(&rows.keys.times) else { return Ok(()) };
@@ -411,6 +488,14 @@ impl Load {
             self.check_times(&[time], row)?;
         }
         self.check_collisions()?;
+        self.keys = Default::default();
+        if let Some(stamp) = self.read_at() {
+            // A forced recovery since then may have lost what was read.
+            self.cluster
+                .catalog()
+                .check_barrier(stamp)
+                .map_err(trefoil_cluster::recency::for_unpinned)?;
+        }
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
         let rows = std::mem::take(&mut self.held);
         if rows.rows() > 0 {
@@ -458,8 +543,7 @@ impl Load {
     fn record(&self, in_doubt: usize) {
         let mut progress = self.progress.lock();
         progress.changed |= self.saved > self.skipped;
-        progress.unfinished =
-            Some(Tally { saved: self.saved, in_doubt, repeats: self.is_keyless() });
+        progress.unfinished = Some(Tally { saved: self.saved, in_doubt, caution: self.caution() });
     }
 }
 
@@ -581,7 +665,7 @@ mod tests {
                 "stop; 0 rows were saved for certain, and the next 3 may have been",
             ),
         ] {
-            let unfinished = Some(Tally { saved, in_doubt, repeats: false });
+            let unfinished = Some(Tally { saved, in_doubt, caution: None });
             let mut progress = Progress { unfinished, ..Progress::default() };
             let error = progress.account_for(ErrorKind::Cancelled.error("stop"));
             assert_eq!((error.kind, &*error.message), (kind, message));

@@ -7,10 +7,10 @@ mod column_type;
 mod conflict;
 mod copy;
 mod definition;
-mod delete;
 mod grammar;
 mod listing;
 mod long_names;
+mod modification;
 mod named;
 mod objects;
 mod placeholders;
@@ -37,7 +37,7 @@ use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, cut_name};
 pub use values::{Cell, Plain, Values};
 
 use self::backup::Verb;
-pub use self::delete::Delete;
+pub use self::modification::Modification;
 use self::table_name::table_name;
 pub use self::table_name::{TableName, only_read};
 pub(super) use self::trash::TrashCommand;
@@ -105,7 +105,7 @@ pub enum Command {
     CancelQuery(u64),
     Backup(trefoil_backup::Request),
     ShowBackupProgress(u64),
-    Delete(Delete),
+    Modify(Modification),
 }
 
 impl Command {
@@ -125,7 +125,7 @@ impl Command {
             Self::InsertValues(to, _) | Self::InsertQuery(to, _) | Self::CopyIn(to, ..) => {
                 &to.table
             }
-            Self::Delete(delete) => &delete.table,
+            Self::Modify(delete) => &delete.table,
             Self::Define(definition) => return definition.tables(),
             _ => return &[],
         })
@@ -168,7 +168,7 @@ impl Statement {
                 | InsertValues(..)
                 | InsertQuery(..)
                 | CopyIn(..)
-                | Delete(_)
+                | Modify(_)
         );
         Self(
             Arc::new(command),
@@ -187,7 +187,7 @@ impl Statement {
                 | Command::CopyIn(to, ..),
                 _,
             ) => writing_to(&to.table.to_string()),
-            (Command::Delete(delete), _) => writing_to(&delete.table.to_string()),
+            (Command::Modify(delete), _) => writing_to(&delete.table.to_string()),
             _ => "run a query".into(),
         }
     }
@@ -255,7 +255,7 @@ impl Statement {
                 Command::Define(it) if let Some(query) = it.query() => {
                     Some(Command::Define(it.with_query(cast(query)?).into()))
                 }
-                Command::Delete(delete) => Some(Command::Delete(delete.respelled(respell)?)),
+                Command::Modify(delete) => Some(Command::Modify(delete.respelled(respell)?)),
                 Command::InsertValues(to, rows) => {
                     Some(Command::InsertValues(to.clone(), rows.respelled(respell)?))
                 }
@@ -299,7 +299,7 @@ impl Statement {
             Command::Query(query)
             | Command::InsertQuery(_, query)
             | Command::CopyOut(query, _)
-            | Command::Delete(Delete { rows: query, .. })
+            | Command::Modify(Modification { rows: query, .. })
             | Command::Declare(_, query) => Some(query),
             Command::Define(definition) => definition.query(),
             _ => None,
@@ -396,8 +396,9 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "with" if let Some(rest) = after_ctes(sql)? => {
             return insert(&mut { rest.1 }, rest.0, allowance);
         }
-        "delete" => return delete::parse(lexer, allowance).map(Command::Delete),
-        "truncate" => return delete::truncate(lexer, allowance).map(Command::Delete),
+        "delete" => return modification::delete(lexer, allowance).map(Command::Modify),
+        "update" => return modification::update(lexer, allowance).map(Command::Modify),
+        "truncate" => return modification::truncate(lexer, allowance).map(Command::Modify),
         "copy" => copy::parse(lexer, allowance)?,
         "create" if lexer.keywords("external table") => return Err(touches_files()),
         "create" if lexer.keywords("user") => users::create(lexer, true)?,
@@ -669,7 +670,7 @@ mod tests {
             ("insert into t values (1), (1, 2)", Syntax),
             ("insert into t values (1) returning *", Unsupported),
             ("insert into system.nodes values (1)", Forbidden),
-            ("update t set v = 1", Unsupported),
+            ("update t set v = 1 returning v", Unsupported),
             ("delete from t returning *", Unsupported),
             ("delete from t where k = 1 limit 1", Syntax),
             ("commit and chain", Unsupported),

@@ -63,9 +63,7 @@ pub fn parse(sql: &str) -> Result<Box<ast::Statement>> {
             let verb = Lexer::new(sql).name().unwrap_or_default().to_uppercase();
             Err(ErrorKind::Unsupported
                 .error(format!("this {verb} statement is not supported"))
-                .with_hint(
-                    "Rows are inserted, deleted and queried. Writing a key again changes its row.",
-                ))
+                .with_hint("docs/tables.md and docs/ingest.md have the statements that there are."))
         }
         Err(_) => Err(ErrorKind::Syntax.error("syntax error: expected a query")),
     }

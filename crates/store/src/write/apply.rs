@@ -5,14 +5,15 @@
 //!
 //! A short row may change one that has any amount of text, all of which is then copied. So a write is refused
 //! if one of its parts would keep over [`MAX_KEPT_TEXT_BYTES`]. That depends on the log alone. So does whether
-//! its [rounded](trefoil_model::Rounded) rows collide with stored ones.
+//! its [rounded](trefoil_model::Rounded) rows collide with stored ones, and whether those are as it
+//! [expects](Expectation).
 
 use std::cell::OnceCell;
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
 use trefoil_model::{
-    Collisions, ColumnType, EncodedRows, ErrorKind, MAX_KEPT_TEXT_BYTES, OnConflict, Result, Rows,
+    Collisions, ColumnType, EncodedRows, ErrorKind, Expectation, MAX_KEPT_TEXT_BYTES, OnConflict, Result, Rows,
     Stamp, Table, WriteId, is_all_null,
 };
 
@@ -22,7 +23,7 @@ use crate::View;
 use crate::changes::Touches;
 use crate::memtable::{Chunk, Seating};
 use crate::replacements::WithReplacements;
-use crate::rowset::{RowSet, Visibility, runs};
+use crate::rowset::{RowSet, Visibility, range_of, runs};
 use crate::value_column::ValueColumn;
 use crate::version::Version;
 
@@ -109,6 +110,9 @@ impl Applier {
             return Ok(change);
         }
 
+        if is_whole && !self.meets_expectation(version, &write.rows, write.stamp)? {
+            return Ok(Change { verdict: Some(Verdict::Unexpected), ..change });
+        }
         let (mut sent, others) = (&write.rows, OnceCell::new());
         if (is_whole || sent.rounded.skips_collisions)
             && let Some((colliding, verdict)) = self.collisions(version, sent)?
@@ -137,6 +141,11 @@ impl Applier {
         if change.found.kept_text > most_text {
             return Ok(refused());
         }
+        if let OnConflict::DeleteAsRead(_) = rule {
+            let ids = rows.series.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);
+            change.touches.add_box(range_of(rows.times.iter().copied()), ids);
+            return Ok(change);
+        }
         let rows = without(rows, &change.found.dropped);
         for chunk in self.seating.chunks(rows, write.stamp, &version.dictionary, block_rows) {
             change.touches.add(&chunk);
@@ -152,8 +161,16 @@ impl Applier {
     }
 
     /// Why a write that has this among its parts must change nothing, if so. Changes nothing itself.
-    pub fn refusal_of_part(&self, version: &Version, rows: &Rows) -> Result<Option<Verdict>> {
+    pub fn refusal_of_part(
+        &self,
+        version: &Version,
+        rows: &Rows,
+        stamp: Stamp,
+    ) -> Result<Option<Verdict>> {
         check_shape(&version.table, rows)?;
+        if !self.meets_expectation(version, rows, stamp)? {
+            return Ok(Some(Verdict::Unexpected));
+        }
         if !rows.rounded.skips_collisions
             && let Some((_, verdict)) = self.collisions(version, rows)?
         {
@@ -162,6 +179,23 @@ impl Applier {
         let keeps =
             may_keep_text(&version.table, rows) && self.keeps_too_much_text(version, rows)?;
         Ok(keeps.then_some(Verdict::TooMuchText))
+    }
+
+    fn meets_expectation(&self, version: &Version, rows: &Rows, stamp: Stamp) -> Result<bool> {
+        let Some(expected) = rows.on_conflict.expectation() else { return Ok(true) };
+        let (picked, series): (_, Vec<_>) = self.that_may_exist(version, rows).unzip();
+        let mut keys = Rows::new(rows.select(picked).keys, Vec::new());
+        let mut content_at = |stamp| {
+            keys.on_conflict = OnConflict::DeleteAsRead(stamp);
+            look_up_all(version, &keys, series.clone(), usize::MAX).map(|found| found.removed)
+        };
+        Ok(match expected {
+            Expectation::Absent => content_at(Visibility::NEVER)?.0 == 0,
+            // A replica's own horizon is never later than this, but may differ from its peers'.
+            Expectation::AsRead(read) => {
+                read >= stamp.horizon() && content_at(read)? == content_at(Visibility::NEVER)?
+            }
+        })
     }
 
     /// Whether these rows would keep more text than one part may.
@@ -282,6 +316,9 @@ impl View {
     pub fn holds(&self, rows: &Rows) -> Result<bool> {
         let version = &self.0.awake()?;
         check_shape(&version.table, rows)?;
+        if rows.on_conflict.expectation().is_some() {
+            return Ok(false);
+        }
         let holds = |rows: &Rows| {
             let Some(series) = version.dictionary.find(rows) else { return Ok(false) };
             look_up_all(version, rows, series, usize::MAX)
@@ -309,7 +346,9 @@ fn look_up_all(
 fn may_keep_text(table: &Table, rows: &Rows) -> bool {
     let mut added = table.values[rows.values.len()..].iter();
     let has_added_text = added.any(|&column| table.columns[column].ty == ColumnType::Text);
-    rows.may_keep_text() || (has_added_text && matches!(rows.on_conflict, OnConflict::Update(_)))
+    rows.may_keep_text()
+        || (has_added_text
+            && matches!(rows.on_conflict, OnConflict::Update(_) | OnConflict::UpdateAsRead(..)))
 }
 
 fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {

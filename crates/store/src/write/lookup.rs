@@ -126,12 +126,12 @@ impl Index {
         runs(times).filter(|run| self.times.binary_search(&times[run.start]).is_ok())
     }
 
-    /// Passes every live row that has a suspect's key in `time`.
-    fn predicate(&self, time: TimeRange) -> Predicate {
+    /// Passes every row that has a suspect's key in `time`, and was live at `stamp`.
+    fn predicate(&self, time: TimeRange, stamp: Stamp) -> Predicate {
         let end = self.first + self.starts.len() as u32 - 1;
         let has_one = |&id: &u32| self.of_series(id).iter().any(|entry| time.contains(entry.0));
         let series = Selection::of(end as usize, (self.first..end).filter(has_one).collect());
-        Predicate { stamp: Visibility::NEVER, time, series: Some(series), ..Predicate::ALL }
+        Predicate { stamp, time, series: Some(series), ..Predicate::ALL }
     }
 }
 
@@ -193,12 +193,20 @@ fn parts_of_time(rows: &RowSet, suspects: &[u32]) -> Vec<TimeRange> {
 }
 
 impl Lookup<'_> {
+    /// A deletion that is only compared finds what it would have removed when its rows were read.
+    fn read_at(&self) -> Stamp {
+        match *self.rule {
+            OnConflict::DeleteAsRead(read) if self.stamp == Visibility::NEVER => read,
+            _ => Visibility::NEVER,
+        }
+    }
+
     fn search_memtable(&mut self, part: TimeRange) {
         let (mut found, mut predicate) = (RowSet::new(&self.version.table), None);
         for (at, chunk) in self.version.memtable.iter().enumerate() {
             let Some(time) = self.index.times_in(chunk.time.intersect(part)) else { continue };
             let predicate =
-                predicate.get_or_insert_with(|| self.index.predicate(part));
+                predicate.get_or_insert_with(|| self.index.predicate(part, self.read_at()));
             predicate.time = time;
             if !chunk.may_match(predicate) {
                 continue;
@@ -217,7 +225,7 @@ impl Lookup<'_> {
         for (at, segment) in self.version.segments.iter().enumerate() {
             let index = &segment.data.index;
             let Some(time) = self.index.times_in(segment.time.intersect(part)) else { continue };
-            let predicate = self.index.predicate(time);
+            let predicate = self.index.predicate(time, self.read_at());
             let mut blocks = predicate.pruner(self.version).blocks_of(&segment.data);
             if blocks.is_empty() {
                 continue;
@@ -256,7 +264,9 @@ impl Lookup<'_> {
                 if self.most_text < usize::MAX {
                     findings.kept_text += self.rows.kept_text(new, stored, self.rule);
                 }
-                if !self.rows.changes(new, stored, self.rule) {
+                if let OnConflict::DeleteAsRead(_) = self.rule {
+                    replaced.push(old);
+                } else if !self.rows.changes(new, stored, self.rule) {
                     findings.dropped[new] = true;
                 } else if self.stamp == Visibility::NEVER {
                     if self.rows.overwrites(new, stored, self.rule) {

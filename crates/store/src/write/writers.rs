@@ -21,6 +21,8 @@ pub enum Verdict {
     /// Some rounded rows would have changed values. It changed nothing, unless it
     /// [skips](trefoil_model::Rounded::skips_collisions) those.
     Collided(Collisions),
+    /// It changed nothing, since the rows with its keys were not as it [expected](trefoil_model::Expectation).
+    Unexpected,
 }
 
 /// What is remembered of every gateway that ever wrote to the partition. It is a function of the

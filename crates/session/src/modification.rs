@@ -1,6 +1,9 @@
-//! Running a `DELETE`.
+//! Running an `UPDATE` or a `DELETE`.
 //!
-//! A worker [plans](trefoil_plan::deletion) the query for its rows, and says which times and values of tags
+//! Either can be a query for the rows' keys, and a write of those that a partition refuses if one of the rows has
+//! changed since. But most deletions are of whole series in a range of time, which needs no row to be sent.
+//!
+//! For those, a worker [plans](trefoil_plan::deletion) the query for its rows, and says which times and values of tags
 //! that reads. Conditions on tags that come to no such values, as with a function or a subquery, are settled
 //! by running a query for the combinations of tags that pass. All of it happens at one snapshot.
 //!
@@ -12,34 +15,97 @@ use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_cluster::{Counted, Phase, Settings};
-use trefoil_model::{Deletion, ErrorKind, Result, Table, Tag};
+use trefoil_model::{Deletion, ErrorKind, Result, Table, Tag, stored_name};
 use trefoil_query::Running;
-use trefoil_sql::statement::{Delete, Noun};
+use trefoil_scalar::Type;
+use trefoil_sql::Query;
+use trefoil_sql::statement::{ASSIGN, Modification, Noun};
 
+use super::write::insert;
 use super::{Access, Outcome, Session};
 
+/// How often a statement reads its rows before it gives way to those who keep changing them.
+const TRIES: usize = 10;
 /// They go into each partition's log.
 const MAX_COMBINATIONS: usize = 100_000;
 const MAX_COMBINATION_BYTES: usize = 8 << 20;
 
 impl Session {
-    pub(super) async fn delete(
+    pub(super) async fn modify(
         &self,
-        delete: &Delete,
+        statement: &Modification,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         self.check_writable()?;
+        let is_update = !statement.assignments.is_empty();
+        if !is_update
+            && let Some(outcome) = self.delete_series(statement, parameters.clone()).await?
+        {
+            return Ok(outcome);
+        }
+        let mut tries = 1;
+        loop {
+            match Box::pin(self.modify_rows(statement, parameters.clone())).await {
+                // It then takes into account what came meanwhile.
+                Err(error)
+                    if error.kind == ErrorKind::Conflict
+                        && tries < TRIES
+                        && self.may_read_again() =>
+                {
+                    tries += 1
+                }
+                rows => {
+                    return Ok(Outcome::Counted(
+                        if is_update { "UPDATE" } else { "DELETE" },
+                        rows? as u64,
+                    ));
+                }
+            }
+        }
+    }
+
+    fn may_read_again(&self) -> bool {
+        !self.is_isolated() && self.progress.lock().has_saved_nothing()
+    }
+
+    async fn modify_rows(
+        &self,
+        statement: &Modification,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<usize> {
+        let load =
+            self.load_at(self.engine.cluster().snapshot_to_write().await?, &statement.table)?;
+        let (query, columns) = new_rows(statement, load.table())?;
+        let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
+        let settings = &self.variables.settings;
+        insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await
+    }
+
+    /// Does nothing, unless the statement is about whole series in one range of time.
+    async fn delete_series(
+        &self,
+        delete: &Modification,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Option<Outcome>> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
-        let outcome =
-            match running.until_irrevocable(self.count(&running, delete, parameters)).await {
-                Ok(counted) => self.log(counted).await,
-                Err(error) => Err(error),
-            };
+        let outcome = match running
+            .until_irrevocable(self.count(&running, delete, parameters))
+            .await
+        {
+            Ok(counted) => self.log(counted).await,
+            Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::TooLarge) => {
+                running.finish(None);
+                return Ok(None);
+            }
+            Err(error) => Err(error),
+        };
         running.finish(outcome.as_ref().err());
-        outcome.map(|total| match delete.is_truncate {
-            true => Outcome::Done("TRUNCATE TABLE"),
-            false => Outcome::Counted("DELETE", total),
+        outcome.map(|total| {
+            Some(match delete.is_truncate {
+                true => Outcome::Done("TRUNCATE TABLE"),
+                false => Outcome::Counted("DELETE", total),
+            })
         })
     }
 
@@ -47,7 +113,7 @@ impl Session {
     async fn count(
         &self,
         running: &Running,
-        delete: &Delete,
+        delete: &Modification,
         parameters: Vec<ScalarValue>,
     ) -> Result<Counted> {
         let cluster = self.engine.cluster();
@@ -88,12 +154,12 @@ impl Session {
         &self,
         running: &Running,
         rows: &mut Deletion,
-        (delete, table): (&Delete, &Table),
+        (delete, table): (&Modification, &Table),
         parameters: Vec<ScalarValue>,
         settings: &Settings,
     ) -> Result<()> {
         let names = Vec::from_iter(rows.listed.iter().map(|&at| table.columns[at].name.as_str()));
-        let stored = Vec::from_iter(rows.listed.iter().copied().map(trefoil_model::stored_name));
+        let stored = Vec::from_iter(rows.listed.iter().copied().map(stored_name));
         let query = delete.combinations(&stored, MAX_COMBINATIONS + 1);
         let (mut answer, mut bytes) =
             (self.engine.run_as(running.part(), &query, parameters, settings).await?, 0);
@@ -118,6 +184,31 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// The query for the rows that a statement writes, and the table's column for each of its own.
+pub(super) fn new_rows(statement: &Modification, table: &Table) -> Result<(Query, Vec<usize>)> {
+    let mut columns = [&[table.time], &table.tags[..]].concat();
+    let (key, mut expressions) =
+        (Vec::from_iter(columns.iter().copied().map(stored_name)), Vec::new());
+    for (name, expression) in &statement.assignments {
+        let at = table.declared_named(name)?;
+        if !table.values.contains(&at) {
+            let message =
+                format!("changing \"{name}\", which is in the primary key, is not supported");
+            return Err(ErrorKind::Unsupported
+                .error(message)
+                .with_hint("INSERT the new rows, and DELETE the old."));
+        } else if columns.contains(&at) {
+            return Err(ErrorKind::Syntax.error(format!("column \"{name}\" is set twice")));
+        }
+        let column = table.declared_at(at).expect("it has just been found");
+        let value = expression.as_deref().or(column.default.as_deref()).unwrap_or("NULL");
+        let ty = Type::named(&column.ty.name).unwrap_or(Type::Text);
+        expressions.push(format!("\"{ASSIGN}\"(({value}), CAST(NULL AS {ty}))"));
+        columns.push(at);
+    }
+    Ok((statement.keys_and(&key, &expressions), columns))
 }
 
 fn tags_in(column: &ArrayRef) -> Result<Vec<Tag>> {
