@@ -148,8 +148,8 @@ class Trial:
         ways += [ways[0] | {"shortcuts": "off" if ways[0]["shortcuts"] is None else None}]
         ways += [ways[0] | {"shortcuts": None, "distribute": None}]
         ways = [way | {"search_path": None} for way in ways]
-        # Only a LIMIT straight from a table takes the earliest rows.
-        if not re.search("LIMIT|OFFSET|FETCH", query.sql):
+        # Ties are broken by the columns as they are stored, which a disguise changes.
+        if not re.search(r"LIMIT|OFFSET|FETCH|\bOVER\b", query.sql):
             schema = disguises.any_schema(random, self.table)
             ways += [ways[-1] | {"layout": None, "search_path": schema}]
 
