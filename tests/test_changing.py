@@ -16,6 +16,11 @@ DELETIONS = [
     ("DELETE FROM gone WHERE site = %s AND time < %s", ["s0", "2026-01-01 12:00+00"]),
     "DELETE FROM gone WHERE site = 'nowhere'",
     "DELETE FROM gone WHERE false",
+    "UPDATE gone g SET v = g.v + unit WHERE site = 's5' AND v > 20",
+    "UPDATE gone SET v = o.v FROM (VALUES ('s5', 30), ('s4', NULL)) o (site, v) WHERE gone.site = o.site AND gone.v = 11",
+    ("DELETE FROM gone WHERE v > %s", [29]),
+    "DELETE FROM gone WHERE v IS NULL OR site = 's5' AND extract(hour FROM time) = 5",
+    "DELETE FROM gone WHERE time IN (SELECT min(time) FROM gone GROUP BY site) AND unit = 4",
     "DELETE FROM gone WHERE site = NULL OR unit = NULL",
     "DELETE FROM public.gone AS g WHERE g.unit IN (1, 9) AND g.time BETWEEN '2026-01-01 20:00+00' AND '2026-01-02 06:00+00'",
     "DELETE FROM gone WHERE time = '2026-01-01 15:00+00' -- a comment",
@@ -58,11 +63,13 @@ def test_what_cannot_be_done_is_refused_and_changes_nothing(shared_cluster):
     shared_cluster.sql(f"CREATE TABLE kept ({COLUMNS}); {FILL.format('kept')}; CREATE USER eve PASSWORD 'x' IN ROLE reader")
     before = shared_cluster.sql("SELECT * FROM kept ORDER BY 1, 2, 3")
     for sql, code in [
-        ("DELETE FROM kept WHERE v > 3", "0A000"),
-        ("DELETE FROM kept WHERE site = 's1' OR time < '2026-01-02'", "0A000"),
-        ("DELETE FROM kept WHERE extract(hour FROM time) = 5", "0A000"),
-        ("DELETE FROM kept WHERE time IN (SELECT min(time) FROM kept GROUP BY site)", "0A000"),
-        ("DELETE FROM kept WHERE random() < 0.5", "0A000"),
+        ("UPDATE kept SET unit = 9", "0A000"),
+        ("UPDATE kept SET v = 1 RETURNING *", "0A000"),
+        ("UPDATE kept SET v = 1 / unit", "22012"),
+        ("UPDATE kept SET nothing = 1", "42703"),
+        ("UPDATE kept SET v = 1, v = 2", "42601"),
+        ("UPDATE system.nodes SET node = 1", "42501"),
+        ("BEGIN READ ONLY; UPDATE kept SET v = 1", "25006"),
         ("DELETE FROM kept RETURNING *", "0A000"),
         ("DELETE FROM kept WHERE site = 's1' LIMIT 1", "42601"),
         ("DELETE FROM kept k site = 's1'", "42601"),
@@ -81,8 +88,9 @@ def test_what_cannot_be_done_is_refused_and_changes_nothing(shared_cluster):
         with pytest.raises(psycopg.Error) as refusal:
             shared_cluster.sql(sql)
         assert refusal.value.sqlstate == code, sql
-    with shared_cluster.connect(user="eve", password="x") as eve, pytest.raises(psycopg.errors.InsufficientPrivilege):
-        eve.execute("DELETE FROM kept")
+    for sql in "DELETE FROM kept", "DELETE FROM kept WHERE v > 3", "UPDATE kept SET v = 1":
+        with shared_cluster.connect(user="eve", password="x") as eve, pytest.raises(psycopg.errors.InsufficientPrivilege):
+            eve.execute(sql)
     assert shared_cluster.sql("SELECT * FROM kept ORDER BY 1, 2, 3") == before
 
 

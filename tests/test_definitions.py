@@ -1,7 +1,9 @@
 """Ordinary tables, views, schemas and temporary tables, and defining them in transactions."""
 
+import contextlib
 import datetime
 import decimal
+from concurrent.futures import ThreadPoolExecutor
 
 import pandas
 import psycopg
@@ -54,6 +56,18 @@ CONVERSATIONS = {
         | CREATE TABLE alarms (time timestamptz NOT NULL, code int)
         | INSERT INTO alarms VALUES ('2126-03-01', 7), ('2126-03-01', 7) | TABLE alarms
         | TRUNCATE alarms | TABLE alarms | {RELATIONS} | {COLUMNS}""",
+    "updates": f"""CREATE TABLE a (k text PRIMARY KEY, n int NOT NULL DEFAULT 7, m numeric(4, 1), d date)
+        | INSERT INTO a VALUES ('x', 1, 1), ('y', 2, 2) | INSERT INTO a VALUES ('x', 3)
+        | INSERT INTO a (k) VALUES ('z'), ('z') | INSERT INTO a (k) SELECT k FROM a
+        | INSERT INTO a (k) VALUES ('x'), ('z') ON CONFLICT DO NOTHING | UPDATE a SET n = NULL
+        | UPDATE a SET n = m * 1.6, m = n / 3.0, d = '2026-01-01' WHERE k < 'z' | UPDATE a SET m = 1000
+        | UPDATE a SET n = DEFAULT, d = DEFAULT WHERE k = 'x' | UPDATE a SET d = 1 | UPDATE a SET n = 1 WHERE false
+        | SELECT * FROM a ORDER BY k | DELETE FROM a WHERE n = 7 AND m > 0 | INSERT INTO a (k) VALUES ('x')
+        | UPDATE a SET n = (SELECT count(*) FROM a b WHERE b.k < a.k) | SELECT * FROM a ORDER BY k
+        | CREATE TABLE b (n int, s text) | INSERT INTO b VALUES (1), (1), (2) | ALTER TABLE b RENAME n TO m
+        | UPDATE b SET s = m, m = m + 1 WHERE m = 1 | DELETE FROM b WHERE s IS NULL | TABLE b
+        | DELETE FROM b USING a WHERE a.n < b.m | TABLE b | {R} | UPDATE r SET kw = NULL WHERE kw = -9999
+        | DELETE FROM r WHERE wind > 7 | SELECT max(time), count(*), sum(kw) FROM r""",
     "defaults": """SET TimeZone = 'Europe/Paris'
         | CREATE TABLE t (k int DEFAULT 1 + 1 PRIMARY KEY, q int NOT NULL DEFAULT 192, s text DEFAULT 'x',
             n numeric(4, 1) DEFAULT -1.25, at timestamptz DEFAULT now(), f timestamptz DEFAULT '2026-01-01')
@@ -168,6 +182,26 @@ def test_a_commit_fails_whole_if_another_has_taken_a_name(shared_cluster, node):
             connection.execute("COMMIT")
     assert node.sql("SELECT to_regclass('race_a'), 0") == [(None, 0)]
     assert node.sql("TABLE race_b") == []
+
+
+def test_updates_at_once_lose_nothing_and_a_key_is_inserted_once(shared_cluster, node):
+    node.sql("CREATE TABLE counter (k int PRIMARY KEY, n int); INSERT INTO counter VALUES (0, 0)")
+
+    def successes(sql, number):
+        with shared_cluster.node(number % 3 + 1).connect() as connection:
+            for step in range(1, 21):
+                with contextlib.suppress(errors.SerializationFailure, errors.UniqueViolation):
+                    yield connection.execute(sql.format(step)).rowcount
+
+    def total(sql):
+        with ThreadPoolExecutor(6) as pool:
+            return sum(pool.map(lambda number: sum(successes(sql, number)), range(6)))
+
+    updates = total("UPDATE counter SET n = n + 1")
+    assert updates >= 20 and node.sql("SELECT n FROM counter") == [(updates,)]
+    assert total("INSERT INTO counter VALUES ({}, 1)") == 20
+    assert total("DELETE FROM counter WHERE k = {} AND n = 1") == 20
+    shared_cluster.verify()
 
 
 def test_a_pinned_snapshot_keeps_its_definitions(node):

@@ -29,12 +29,43 @@ class History:
             self._write(connections, [row for row, fate in zip(rows, fates) if fate > 0.1])
             while random.random() < 0.6:
                 self._write(connections, random.choice(self._mishaps)(self))
+            if random.random() < 0.3 and self.live:
+                self._modify(random.choice(connections))
             if random.random() < checkpoints:
                 random.choice(connections).execute("CHECKPOINT")
 
     def correct(self, connections):
         """Writes some of the keys again, with new values."""
         self._write(connections, self._corrections())
+
+    def _modify(self, connection):
+        """An `UPDATE` or a `DELETE`, by a value, of a few times or of some series."""
+        random, table = self._random, self._table
+        some = random.choice([max(self.live), random.choice(list(self.live))])
+        by, tested = random.randrange(len(table.key)), random.randrange(len(table.key), len(table.columns))
+        is_null = self.live[some][tested] is None
+        condition = (
+            f"WHERE time BETWEEN %s AND %s AND {table.key[by].name} {'=' if by else '<='} %s"
+            f" AND {table.columns[tested].name} IS {'' if is_null else 'NOT'} NULL"
+        )
+        start = some[0] - table.step * random.choice([0, 1, 5])
+        parameters = [moment(start), moment(some[0]), some[by] if by else moment(some[0])]
+        keys = [
+            key
+            for key, row in self.live.items()
+            if start <= key[0] <= some[0] and (not by or key[by] == some[by]) and (row[tested] is None) == is_null
+        ]
+        if random.random() < 0.6 and len(keys) < len(self.live):
+            cursor = connection.execute(f"DELETE FROM {table.name} {condition}", parameters)
+            for key in keys:
+                del self.live[key]
+        else:
+            at = random.randrange(len(table.key), len(table.columns))
+            value, sql = table.columns[at].draw(random), f"UPDATE {table.name} SET {table.columns[at].name} = %b"
+            cursor = connection.execute(f"{sql} {condition}", [value, *parameters])
+            for key in keys:
+                self.live[key] = (*self.live[key][:at], value, *self.live[key][at + 1 :])
+        assert cursor.rowcount == len(keys), condition
 
     def _row(self, key):
         return key + tuple(column.draw(self._random) for column in self._table.values)

@@ -14,10 +14,10 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
-use trefoil_model::{Expectation, 
-    Attempt, EncodedRows, Error, ErrorKind, Gathered, MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES,
-    OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Stamp, TableId, TimeRange, WriteId,
-    too_large_for_the_log,
+use trefoil_model::{
+    Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
+    MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Stamp, TableId,
+    TimeRange, WriteId, too_large_for_the_log,
 };
 use trefoil_resources::Share;
 use trefoil_store::Verdict;
@@ -232,7 +232,10 @@ impl Writer {
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let (is_attempt, rows) = (attempt.is_some(), rows.clone());
-        let wants_verdict = is_attempt || write.counts_new_rows || write.may_be_refused || write.expectation.is_some();
+        let wants_verdict = is_attempt
+            || write.counts_new_rows
+            || write.may_be_refused
+            || write.expectation.is_some();
         let save = Save {
             partition: partition.id,
             id,

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use trefoil_exact::Digest;
 use trefoil_model::{
-    Collisions, ColumnType, EncodedRows, ErrorKind, Expectation, MAX_KEPT_TEXT_BYTES, OnConflict, Result, Rows,
-    Stamp, Table, WriteId, is_all_null,
+    Collisions, ColumnType, EncodedRows, ErrorKind, Expectation, MAX_KEPT_TEXT_BYTES, OnConflict,
+    Result, Rows, Stamp, Table, WriteId, is_all_null,
 };
 
 use super::lookup::{Findings, look_up};

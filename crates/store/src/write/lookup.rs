@@ -231,7 +231,9 @@ impl Lookup<'_> {
                 continue;
             }
             let lists = index.lists(&segment.data.file.path, &blocks)?;
-            blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time.intersect(time)).is_some());
+            blocks.retain(|&at| {
+                self.index.times_in(lists.block(at).bounds.time.intersect(time)).is_some()
+            });
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
             let mut replacements = Batch::default();
             while self.findings.kept_text <= self.most_text
