@@ -27,6 +27,7 @@ pub use scalar::bucket::Bucket;
 pub use scalar::builtin::called;
 pub use scalar::epoch;
 pub use scalar::float::{CANONICAL, RANK};
+pub use scalar::gaps::BUCKETS;
 pub use scalar::lookup::{ELEMENT, POSITION, held_as};
 pub use scalar::nested::BYTES;
 pub use scalar::rows::{POSITIONS, RAISE, SAMPLE, SERIES, SHIFTABLE, SINGLE};

@@ -16,6 +16,7 @@ mod refused;
 mod sliding;
 mod statistics;
 mod sum;
+mod timeline;
 
 pub use framed::Framed;
 pub use percentile::keep_the_same;
@@ -31,6 +32,7 @@ use ordered::Ordered;
 use percentile::{Method, Percentile};
 use statistics::{Relation, Spread};
 use sum::Total;
+use timeline::Measure;
 
 type Shared = LazyLock<Arc<AggregateUDF>>;
 
@@ -86,6 +88,13 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
         function(&["percentile_disc", "quantile_disc"], Percentile::At(Method::Discrete)),
         function(&["approx_median"], Percentile::Median(Method::Approximate)),
         function(&["approx_percentile_cont"], Percentile::At(Method::Approximate)),
+        function(&["trefoil_average"], Measure::Average),
+        function(&["trefoil_integral"], Measure::Integral),
+        function(&["trefoil_delta"], Measure::Delta),
+        function(&["trefoil_rate"], Measure::Rate),
+        function(&["trefoil_num_resets"], Measure::Resets),
+        function(&["trefoil_num_changes"], Measure::Changes),
+        function(&["trefoil_time_delta"], Measure::Seconds),
         refused::refused(
             "approx_percentile_cont_with_weight",
             "approx_percentile_cont or percentile_cont on the rows themselves",

@@ -87,7 +87,7 @@ impl Bucket {
     }
 
     /// The grid that the arguments describe, unless one of them is null.
-    fn grid(
+    pub(super) fn grid(
         &self,
         width: &ScalarValue,
         third: Option<&ScalarValue>,
@@ -214,13 +214,32 @@ enum Width {
 }
 
 /// Buckets of one width, one of which starts at `origin`, on the clocks of `zone` or else in UTC.
-struct Grid {
+pub(super) struct Grid {
     width: Width,
     origin: i64,
     zone: Option<Zone>,
 }
 
 impl Grid {
+    /// The starts of the buckets that hold the times from `start` to before `finish`, if that takes at most `most` steps.
+    pub(super) fn starts(&self, start: i64, finish: i64, most: usize) -> Option<Vec<i64>> {
+        /// A zone's clocks change by multiples of this, which may cut a bucket short.
+        const QUARTER_HOUR: i64 = 900_000_000;
+        let step = match self.width {
+            Width::Micros(width) if self.zone.is_none() || width < QUARTER_HOUR => width,
+            Width::Months(_) => DAY,
+            Width::Micros(_) => QUARTER_HOUR,
+        };
+        let times = (start..finish).step_by(step as usize);
+        (times.size_hint().0 <= most).then_some(())?;
+        let times = times.chain((start < finish).then_some(finish - 1));
+        let mut starts =
+            times.map(|time| Some(self.span(time)?.value)).collect::<Option<Vec<_>>>()?;
+        starts.sort();
+        starts.dedup();
+        Some(starts)
+    }
+
     fn span(&self, time: i64) -> Option<Span<i64>> {
         if !is_finite(time) {
             return Some(Span { start: time, length: 1, value: time });

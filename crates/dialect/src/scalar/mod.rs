@@ -4,6 +4,7 @@ pub mod bucket;
 pub mod builtin;
 pub mod epoch;
 pub mod float;
+pub mod gaps;
 pub mod lookup;
 pub mod nested;
 pub mod rows;
@@ -22,6 +23,7 @@ pub fn all(zone: &str) -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&epoch::EPOCH_BUCKET),
         Arc::clone(&float::CANONICAL),
         Arc::clone(&float::RANK),
+        Arc::clone(&gaps::BUCKETS),
         Arc::clone(&lookup::ELEMENT),
         Arc::clone(&lookup::POSITION),
         Arc::clone(&nested::BYTES),

@@ -125,7 +125,7 @@ impl Binder<'_> {
     }
 
     /// The column that will hold a call's results.
-    fn gather(&mut self, call: Expr) -> Result<Expr> {
+    pub(super) fn gather(&mut self, call: Expr) -> Result<Expr> {
         let Expr::AggregateFunction(AggregateFunction { func, .. }) = &call else {
             return Ok(call);
         };

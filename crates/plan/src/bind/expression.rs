@@ -13,6 +13,7 @@ use trefoil_model::ErrorKind;
 use super::scope::{Named, find};
 use super::{
     Binder, aggregate, error, folded, folded_parts, foreign, refusal, scalar, set_function,
+    timescale,
 };
 
 /// A call of a function, with every clause that one can have.
@@ -28,7 +29,7 @@ pub(super) struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
-    fn of(function: &'a ast::Function) -> Result<Self> {
+    pub fn of(function: &'a ast::Function) -> Result<Self> {
         let ast::Function {
             name,
             uses_odbc_syntax: false,
@@ -76,7 +77,7 @@ impl<'a> Call<'a> {
         Ok(call)
     }
 
-    fn has_clauses(&self) -> bool {
+    pub fn has_clauses(&self) -> bool {
         self.is_distinct
             || self.ignores_nulls
             || self.filter.is_some()
@@ -246,6 +247,9 @@ impl Binder<'_> {
 
     fn function(&mut self, function: &mut ast::Function) -> Result<Option<Expr>> {
         let call = Call::of(function)?;
+        if timescale::is_summary(&call.name) {
+            return Err(timescale::apart(&call.name));
+        }
         if let Some(over) = call.over {
             return self.window_call(&call, over).map(Some);
         }
@@ -256,8 +260,13 @@ impl Binder<'_> {
             let what = format!("{} as an aggregate function", call.name);
             return Err(refusal(&what, "docs/sql.md lists the aggregates that there are."));
         }
-        if call.name == "grouping" {
-            return self.grouping_call(&call).map(Some);
+        match call.name.as_str() {
+            "grouping" => return self.grouping_call(&call).map(Some),
+            "time_bucket_gapfill" => return self.gapfill_call(&call).map(Some),
+            "locf" | "interpolate" => return self.fill_call(&call).map(Some),
+            name if timescale::is_accessor(name) => return self.accessor(&call).map(Some),
+            _ if timescale::is_long_bucket(&call) => return self.long_bucket(&call).map(Some),
+            _ => {}
         }
         if set_function::returns_set(&call.name) {
             return self.set_call(&call.name, positional(call.arguments)?).map(Some);

@@ -78,6 +78,7 @@ impl Binder<'_> {
                 let level = self.level();
                 let is_computed = |column: &Column| {
                     level.aggregates.iter().chain(&level.windows).any(|it| it.0 == *column)
+                        || level.gaps.computes(column)
                 };
                 let outputs = level.outputs.iter().map(|output| output.expr.clone());
                 Ok(Some(vec![
@@ -234,6 +235,7 @@ impl Binder<'_> {
         clauses.expressions().try_for_each(restate)?;
         let level = self.level();
         level.windows.iter_mut().chain(&mut level.sets).try_for_each(|(_, call)| restate(call))?;
+        level.gaps.expressions().try_for_each(restate)?;
         level.subqueries.iter_mut().flat_map(|it| it.conditions_mut()).try_for_each(restate)?;
 
         let groupings = std::mem::take(&mut level.groupings);
@@ -244,6 +246,7 @@ impl Binder<'_> {
             ));
         }
         if sets.len() == 1 && groupings.is_empty() {
+            self.level().keys = keys.iter().map(|it| it.0.clone().into()).collect();
             return self.aggregate(plan, &keys, &calls);
         }
         let all = keys.iter().chain(&calls).map(|it| &it.0).chain(groupings.iter().map(|it| &it.0));

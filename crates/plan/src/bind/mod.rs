@@ -17,6 +17,7 @@ mod cte;
 mod decorrelate;
 mod expression;
 mod from;
+mod gaps;
 mod grouping;
 mod guard;
 pub mod names;
@@ -29,6 +30,7 @@ mod select;
 mod set_function;
 mod stored;
 mod subquery;
+mod timescale;
 mod window;
 
 use std::cell::RefCell;

@@ -5,6 +5,7 @@ use datafusion::logical_expr::{Expr, SortExpr};
 use datafusion::sql::sqlparser::ast;
 use trefoil_model::{ErrorKind, find_named};
 
+use super::gaps::Gaps;
 use super::subquery::Subquery;
 use super::{Binder, error, folded, foreign, refusal, replace};
 
@@ -126,6 +127,9 @@ pub(super) struct Level {
     pub aggregates: Vec<(Column, Expr)>,
     /// The arguments of each `grouping(...)`.
     pub groupings: Vec<(Column, Vec<Expr>)>,
+    /// The columns of its keys, once it has been grouped by one set of them.
+    pub keys: Vec<Expr>,
+    pub gaps: Gaps,
     pub windows: Vec<(Column, Expr)>,
     /// The array whose elements each set-returning function gives.
     pub sets: Vec<(Column, Expr)>,

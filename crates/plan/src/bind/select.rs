@@ -122,6 +122,7 @@ impl Binder<'_> {
             if let Some(condition) = having {
                 plan = this.keep(plan, condition)?;
             }
+            plan = this.fill_gaps(plan, selection.as_ref())?;
             plan = this.compute_windows(plan)?;
             if let Some(condition) = qualify {
                 plan = this.keep(plan, condition)?;

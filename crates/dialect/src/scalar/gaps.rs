@@ -1,0 +1,108 @@
+//! The buckets that a row of `time_bucket_gapfill` is repeated for.
+//!
+//! A row stands for its own bucket and the empty ones up to the next row. The first also stands for those before it.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, AsArray, ListArray, TimestampMicrosecondArray};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, Field, TimestampMicrosecondType};
+use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
+use datafusion::logical_expr::{
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use trefoil_model::ErrorKind;
+use trefoil_scalar::time::is_finite;
+use trefoil_sql::failure::into_datafusion;
+
+use super::bucket::Bucket;
+
+/// The most buckets for one batch of rows.
+const MAX_BUCKETS: usize = 1 << 23;
+
+/// `trefoil_buckets(own, previous, next, is_row, start, finish, width [, zone])`, as an array. `is_row` is null
+/// in what stands in for a result without rows. The arguments after it are the same for all rows.
+pub static BUCKETS: LazyLock<Arc<ScalarUDF>> =
+    LazyLock::new(|| Arc::new(Buckets(Signature::variadic_any(Volatility::Immutable)).into()));
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Buckets(Signature);
+
+impl ScalarUDFImpl for Buckets {
+    fn name(&self) -> &str {
+        "trefoil_buckets"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(DataType::new_list(types[0].clone(), true))
+    }
+
+    fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let arrays = args.args.iter().map(|argument| argument.to_array(args.number_rows));
+        let arrays: Vec<_> = arrays.collect::<Result<_>>()?;
+        let ty = arrays[0].data_type();
+        let grid = match args.number_rows {
+            0 => Vec::new(),
+            _ => {
+                let constants = arrays[4..].iter().map(|it| ScalarValue::try_from_array(it, 0));
+                grid(&constants.collect::<Result<Vec<_>>>()?, ty)?
+            }
+        };
+        let [own, previous, next] =
+            [0, 1, 2].map(|at| arrays[at].as_primitive::<TimestampMicrosecondType>());
+        let before = |time: i64| grid.partition_point(|&it| it < time);
+        let (mut buckets, mut lengths) = (Vec::new(), Vec::new());
+        for (row, (own, next)) in own.iter().zip(next).enumerate() {
+            let start = buckets.len();
+            if previous.is_null(row) {
+                buckets.extend(grid[..own.map_or(grid.len(), before)].iter().copied().map(Some));
+            }
+            buckets.extend(arrays[3].is_valid(row).then_some(own));
+            if let Some(own) = own {
+                let later = &grid[..next.map_or(grid.len(), before)];
+                buckets.extend(
+                    later[later.partition_point(|&it| it <= own)..].iter().copied().map(Some),
+                );
+            }
+            if buckets.len() > MAX_BUCKETS {
+                return Err(too_many());
+            }
+            lengths.push(buckets.len() - start);
+        }
+        let buckets = TimestampMicrosecondArray::from(buckets).with_data_type(ty.clone());
+        let field = Arc::new(Field::new_list_field(ty.clone(), true));
+        let offsets = OffsetBuffer::from_lengths(lengths);
+        Ok(ColumnarValue::Array(Arc::new(ListArray::try_new(
+            field,
+            offsets,
+            Arc::new(buckets),
+            None,
+        )?)))
+    }
+}
+
+/// The starts of all the buckets.
+fn grid(constants: &[ScalarValue], times: &DataType) -> Result<Vec<i64>> {
+    use ScalarValue::TimestampMicrosecond as Time;
+    let [Time(start, _), Time(finish, _), width, zone @ ..] = constants else {
+        return internal_err!("the ends of the buckets are no times");
+    };
+    let ends = start.filter(|&it| is_finite(it)).zip(finish.filter(|&it| is_finite(it)));
+    match (Bucket::time_bucket().grid(width, zone.first(), times)?, ends) {
+        (Some(grid), Some((start, finish))) => {
+            grid.starts(start, finish, MAX_BUCKETS).ok_or_else(too_many)
+        }
+        _ => Err(into_datafusion(ErrorKind::InvalidParameter.error(
+            "time_bucket_gapfill cannot have a null or infinite width, zone, start or finish",
+        ))),
+    }
+}
+
+fn too_many() -> DataFusionError {
+    let error = ErrorKind::TooLarge.error("time_bucket_gapfill would make too many rows");
+    into_datafusion(error.with_hint("Use wider buckets, or a shorter time."))
+}

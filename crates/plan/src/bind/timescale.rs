@@ -1,0 +1,144 @@
+//! TimescaleDB's calls that are no plain functions: accessors of its summaries, and `time_bucket` with named arguments.
+
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Expr, cast};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, FunctionArg, FunctionArgExpr};
+use trefoil_model::ErrorKind;
+
+use super::expression::{Call, binary, call, positional, without_brackets};
+use super::{Binder, error, folded, refusal};
+
+/// Each aggregate, and what can be taken from it.
+const SUMMARIES: [(&str, &[&str]); 2] = [
+    ("time_weight", &["average", "integral"]),
+    ("counter_agg", &["delta", "rate", "time_delta", "num_resets", "num_changes"]),
+];
+
+/// A call's arguments in the order of `names`, whether they were given by position or by name.
+pub(super) fn by_name<'a, const N: usize>(
+    call: &Call<'a>,
+    names: [&str; N],
+) -> Result<[Option<&'a ast::Expr>; N]> {
+    let mut found = [None; N];
+    let place = |name: &ast::Ident| names.iter().position(|it| *it == folded(name));
+    for (at, argument) in call.arguments.iter().enumerate() {
+        let (at, argument) = match argument {
+            FunctionArg::Unnamed(arg) => (Some(at), arg),
+            FunctionArg::Named { name, arg, .. }
+            | FunctionArg::ExprNamed { name: ast::Expr::Identifier(name), arg, .. } => {
+                (place(name), arg)
+            }
+            FunctionArg::ExprNamed { arg, .. } => (None, arg),
+        };
+        match (at.and_then(|at| found.get_mut(at)), argument) {
+            (Some(slot @ None), FunctionArgExpr::Expr(argument)) => *slot = Some(argument),
+            _ => return Err(takes(call, &names)),
+        }
+    }
+    Ok(found)
+}
+
+pub(super) fn takes(call: &Call, names: &[&str]) -> datafusion::common::DataFusionError {
+    error(
+        ErrorKind::UndefinedFunction,
+        format!("function {} takes {}", call.name, names.join(", ")),
+    )
+}
+
+/// Whether a call is of `time_bucket`, with more than its function takes.
+pub(super) fn is_long_bucket(call: &Call) -> bool {
+    call.name == "time_bucket" && (call.arguments.len() > 3 || positional(call.arguments).is_err())
+}
+
+pub(super) fn is_summary(name: &str) -> bool {
+    SUMMARIES.iter().any(|it| it.0 == name)
+}
+
+pub(super) fn is_accessor(name: &str) -> bool {
+    SUMMARIES.iter().any(|it| it.1.contains(&name))
+}
+
+/// The error for a summary or an accessor without the other.
+pub(super) fn apart(name: &str) -> datafusion::common::DataFusionError {
+    let instead = "Nest the two calls, as in average(time_weight('LOCF', time, x)) or delta(counter_agg(time, x)).";
+    refusal(&format!("this use of {name}"), instead)
+}
+
+impl Binder<'_> {
+    /// As in TimescaleDB, the time is read on the zone's clocks, and shifted there.
+    pub(super) fn long_bucket(&mut self, syntax: &Call) -> Result<Expr> {
+        let names = ["bucket_width", "ts", "timezone", "origin", "offset"];
+        let [Some(width), Some(time), zone, origin, offset] = by_name(syntax, names)? else {
+            return Err(takes(syntax, &names));
+        };
+        let mut typed = |syntax: &ast::Expr, ty: trefoil_scalar::Type| {
+            let bound = self.expression(syntax)?;
+            let bound = self.convert(bound, &self.typer.arrow(ty))?;
+            Result::<_>::Ok(self.embed(bound))
+        };
+        let offset = offset.map(|it| typed(it, trefoil_scalar::Type::Interval)).transpose()?;
+        let mut local = |time: &ast::Expr| match zone {
+            Some(zone) => Ok(call(
+                "timezone",
+                [zone.clone(), typed(time, trefoil_scalar::Type::Timestamptz)?],
+            )),
+            None => Result::<_>::Ok(time.clone()),
+        };
+        let (time, origin) = (local(time)?, origin.map(local).transpose()?);
+        let bucket =
+            |time, third| call("time_bucket", [width.clone(), time].into_iter().chain(third));
+        let bucket = match offset {
+            None => bucket(time, origin),
+            Some(_) if zone.is_none() && origin.is_some() => {
+                return Err(refusal(
+                    "an origin with an offset and no zone",
+                    "Add the offset to the origin.",
+                ));
+            }
+            Some(offset) if zone.is_none() => bucket(time, Some(offset)),
+            Some(offset) => {
+                let shifted = binary(time, BinaryOperator::Minus, offset.clone());
+                binary(bucket(shifted, origin), BinaryOperator::Plus, offset)
+            }
+        };
+        self.expression(
+            &zone.into_iter().fold(bucket, |it, zone| call("timezone", [zone.clone(), it])),
+        )
+    }
+
+    /// An accessor and the summary within it, as one aggregate.
+    pub(super) fn accessor(&mut self, syntax: &Call) -> Result<Expr> {
+        let name = syntax.name.as_str();
+        let summary = match positional(syntax.arguments)?[..] {
+            [argument] if let ast::Expr::Function(inner) = without_brackets(argument) => {
+                Call::of(inner)?
+            }
+            _ => return Err(apart(name)),
+        };
+        let fits = SUMMARIES.iter().any(|it| it.0 == summary.name && it.1.contains(&name));
+        if !fits
+            || summary.over.is_some()
+            || (Call { filter: None, name: String::new(), ..summary }).has_clauses()
+        {
+            return Err(apart(name));
+        }
+        let (time, value, method) = match (&*summary.name, &positional(summary.arguments)?[..]) {
+            ("time_weight", &[method, time, value]) => (time, value, Some(method)),
+            ("counter_agg", &[time, value]) => (time, value, None),
+            _ => return Err(apart(name)),
+        };
+        let (time, value) = (self.expression(time)?, self.expression(value)?);
+        let mut arguments = vec![time, self.convert(value, &DataType::Float64)?];
+        if let Some(method) = method {
+            let method = self.expression(method)?;
+            arguments.push(self.convert(method, &DataType::Utf8View)?);
+        }
+        let filter = summary.filter.map(|it| self.condition(it)).transpose()?.map(Box::new);
+        let function = self.aggregate_named(&format!("trefoil_{name}"))?;
+        let call = AggregateFunction::new_udf(function, arguments, false, filter, Vec::new(), None);
+        let column = self.gather(Expr::AggregateFunction(call))?;
+        Ok(if name.starts_with("num_") { cast(column, DataType::Int64) } else { column })
+    }
+}
