@@ -28,3 +28,9 @@ def test_the_guide_to_monitoring(tmp_path):
 def test_the_guide_to_memory(tmp_path):
     shown = run_guide("memory.md", tmp_path)
     assert re.search(r"tiles +\| +327 ", shown) and "trefoil_memory_budget_bytes 2147483648" in shown
+
+
+def test_the_tutorial(tmp_path):
+    shown = run_guide("tutorial.md", tmp_path)
+    assert "UPDATE 16" in shown and "T4      | ##########...#######.#########" in shown
+    assert re.search(r"T3 .* 8\d \| +99.9\n", shown) and re.search(r"T4 .* 10\d \| +8\d\.\d\n", shown)
