@@ -75,7 +75,7 @@ def test_without_rows_there_are_all_the_buckets(node, arguments, condition, star
 
 def test_filled_rows_are_rows_like_any_other(node):
     inner = """SELECT time_bucket_gapfill(%s::interval, time) AS b, turbine, row_number() OVER (ORDER BY 1) AS r,
-            locf(max(kw), (SELECT count(*) FROM sparse o WHERE o.turbine = s.turbine)) AS kw
+            locf(max(kw), (SELECT count(*) FROM sparse o WHERE o.turbine = s.turbine), true) AS kw
         FROM sparse s WHERE time >= %s AND time < %s GROUP BY 1, 2"""
     query = f"SELECT count(*) / count(DISTINCT turbine), count(kw) = max(r) FROM ({inner}) f WHERE b < %s"
     assert node.sql(query, ["1 hour", utc("2026-03-27"), utc("2026-03-29"), utc("2026-04-01")]) == [(48, True)]
