@@ -1,6 +1,6 @@
 """TimescaleDB's functions: gaps, time-weighted means, counters, and buckets with a zone and an offset."""
 
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 import psycopg
 import pytest
@@ -42,7 +42,7 @@ def theirs(postgres):
 
 
 def utc(text):
-    return datetime.fromisoformat(text).replace(tzinfo=timezone.utc)
+    return datetime.fromisoformat(text).replace(tzinfo=UTC)
 
 
 def test_gaps_are_filled_as_joins_fill_them(node, theirs):
