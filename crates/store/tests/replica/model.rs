@@ -313,6 +313,7 @@ fn merged(old: &Row, new: &Row, first: usize, on_conflict: &OnConflict) -> Row {
         OnConflict::Replace => return new.clone(),
         OnConflict::Nothing => return old.clone(),
         OnConflict::Update(assignments) => assignments,
+        other => unreachable!("the model has no {other:?}"),
     };
     let mut row = old.clone();
     for (at, assignment) in (first..).zip(assignments.iter()) {
