@@ -339,6 +339,7 @@ impl Sweep {
     /// Reads at most one batch of rows, since formulas may take long over it.
     pub fn step(&mut self) -> Result<()> {
         let until = self.blocks_read + STEP_BLOCKS as u64;
+        let had_named = self.tasks.len() > self.unnamed;
         for _ in 0..STEP_BLOCKS {
             if self.blocks_read >= until || self.has_batch() || self.is_done() {
                 break;
@@ -346,7 +347,7 @@ impl Sweep {
             let (outcome, waits) = Waits::of(|| self.read_next());
             outcome.inspect_err(|error| self.question.version.alarm.note(error))?;
             // The rest may be worth fetching ahead.
-            if waits.slow > 0 {
+            if waits.slow > 0 || had_named && self.tasks.len() == self.unnamed {
                 break;
             }
         }
@@ -534,7 +535,10 @@ impl Sweep {
         let series = predicate.series.map(Arc::new);
         for task in tasks {
             self.blocks += task.blocks();
-            self.tasks.push_front(Task { series: series.clone(), ..task });
+            // It comes next, unless others have been fetched ahead. Then it can be fetched with those that they lead to.
+            let named = self.tasks.len().saturating_sub(self.unnamed);
+            self.tasks.insert(named, Task { series: series.clone(), ..task });
+            self.unnamed = self.tasks.len() - named;
         }
         Ok(())
     }
