@@ -106,7 +106,8 @@ impl Replica {
                 self.copy_checkpoint(at_least, context).await
             } else if applied < now.committed && (!is_full || (is_overdue && may_overdraw)) {
                 let last = delay.wait(context, applied, now.committed).await;
-                let marks = self.store.replacements_made();
+                let (marks, series) =
+                    (self.store.replacements_made(), trefoil_store::written_series_bytes());
                 let mut waking = None;
                 let mut outcome = self.apply_next(last, turn.is_some(), false).await;
                 if let Ok(Some(Obstacle::Dormant(bytes))) = outcome {
@@ -131,6 +132,7 @@ impl Replica {
                 }
                 // Not from each wake-up, since queries and new entries may never cease to come.
                 idle_since = tokio::time::Instant::now();
+                context.make_room_for_new_series(series).await;
                 if self.store.replacements_made() > marks {
                     context.make_room_for_replacements().await;
                 }

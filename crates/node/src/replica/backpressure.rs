@@ -139,7 +139,8 @@ pub(crate) fn stores_are_catching_up() -> Error {
 
 pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     handlers.serve(local, |local, AskBackpressure(id)| async move {
-        local.member_of(id).ok()?.backpressure()
+        let own = local.member_of(id).ok()?.backpressure()?;
+        Some(Backpressure { room_for_series: super::cardinality::room(&local.context), ..own })
     });
 }
 
@@ -246,7 +247,8 @@ impl Replica {
             is_out_of_room: self.is_out_of_room(),
             merge_backlog: self.store.merge_backlog(),
             is_far_behind: self.group.status().borrow().wants_release,
-            room_for_series: super::cardinality::room(),
+            // Only peers are told that.
+            room_for_series: 0,
             awaits_flush: self.awaits_flush.load(Ordering::Relaxed),
             last_write: self.store.view().last_write(),
         })

@@ -52,8 +52,11 @@ impl Drop for Claim {
 }
 
 /// How many more bytes this node's series may take.
-pub(super) fn room() -> u64 {
-    (Budget::current().total() / BUDGET_SHARE).saturating_sub(written_series_bytes())
+pub(super) fn room(context: &ReplicaContext) -> u64 {
+    let (share, written) = (Budget::current().total() / BUDGET_SHARE, written_series_bytes());
+    // Finding those that would [give way](super::eviction) takes a look at every replica.
+    let spare = if written > share / 2 { context.eviction.spare_series_bytes() } else { 0 };
+    share.saturating_sub(written.saturating_sub(spare))
 }
 
 impl Replica {
@@ -64,7 +67,8 @@ impl Replica {
     ) -> Result<Claim> {
         // A dormant partition does not count, and could otherwise outgrow the node a step at a time.
         let own = self.store.view().series_bytes();
-        let room = || room().min((Budget::current().total() / BUDGET_SHARE).saturating_sub(own));
+        let room =
+            || room(context).min((Budget::current().total() / BUDGET_SHARE).saturating_sub(own));
         let least_room = || self.peers_room_for_series().unwrap_or(u64::MAX).min(room());
         let replicas = self.partition.lock().replicas.len() as u64;
         let claim = |bytes| context.claims.within(least_room(), bytes, replicas);

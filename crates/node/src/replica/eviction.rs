@@ -5,6 +5,8 @@
 //!
 //! - A write wakes a dormant replica, which then holds all its series. If there is no room for those, the
 //!   replicas that were written longest ago are flushed and made dormant before their time.
+//! - When a table's next window opens, every series is new again. Those of earlier windows then give way in the same
+//!   manner, so they need not count against the new ones.
 //! - A replaced row leaves a replacement until its segment is rewritten. If there are too many, the most marked
 //!   segments are rewritten before their time.
 //!
@@ -43,6 +45,8 @@ pub(super) struct Eviction {
     waking_bytes: AtomicU64,
     /// Held by the task that rewrites marked segments.
     absorbing: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the task that has earlier windows give way.
+    retiring: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Room for a dormant replica's series, until it has woken.
@@ -68,10 +72,47 @@ impl Eviction {
         all.into_iter().filter(|replica| replica.progress.borrow().setback.is_none())
     }
 
+    /// The replicas that hold series, and whose table has a later window here.
+    fn of_earlier_windows(&self, tried: &BTreeSet<PartitionId>) -> Vec<Arc<Replica>> {
+        let window = |it: &Replica| {
+            let partition = it.partition.lock();
+            (partition.table, partition.time.first)
+        };
+        let mut all = Vec::from_iter(self.candidates(tried));
+        let mut windows = Vec::from_iter(all.iter().map(|it| window(it)));
+        windows.sort_unstable();
+        let latest = BTreeMap::from_iter(windows);
+        all.retain(|it| latest[&window(it).0] > window(it).1 && it.holds_series());
+        all
+    }
+
+    /// The memory of the series that would give way to new ones.
+    pub fn spare_series_bytes(&self) -> u64 {
+        self.of_earlier_windows(&BTreeSet::new())
+            .iter()
+            .map(|it| it.store.view().series_bytes())
+            .sum()
+    }
+
+    /// Makes replicas of earlier windows dormant until the series fit, or none is left that can be.
+    async fn retire_earlier_windows(&self, flushes: &Pool) {
+        let mut tried = BTreeSet::new();
+        while written_series_bytes() > series_limit()
+            && let Some(oldest) = self
+                .of_earlier_windows(&tried)
+                .into_iter()
+                .min_by_key(|it| it.store.view().last_write())
+        {
+            // Its own tasks will meet any error too, and cope with it.
+            let _ = oldest.doze_now(flushes).await;
+            tried.insert(oldest.id);
+        }
+    }
+
     /// Waits until there is room for so many bytes of series, or no replica is left that could make some.
     pub async fn make_room_for_series(&self, bytes: u64, flushes: &Pool) -> Waking<'_> {
         let (_turn, mut tried) = (self.queue.lock().await, BTreeSet::new());
-        let limit = Budget::current().total() / 100 * SERIES_PERCENT;
+        let limit = series_limit();
         let bytes = bytes.min(limit);
         loop {
             let waking = self.waking_bytes.load(Relaxed);
@@ -82,9 +123,14 @@ impl Eviction {
                 sleep(PAUSE).await;
                 continue;
             }
-            let awake = self.candidates(&tried).filter(|it| !it.store.view().is_dormant());
-            let awake = awake.filter(|it| it.store.view().series_bytes() > 0);
-            let Some(oldest) = awake.min_by_key(|it| it.store.view().last_write()) else { break };
+            let mut awake = self.of_earlier_windows(&tried);
+            if awake.is_empty() {
+                awake.extend(self.candidates(&tried).filter(|it| it.holds_series()));
+            }
+            let Some(oldest) = awake.into_iter().min_by_key(|it| it.store.view().last_write())
+            else {
+                break;
+            };
             match oldest.doze_now(flushes).await {
                 Ok(true) => {}
                 Ok(false) => _ = tried.insert(oldest.id),
@@ -113,7 +159,30 @@ impl Eviction {
     }
 }
 
+fn series_limit() -> u64 {
+    Budget::current().total() / 100 * SERIES_PERCENT
+}
+
 impl ReplicaContext {
+    /// For a replica that has just applied some writes, before which the node's series took so many bytes. If they
+    /// have grown too much, it waits while earlier windows give way.
+    pub(super) async fn make_room_for_new_series(&self, before: u64) {
+        let retiring = &self.eviction.retiring;
+        if written_series_bytes() <= series_limit().max(before) {
+            return;
+        }
+        if let Ok(alone) = retiring.clone().try_lock_owned() {
+            let (eviction, flushes) = (self.eviction.clone(), self.flushes.clone());
+            tokio::spawn(async move {
+                eviction.retire_earlier_windows(&flushes).await;
+                drop(alone);
+            });
+        }
+        while written_series_bytes() > series_limit() && retiring.try_lock().is_err() {
+            sleep(PAUSE).await;
+        }
+    }
+
     /// For a replica that has just made replacements. Has room made for more, and waits while there is none.
     pub(super) async fn make_room_for_replacements(&self) {
         let (limit, absorbing) =
@@ -135,6 +204,11 @@ impl ReplicaContext {
 }
 
 impl Replica {
+    fn holds_series(&self) -> bool {
+        let view = self.store.view();
+        !view.is_dormant() && view.series_bytes() > 0
+    }
+
     /// Flushes it and makes it dormant, with nothing applied in between. Says whether that worked.
     async fn doze_now(self: &Arc<Self>, flushes: &Pool) -> Result<bool> {
         let committed = self.group.status().borrow().committed;
