@@ -176,3 +176,19 @@ def test_small_overwrites_of_a_wide_table_are_all_saved_within_the_budget(up, fi
         check_peak(cluster)
     totals = eventually(lambda: cluster.sql("SELECT count(*), sum(v253), min(v253) FROM t"))
     assert tuple(totals[0]) == (rows * days, rows * days * (versions - 1), versions - 1)
+
+
+def test_series_that_fill_a_node_are_not_refused_when_the_next_window_opens(up):
+    cluster = up(1, memory=MEMORY)
+    cluster.sql("CREATE TABLE t (time timestamptz, k text, PRIMARY KEY (time, k))")
+
+    def write(day, batch):
+        cluster.sql(f"INSERT INTO t SELECT '2026-06-{day:02}', lpad(g::text, 2000) FROM generate_series({batch * 2000}, {batch * 2000 + 1999}) g")
+
+    with pytest.raises(psycopg.errors.OutOfMemory, match="room for more series"):
+        for batches in range(100):
+            write(1, batches)
+    assert batches > 10
+    for batch in range(batches):
+        write(2, batch)
+    assert cluster.value("SELECT count(*) FROM t") == 2 * batches * 2000

@@ -5,7 +5,7 @@
 //!
 //! - A write wakes a dormant replica, which then holds all its series. If there is no room for those, the
 //!   replicas that were written longest ago are flushed and made dormant before their time.
-//! - When a table's next window opens, every series is new again. Those of earlier windows then give way in the same
+//! - When a table's next window opens, every series is new again. Those of the outgoing one then give way in the same
 //!   manner, so they need not count against the new ones.
 //! - A replaced row leaves a replacement until its segment is rewritten. If there are too many, the most marked
 //!   segments are rewritten before their time.
@@ -45,7 +45,7 @@ pub(super) struct Eviction {
     waking_bytes: AtomicU64,
     /// Held by the task that rewrites marked segments.
     absorbing: Arc<tokio::sync::Mutex<()>>,
-    /// Held by the task that has earlier windows give way.
+    /// Held by the task that has outgoing windows give way.
     retiring: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -72,34 +72,35 @@ impl Eviction {
         all.into_iter().filter(|replica| replica.progress.borrow().setback.is_none())
     }
 
-    /// The replicas that hold series, and whose table has a later window here.
-    fn of_earlier_windows(&self, tried: &BTreeSet<PartitionId>) -> Vec<Arc<Replica>> {
+    /// The replicas that hold series, and whose window is the one before their table's latest here.
+    fn of_outgoing_windows(&self, tried: &BTreeSet<PartitionId>) -> Vec<Arc<Replica>> {
         let window = |it: &Replica| {
             let partition = it.partition.lock();
-            (partition.table, partition.time.first)
+            (partition.table, partition.time)
         };
-        let mut all = Vec::from_iter(self.candidates(tried));
-        let mut windows = Vec::from_iter(all.iter().map(|it| window(it)));
-        windows.sort_unstable();
-        let latest = BTreeMap::from_iter(windows);
-        all.retain(|it| latest[&window(it).0] > window(it).1 && it.holds_series());
-        all
+        let mut all = Vec::from_iter(self.candidates(tried).map(|it| (window(&it), it)));
+        all.sort_unstable_by_key(|((_, time), _)| time.first);
+        let latest = BTreeMap::from_iter(all.iter().map(|&((table, time), _)| (table, time.first)));
+        all.retain(|((table, time), it)| {
+            time.last.checked_add(1) == Some(latest[table]) && it.holds_series()
+        });
+        all.into_iter().map(|(_, replica)| replica).collect()
     }
 
     /// The memory of the series that would give way to new ones.
     pub fn spare_series_bytes(&self) -> u64 {
-        self.of_earlier_windows(&BTreeSet::new())
+        self.of_outgoing_windows(&BTreeSet::new())
             .iter()
             .map(|it| it.store.view().series_bytes())
             .sum()
     }
 
-    /// Makes replicas of earlier windows dormant until the series fit, or none is left that can be.
-    async fn retire_earlier_windows(&self, flushes: &Pool) {
+    /// Makes replicas of outgoing windows dormant until the series fit, or none is left that can be.
+    async fn retire_outgoing_windows(&self, flushes: &Pool) {
         let mut tried = BTreeSet::new();
         while written_series_bytes() > series_limit()
             && let Some(oldest) = self
-                .of_earlier_windows(&tried)
+                .of_outgoing_windows(&tried)
                 .into_iter()
                 .min_by_key(|it| it.store.view().last_write())
         {
@@ -123,7 +124,7 @@ impl Eviction {
                 sleep(PAUSE).await;
                 continue;
             }
-            let mut awake = self.of_earlier_windows(&tried);
+            let mut awake = self.of_outgoing_windows(&tried);
             if awake.is_empty() {
                 awake.extend(self.candidates(&tried).filter(|it| it.holds_series()));
             }
@@ -165,7 +166,7 @@ fn series_limit() -> u64 {
 
 impl ReplicaContext {
     /// For a replica that has just applied some writes, before which the node's series took so many bytes. If they
-    /// have grown too much, it waits while earlier windows give way.
+    /// have grown too much, it waits while outgoing windows give way.
     pub(super) async fn make_room_for_new_series(&self, before: u64) {
         let retiring = &self.eviction.retiring;
         if written_series_bytes() <= series_limit().max(before) {
@@ -174,7 +175,7 @@ impl ReplicaContext {
         if let Ok(alone) = retiring.clone().try_lock_owned() {
             let (eviction, flushes) = (self.eviction.clone(), self.flushes.clone());
             tokio::spawn(async move {
-                eviction.retire_earlier_windows(&flushes).await;
+                eviction.retire_outgoing_windows(&flushes).await;
                 drop(alone);
             });
         }
