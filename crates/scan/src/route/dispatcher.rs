@@ -156,8 +156,15 @@ impl Dispatcher {
         }
         late.into_iter().for_each(|(node, replicas)| self.probe(node, replicas));
         self.savings.note(entry.id, &candidates);
-        rank(settings.routing, self.turns.fetch_add(1, Relaxed), (runs, is_busy), &mut candidates);
-        let is_displaced = candidates.iter().any(|ranked| is_displaced(ranked));
+        let turn = self.turns.fetch_add(1, Relaxed);
+        let detours = rank(settings.routing, turn, (runs, is_busy), &mut candidates);
+        if !is_busy && !is_explained && !detours.is_zero() && !self.health.pay_for_detours(detours)
+        {
+            rank(settings.routing, turn, (runs, true), &mut candidates);
+        }
+        // A replica that is only behind is suspect too, which an overload is enough to cause.
+        let has_lost_one = |ranked: &[Candidate]| ranked.iter().any(|it| self.is_suspect(it.node));
+        let is_displaced = candidates.iter().any(|it| is_displaced(it) && has_lost_one(it));
 
         let choice = |candidate: &Candidate| Choice {
             node: candidate.node,
@@ -205,15 +212,12 @@ impl Dispatcher {
     }
 
     /// Notes that the replicas which a route chose have worked out its aggregate, and so have its tiles.
-    /// If this node `has_buckets` of its own, the others are as good as warm too.
-    pub(super) fn note_cached(&self, route: &Route, has_buckets: bool) {
+    pub(super) fn note_cached(&self, route: &Route) {
         let Some(fingerprint) = route.fingerprint.filter(|_| route.shortcuts && route.tiles) else {
             return;
         };
-        let count = if has_buckets { usize::MAX } else { 1 };
-        let warm = route.targets.iter().filter(|target| !target.is_long_ago).flat_map(|target| {
-            target.replicas.iter().take(count).map(|choice| (target.partition, choice.node))
-        });
+        let asked = route.targets.iter().filter(|target| !target.is_long_ago);
+        let warm = asked.map(|target| (target.partition, target.replicas[0].node));
         self.remembered.note_cached((route.entry.id, fingerprint), warm);
     }
 

@@ -25,10 +25,12 @@
 
 mod backlog;
 mod bands;
+mod branch;
 mod cache;
 mod calls;
 mod cost;
 mod deleted;
+mod differences;
 mod finish;
 mod fold;
 mod formulas;
@@ -64,6 +66,7 @@ use crate::View;
 use crate::rowset::range_of;
 use crate::series::Selection;
 use crate::version::Version;
+pub use branch::Branch;
 pub use cache::Cache;
 use cache::{Entry, Key};
 pub use formulas::{Accumulator, Aggregate, Compiled, Known, Outline, declined};
