@@ -46,6 +46,8 @@ Each change by itself, from single runs under differing load:
 | stamps of single rows kept in the piece, and whole pieces keeping their gaps: region to sensor | 25 to 30 | 17 |
 | Rice decoding and periods' sums in vectors: sensor to region | 18 | 11 |
 
+The kernels alone (`cargo bench -p trefoil-kernels --bench rewriting`), for runs of 30 and of 300: coding 4.5 and 2.9, decoding 1.9 and 1.3, moving 1.6 and 0.45.
+
 ## What failed, and wrong guesses
 
 - **We expected coded runs alone to give most of it.** They gave nothing between grains. Reading back was a third of the cost, and the rest was cache misses: a series' ten short pieces lie megabytes apart.

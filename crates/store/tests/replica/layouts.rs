@@ -4,7 +4,7 @@ use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use rand::prelude::*;
 use trefoil_model::ColumnType::{Float64, Int32, Text, Timestamp};
 use trefoil_model::{Filter, TagSet, TimeRange};
-use trefoil_store::{Options, StoredRow, inspect};
+use trefoil_store::{Fetch, Options, Reads, StoredRow, inspect, unless_it_must_read};
 
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, stage, table};
 use crate::random::{Random, every_type};
@@ -73,6 +73,71 @@ fn a_copy_sorts_first_what_queries_have_asked_about() {
         sorted.push(segments.iter().max_by_key(|segment| &segment.path).unwrap().time.first);
     }
     assert_eq!(sorted, [oldest, newest, middle]);
+}
+
+#[test]
+fn several_threads_sort_each_segment_of_a_copy_once() {
+    let (mut model, options) = (ten_series(), Options::default());
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [peer, replica] =
+        [0, 1].map(|at| open(dirs[at].path(), &model.table, at, &options).unwrap());
+    model.write(1, &readings((0..12 * 3600).step_by(60), 1.0));
+    model.catch_up(&peer);
+    replica.install(stage(&peer.checkpoint().unwrap()).path()).unwrap();
+
+    let sort = || std::iter::from_fn(|| replica.sort().unwrap().then_some(())).count();
+    let sorted = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(sort)).map(|it| it.join().unwrap())
+    });
+    assert_eq!((sorted.iter().sum::<usize>(), replica.stats().foreign_segments), (12, 0));
+    assert_eq!(replica.view().audit().unwrap(), peer.view().audit().unwrap());
+}
+
+#[test]
+fn a_layout_of_many_groups_gathers_an_hour_into_one_file_and_names_what_a_scan_will_read() {
+    let mut model = ten_series();
+    let options = Options { block_rows: 64, segment_bytes: 64 << 10, ..Options::default() };
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let replicas = [0, 1].map(|at| open(dirs[at].path(), &model.table, at, &options).unwrap());
+    for spell in 0..12 {
+        let row = |second: i64, tag: i64| {
+            vec![
+                Cell::Integer(EPOCH + second * SECOND),
+                Cell::Integer(tag),
+                Cell::double((second * tag % 17) as f64),
+            ]
+        };
+        let seconds = (300 * spell..300 * (spell + 1)).step_by(5);
+        model.write(
+            1,
+            &Vec::from_iter(seconds.flat_map(|second| (0..20).map(move |tag| row(second, tag)))),
+        );
+    }
+    for replica in &replicas {
+        model.catch_up(replica);
+        replica.flush().unwrap();
+        replica.set_time_offset(EPOCH + 7200 * SECOND - model.stamp().0);
+        replica.come_to_rest();
+        while replica.merge().unwrap() {}
+    }
+    let [by_time, by_tag] = &replicas;
+    assert!(by_time.stats().segments > 4 && by_tag.stats().segments == 1);
+
+    // Its lists of blocks are not in memory yet.
+    let plan = || by_tag.view().scan(model.stamp(), &Filter::default(), &[2]).unwrap();
+    assert!(unless_it_must_read(plan).is_err_and(|indexes| indexes.len() == 1));
+    let mut morsels = plan();
+    assert!(unless_it_must_read(plan).is_ok());
+    let (first, later) = morsels.split_first_mut().unwrap();
+    let named: u64 = first.next_fetches(later.iter_mut()).iter().map(Fetch::bytes).sum();
+    assert!(later[0].next_fetches([].into_iter()).is_empty());
+    let before = Reads::of_this_thread();
+    assert_eq!(
+        morsels.into_iter().flatten().map(|it| it.unwrap().num_rows()).sum::<usize>(),
+        14_400
+    );
+    assert!((1..=named).contains(&(Reads::of_this_thread() - before).bytes));
+    assert_eq!(by_time.view().audit().unwrap(), by_tag.view().audit().unwrap());
 }
 
 /// A table of ten series, whose second layout is (tag, time).
