@@ -14,6 +14,7 @@ mod order;
 mod scaled;
 mod sketch;
 mod sum;
+mod tally;
 mod wide;
 
 pub use block::Splitter;
@@ -22,4 +23,5 @@ pub use moments::{Comoments, Divisor, Moments, Value};
 pub use order::{canonical, greatest_rank, interpolate, least_rank, rank, unrank};
 pub use sketch::Sketch;
 pub use sum::{Sum, quotient};
+pub use tally::tally;
 pub use wide::Number;

@@ -20,6 +20,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::order::{canonical, interpolate, rank, unrank};
+use crate::tally::tally;
 
 /// So many values wait at most.
 const WAITING: usize = 2048;
@@ -107,7 +108,12 @@ impl Sketch {
 
     /// Puts the waiting values into buckets.
     fn settle(&mut self) {
-        self.take_in(&counted(&self.waiting));
+        let each =
+            |(rank, count): (i64, u32)| Bucket { count: count.into(), least: rank, greatest: rank };
+        let binned = (self.shift > 0).then(|| binned(&self.waiting, self.shift)).flatten();
+        self.take_in(
+            &binned.unwrap_or_else(|| tally(&self.waiting).into_iter().map(each).collect()),
+        );
         self.waiting = Vec::new();
     }
 
@@ -139,28 +145,24 @@ impl Sketch {
     }
 }
 
-/// A bucket for each of the different ranks, in order. Readings repeat a great deal, so they are
-/// counted before they are sorted.
-fn counted(ranks: &[i64]) -> Vec<Bucket> {
-    let bits = (2 * ranks.len()).next_power_of_two().ilog2().max(1);
-    let (mut places, mut counts) = (vec![0u32; 1 << bits], Vec::<(i64, u64)>::new());
+/// The buckets of some ranks at a shift, in order, if they are finite and lie in few enough to need no sort.
+fn binned(ranks: &[i64], shift: u8) -> Option<Vec<Bucket>> {
+    let ends = |[least, most]: [i64; 2], &rank: &i64| [least.min(rank), most.max(rank)];
+    let [least, most] = ranks.iter().fold([i64::MAX, i64::MIN], ends);
+    let (first, span) = (least >> shift, (most >> shift).abs_diff(least >> shift));
+    (rank(f64::MIN) <= least && most <= rank(f64::MAX) && span < 2 * ranks.len() as u64)
+        .then_some(())?;
+    let mut all = vec![Bucket { count: 0, least: i64::MAX, greatest: i64::MIN }; span as usize + 1];
     for &rank in ranks {
-        // A rank that finds its place taken is listed again, and joined with its equals later.
-        let hash = (rank as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits);
-        match counts.get_mut(places[hash as usize] as usize) {
-            Some((known, count)) if *known == rank => *count += 1,
-            _ => {
-                places[hash as usize] = counts.len() as u32;
-                counts.push((rank, 1));
-            }
-        }
+        let it = &mut all[((rank >> shift) - first) as usize];
+        *it = Bucket {
+            count: it.count + 1,
+            least: it.least.min(rank),
+            greatest: it.greatest.max(rank),
+        };
     }
-    counts.sort_unstable_by_key(|&(rank, _)| rank);
-    counts.dedup_by(|next, kept| {
-        kept.1 += if next.0 == kept.0 { next.1 } else { 0 };
-        next.0 == kept.0
-    });
-    counts.into_iter().map(|(rank, count)| Bucket { count, least: rank, greatest: rank }).collect()
+    all.retain(|bucket| bucket.count > 0);
+    Some(all)
 }
 
 /// The least at which some buckets, which are in order and apart, become few enough. Two neighbours

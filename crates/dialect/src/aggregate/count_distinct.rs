@@ -11,6 +11,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use trefoil_exact::tally;
 
 use super::fold::{Accumulators, Fold};
 use super::function::Definition;
@@ -18,8 +19,6 @@ use super::keys::{Floats, Keys, Listed, Words};
 
 /// Numbers are sorted in once at least so many wait.
 const WAITING: usize = 1024;
-/// The bits that choose a place in the table by which most repeats are dropped before a sort.
-const TABLE_BITS: u32 = 11;
 
 /// Floats are told apart by their bits, so they must have been made canonical.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -69,15 +68,12 @@ impl Set {
     }
 
     fn tidy(&mut self) {
-        if self.keys.len() >= self.sorted + WAITING {
-            let (mut table, mut len) = ([self.keys[0]; 1 << TABLE_BITS], 1);
-            for at in 1..self.keys.len() {
-                let key = self.keys[at];
-                let hash = (key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - TABLE_BITS);
-                self.keys[len] = key;
-                len += usize::from(std::mem::replace(&mut table[hash as usize], key) != key);
-            }
-            self.keys.truncate(len);
+        let new = self.keys.split_off(self.sorted);
+        // What comes from another state is in order already.
+        if new.is_sorted() {
+            self.keys.extend(new);
+        } else {
+            self.keys.extend(tally(&new).into_iter().map(|(key, _)| key));
         }
         self.keys.sort();
         self.keys.dedup();

@@ -5,13 +5,15 @@ use std::time::{Duration, Instant};
 
 use datafusion::execution::memory_pool::MemoryReservation;
 use foldhash::HashMap;
+use futures::future::try_join_all;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use trefoil_model::{Error, PartitionId};
 use trefoil_sql::failure::from_datafusion;
-use trefoil_store::{Aggregation, Totals, declined};
+use trefoil_store::{Aggregation, Branch, Totals, declined};
 
 use super::morsels::TURN;
 use super::read_ahead::ReadAhead;
+use super::scheduler::Request;
 use crate::messages::Failure;
 
 /// The query ahead may be one that its client has stopped reading.
@@ -60,6 +62,22 @@ pub(crate) fn reserve(memory: &MemoryReservation, more: usize) -> Result<(), Err
     })
 }
 
+async fn run_branch(
+    mut branch: Branch,
+    memory: MemoryReservation,
+) -> Result<(Branch, MemoryReservation), Error> {
+    loop {
+        reserve(&memory, branch.bytes().saturating_sub(memory.size()))?;
+        let turn_began = Instant::now();
+        while turn_began.elapsed() <= TURN {
+            if branch.step()? {
+                return Ok((branch, memory));
+            }
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
 /// One partition's aggregation.
 pub(crate) struct Job {
     pub partition: PartitionId,
@@ -72,6 +90,36 @@ impl Job {
     /// Its totals, and the blocks that it read.
     pub async fn finish(mut self) -> Result<(Totals, u64), Failure> {
         let _turn = self.single_flight.pass(&mut self.aggregation).await;
+        self.work().await
+    }
+
+    /// The same, on up to so many threads.
+    pub async fn spread(
+        mut self,
+        request: &Request,
+        threads: usize,
+    ) -> Result<(Totals, u64), Failure> {
+        let _turn = self.single_flight.pass(&mut self.aggregation).await;
+        let (branches, partition) = (self.aggregation.branch(threads), self.partition);
+        let run = |branch| {
+            let work = run_branch(branch, self.memory.new_empty());
+            async move {
+                request
+                    .run_in_queue(async { Ok(work.await) })
+                    .await?
+                    .map_err(|error| Failure { partitions: vec![partition], ..error.into() })
+            }
+        };
+        let branches: Vec<_> = branches.into_iter().map(run).collect();
+        let branches = try_join_all(branches).await?;
+        let rest = async move {
+            branches.into_iter().for_each(|(branch, _memory)| self.aggregation.join(branch));
+            Ok(self.work().await)
+        };
+        request.run(rest).await?
+    }
+
+    async fn work(mut self) -> Result<(Totals, u64), Failure> {
         let (mut reserved, mut turn_began) = (self.aggregation.bytes(), Instant::now());
         reserve(&self.memory, reserved)?;
         let mut ahead = ReadAhead::new(self.aggregation.has_buffered_rows());

@@ -3,7 +3,7 @@
 //! The first few are planned on the spot, and their price speaks for the rest. Then a few *lanes* each plan and
 //! run one share after another. So a share is planned and read on one processor, only a lane's worth of cells
 //! is held at a time, and a request wakes threads for each lane and not for each share. The lane that ends last
-//! merges the totals.
+//! merges the totals. Shares that are fewer than the threads which they are worth are each spread over several.
 //!
 //! A long window has hundreds of dormant replicas. Those that it takes in whole have their totals remembered. Any
 //! other may have to read files even to be planned, and then holds a dictionary, for which it takes a loan.
@@ -100,6 +100,17 @@ impl Question {
         let of_all = price(cost).mul_f64((planned + at_hand) as f64 / planned.max(1) as f64);
         let threads = request.priced_at(of_all + SMALL * put_off as u32);
         let question = Arc::new(self);
+        if let each @ 2.. = threads / planned.max(1)
+            && at_hand + put_off + on_disk == 0
+        {
+            let spread = |(partition, share)| match share {
+                Share::Planned(it) => question.job(partition, *it).spread(request, each),
+                _ => unreachable!("all are planned"),
+            };
+            let all: Vec<_> = waiting.into_iter().map(spread).collect();
+            done.extend(try_join_all(all).await?);
+            return Ok(request.run(async move { question.merged(done) }).await?);
+        }
         waiting.reverse();
         let lanes =
             threads.max(on_disk.min(WAITING_AT_ONCE)).max(put_off.min(request.most_threads()));
