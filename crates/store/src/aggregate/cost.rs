@@ -11,7 +11,7 @@ use trefoil_model::{
 use super::question::Question;
 use super::sources::{Source, Taken};
 use super::summaries::divide;
-use super::{Aggregate, Cache, MAX_CELLS, count_intervals, intervals, times_held};
+use super::{Aggregate, Cache, MAX_INTERVALS, count_intervals, intervals, times_held};
 use crate::View;
 use crate::predicate::Predicate;
 use crate::read::estimate::{BLOCKS, Survey, share_of_series};
@@ -90,7 +90,7 @@ fn cost_with_summaries(
     let (version, shortcuts, grid) =
         (&*question.version, question.shortcuts(), question.grouping().grid);
     let window: TimeRange = predicate.time.intersect(times_held(version));
-    if !shortcuts.summaries || window.is_empty() || count_intervals(window, grid) > MAX_CELLS {
+    if !shortcuts.summaries || window.is_empty() || count_intervals(window, grid) > MAX_INTERVALS {
         return None;
     }
     let cells =
