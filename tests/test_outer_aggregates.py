@@ -13,6 +13,8 @@ PANELS = [
     ("7 s", "site", "max(value) - min(value)", "site, max(m), stddev(m)", "site"),
     ("13 s", "model", "count(DISTINCT turbine)", "model, sum(m), min(m)", "model"),
     ("13 s", "model", "stddev(value)", "bucket, max(m)", "bucket"),
+    ("47 s", "turbine, sensor", "avg(value)", "bucket, sensor, sum(m)", "bucket, sensor"),
+    ("1 min", "site", "max(value)", "site, avg(m)", "site"),
     ("11 min", "turbine", "sum(value / 3)", "bucket, sum(m)", "bucket"),
     ("11 min", "turbine", "min(value)", "count(*), avg(m)", "()"),
 ]

@@ -28,15 +28,17 @@ use super::{Strategy, Totals, finish, most_cells};
 const SLICE_CELLS: usize = 1 << 17;
 /// A cell costs as much whether or not it has rows, so a scan is better for very fine buckets.
 const MAX_INNER_CELLS: u64 = 1 << 24;
-/// Wider buckets have too many rows to read again at each refresh, so the inner groups at the
-/// window's edges have tiles of their own.
-const WIDE: i64 = 600 * SECOND;
+/// Wider buckets have too many rows to read again at each refresh and for each correction. So their inner
+/// groups have tiles of their own, at the window's start and for its last minutes.
+const WIDE: i64 = 40 * SECOND;
+const RECENT: i64 = 540 * SECOND;
 
 pub struct Nested {
     pub question: Arc<Question>,
     /// The series whose inner groups the gaps are for: all, and then those of each patch.
     resolved: Arc<Resolved>,
-    is_patching: bool,
+    /// If its buckets are wide: the last of its time, in whole buckets but for the end.
+    recent: Option<TimeRange>,
     grid: Grid,
     fold: Fold,
     groups: Arc<Groups>,
@@ -48,8 +50,8 @@ pub struct Nested {
     pub tiling: Option<Tiling>,
     /// The times whose inner groups are still to be worked out.
     gaps: VecDeque<TimeRange>,
-    /// The length of the slice in hand.
-    slice_length: f64,
+    /// Those of the slice in hand.
+    slice: Vec<TimeRange>,
     claims: Vec<ShardKey>,
     loose: Vec<Totals>,
 }
@@ -83,17 +85,23 @@ impl Nested {
         {
             return Err(declined("it has too many groups"));
         }
+        let (now, is_wide) =
+            (version.time_of(question.stamp), grid.width > WIDE && cached.is_some());
+        let first = grid.bucket(time.last.min(now).saturating_sub(RECENT)).first;
+        let recent = is_wide.then(|| filter.time.intersect(TimeRange { first, last: i64::MAX }));
         let (tiling, mut gaps) = match cached {
             _ if *is_census => (None, Vec::new()),
             // Tiles would lack the loose groups.
             Some((key, found)) if claims.len() == targets.len() => {
-                let now = version.time_of(question.stamp);
                 // As `super::phase` explains, each has tiles that begin at other buckets.
                 let shift = grid.width.checked_mul((key.digest() % PHASES) as i64);
                 let origin =
                     shift.and_then(|it| it.checked_add(grid.origin)).unwrap_or(grid.origin);
                 let tiles = tiles_of(Grid { origin, ..grid }, (filter.time, time, now), own);
-                let resolved = Arc::new(resolved.regrouped(Arc::clone(&groups)));
+                // One group is never patched. Wide buckets are mended in their inner tiles instead.
+                let all = || Arc::new(Groups::new(version, resolved.series.as_ref(), &[]));
+                let patched = if is_wide { all() } else { Arc::clone(&groups) };
+                let resolved = Arc::new(resolved.regrouped(patched));
                 let reusable = Reusable::of(found.as_ref(), question, &resolved);
                 let (tiling, gaps) = Tiling::new(
                     (question, &resolved),
@@ -117,7 +125,7 @@ impl Nested {
         Ok(Self {
             question: Arc::clone(question),
             resolved,
-            is_patching: false,
+            recent,
             grid,
             fold,
             groups,
@@ -126,7 +134,7 @@ impl Nested {
             partial,
             tiling,
             gaps: gaps.into(),
-            slice_length: 0.0,
+            slice: Vec::new(),
             claims,
             loose: Vec::new(),
         })
@@ -138,38 +146,49 @@ impl Nested {
             && let Some((outer, times)) = self.tiling.as_mut().and_then(|it| it.patches.pop())
         {
             self.resolved = Arc::new(outer.regrouped(Arc::clone(&self.resolved.groups)));
-            (self.gaps, self.is_patching) = (times.into(), true);
+            self.gaps = times.into();
         }
         let Some(&first) = self.gaps.front() else { return Ok(None) };
-        let (grid, is_wide) = (self.grid, self.grid.width > WIDE && !self.is_patching);
-        let is_edge = |gap: TimeRange| is_wide && count_intervals(gap, Some(grid)) <= 2;
+        let grid = self.grid;
+        let old = self.recent.map_or(i64::MAX, |recent| recent.first.saturating_sub(1));
+        if let Some(recent) = self.recent.filter(|_| first.first > old) {
+            self.slice = self.gaps.drain(..).collect();
+            return self.by_tiles(recent).map(Some);
+        }
+        let is_edge = |gap: TimeRange| old < i64::MAX && count_intervals(gap, Some(grid)) <= 2;
         if is_edge(first) {
-            self.slice_length = first.length();
-            self.gaps.pop_front();
-            return super::plan(&Arc::new(self.question.inner(first)?), false).map(Some);
+            self.slice = self.gaps.drain(..1).collect();
+            return self.by_tiles(first).map(Some);
         }
         let (mut room, mut slice) = ((SLICE_CELLS / self.targets.len()).max(1), Vec::new());
         while room > 0
-            && let Some(gap) = self.gaps.pop_front_if(|gap| !is_edge(*gap))
+            && let Some(gap) = self.gaps.pop_front_if(|gap| gap.first <= old && !is_edge(*gap))
         {
-            let (count, last) =
-                intervals(gap, Some(grid)).take(room).fold((0, 0), |it, at| (it.0 + 1, at.last));
+            let buckets = intervals(TimeRange { last: gap.last.min(old), ..gap }, Some(grid));
+            let (count, last) = buckets.take(room).fold((0, 0), |it, at| (it.0 + 1, at.last));
             if last < gap.last {
                 self.gaps.push_front(TimeRange { first: last + 1, ..gap });
             }
             slice.push(TimeRange { last, ..gap });
             room -= count;
         }
-        self.slice_length = slice.iter().map(|time| time.length()).sum();
         let mut sweep = Sweep::new(&self.question, &self.resolved);
         sweep.partial.add_intervals(slice.iter().flat_map(|&time| intervals(time, Some(grid))));
         sweep.cover(&slice);
+        self.slice = slice;
         Ok(Some((sweep, Strategy::Whole)))
+    }
+
+    /// The work for the slice in hand, from the inner tiles of a time that holds it.
+    fn by_tiles(&self, time: TimeRange) -> Result<(Sweep, Strategy)> {
+        let before = self.grid.whole_buckets(TimeRange { last: self.slice[0].first - 1, ..time });
+        super::plan(&Arc::new(self.question.inner(time, before)?), false)
     }
 
     /// About how many times as long as the slice in hand all that is left will take.
     pub fn slices_left(&self) -> f64 {
-        1.0 + self.gaps.iter().map(|gap| gap.length()).sum::<f64>() / self.slice_length.max(1.0)
+        let in_hand: f64 = self.slice.iter().map(|time| time.length()).sum();
+        1.0 + self.gaps.iter().map(|gap| gap.length()).sum::<f64>() / in_hand.max(1.0)
     }
 
     /// About the memory that it takes, beside the slice in hand.
@@ -180,7 +199,8 @@ impl Nested {
     /// Takes in the inner groups of a slice, which `sweep` has worked out.
     pub fn add(&mut self, inner: &Partial, sweep: &Sweep) -> Result<()> {
         let (mut cells, mut targets, mut loose) = (Vec::new(), Vec::new(), Vec::new());
-        for (at, interval) in inner.intervals.iter().enumerate() {
+        let is_wanted = |time: TimeRange| self.slice.iter().any(|it| it.overlaps(time));
+        for (at, interval) in inner.intervals.iter().enumerate().filter(|it| is_wanted(*it.1)) {
             let is_own = self.own.contains(interval.first);
             let first = self.partial.interval_at(interval.first) * self.partial.groups;
             // The sweep may know of more groups, but only by series that have no rows at the stamp.

@@ -58,9 +58,11 @@ impl Question {
         })
     }
 
-    /// The question of its inner groups alone, in some of its time.
-    pub fn inner(&self, time: TimeRange) -> Result<Self> {
-        let asked = (&Filter { time, ..self.filter.clone() }, &self.aggregate.inner());
+    /// The question of its inner groups alone, in some of its time. Those of some buckets are `unneeded`.
+    pub fn inner(&self, time: TimeRange, unneeded: TimeRange) -> Result<Self> {
+        let known = (!unneeded.is_empty()).then_some(Known { stamp: self.stamp, time: unneeded });
+        let aggregate = Aggregate { known, ..self.aggregate.inner() };
+        let asked = (&Filter { time, ..self.filter.clone() }, &aggregate);
         Self::new(Arc::clone(&self.version), self.stamp, asked, self.cache.as_ref())
     }
 
