@@ -57,8 +57,13 @@ stalls. Now only a silent node is lost, and nothing excuses an overload that has
 The next run of the whole fleet refused 4% and none of the cheap ones, but the pools were full, and every panel waited 3 s for a connection. The protected half had grown to cover nearly everything. It was weighed by the queries under way too, where one
 study outweighed a second of panels, and a panel that had waited for 2 s counted as one of 125 ms. Now only answers count, each for at most 128 ms, and a wait counts as cost only after 4 s.
 
+The final rule ran once on four partitions of full size, with three nodes on three busy cores, at 600 panels a second for 30 s (`--profile wide --turbines 2500 --sites 25 --shards 4 --history 4m --capacity 200`). Goodput was 1.07 of that
+capacity, which was a guess. Nothing was abandoned, the p99 of refusals was 107 ms once sent, and the next stage was clean. But the writes' p99 was 488 ms, and **45% of the turbines' panels were refused**. We infer that those were first sights, whose planning is
+among the dearest work at this size. Counting a worker as 8 ms gave 0.71 and 52%, on a host twice as busy, which decides nothing.
+
 ## What is left
 
+- The bars for turbines' and sites' panels and for writes under overload have not been shown to hold. The final rule has not run on the whole fleet.
 - A server cannot tell a load that it just carries from one that is queueing in the client. A load with a mean wait of over 200 ms on busy processors is shed, even if the pools are large enough for it.
 - Refusals are prompt only once the overload has been noticed.
 - A pool that is exhausted at a mean wait of under 100 ms, or with under eight connections to a node, is never noticed.
