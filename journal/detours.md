@@ -24,7 +24,8 @@ That was not enough: mixed layouts still had half of the replicas' time in a lat
 
 - A node that had a chart's finished buckets took *every* replica for warm, so a detour looked 64 times cheaper than it was. Now only the one that answered is.
 - A first sight waited only a few milliseconds for the slower quotes, and a replica without one comes last. A busy node now waits up to 150 ms, and a witness's missing quote is filled in from the others.
-- The vector engine made nearly every partition's price "small", and for those the warm replica had no advantage. Smallness is now that of the node's whole share, and being warm is worth a quarter.
+- The vector engine made nearly every partition's price "small", and for those the warm replica had no advantage. Smallness is now that of the node's whole share, and a quarter as much.
+  Giving small warm ones a quarter off was tried too. Then a replica that had recovered never got its scans back from an equal one, which a test showed.
 - Where summaries answer, all layouts cost about the same, and a tie went to `by_time`. Its edges then cost several times as much at each refresh. Far fewer blocks now win a near tie.
 - Lateness of tens of milliseconds is usual when all are busy. Queues, and lag or lateness of up to 150 ms, then move nothing.
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::NodeId;
 
-use crate::{Load, Quote, SMALL};
+use crate::{Load, Quote};
 
 /// Prices that differ by less than one part in so many are a tie, which the layouts' order breaks.
 const TIE: u32 = 32;
@@ -23,6 +23,9 @@ const TIE: u32 = 32;
 const WIDE_TIE: u32 = 8;
 /// To leave home, a scan must gain this much, and one part in so many of its price.
 const LEAST_GAIN: (Duration, u32) = (Duration::from_millis(4), 4);
+
+/// A cache that takes no more than this to fill, on one node, is no reason to stay away from the best layout.
+const SMALL_FILL: Duration = Duration::from_micros(500);
 
 /// A panel that leaves home for being late or busy is expected back after so many runs at most.
 const DETOUR_RUNS: u32 = 4;
@@ -149,11 +152,9 @@ pub fn is_displaced(ranked: &[Candidate]) -> bool {
 }
 
 fn home(candidates: &[Candidate], runs: u32, together: u32) -> Option<NodeId> {
-    // A cache that is small to fill is no reason to stay away from the best layout. It only keeps a
-    // scan from going to and fro between two that are nearly as good.
     let price = |candidate: &Candidate| match candidate.quote {
-        Some(quote) if quote.cold * together <= SMALL => {
-            Quote { cached: 1.0, ..quote }.price().mul_f32(1.0 - quote.cached.clamp(0.0, 1.0) / 4.0)
+        Some(quote) if quote.cold * together <= SMALL_FILL => {
+            Quote { cached: 1.0, ..quote }.price()
         }
         _ => candidate.price_over(runs),
     };
@@ -283,9 +284,9 @@ mod tests {
     fn a_detour_must_repay_the_work_of_all_that_leave_and_far_more_in_a_busy_cluster() {
         let (queue, late) = (Load::of_requests(400, MS * 9, 4), MS * 500);
         for (case, count, other_ms, (load, lateness), is_busy, leaves) in [
-            ("one partition", 1, 200, (queue, MS * 0), false, true),
-            ("many that would all be as dear", 64, 200, (queue, MS * 0), false, false),
-            ("a queue, when all are busy", 1, 25, (queue, MS * 0), true, false),
+            ("one partition", 1, 200, (queue, Duration::ZERO), false, true),
+            ("many that would all be as dear", 64, 200, (queue, Duration::ZERO), false, false),
+            ("a queue, when all are busy", 1, 25, (queue, Duration::ZERO), true, false),
             ("a little late, when all are busy", 1, 11, (queue, MS * 140), true, false),
             ("a stuck replica, when all are busy", 1, 25, (Load::default(), late), true, true),
             ("the same, and a far dearer one", 1, 200, (Load::default(), late), true, false),
@@ -293,7 +294,7 @@ mod tests {
             let mut partitions = vec![replicas([9_000, other_ms, 10]); count];
             partitions.iter_mut().for_each(|it| (it[0].load, it[0].lateness) = (load, lateness));
             let detours = rank(Adaptive, 0, (1, is_busy), &mut partitions);
-            assert_eq!(detours, if leaves { MS * other_ms } else { MS * 0 }, "{case}");
+            assert_eq!(detours, if leaves { MS * other_ms } else { Duration::ZERO }, "{case}");
             assert_eq!(partitions[0][0].layout != 2, leaves, "{case}");
         }
     }

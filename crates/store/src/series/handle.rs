@@ -228,7 +228,7 @@ impl Shared {
                 let gone = LARGE.lock().keep((self.key, dictionary, bytes), room_for_large());
                 drop(gone);
             }
-            bytes => CACHE.insert(self.key, dictionary, bytes),
+            _ => CACHE.insert(self.key, dictionary.clone(), dictionary.bytes_while_dormant()),
         }
     }
 }

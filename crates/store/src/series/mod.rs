@@ -44,6 +44,8 @@ const TILE: usize = 1024;
 /// About the memory of a series with a ranking, of each of its tags, and of a tag's distinct value.
 const SERIES_BYTES: usize = 56;
 const TAG_BYTES: usize = 4;
+/// That of a series with only the indexes that queries use.
+const READ_SERIES_BYTES: usize = 32;
 const VALUE_BYTES: usize = 160;
 /// A tag's text is kept once for writes, and once for scans.
 const TEXT_COPIES: usize = 2;
@@ -120,6 +122,15 @@ impl Dictionary {
             TAG_BYTES * series.len() + VALUE_BYTES * tag.values.len() + TEXT_COPIES * tag.text_bytes
         };
         (SERIES_BYTES * series.len() + series.tags.iter().map(tag).sum::<usize>()) as u64
+    }
+
+    /// The same for as long as nothing is written, which is less if it has only been read from its file.
+    fn bytes_while_dormant(&self) -> u64 {
+        let (all, series) = (self.bytes(), self.read());
+        let for_writes = SERIES_BYTES + TAG_BYTES * series.tags.len() - READ_SERIES_BYTES;
+        all.saturating_sub(
+            if series.hashes.get().is_some() { 0 } else { for_writes * series.len() } as u64,
+        )
     }
 
     /// About how much more memory it would take with the series of these rows. `counted` has a hash of
