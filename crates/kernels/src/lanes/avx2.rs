@@ -8,7 +8,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::simd::{Simd, by_register};
+use super::simd::{Simd, as_arrays, by_register};
 use super::{LANES, Row};
 
 #[derive(Clone, Copy, Debug)]
@@ -71,35 +71,7 @@ impl Simd for Avx2 {
         left32 = _mm256_sllv_epi32, right32 = _mm256_srav_epi32,
     );
 
-    #[inline(always)]
-    fn load(self, row: &Row) -> Self::Wide {
-        unsafe { transmute(row.0) }
-    }
-
-    #[inline(always)]
-    fn store(self, a: Self::Wide) -> Row {
-        unsafe { Row(transmute(a)) }
-    }
-
-    #[inline(always)]
-    fn splat(self, bits: u64) -> Self::Wide {
-        unsafe { transmute([bits; LANES]) }
-    }
-
-    #[inline(always)]
-    fn load32(self, from: &[i32; LANES]) -> Self::Narrow {
-        unsafe { transmute(*from) }
-    }
-
-    #[inline(always)]
-    fn store32(self, a: Self::Narrow) -> [i32; LANES] {
-        unsafe { transmute(a) }
-    }
-
-    #[inline(always)]
-    fn splat32(self, value: i32) -> Self::Narrow {
-        unsafe { transmute([value; LANES]) }
-    }
+    as_arrays!();
 
     #[inline(always)]
     fn select(self, mask: u16, a: Self::Wide, b: Self::Wide) -> Self::Wide {

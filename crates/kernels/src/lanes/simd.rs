@@ -124,5 +124,42 @@ macro_rules! by_register {
         }
     };
 }
+
+/// Defines the operations that only take registers for arrays of the same size, or the reverse.
 #[cfg(target_arch = "x86_64")]
-pub(super) use by_register;
+macro_rules! as_arrays {
+    () => {
+        #[inline(always)]
+        fn load(self, row: &Row) -> Self::Wide {
+            unsafe { transmute(row.0) }
+        }
+
+        #[inline(always)]
+        fn store(self, a: Self::Wide) -> Row {
+            unsafe { Row(transmute(a)) }
+        }
+
+        #[inline(always)]
+        fn splat(self, bits: u64) -> Self::Wide {
+            unsafe { transmute([bits; LANES]) }
+        }
+
+        #[inline(always)]
+        fn load32(self, from: &[i32; LANES]) -> Self::Narrow {
+            unsafe { transmute(*from) }
+        }
+
+        #[inline(always)]
+        fn store32(self, a: Self::Narrow) -> [i32; LANES] {
+            unsafe { transmute(a) }
+        }
+
+        #[inline(always)]
+        fn splat32(self, value: i32) -> Self::Narrow {
+            unsafe { transmute([value; LANES]) }
+        }
+    };
+}
+
+#[cfg(target_arch = "x86_64")]
+pub(super) use {as_arrays, by_register};
