@@ -171,15 +171,19 @@ impl Selection {
     /// The ranks of those members that `ranking` knows.
     pub fn ranks(&self, ranking: Arc<Ranking>) -> SelectedRanks {
         let ranks = self.ids.iter().filter_map(|&id| ranking.ranks.get(id as usize).copied());
-        let mut hull = [u32::MAX, 0];
-        let ranks = ranks.inspect(|&rank| hull = [hull[0].min(rank), hull[1].max(rank)]);
-        SelectedRanks { members: BitSet::of(ranking.len(), ranks).indexed(), hull, ranking }
+        let ranks = Vec::from_iter(ranks);
+        let hull =
+            ranks.iter().fold([u32::MAX, 0], |[least, most], &it| [least.min(it), most.max(it)]);
+        let len = hull[1].saturating_sub(hull[0]) as usize + 1;
+        let members = BitSet::of(len, ranks.into_iter().map(|rank| rank - hull[0])).indexed();
+        SelectedRanks { members, hull, ranking }
     }
 }
 
 /// A selection as it lies in one order.
 pub struct SelectedRanks {
     pub ranking: Arc<Ranking>,
+    /// Counted from the least, since those of a layout that suits them lie close together.
     members: IndexedBitSet,
     /// The least and the greatest, if there are any.
     hull: [u32; 2],
@@ -200,7 +204,9 @@ impl SelectedRanks {
     #[inline]
     pub fn any_in(&self, ends: [u32; 2]) -> bool {
         let [first, last] = ends.map(|series| self.ranking.ranks[series as usize]);
-        self.members.next_from(first) <= last
+        let [least, most] = self.hull;
+        first.max(least) <= last.min(most)
+            && self.members.next_from(first.saturating_sub(least)) <= last - least
     }
 }
 
