@@ -59,6 +59,7 @@ Each change by itself, as far as it was measured apart:
 | sorting a sketch's values by their leading bits, and binning them once it has a shift | 20 to 12 for a whole window; nothing that shows by 15 s |
 | `ELSE 0` as a measure | 12.8 to between 3.0 and 4.3 |
 | keys in one pass, with no division for each vector | `count(*)` 1.7 to between 1.2 and 1.5; within the noise for the rest |
+| a selection's ranks kept only from the least to the greatest | saves clearing 28 kB for each partition and query; not timed |
 | one partition over several threads | saves waiting and no CPU; not timed |
 
 ### Distance to the roofline
@@ -90,6 +91,7 @@ kernels are two fifths of its profile. Placing runs and cutting bands take a fif
 - **A sketch found its shift by trying each in turn,** some forty passes over 2,048 buckets, and kept so much spare room that large charts were declined and ran as plain scans.
   One pass over the bits in which neighbours differ gives the same shift.
 - **A sketch was first reported at 5 ns a row.** The measurement had missed a pool of threads. It was 20.
+- A quarter of the decoding kernel's samples fall on converting to a float and back. Rounding the bits with integers instead gave 0.37 ns for 0.39, within the noise, and was dropped.
 - Much of the fleet's time in keys came from one-sensor panels that load had sent to `by_time`, which passes over 119 runs for each that it wants. No kernel mends that.
 
 ## Not tried
