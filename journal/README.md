@@ -13,6 +13,7 @@ Why things are as they are, with what was tried and what failed.
 - [Binding the structure of a query ourselves](binder.md)
 - [The times of the build and of CI](build-and-ci-times.md)
 - [Chaining the log, and keeping what is given up](chained-log.md)
+- [What a small write costs, and what did not help](cheap-writes.md)
 - [Checking the answers that were timed](checking-answers.md)
 - [Checking the promises](checking-the-promises.md)
 - [Setting up ClickHouse and DuckDB](clickhouse-and-duckdb.md)
@@ -25,6 +26,7 @@ Why things are as they are, with what was tried and what failed.
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Decimal literals are numerics](decimal-literals.md)
 - [Deleting rows, and adding columns](deleting.md)
+- [Detours in a busy cluster](detours.md)
 - [The differential test](differential-test.md)
 - [Ending the snapshots that a power cut or a restore may have changed](ending-snapshots.md)
 - [Exact sums](exact-sums.md)
@@ -41,6 +43,7 @@ Why things are as they are, with what was tried and what failed.
 - [Every aggregate is incremental](incremental-aggregates.md)
 - [Ingest](ingest.md)
 - [Keeping a client's SQL away from the node](isolation.md)
+- [Joins by time, and joins that do not fit](joins-by-time.md)
 - [Names have 63 bytes](long-names.md)
 - [When can the next node go?](losing-a-node.md)
 - [One budget for memory](memory-budget.md)
@@ -75,6 +78,7 @@ Why things are as they are, with what was tried and what failed.
 - [Sealing, and reading without leaders](sealing.md)
 - [Passwords, roles, TLS and the audit log](security.md)
 - [The segment format](segment-format.md)
+- [One rule for overload](shedding-by-cost.md)
 - [Summaries, tiles and the search backwards](shortcuts.md)
 - [Simulating whole nodes](simulation.md)
 - [Snapshots](snapshots.md)
@@ -83,6 +87,7 @@ Why things are as they are, with what was tried and what failed.
 - [Taking the catalog's leader off the path of each request](stamp-proxies.md)
 - [One survey at every start](surveys.md)
 - [Suspicions, and what came of them](suspicions.md)
+- [One voter replaces another by joint consensus](swapping-voters.md)
 - [The tail on small machines](tails.md)
 - [What Trefoil promises, and whether it does](the-numbered-promises.md)
 - [Ties](ties.md)
@@ -106,7 +111,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Backups and restores took away the way back from an upgrade](bug-backups-took-away-the-way-back-from-an-upgrade.md)
 - [A log with a bad sector needed an operator](bug-bad-sector-needs-an-operator.md)
 - [A binary array parameter lost its lower bound](bug-binary-array-lost-its-bounds.md)
-- [Date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
+- [date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
 - [A cached plan took the position in an ORDER BY for a constant](bug-cached-plan-lost-a-position.md)
 - [A cached plan failed where a full plan did not](bug-cached-plan-met-a-needless-error.md)
 - [Queries from cached plans escaped the limits that workers keep](bug-cached-plans-escaped-the-limits.md)
@@ -201,6 +206,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Nodes that had missed a recovery let its survivor give up its disk](bug-old-epoch-vouches-for-a-disk.md)
 - [One failed call of the log ended a node](bug-one-failed-call-ends-a-node.md)
 - [A node deleted what may have been the only copy](bug-only-copy-deleted.md)
+- [In line protocol, an open quote cost the lines after it](bug-open-quote-cost-good-lines.md)
 - [A page without TLS could post to a node that has it](bug-origin-without-its-scheme.md)
 - [Pacing refused loads on slow followers, and slowed them for a stuck one](bug-pacing-refused-and-slowed-sound-loads.md)
 - [A new panel waited for a worker behind a crowd of analysts](bug-panel-waited-behind-analysts.md)
