@@ -3,60 +3,74 @@
 //! Libraries do not say whether a field was quoted, which is all that tells an empty text from a null.
 
 use std::borrow::Cow;
-use std::io::{BufRead, Read};
+use std::io::BufRead;
 
 use anyhow::{Result, bail, ensure};
 
 const MAX_ROW_BYTES: usize = 16 << 20;
 
-/// Finds where the rows of CSV end. A line break within quotes is data.
+/// Finds where the rows of CSV end: at LF, CR LF or CR. A line break within quotes is data.
 pub struct Rows<R> {
     source: R,
     /// How many have been read.
     lines: u64,
+    /// Whether the last byte that was read is a CR.
+    is_after_cr: bool,
 }
 
 impl<R: BufRead> Rows<R> {
     pub fn new(source: R) -> Self {
-        Self { source, lines: 0 }
+        Self { source, lines: 0, is_after_cr: false }
     }
 
-    /// Appends the next row to `out`, and returns the line that it begins on. Empty lines are passed over.
+    /// Passes over some lines, whatever quotes they have.
+    pub fn skip(&mut self, lines: u64) -> Result<()> {
+        let end = self.lines.saturating_add(lines);
+        while self.lines < end && self.read_to_mark(&mut Vec::new())?.is_some() {}
+        Ok(())
+    }
+
+    /// Appends the next row to `out`, without its line's end, and returns the line that it begins on. Empty lines
+    /// are passed over.
     pub fn next(&mut self, out: &mut Vec<u8>) -> Result<Option<u64>> {
         let (start, mut line, mut is_quoted) = (out.len(), self.lines + 1, false);
         loop {
-            let (before, most) = (out.len(), MAX_ROW_BYTES as u64 + 1);
-            if (&mut self.source).take(most).read_until(b'\n', out)? == 0 {
-                ensure!(!is_quoted, "line {line}: a quotation is never closed");
-                return Ok(None);
-            }
-            self.lines += 1;
-            for &byte in without_line_end(&out[before..]) {
-                is_quoted ^= byte == b'"';
-                ensure!(
-                    byte != b'\r' || is_quoted,
-                    "line {}: a carriage return is outside quotes; lines must end in LF or CR LF",
-                    self.lines
-                );
-            }
-            match without_line_end(&out[start..]) {
-                _ if out.len() - start > MAX_ROW_BYTES => {
-                    bail!("line {line}: the row is too long; is a quotation never closed?")
-                }
-                _ if is_quoted => {}
-                b"" => {
-                    out.truncate(start);
-                    line += 1;
-                }
-                // `COPY` would take it for the end of its data, and drop the rest of the batch.
-                b"\\." => bail!("line {line}: \\. is not a row"),
-                _ => return Ok(Some(line)),
+            let mark = self.read_to_mark(out)?;
+            ensure!(
+                out.len() - start <= MAX_ROW_BYTES,
+                "line {line}: the row is too long; is a quotation never closed?"
+            );
+            is_quoted ^= mark == Some(b'"');
+            match mark {
+                None if is_quoted => bail!("line {line}: a quotation is never closed"),
+                Some(mark) if is_quoted || mark == b'"' => out.push(mark),
+                Some(_) if out.len() == start => line = self.lines + 1,
+                _ => return Ok((out.len() > start).then_some(line)),
             }
         }
     }
+
+    /// Appends the bytes before the next quote, CR or LF, and returns that. It gives up beyond the longest row.
+    fn read_to_mark(&mut self, out: &mut Vec<u8>) -> Result<Option<u8>> {
+        let start = out.len();
+        while out.len() - start <= MAX_ROW_BYTES
+            && let bytes @ [_, ..] = self.source.fill_buf()?
+        {
+            let at = memchr::memchr3(b'"', b'\r', b'\n', bytes).unwrap_or(bytes.len());
+            let mark = bytes.get(at).copied();
+            out.extend_from_slice(&bytes[..at]);
+            self.source.consume(at + usize::from(mark.is_some()));
+            let follows_cr = std::mem::replace(&mut self.is_after_cr, mark == Some(b'\r')) && at == 0;
+            self.lines += u64::from(mark == Some(b'\r') || mark == Some(b'\n') && !follows_cr);
+            if mark.is_some() {
+                return Ok(mark);
+            }
+        }
+        Ok(None)
+    }
 }
 
-pub fn without_line_end(line: &[u8]) -> &[u8] {
+fn without_line_end(line: &[u8]) -> &[u8] {
     let line = line.strip_suffix(b"\n").unwrap_or(line);
     line.strip_suffix(b"\r").unwrap_or(line)
 }
@@ -119,10 +133,10 @@ mod tests {
 
     #[test]
     fn a_row_is_known_by_the_line_on_which_it_begins() {
-        let text = "a,b\r\n\n\"x\ny\"\"\n\",1\n\r\nlast,2";
+        let text = "a,b\r\n\n\"x\ny\"\"\n\",1\n\r\nold\rlast,2";
         let (mut rows, mut out) = (Rows::new(text.as_bytes()), Vec::new());
         let lines = Vec::from_iter(std::iter::from_fn(|| rows.next(&mut out).unwrap()));
-        assert_eq!((lines, &out[..]), (vec![1, 3, 7], &b"a,b\r\n\"x\ny\"\"\n\",1\nlast,2"[..]));
+        assert_eq!((lines, &out[..]), (vec![1, 3, 7, 8], &b"a,b\"x\ny\"\"\n\",1oldlast,2"[..]));
     }
 
     #[test]

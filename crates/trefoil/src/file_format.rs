@@ -73,6 +73,7 @@ pub fn arrow_type(column: &tokio_postgres::Column) -> Result<DataType> {
 }
 
 /// Appends one field of a row of binary `COPY`.
+#[inline(always)]
 fn put_bytes(bytes: Option<&[u8]>, out: &mut Vec<u8>) {
     out.extend(bytes.map_or(-1, |it| it.len() as i32).to_be_bytes());
     out.extend(bytes.unwrap_or_default());
@@ -87,20 +88,35 @@ pub fn put_time(time: Option<i64>, nanoseconds: i16, out: &mut Vec<u8>) {
     put_bytes(Some(&bytes[..if nanoseconds == 0 { 8 } else { 10 }]), out);
 }
 
-/// Appends any other field, from an array of a table's column.
-pub fn put_field(array: &dyn Array, row: usize, out: &mut Vec<u8>) {
-    if array.is_null(row) {
-        return put_bytes(None, out);
+/// Appends a row's field to a row of binary `COPY`.
+pub type PutField<'a> = Box<dyn Fn(usize, &mut Vec<u8>) + 'a>;
+
+/// For any other field, from an array of a table's column.
+pub fn field_writer(array: &dyn Array) -> PutField<'_> {
+    fn numbers<T: ArrowPrimitiveType, const N: usize>(
+        array: &dyn Array,
+        bytes: impl Fn(T::Native) -> [u8; N] + 'static,
+    ) -> PutField<'_> {
+        let array = array.as_primitive::<T>();
+        Box::new(move |row, out| match array.is_valid(row) {
+            true => put_bytes(Some(&bytes(array.value(row))), out),
+            false => put_bytes(None, out),
+        })
     }
-    let mut put = |bytes: &[u8]| put_bytes(Some(bytes), out);
     match array.data_type() {
-        DataType::Int16 => put(&array.as_primitive::<Int16Type>().value(row).to_be_bytes()),
-        DataType::Int32 => put(&array.as_primitive::<Int32Type>().value(row).to_be_bytes()),
-        DataType::Int64 => put(&array.as_primitive::<Int64Type>().value(row).to_be_bytes()),
-        DataType::Float32 => put(&array.as_primitive::<Float32Type>().value(row).to_be_bytes()),
-        DataType::Float64 => put(&array.as_primitive::<Float64Type>().value(row).to_be_bytes()),
-        DataType::Boolean => put(&[array.as_boolean().value(row).into()]),
-        _ => put(array.as_string_view().value(row).as_bytes()),
+        DataType::Int16 => numbers::<Int16Type, _>(array, i16::to_be_bytes),
+        DataType::Int32 => numbers::<Int32Type, _>(array, i32::to_be_bytes),
+        DataType::Int64 => numbers::<Int64Type, _>(array, i64::to_be_bytes),
+        DataType::Float32 => numbers::<Float32Type, _>(array, f32::to_be_bytes),
+        DataType::Float64 => numbers::<Float64Type, _>(array, f64::to_be_bytes),
+        DataType::Boolean => {
+            let flags = array.as_boolean();
+            Box::new(|row, out| put_bytes(flags.is_valid(row).then_some(&[flags.value(row).into()]), out))
+        }
+        _ => {
+            let texts = array.as_string_view();
+            Box::new(|row, out| put_bytes(texts.is_valid(row).then(|| texts.value(row).as_bytes()), out))
+        }
     }
 }
 

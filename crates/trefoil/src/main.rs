@@ -130,7 +130,7 @@ fn run(command: Command) -> Result<()> {
         Command::Backup(options) => on_this_thread(backup::backup(options)),
         Command::Restore(options) => on_this_thread(backup::restore(options)),
         Command::Import(options) => on_all_cores(import::run(options)),
-        Command::Export(options) => on_all_cores(export::run(options)),
+        Command::Export(options) => on_this_thread(export::run(options)),
         Command::Migrate(options) => on_all_cores(migrate::run(options)),
         Command::Bench(options) => on_all_cores(bench::run(*options)),
         Command::Inspect(options) => inspect::run(options),

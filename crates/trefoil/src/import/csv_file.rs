@@ -2,33 +2,58 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::{ArrayRef, StringViewBuilder};
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::ProgressBar;
 use trefoil_model::ColumnType;
 
-use super::encoder::{Column, Encoder};
+use super::columns::{Column, ColumnOptions, Fate};
+use super::source::{Chunk, Source, Values};
 use crate::csv::{Rows, fields, has_stray_quote, is_padded, unquoted};
+use crate::definition::Definition;
 use crate::file_format::{is_gzip, is_standard_stream};
 
-const CHUNK_BYTES: usize = 1 << 20;
+const CHUNK_BYTES: usize = 512 << 10;
+/// Those that are looked for in a header. Of two that do as well, the later is taken.
+const DELIMITERS: [u8; 4] = *b"|\t;,";
+const OTHER_ENCODING: &str = "give the file's own with --encoding, such as windows-1252";
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "CSV")]
 pub struct CsvOptions {
-    /// CSV has no header, and all the table's columns in their order
+    /// There is no header, and the file has all the table's columns in their order
     #[arg(long)]
     no_header: bool,
 
-    /// What separates CSV's fields
-    #[arg(long, default_value = ",", value_name = "CHARACTER", value_parser = delimiter)]
-    delimiter: u8,
+    /// Passes over so many lines before the header
+    #[arg(long, default_value_t = 0, value_name = "LINES")]
+    skip: u64,
 
-    /// What stands for null in CSV [default: a field with nothing in it]
+    /// Passes over so many rows below the header, such as one of units
+    #[arg(long, default_value_t = 0, value_name = "ROWS")]
+    skip_after_header: u16,
+
+    /// Leaves out so many rows at the end, such as one of totals
+    #[arg(long, default_value_t = 0, value_name = "ROWS")]
+    skip_footer: u16,
+
+    /// What separates fields [default: the comma, semicolon, tab or bar between the header's names]
+    #[arg(long, value_name = "CHARACTER", value_parser = delimiter)]
+    delimiter: Option<u8>,
+
+    /// How the text is encoded, such as windows-1252 or shift_jis [default: UTF-8, or as a byte order mark says]
+    #[arg(long, value_name = "NAME", value_parser = encoding)]
+    encoding: Option<&'static Encoding>,
+
+    /// What stands for null. It may be given several times [default: a field with nothing in it]
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
-    null: Option<String>,
+    null: Vec<String>,
 
     /// What to do with spaces around a field, outside quotes [default: trim if the header has them too, or
     /// a number or a time in the same row]
@@ -44,102 +69,210 @@ enum Spaces {
 
 fn delimiter(text: &str) -> Result<u8> {
     match text.as_bytes() {
+        b"\\t" | b"tab" => Ok(b'\t'),
         &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
         _ => bail!("it must be one ASCII character, and not a quote or a line break"),
     }
 }
 
-pub fn read(
-    file: &Path,
-    options: &CsvOptions,
-    bar: &ProgressBar,
-    encoder: &mut Encoder,
-) -> Result<()> {
-    let (mut rows, mut row, mut spaces) = (open(file, bar)?, Vec::new(), options.spaces);
-    let mut line = Some(rows.next(&mut row)?.context("the file is empty")?);
-    let mut names = encoder.table.columns.clone();
-    if !options.no_header {
-        let header = std::mem::take(&mut row);
-        let header = Vec::from_iter(fields(&header, options.delimiter));
-        let name = |field: &&[u8]| String::from_utf8(unquoted(field.trim_ascii()).into());
-        let read = header.iter().map(name).collect::<Result<_, _>>();
-        names = read.context("line 1: the header is not UTF-8")?;
-        spaces = spaces.or(header.iter().any(|it| is_padded(it)).then_some(Spaces::Trim));
-        line = rows.next(&mut row)?;
-    }
-    let columns = encoder.begin(names, "line")?;
-    let mut texts = Vec::from_iter(columns.iter().map(|_| StringViewBuilder::with_capacity(0)));
-    let (mut lines, mut bytes) = (Vec::new(), 0);
-    while let Some(number) = line {
-        if let Err(fault) = add_row(&row, options, spaces, &columns, &mut texts) {
-            bail!("line {number}{fault}");
-        }
-        lines.push(number);
-        bytes += row.len();
-        row.clear();
-        line = rows.next(&mut row)?;
-        if line.is_none() || lines.len() == super::CHUNK_ROWS || bytes >= CHUNK_BYTES {
-            let arrays = texts.iter_mut().map(|it| Arc::new(it.finish()) as ArrayRef);
-            encoder.push(&Vec::from_iter(arrays), &std::mem::take(&mut lines))?;
-            bytes = 0;
-        }
-    }
-    Ok(())
+fn encoding(name: &str) -> Result<&'static Encoding> {
+    trefoil_sql::literal::encoding(name).context("no encoding has that name")
 }
 
-fn open(file: &Path, bar: &ProgressBar) -> Result<Rows<impl BufRead + use<>>> {
-    let mut source: Box<dyn Read> = match is_standard_stream(file) {
+/// `table` is none if it is still to be made.
+pub fn open(
+    file: &Path,
+    options: &CsvOptions,
+    (table, columns): (Option<&Definition>, &ColumnOptions),
+    bar: &ProgressBar,
+) -> Result<Source> {
+    let (mut rows, mut options) = (rows_of(file, options, bar)?, options.clone());
+    rows.skip(options.skip)?;
+    let (mut waiting, mut not_a_header) = (Lines::default(), String::new());
+    let is_empty = if options.skip > 0 { "the file has no more lines than --skip" } else { "the file is empty" };
+    ensure!(waiting.read(&mut rows)?, is_empty);
+    let names = if options.no_header {
+        table.context("a table cannot be made without a header")?.columns.clone()
+    } else {
+        let Lines { text, rows } = std::mem::take(&mut waiting);
+        let line = rows[0].1;
+        let header = options.text(&text).map_err(|(_, why)| anyhow!("line {line}: the header {why}"))?;
+        let names = |delimiter| {
+            let name = |field: &[u8]| String::from_utf8_lossy(&unquoted(field.trim_ascii())).into_owned();
+            Vec::from_iter(fields(header.as_bytes(), delimiter).map(name))
+        };
+        let fit = |&delimiter: &u8| {
+            let names = names(delimiter);
+            (names.iter().filter_map(|name| columns.find(table?, name)).count(), names.len())
+        };
+        options.delimiter = options.delimiter.or_else(|| DELIMITERS.into_iter().max_by_key(fit));
+        let is_padded = fields(&text, options.delimiter()).any(is_padded);
+        options.spaces = options.spaces.or(is_padded.then_some(Spaces::Trim));
+        not_a_header = format!(
+            " If line {line} is not the header, give --skip with the number of lines above that, or --no-header."
+        );
+        names(options.delimiter())
+    };
+    for _ in 0..options.skip_after_header {
+        rows.next(&mut Vec::new())?;
+    }
+
+    let (options, mut has_ended) = (Arc::new(options), false);
+    let mut next = move || -> Result<Option<Chunk>> {
+        let footer = usize::from(options.skip_footer);
+        while !has_ended && (waiting.text.len() < CHUNK_BYTES || waiting.rows.len() <= footer) {
+            has_ended = !waiting.read(&mut rows)?;
+        }
+        let (lines, options) = (waiting.take_all_but(footer), options.clone());
+        Ok((!lines.rows.is_empty()).then(|| Box::new(move |columns: &_| lines.parse(&options, columns)) as Chunk))
+    };
+    let chunks = Box::new(std::iter::from_fn(move || next().transpose()));
+    Ok(Source { names, unit: "line", not_a_header, chunks })
+}
+
+fn rows_of(file: &Path, options: &CsvOptions, bar: &ProgressBar) -> Result<Rows<impl BufRead + Send + use<>>> {
+    let mut source: Box<dyn Read + Send> = match is_standard_stream(file) {
         true => Box::new(std::io::stdin()),
         false => Box::new(bar.wrap_read(File::open(file)?)),
     };
     if is_gzip(file) {
         source = Box::new(flate2::read::MultiGzDecoder::new(source));
     }
-    let mut source = BufReader::with_capacity(1 << 20, source);
-    if source.fill_buf()?.starts_with("\u{feff}".as_bytes()) {
-        source.consume('\u{feff}'.len_utf8());
-    }
-    Ok(Rows::new(source))
+    let mut decoder = DecodeReaderBytesBuilder::new();
+    decoder.encoding(options.other_encoding()).utf8_passthru(true).bom_override(true).strip_bom(true);
+    Ok(Rows::new(BufReader::with_capacity(1 << 20, decoder.build(source))))
 }
 
-/// Its error is to follow the row's place.
-fn add_row(
-    row: &[u8],
-    options: &CsvOptions,
-    spaces: Option<Spaces>,
-    columns: &[Column],
-    texts: &mut [StringViewBuilder],
-) -> Result<()> {
-    let fields = Vec::from_iter(fields(row, options.delimiter));
-    ensure!(fields.len() <= columns.len(), ": there is extra data after the last column");
-    if let Some(Column { name, .. }) = columns.get(fields.len()) {
-        bail!(", column \"{name}\": its data is missing");
-    }
-    let shows_padding =
-        |(field, column): (&&[u8], &Column)| column.ty != ColumnType::Text && is_padded(field);
-    let spaces = spaces.or(fields.iter().zip(columns).any(shows_padding).then_some(Spaces::Trim));
-    let null = options.null.as_deref().unwrap_or_default().as_bytes();
-    for ((written, Column { name, is_tag, .. }), texts) in
-        fields.into_iter().zip(columns).zip(texts)
-    {
-        let field = if spaces == Some(Spaces::Trim) { written.trim_ascii() } else { written };
-        if field == null || written == null {
-            texts.append_null();
-            continue;
+/// Some rows as they are written.
+#[derive(Default)]
+struct Lines {
+    /// Each is followed by a line break.
+    text: Vec<u8>,
+    /// Where each is in that, and the line that it begins on.
+    rows: Vec<(Range<usize>, u64)>,
+}
+
+impl Lines {
+    /// Adds the next row that has anything but spaces and delimiters, and says whether there was one.
+    fn read(&mut self, rows: &mut Rows<impl BufRead>) -> Result<bool> {
+        let start = self.text.len();
+        while let Some(line) = rows.next(&mut self.text)? {
+            let mut marks = self.text[start..].iter().filter(|it| !it.is_ascii_whitespace());
+            if marks.next().is_some_and(|first| !DELIMITERS.contains(first) || marks.any(|it| it != first)) {
+                self.rows.push((start..self.text.len(), line));
+                self.text.push(b'\n');
+                return Ok(true);
+            }
+            self.text.truncate(start);
         }
-        ensure!(
-            !has_stray_quote(field),
-            ", column \"{name}\": it has a stray quote; put the whole field in quotes, and double those within it"
-        );
-        let text = unquoted(field);
-        let Ok(text) = str::from_utf8(&text) else { bail!(", column \"{name}\": it is not UTF-8") };
-        ensure!(
-            !(*is_tag && spaces.is_none() && is_padded(field)),
-            ", column \"{name}\": there are spaces around {:?}, which may or may not be part of \
-             the tag; give --spaces trim or --spaces keep",
-            trefoil_scalar::text::excerpt(text.trim())
-        );
-        texts.append_value(text);
+        Ok(false)
     }
-    Ok(())
+
+    fn take_all_but(&mut self, last: usize) -> Self {
+        let mut rows = self.rows.split_off(self.rows.len().saturating_sub(last));
+        let start = rows.first().map_or(self.text.len(), |it| it.0.start);
+        rows.iter_mut().for_each(|(at, _)| *at = at.start - start..at.end - start);
+        let mut text = Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 8);
+        text.extend(self.text.drain(start..));
+        std::mem::replace(self, Self { text, rows })
+    }
+
+    fn parse(&self, options: &CsvOptions, columns: &[Column]) -> Result<Values> {
+        let text = options.text(&self.text).map_err(|(at, why)| {
+            let (row, line) = &self.rows[self.rows.partition_point(|it| it.0.end <= at)];
+            let column = columns.get(fields(&self.text[row.start..at], options.delimiter()).count() - 1);
+            anyhow!("line {line}, column \"{}\": it {why}", column.map_or("", |it| &it.name))
+        })?;
+        let room = |column: &Column| if column.is_read() { self.rows.len() } else { 0 };
+        let mut texts = Vec::from_iter(columns.iter().map(|it| StringViewBuilder::with_capacity(room(it))));
+        let mut written = Vec::new();
+        for (at, line) in &self.rows {
+            let (row, mut start) = (&text[at.clone()], 0);
+            written.clear();
+            written.extend(fields(row.as_bytes(), options.delimiter()).map(|field| {
+                start += field.len() + 1;
+                &row[start - 1 - field.len()..start - 1]
+            }));
+            let has_quotes = memchr::memchr(b'"', row.as_bytes()).is_some();
+            if let Err(fault) = options.add_row(&written, has_quotes, columns, &mut texts) {
+                bail!("line {line}{fault}");
+            }
+        }
+        let columns = texts.iter_mut().map(|it| Arc::new(it.finish()) as ArrayRef).collect();
+        Ok(Values { columns, places: self.rows.iter().map(|it| it.1).collect() })
+    }
+}
+
+impl CsvOptions {
+    fn delimiter(&self) -> u8 {
+        self.delimiter.unwrap_or(b',')
+    }
+
+    fn other_encoding(&self) -> Option<&'static Encoding> {
+        self.encoding.filter(|it| *it != encoding_rs::UTF_8)
+    }
+
+    /// Decoded bytes as text, or where and why they are none.
+    fn text<'a>(&self, bytes: &'a [u8]) -> Result<&'a str, (usize, String)> {
+        let refusal = |at, encoding: &Encoding| (at, format!("is not {}; {OTHER_ENCODING}", encoding.name()));
+        let text = str::from_utf8(bytes).map_err(|it| refusal(it.valid_up_to(), encoding_rs::UTF_8))?;
+        // The decoder puts this in the place of what it cannot read.
+        let replaced = self.other_encoding().and_then(|it| Some(refusal(text.find('\u{fffd}')?, it)));
+        replaced.map_or(Ok(text), Err)
+    }
+
+    /// Its error is to follow the row's place.
+    fn add_row(
+        &self,
+        fields: &[&str],
+        has_quotes: bool,
+        columns: &[Column],
+        texts: &mut [StringViewBuilder],
+    ) -> Result<()> {
+        let is_blank = |field: &str| matches!(field.trim_ascii(), "" | "\"\"");
+        ensure!(
+            fields.iter().skip(columns.len()).all(|it| is_blank(it)),
+            ": there is extra data after the last column\nA text or a number that has a {:?} in it must be in quotes.",
+            char::from(self.delimiter())
+        );
+        if let Some(Column { name, .. }) = columns.iter().skip(fields.len()).find(|it| it.fate != Fate::Blank) {
+            bail!(", column \"{name}\": its data is missing\n{}", super::times::NOT_DATA);
+        }
+        let shows_padding = |(field, column): (&&str, &Column)| column.ty != ColumnType::Text && is_padded(field.as_bytes());
+        let spaces = self.spaces.or_else(|| fields.iter().zip(columns).any(shows_padding).then_some(Spaces::Trim));
+        for (at, ((&written, column), texts)) in fields.iter().zip(columns).zip(texts).enumerate() {
+            let name = &column.name;
+            let field = if spaces == Some(Spaces::Trim) { written.trim_ascii() } else { written };
+            // Even in a column that is left out, one could swallow other rows.
+            ensure!(
+                !(has_quotes && has_stray_quote(field.as_bytes())),
+                ", column \"{name}\": it has a stray quote; put the whole field in quotes, and double those within it"
+            );
+            if !column.is_read() {
+                ensure!(
+                    column.fate != Fate::Blank || is_blank(field),
+                    ": column {} has a value, and no name\nGive --ignore-unknown, or --rename \"=COLUMN\".",
+                    at + 1
+                );
+                continue;
+            }
+            let is_null = |text: &str| self.null.iter().any(|it| it == text);
+            let bytes = if has_quotes { unquoted(field.as_bytes()) } else { field.as_bytes().into() };
+            let text = if has_quotes { str::from_utf8(&bytes)? } else { field };
+            // Only a text can be empty, or be what stands for null.
+            let is_null = match column.ty {
+                ColumnType::Text if self.null.is_empty() => field.is_empty(),
+                ColumnType::Text => is_null(field) || is_null(written),
+                _ => text.is_empty() || is_null(text) || is_null(written),
+            };
+            ensure!(
+                is_null || !(column.is_tag && spaces.is_none() && is_padded(field.as_bytes())),
+                ", column \"{name}\": there are spaces around {:?}, which may or may not be part of \
+                 the tag; give --spaces trim or --spaces keep",
+                trefoil_scalar::text::excerpt(text.trim())
+            );
+            texts.append_option((!is_null).then_some(text));
+        }
+        Ok(())
+    }
 }

@@ -1,160 +1,221 @@
-//! Turns the columns that files are read as into batches of binary `COPY`.
+//! Turns a chunk of a file into rows of binary `COPY`. Chunks are encoded side by side.
+//!
+//! A row begins with its key, in the table's order, whatever order the file has.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
-use arrow::array::ArrayRef;
-use bytes::Bytes;
-use tokio::sync::mpsc;
-use trefoil_model::{ColumnType, Error, find_named};
-use xxhash_rust::xxh3::xxh3_128;
+use anyhow::{Result, anyhow};
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
+use trefoil_model::{ColumnType, Error};
+use trefoil_session::RoundedOff;
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
-use super::repeats::Repeats;
-use super::times::Times;
-use super::values::{convert, plain};
+use super::columns::{Fate, Mapping};
+use super::numbers::NumberOptions;
+use super::source::{Chunk, Values};
+use super::times::{Instants, Times};
+use super::values::{Converted, plain};
 use crate::definition::Definition;
-use crate::file_format::{put_field, put_time};
-use crate::loader::BATCH_BYTES;
+use crate::file_format::{PutField, field_writer, put_time};
 
-/// Some rows of one file, ready to be sent.
-pub struct Batch {
-    pub columns: Vec<String>,
-    pub rows: Bytes,
-    /// What the file's rows are counted in: `line` or `row`.
-    pub unit: &'static str,
-    /// The number of that for each row, from 1.
-    pub places: Vec<u64>,
-    pub ends_file: bool,
+/// How the values of all the files are read.
+pub struct Conventions {
+    pub times: Times,
+    pub numbers: NumberOptions,
 }
 
-/// A column of a file.
-#[derive(Clone)]
-pub struct Column {
-    pub name: String,
-    pub ty: ColumnType,
-    pub is_tag: bool,
-}
-
+/// What is the same for all the chunks of one file.
 pub struct Encoder {
-    pub table: Arc<Definition>,
-    times: Times,
-    repeats: Repeats,
-    batches: mpsc::Sender<Batch>,
-    file: OpenFile,
+    table: Arc<Definition>,
+    conventions: Arc<Conventions>,
+    mapping: Mapping,
+    unit: &'static str,
+    /// The table's columns that its rows have.
+    sent: Vec<usize>,
 }
 
 #[derive(Default)]
-struct OpenFile {
-    columns: Vec<Column>,
-    /// Where the tags are among those, in the table's order.
-    tags: Vec<usize>,
-    unit: &'static str,
-    /// The keys that it has had with a time that comes twice.
-    seen_once: HashSet<u128>,
-    rows: Vec<u8>,
-    places: Vec<u64>,
+pub struct Encoded {
+    pub bytes: Vec<u8>,
+    pub rows: Vec<Row>,
+    /// The rows whose times come twice, each as it is if its series has had that time before.
+    pub later: Vec<(usize, Vec<u8>, u128)>,
 }
 
-const NO_ROOM: &str = "cannot keep the rows' keys in a temporary file; TMPDIR names its folder";
+pub struct Row {
+    /// Where its bytes end.
+    pub end: usize,
+    /// In its file.
+    pub place: u64,
+    /// A hash of its key.
+    pub key: u128,
+}
+
+/// A column in the type of the table's.
+enum Typed {
+    Times(Vec<Option<Instants>>, RoundedOff),
+    Other(ArrayRef),
+}
+
+/// Which of a column's values a row gets.
+#[derive(Clone, Copy)]
+enum Pick {
+    Row,
+    Only,
+    /// The name of the column that the row is unpivoted from.
+    Name,
+}
+
+/// One row to be sent.
+#[derive(Clone, Copy)]
+struct Cell {
+    row: usize,
+    /// Among the columns that are unpivoted.
+    column: usize,
+    /// Which of its [`Instants`] its time is.
+    instant: usize,
+}
 
 impl Encoder {
-    pub fn new(table: Arc<Definition>, times: Times, batches: mpsc::Sender<Batch>) -> Self {
-        Self { table, times, batches, repeats: Repeats::new(), file: OpenFile::default() }
+    pub fn new(table: Arc<Definition>, conventions: Arc<Conventions>, mapping: Mapping, unit: &'static str) -> Self {
+        let is_given = |&at: &usize| mapping.sources(at).count() + mapping.flags_for(at) > 0;
+        let mut sent = Vec::from_iter((0..table.columns.len()).filter(is_given));
+        sent.sort_by_key(|&at| (!table.is_key(&table.columns[at]), table.columns[at] != table.time));
+        Self { table, conventions, mapping, unit, sent }
     }
 
-    /// Begins a file that has columns of these names, and whose rows are counted in `unit`.
-    pub fn begin(&mut self, names: Vec<String>, unit: &'static str) -> Result<Vec<Column>> {
-        let table = &self.table;
-        let column = |name: &String| {
-            let at = find_named(table.columns.iter().map(String::as_str).zip(0_usize..), name);
-            let at = at.with_context(|| format!("column \"{name}\" is not in the table"))?;
-            let name = table.columns[at].clone();
-            Ok(Column { ty: table.types[at], is_tag: table.tags.contains(&name), name })
-        };
-        let columns = names.iter().map(column).collect::<Result<Vec<_>>>()?;
-        let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
-        let tags = table.tags.iter().filter_map(|tag| names.iter().position(|it| it == tag));
-        self.file = OpenFile { columns, tags: tags.collect(), unit, ..OpenFile::default() };
-        self.repeats.begin(names.into_iter().filter(|it| !table.is_key(it)).collect());
-        Ok(self.file.columns.clone())
+    /// The names of the columns that its rows have.
+    pub fn columns(&self) -> Vec<String> {
+        self.sent.iter().map(|&at| self.table.columns[at].clone()).collect()
     }
 
-    /// Adds some rows, each of which has a place in its file.
-    pub fn push(&mut self, read: &[ArrayRef], places: &[u64]) -> Result<()> {
-        let (mut arrays, mut times) = (Vec::new(), vec![None; places.len()]);
-        let mut rounded_off = trefoil_session::RoundedOff::default();
-        for (array, Column { name, ty, .. }) in read.iter().zip(&self.file.columns) {
-            let bad_row = |(row, error): (usize, Error)| {
-                let place = format!("{} {}, column \"{name}\"", self.file.unit, places[row]);
-                let hint = error.hint.as_ref().map(|it| format!("\n{it}")).unwrap_or_default();
-                anyhow!("{place}: {} (SQLSTATE {}){hint}", error.message, error.kind.sqlstate())
-            };
-            let plain = plain(array, *ty).map_err(bad_row)?;
-            if *ty == ColumnType::Timestamp {
-                times = self.times.read(&plain).map_err(bad_row)?;
-                let read = Vec::from_iter(times.iter().map(|it| it.unwrap_or_default()[0]));
-                let sent = if plain.data_type().is_string() { &plain } else { array };
-                rounded_off.note_array(0, sent, &read);
-                arrays.push(None);
-            } else {
-                arrays.push(Some(convert(&plain, *ty).map_err(bad_row)?));
+    pub fn encode(&self, chunk: Chunk) -> Result<Encoded> {
+        let Mapping { columns, unpivot, .. } = &self.mapping;
+        let values = chunk(columns)?;
+        let (mut names, mut unpivoted) = (Vec::new(), Vec::new());
+        for (at, column) in columns.iter().enumerate() {
+            if let Fate::Unpivoted(name) = &column.fate {
+                names.push(name.as_str());
+                unpivoted.push(self.typed_at(&values, at, &values.columns[at])?);
             }
         }
-        let mut key = Vec::new();
-        for (row, (instants, &place)) in times.into_iter().zip(places).enumerate() {
-            key.resize(size_of::<i64>(), 0);
-            for tag in self.file.tags.iter().flat_map(|&at| &arrays[at]) {
-                put_field(tag.as_ref(), row, &mut key);
-            }
-            let mut hash_at = |time: i64| {
-                key[..size_of::<i64>()].copy_from_slice(&time.to_le_bytes());
-                xxh3_128(&key)
-            };
-            let time = instants.map(|[first, later]| {
-                if first == later || self.file.seen_once.insert(hash_at(first)) {
-                    first
-                } else {
-                    later
-                }
-            });
-            self.repeats.add(hash_at(time.unwrap_or_default())).context(NO_ROOM)?;
+        let is_unpivoted = |&column: &usize| unpivot.is_some_and(|[_, value]| value == column);
+        let typed = self.sent.iter().map(|it| (!is_unpivoted(it)).then(|| self.column(*it, &values, &names)).transpose());
+        let typed = typed.collect::<Result<Vec<_>>>()?;
+        let writers = Vec::from_iter(typed.iter().map(|it| it.as_ref().map(|(typed, pick)| (typed.writers(), *pick))));
+        let unpivoted_writers = Vec::from_iter(unpivoted.iter().map(Typed::writers));
 
-            let rows = &mut self.file.rows;
-            rows.extend((arrays.len() as u16).to_be_bytes());
-            for array in &arrays {
-                match array {
-                    Some(array) => put_field(array.as_ref(), row, rows),
-                    None => put_time(time, rounded_off.of(row), rows),
+        let time = self.sent.first().filter(|&&at| self.table.columns[at] == self.table.time);
+        let times = match typed.first().filter(|_| time.is_some()) {
+            Some(Some((Typed::Times(times, _), pick))) => Some((times, *pick)),
+            _ => None,
+        };
+        let keys = self.sent.iter().filter(|&&at| self.table.is_key(&self.table.columns[at])).count();
+        let instants = |cell: Cell| times.and_then(|(times, pick)| times[pick.of(cell)]).unwrap_or_default();
+        // Returns the hash of its key, in which the time's nanoseconds do not count.
+        let put = |cell: Cell, out: &mut Vec<u8>| {
+            out.extend((writers.len() as u16).to_be_bytes());
+            let mut tags = out.len()..out.len();
+            for (at, writer) in writers.iter().enumerate() {
+                match writer {
+                    Some((writers, pick)) => writers[cell.instant](pick.of(cell), out),
+                    None => unpivoted_writers[cell.column][cell.instant](cell.row, out),
+                }
+                if at < keys {
+                    tags = if at == 0 && times.is_some() { out.len() } else { tags.start }..out.len();
                 }
             }
-            self.file.places.push(place);
-            if rows.len() >= BATCH_BYTES {
-                self.send(false)?;
+            let series = xxh3_128(&out[tags]);
+            xxh3_128_with_seed(&series.to_le_bytes(), instants(cell)[cell.instant] as u64)
+        };
+
+        let mut encoded = Encoded::default();
+        for (row, &place) in values.places.iter().enumerate() {
+            for column in (0..unpivoted.len().max(1)).filter(|&at| unpivoted.get(at).is_none_or(|it| it.has(row))) {
+                let cell = Cell { row, column, instant: 0 };
+                if let [earlier, later] = instants(cell) && earlier != later {
+                    let mut bytes = Vec::new();
+                    let key = put(Cell { instant: 1, ..cell }, &mut bytes);
+                    encoded.later.push((encoded.rows.len(), bytes, key));
+                }
+                let key = put(cell, &mut encoded.bytes);
+                encoded.rows.push(Row { end: encoded.bytes.len(), place, key });
             }
         }
-        Ok(())
+        Ok(encoded)
     }
 
-    /// Even a batch without rows is sent, so that the cluster checks the columns and the right to write.
-    pub fn end_file(&mut self) -> Result<()> {
-        self.send(true)
-    }
-
-    fn send(&mut self, ends_file: bool) -> Result<()> {
-        let OpenFile { columns, unit, rows, places, .. } = &mut self.file;
-        let batch = Batch {
-            columns: columns.iter().map(|it| it.name.clone()).collect(),
-            rows: std::mem::take(rows).into(),
-            unit,
-            places: std::mem::take(places),
-            ends_file,
+    /// The values for one of the table's columns, given the `names` of those that are unpivoted.
+    fn column(&self, column: usize, values: &Values, names: &[&str]) -> Result<(Typed, Pick)> {
+        let of_flag = |flag: &str, texts: &[&str]| {
+            let texts: ArrayRef = Arc::new(StringViewArray::from_iter_values(texts));
+            let typed = self.typed(&texts, self.table.types[column]);
+            typed.map_err(|(_, error)| fault(flag, &self.table.columns[column], &error))
         };
-        self.batches.blocking_send(batch).context("nothing more is wanted")
+        let constant = self.mapping.constants.iter().find(|it| it.0 == column);
+        Ok(match (&Vec::from_iter(self.mapping.sources(column))[..], constant) {
+            (&[only], _) => (self.typed_at(values, only, &values.columns[only])?, Pick::Row),
+            (&[date, clock], _) => {
+                let text = |at: usize| self.located(values, at, plain(&values.columns[at], ColumnType::Text));
+                let (dates, clocks) = (text(date)?, text(clock)?);
+                let both = dates.as_string_view().iter().zip(clocks.as_string_view());
+                let joined = StringViewArray::from_iter(both.map(|(date, clock)| Some(format!("{} {}", date?, clock?))));
+                (self.typed_at(values, date, &(Arc::new(joined) as _))?, Pick::Row)
+            }
+            (_, Some((_, text))) => (of_flag("--set", &[text])?, Pick::Only),
+            _ => (of_flag("--unpivot", names)?, Pick::Name),
+        })
     }
 
-    /// Returns how many rows replaced values of earlier ones.
-    pub fn finish(self) -> Result<u64> {
-        self.repeats.count().context(NO_ROOM)
+    fn typed_at(&self, values: &Values, at: usize, array: &ArrayRef) -> Result<Typed> {
+        self.located(values, at, self.typed(array, self.mapping.columns[at].ty))
+    }
+
+    fn typed(&self, array: &ArrayRef, ty: ColumnType) -> Converted<Typed> {
+        let Conventions { times, numbers } = &*self.conventions;
+        match ty {
+            ColumnType::Timestamp => times.read(array).map(|(times, rest)| Typed::Times(times, rest)),
+            _ => numbers.convert(&plain(array, ty)?, ty).map(Typed::Other),
+        }
+    }
+
+    fn located<T>(&self, values: &Values, column: usize, outcome: Converted<T>) -> Result<T> {
+        outcome.map_err(|(row, error)| {
+            fault(&format!("{} {}", self.unit, values.places[row]), &self.mapping.columns[column].name, &error)
+        })
+    }
+}
+
+fn fault(place: &str, column: &str, error: &Error) -> anyhow::Error {
+    let hint = error.hint.as_ref().map(|it| format!("\n{it}")).unwrap_or_default();
+    anyhow!("{place}, column \"{column}\": {} (SQLSTATE {}){hint}", error.message, error.kind.sqlstate())
+}
+
+impl Typed {
+    fn has(&self, row: usize) -> bool {
+        match self {
+            Self::Times(times, _) => times[row].is_some(),
+            Self::Other(array) => array.is_valid(row),
+        }
+    }
+
+    /// One for each of a row's [`Instants`].
+    fn writers(&self) -> [PutField<'_>; 2] {
+        [0, 1].map(|instant| match self {
+            Self::Times(times, rest) => Box::new(move |row: usize, out: &mut Vec<u8>| {
+                put_time(times[row].map(|it| it[instant]), rest.of(row), out)
+            }),
+            Self::Other(array) => field_writer(array),
+        })
+    }
+}
+
+impl Pick {
+    fn of(self, cell: Cell) -> usize {
+        match self {
+            Self::Row => cell.row,
+            Self::Only => 0,
+            Self::Name => cell.column,
+        }
     }
 }

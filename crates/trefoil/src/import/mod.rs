@@ -1,12 +1,17 @@
 //! `trefoil import`: CSV and Parquet files into a table.
 //!
-//! One thread reads the files as columns, converts them and encodes batches, while the [`Loader`] sends
-//! the batch before.
+//! One thread reads a file in chunks, several convert and encode those, and the [`Loader`] sends the batch before.
 
+mod batcher;
+mod columns;
+mod create;
 mod csv_file;
 mod encoder;
+mod numbers;
 mod parquet_file;
 mod repeats;
+mod source;
+mod time_format;
 mod times;
 mod values;
 
@@ -19,7 +24,8 @@ use console::style;
 use serde_json::json;
 use tokio::sync::mpsc;
 
-use self::encoder::{Batch, Encoder};
+use self::batcher::{Batch, Batcher};
+use self::encoder::{Conventions, Encoder};
 use self::times::Times;
 use crate::client;
 use crate::definition::Definition;
@@ -27,12 +33,9 @@ use crate::display::{self, count, counted};
 use crate::file_format::{Format, is_standard_stream};
 use crate::loader::{BadRow, Loader};
 
-/// How many rows are converted at a time.
-const CHUNK_ROWS: usize = 8192;
-
 #[derive(clap::Args)]
 pub struct Options {
-    /// The table, which must exist
+    /// The table
     table: String,
 
     /// Files whose columns are named like the table's: NAME.csv, NAME.csv.gz, NAME.parquet, or - for
@@ -45,16 +48,27 @@ pub struct Options {
     format: Option<Format>,
 
     #[command(flatten)]
+    client: client::Options,
+
+    #[command(flatten)]
     csv: csv_file::CsvOptions,
+
+    #[command(flatten)]
+    columns: columns::ColumnOptions,
+
+    #[command(flatten)]
+    numbers: numbers::NumberOptions,
 
     #[command(flatten)]
     times: times::TimeOptions,
 
     #[command(flatten)]
-    client: client::Options,
+    create: create::CreateOptions,
 }
 
-pub async fn run(Options { table, files, format, csv, times, client }: Options) -> Result<()> {
+pub async fn run(options: Options) -> Result<()> {
+let Options { table, files, format, client, csv, columns, numbers, times, create } = options;
+numbers.check()?;
     let formats = files.iter().map(|file| Format::of(file, format)).collect::<Result<Vec<_>>>()?;
     let size = |file: &PathBuf| match is_standard_stream(file) {
         true => Ok(0),
@@ -67,21 +81,36 @@ pub async fn run(Options { table, files, format, csv, times, client }: Options) 
     let mut loader = Loader::connect(login.clone()).await?;
     let settings = login.postgres.get_options().unwrap_or_default();
     let times = Times::new(times, &loader.client, settings).await?;
+let conventions = Arc::new(Conventions { times, numbers });
     let name = client::without_schema(&table);
-    let definition = Arc::new(Definition::read(&loader.client, name).await?);
-
-    let (batches, mut ready) = mpsc::channel(1);
     let (paths, progress) = (files.clone(), bar.clone());
-    let reading = tokio::task::spawn_blocking(move || {
-        let mut encoder = Encoder::new(definition, times, batches);
-        for (path, format) in paths.iter().zip(formats) {
-            match format {
-                Format::Csv => csv_file::read(path, &csv, &progress, &mut encoder)?,
-                Format::Parquet => parquet_file::read(path, &progress, &mut encoder)?,
-            }
-            encoder.end_file()?;
+    let open = move |at: usize, table: Option<&Definition>, columns: &_| match formats[at] {
+        Format::Csv => csv_file::open(&paths[at], &csv, (table, columns), &progress),
+        Format::Parquet => parquet_file::open(&paths[at], &progress),
+    };
+    let (definition, mut first) = match Definition::read(&loader.client, name).await {
+        Err(error) if format!("{error:#}").contains("42P01") => {
+            anyhow::ensure!(create.create, "{error:#}\nTo make it from the file, give --create.");
+            let in_file = |error| anyhow!("{}: {error:#}", files[0].display());
+            let mut source = open(0, None, &columns).map_err(in_file)?;
+            let statement = create.statement(name, &mut source, &columns, &conventions).map_err(in_file)?;
+            loader.client.run(&statement).await?;
+            bar.suspend(|| eprintln!("{statement}"));
+            (Definition::read(&loader.client, name).await?, Some(source))
         }
-        encoder.finish()
+        definition => (definition?, None),
+    };
+
+    let (definition, (batches, mut ready), count_of_files) = (Arc::new(definition), mpsc::channel(1), files.len());
+    let reading = tokio::task::spawn_blocking(move || {
+        let mut batcher = Batcher::new(definition.clone(), batches);
+        for at in 0..count_of_files {
+            let source = first.take().map_or_else(|| open(at, Some(&definition), &columns), Ok)?;
+            let mapping = columns.map(&definition, &source.names, &source.not_a_header)?;
+            let encoder = Encoder::new(definition.clone(), conventions.clone(), mapping, source.unit);
+            batcher.add_file(source, encoder)?;
+        }
+        batcher.finish()
     });
     let (started, mut saved, mut files_saved) = (Instant::now(), 0, 0);
     let sending = async {
@@ -129,5 +158,10 @@ fn locate(error: anyhow::Error, batch: &Batch) -> anyhow::Error {
         });
         Some(anyhow!("{}{}", place(row)?, other.unwrap_or(fault)))
     });
-    located.unwrap_or(error)
+    located.unwrap_or_else(|| match format!("{error:#}") {
+        text if text.contains("23502") => {
+            anyhow!("{text}\nIf the file lacks it, give --set COLUMN=VALUE. If it has another name there, give --rename.")
+        }
+        _ => error,
+    })
 }

@@ -11,26 +11,33 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 
-use super::encoder::Encoder;
+use super::columns::Column;
+use super::source::{Chunk, Source, Values};
 
-pub fn read(file: &Path, bar: &ProgressBar, encoder: &mut Encoder) -> Result<()> {
+/// How many values are converted at a time.
+const CHUNK_VALUES: usize = 64 << 10;
+
+pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
     let file = File::open(file)?;
-    let (bytes, start) = (file.metadata()?.len(), bar.position());
-    let reader = open(file)?;
+    let (bytes, start, bar) = (file.metadata()?.len(), bar.position(), bar.clone());
+    let reader = reader(file)?;
     let total = reader.metadata().file_metadata().num_rows().max(1);
-    encoder.begin(reader.schema().fields().iter().map(|it| it.name().clone()).collect(), "row")?;
+    let names = Vec::from_iter(reader.schema().fields().iter().map(|it| it.name().clone()));
+    let batches = reader.with_batch_size((CHUNK_VALUES / names.len().max(1)).clamp(1, 8192)).build()?;
     let mut read = 0;
-    for batch in reader.with_batch_size(super::CHUNK_ROWS).build()? {
+    let chunks = batches.map(move |batch| {
         let batch = batch.with_context(|| format!("after row {read}"))?;
-        encoder.push(batch.columns(), &Vec::from_iter((read + 1..).take(batch.num_rows())))?;
+        let places = Vec::from_iter((read + 1..).take(batch.num_rows()));
         read += batch.num_rows() as u64;
         bar.set_position(start + (bytes as f64 * read as f64 / total as f64) as u64);
-    }
-    Ok(())
+        let values = move |_: &[Column]| Ok(Values { columns: batch.columns().to_vec(), places: places.clone() });
+        Ok(Box::new(values) as Chunk)
+    });
+    Ok(Source { names, unit: "row", not_a_header: String::new(), chunks: Box::new(chunks) })
 }
 
 /// Times in the old type INT96 are read as microseconds. As nanoseconds, those after 2262 would wrap around.
-fn open(file: File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
+fn reader(file: File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
     let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
     let mut fields = metadata.schema().fields().to_vec();
     for (field, stored) in

@@ -7,8 +7,10 @@ use trefoil_model::{ColumnType, ErrorKind, Result};
 use trefoil_scalar::text::excerpt;
 use trefoil_scalar::time::{DAY, DateOrder, Moment, Place, is_finite};
 use trefoil_scalar::{Type, Zone};
+use trefoil_session::RoundedOff;
 
-use super::values::{Converted, convert};
+use super::time_format::TimeFormat;
+use super::values::{Converted, convert, plain};
 use crate::client::Client;
 
 const ORDERS: [(&str, DateOrder); 3] =
@@ -17,8 +19,17 @@ const ORDERS: [(&str, DateOrder); 3] =
 /// The abbreviations that the IANA database uses for more than one offset today.
 const SHARED_ABBREVIATIONS: [&str; 4] = ["cdt", "cst", "ist", "pst"];
 
+/// What to do about a time that is none at all.
+pub const NOT_DATA: &str = "A row of units or of totals is left out by --skip-after-header or --skip-footer.";
+
 #[derive(clap::Args)]
+#[command(next_help_heading = "Times")]
 pub struct TimeOptions {
+    /// How times are written: as for strftime, such as "%d/%m/%Y %H:%M", or unix, unix-ms, unix-us, unix-ns or
+    /// excel [default: in any way that SQL takes]
+    #[arg(long, value_name = "FORMAT", value_parser = TimeFormat::named)]
+    time_format: Option<TimeFormat>,
+
     /// The zone of times that name none: a place such as Europe/Paris, or an offset such as +01:00 for an
     /// hour east of Greenwich [default: the connection's, as PGTZ or PGOPTIONS sets it, or else UTC]
     #[arg(long, alias = "timezone", value_name = "ZONE", allow_hyphen_values = true)]
@@ -67,6 +78,7 @@ fn zone_named(name: &str) -> anyhow::Result<Zone> {
 pub type Instants = [i64; 2];
 
 pub struct Times {
+    format: Option<TimeFormat>,
     zone: Zone,
     order: Option<DateOrder>,
     repeated_hour: Option<RepeatedHour>,
@@ -82,13 +94,30 @@ impl Times {
         let mut words = settings.split([' ', ',', '=', '\\']);
         let was_given = order != DateOrder::Mdy || words.any(|it| it.eq_ignore_ascii_case("mdy"));
         Ok(Self {
+            format: flags.time_format,
             zone: flags.time_zone.unwrap_or(zone),
             order: flags.date_order.or(was_given.then_some(order)),
             repeated_hour: flags.repeated_hour,
         })
     }
 
-    pub fn read(&self, plain: &ArrayRef) -> Converted<Vec<Option<Instants>>> {
+    /// Also returns what was rounded off them.
+    pub fn read(&self, array: &ArrayRef) -> Converted<(Vec<Option<Instants>>, RoundedOff)> {
+        let mut array = array.clone();
+        if let Some(format) = self.format.as_ref().filter(|_| !array.data_type().is_temporal()) {
+            array = format.read(plain(&array, ColumnType::Text)?.as_string_view())?;
+        }
+        let (plain, mut rounded_off) = (plain(&array, ColumnType::Timestamp)?, RoundedOff::default());
+        let times = self.read_plain(&plain).map_err(|(row, error)| match plain.data_type().is_numeric() {
+            true => (row, error.with_hint("Give its unit with --time-format, such as unix or unix-ms.")),
+            false => (row, error),
+        })?;
+        let earlier = Vec::from_iter(times.iter().map(|it| it.unwrap_or_default()[0]));
+        rounded_off.note_array(0, if plain.data_type().is_string() { &plain } else { &array }, &earlier);
+        Ok((times, rounded_off))
+    }
+
+    fn read_plain(&self, plain: &ArrayRef) -> Converted<Vec<Option<Instants>>> {
         if plain.data_type().is_string() {
             let texts = convert(plain, ColumnType::Text)?;
             return each(texts.as_string_view(), |text| self.of_text(text));
@@ -165,7 +194,8 @@ impl Times {
             ErrorKind::Unsupported => error,
             _ => ErrorKind::InvalidText
                 .error(format!("\"{}\" is not a time", excerpt(text)))
-                .with_hint("Write times like 2027-01-31 23:59:59.5+00."),
+                .with_hint(format!(
+"Give --time-format, such as \"%d/%m/%Y %H:%M\", unix or excel. {NOT_DATA}")),
         })
     }
 

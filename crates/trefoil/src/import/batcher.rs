@@ -1,0 +1,114 @@
+//! Has a file's chunks encoded on several threads, and gathers their rows into batches, in order.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+
+use super::encoder::{Encoded, Encoder};
+use super::repeats::Repeats;
+use super::source::Source;
+use crate::definition::Definition;
+use crate::loader::BATCH_BYTES;
+
+/// More would only wait for the cluster.
+const MOST_THREADS: usize = 6;
+const NO_ROOM: &str = "cannot keep the rows' keys in a temporary file; TMPDIR names its folder";
+
+/// Some rows of one file, ready to be sent.
+pub struct Batch {
+    pub columns: Vec<String>,
+    pub rows: Bytes,
+    /// What the file's rows are counted in: `line` or `row`.
+    pub unit: &'static str,
+    /// The number of that for each row, from 1.
+    pub places: Vec<u64>,
+    pub ends_file: bool,
+}
+
+pub struct Batcher {
+    table: Arc<Definition>,
+    repeats: Repeats,
+    batches: mpsc::Sender<Batch>,
+    file: OpenFile,
+}
+
+#[derive(Default)]
+struct OpenFile {
+    columns: Vec<String>,
+    unit: &'static str,
+    /// Whether its rows have the whole key, and so may replace one another.
+    has_key: bool,
+    /// The keys that it has had with a time that comes twice.
+    seen_once: HashSet<u128>,
+    rows: Vec<u8>,
+    places: Vec<u64>,
+}
+
+impl Batcher {
+    pub fn new(table: Arc<Definition>, batches: mpsc::Sender<Batch>) -> Self {
+        Self { table, batches, repeats: Repeats::new(), file: OpenFile::default() }
+    }
+
+    /// For a thread that may block.
+    pub fn add_file(&mut self, mut source: Source, encoder: Encoder) -> Result<()> {
+        let (table, columns) = (&self.table, encoder.columns());
+        self.repeats.begin(columns.iter().filter(|it| !table.is_key(it)).cloned().collect());
+        let key = Vec::from_iter(table.columns.iter().filter(|it| table.is_key(it)));
+        let has_key = !key.is_empty() && key.iter().all(|it| columns.contains(it));
+        self.file = OpenFile { columns, unit: source.unit, has_key, ..OpenFile::default() };
+
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+        let (runtime, encoder, mut jobs) = (Handle::current(), Arc::new(encoder), VecDeque::new());
+        let mut is_reading = true;
+        loop {
+            while is_reading && jobs.len() < threads {
+                let (chunk, encoder) = (source.chunks.next(), encoder.clone());
+                is_reading = matches!(chunk, Some(Ok(_)));
+                jobs.extend(chunk.map(|chunk| runtime.spawn_blocking(move || encoder.encode(chunk?))));
+            }
+            // Even a batch without rows is sent, so that the cluster checks the columns and the right to write.
+            let Some(job) = jobs.pop_front() else { return self.send(true) };
+            self.add(runtime.block_on(job)??)?;
+        }
+    }
+
+    fn add(&mut self, Encoded { bytes, rows, later }: Encoded) -> Result<()> {
+        let (mut start, mut later) = (0, later.iter().peekable());
+        for (at, row) in rows.iter().enumerate() {
+            let (bytes, key) = match later.next_if(|it| it.0 == at) {
+                Some((_, bytes, key)) if !self.file.seen_once.insert(row.key) => (&bytes[..], *key),
+                _ => (&bytes[start..row.end], row.key),
+            };
+            start = row.end;
+            if self.file.has_key {
+                self.repeats.add(key).context(NO_ROOM)?;
+            }
+            if self.file.rows.is_empty() {
+                self.file.rows.reserve(BATCH_BYTES + BATCH_BYTES / 16);
+            }
+            self.file.rows.extend_from_slice(bytes);
+            self.file.places.push(row.place);
+            if self.file.rows.len() >= BATCH_BYTES {
+                self.send(false)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, ends_file: bool) -> Result<()> {
+        let OpenFile { columns, unit, rows, places, .. } = &mut self.file;
+        let (rows, places) = (std::mem::take(rows).into(), std::mem::take(places));
+        let batch = Batch { columns: columns.clone(), rows, unit, places, ends_file };
+        self.batches.blocking_send(batch).context("nothing more is wanted")
+    }
+
+    /// Returns how many rows replaced values of earlier ones.
+    pub fn finish(self) -> Result<u64> {
+        drop(self.batches);
+        self.repeats.count().context(NO_ROOM)
+    }
+}
