@@ -60,7 +60,8 @@ impl<R: BufRead> Rows<R> {
             let mark = bytes.get(at).copied();
             out.extend_from_slice(&bytes[..at]);
             self.source.consume(at + usize::from(mark.is_some()));
-            let follows_cr = std::mem::replace(&mut self.is_after_cr, mark == Some(b'\r')) && at == 0;
+            let follows_cr =
+                std::mem::replace(&mut self.is_after_cr, mark == Some(b'\r')) && at == 0;
             self.lines += u64::from(mark == Some(b'\r') || mark == Some(b'\n') && !follows_cr);
             if mark.is_some() {
                 return Ok(mark);

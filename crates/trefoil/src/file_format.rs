@@ -111,11 +111,15 @@ pub fn field_writer(array: &dyn Array) -> PutField<'_> {
         DataType::Float64 => numbers::<Float64Type, _>(array, f64::to_be_bytes),
         DataType::Boolean => {
             let flags = array.as_boolean();
-            Box::new(|row, out| put_bytes(flags.is_valid(row).then_some(&[flags.value(row).into()]), out))
+            Box::new(|row, out| {
+                put_bytes(flags.is_valid(row).then_some(&[flags.value(row).into()]), out)
+            })
         }
         _ => {
             let texts = array.as_string_view();
-            Box::new(|row, out| put_bytes(texts.is_valid(row).then(|| texts.value(row).as_bytes()), out))
+            Box::new(|row, out| {
+                put_bytes(texts.is_valid(row).then(|| texts.value(row).as_bytes()), out)
+            })
         }
     }
 }

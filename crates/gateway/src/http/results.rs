@@ -25,6 +25,7 @@ static CSV: Delimited = Delimited {
     delimiter: b',',
     null: String::new(),
     header: true,
+    encoding: None,
     quoting: Some(Quoting {
         quote: b'"',
         escape: b'"',

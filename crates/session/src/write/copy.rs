@@ -2,6 +2,7 @@
 //!
 //! A short line may make a wide row, so the rows are handed on whenever they are enough for a part.
 
+use encoding_rs::DecoderResult;
 use trefoil_model::{Attempt, Error, ErrorKind, OnConflict, PART_BYTES, Result};
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::CopyFormat;
@@ -103,6 +104,8 @@ fn check_row_size(bytes: usize) -> Result<()> {
 pub struct CopyIn {
     load: Load,
     decoder: Decoder,
+    /// If the data is not in UTF-8.
+    transcoder: Option<encoding_rs::Decoder>,
     /// Bytes received since the last batch was saved, since rows were last handed on, and since the decoder
     /// last ran.
     batch_bytes: usize,
@@ -122,7 +125,13 @@ impl CopyIn {
         let builder = RowsBuilder::new(load.table.clone(), &columns, load.style);
         let decoder = Decoder::new(format, builder)?;
         (load.numbering, load.attempt) = (decoder.numbering, attempt);
-        Ok(Self { load, decoder, batch_bytes: 0, part_bytes: 0, chunk_bytes: 0 })
+        let transcoder = match format {
+            CopyFormat::Delimited(format) => {
+                format.encoding.map(|it| it.new_decoder_without_bom_handling())
+            }
+            CopyFormat::Binary => None,
+        };
+        Ok(Self { load, decoder, transcoder, batch_bytes: 0, part_bytes: 0, chunk_bytes: 0 })
     }
 
     /// The number of fields in a row.
@@ -150,7 +159,7 @@ impl CopyIn {
             let is_first = self.part_bytes == self.batch_bytes;
             let held = if is_first { rows + self.decoder.pending.len() } else { 0 };
             self.load.reserve(held.max(self.batch_bytes)).await?;
-            self.decoder.pending.extend_from_slice(piece);
+            self.take_in(piece, false);
 
             let full = self.batch_bytes > BATCH_BYTES;
             if full || self.chunk_bytes >= CHUNK_BYTES {
@@ -170,9 +179,30 @@ impl CopyIn {
 
     /// Saves what is left, and returns the number of rows in the whole `COPY`.
     pub async fn finish(mut self) -> Result<usize> {
+        self.take_in(&[], true);
         self.read(true).await?;
         let rows = self.load.take_from(&mut self.decoder.builder);
         self.load.finish(rows).await
+    }
+
+    fn take_in(&mut self, mut piece: &[u8], ended: bool) {
+        let pending = &mut self.decoder.pending;
+        let Some(transcoder) = &mut self.transcoder else {
+            return pending.extend_from_slice(piece);
+        };
+        let mut text = [0; 4096];
+        loop {
+            let (outcome, read, written) =
+                transcoder.decode_to_utf8_without_replacement(piece, &mut text, ended);
+            pending.extend_from_slice(&text[..written]);
+            piece = &piece[read..];
+            match outcome {
+                DecoderResult::InputEmpty => return,
+                DecoderResult::OutputFull => {}
+                // No text has this byte, so its row is refused, by its line and column.
+                DecoderResult::Malformed(..) => pending.push(0xff),
+            }
+        }
     }
 
     /// Reads the rows that have come, and leaves the last of them in the builder.

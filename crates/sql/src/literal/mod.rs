@@ -93,6 +93,22 @@ pub(super) fn names_utf8(encoding: &str) -> bool {
     ["utf8", "unicode"].iter().any(|name| name.eq_ignore_ascii_case(&encoding))
 }
 
+/// The encoding that PostgreSQL or the web calls so.
+pub fn encoding(name: &str) -> Option<&'static encoding_rs::Encoding> {
+    let name = name.to_ascii_lowercase();
+    let label = match (&*name, name.strip_prefix("win")) {
+        _ if names_utf8(&name) => "utf-8".into(),
+        ("win866", _) => "866".into(),
+        ("latin7", _) => "iso-8859-13".into(),
+        ("latin9", _) => "iso-8859-15".into(),
+        (_, Some(page)) if page.starts_with(|it: char| it.is_ascii_digit()) => {
+            format!("windows-{page}")
+        }
+        _ => name.replace('_', "-").replace("koi8r", "koi8-r").replace("koi8u", "koi8-u"),
+    };
+    encoding_rs::Encoding::for_label_no_replacement(label.as_bytes())
+}
+
 /// Reads what follows a backslash: the byte that it stands for, and the rest.
 pub fn unescape(bytes: &[u8]) -> Option<(u8, &[u8])> {
     fn number(bytes: &[u8], radix: u32, most: usize) -> (u8, &[u8]) {

@@ -34,6 +34,8 @@ pub struct Delimited {
     pub header: bool,
     /// CSV quotes its fields. Text has `None` here, and escapes with backslashes instead.
     pub quoting: Option<Quoting>,
+    /// That of the data which is read, unless it is UTF-8.
+    pub encoding: Option<&'static encoding_rs::Encoding>,
 }
 
 /// The options that only CSV has.
@@ -72,6 +74,11 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
     });
     if !from && options.keys().any(|name| matches!(&**name, "force_null" | "force_not_null")) {
         return Err(invalid("FORCE_NULL and FORCE_NOT_NULL are only for COPY FROM".into()));
+    }
+    if options.get("encoding").is_some_and(|name| literal::names_utf8(&name.join(","))) {
+        options.remove("encoding");
+    } else if !from && options.contains_key("encoding") {
+        return Err(ErrorKind::Unsupported.error("COPY TO writes only UTF-8"));
     }
     let format = format(options)?;
     if from {
@@ -146,9 +153,6 @@ fn options(lexer: &mut Lexer) -> Result<Options> {
 fn format(mut options: Options) -> Result<CopyFormat> {
     // Freezing is a hint about PostgreSQL's storage.
     options.remove("freeze");
-    if one(&mut options, "encoding").is_some_and(|encoding| !literal::names_utf8(&encoding)) {
-        return Err(ErrorKind::Unsupported.error("COPY data must be in UTF-8"));
-    }
     let name = one(&mut options, "format").map_or("text".into(), |name| name.to_lowercase());
     let format = match name.as_str() {
         "binary" => CopyFormat::Binary,
@@ -196,7 +200,12 @@ fn delimited(
             "the COPY delimiter, quote and null string cannot be told apart".into(),
         ));
     }
-    Ok(Delimited { delimiter, null, header, quoting })
+    let encoding = one(options, "encoding").map(|name| {
+        let unknown =
+            || format!("the encoding \"{}\" is not supported", literal::excerpt(name.as_bytes()));
+        literal::encoding(&name).ok_or_else(|| ErrorKind::Unsupported.error(unknown()))
+    });
+    Ok(Delimited { delimiter, null, header, quoting, encoding: encoding.transpose()? })
 }
 
 fn one(options: &mut Options, name: &str) -> Option<String> {

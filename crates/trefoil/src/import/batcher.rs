@@ -68,7 +68,9 @@ impl Batcher {
             while is_reading && jobs.len() < threads {
                 let (chunk, encoder) = (source.chunks.next(), encoder.clone());
                 is_reading = matches!(chunk, Some(Ok(_)));
-                jobs.extend(chunk.map(|chunk| runtime.spawn_blocking(move || encoder.encode(chunk?))));
+                jobs.extend(
+                    chunk.map(|chunk| runtime.spawn_blocking(move || encoder.encode(chunk?))),
+                );
             }
             // Even a batch without rows is sent, so that the cluster checks the columns and the right to write.
             let Some(job) = jobs.pop_front() else { return self.send(true) };

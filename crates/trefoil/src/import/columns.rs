@@ -95,19 +95,25 @@ impl ColumnOptions {
     /// `not_a_header` says what to do if no name is known.
     pub fn map(&self, table: &Definition, names: &[String], not_a_header: &str) -> Result<Mapping> {
         let of_flag = |flag: &str, name: &str| {
-            find(table, name).with_context(|| format!("{flag}: column \"{name}\" is not in the table"))
+            find(table, name)
+                .with_context(|| format!("{flag}: column \"{name}\" is not in the table"))
         };
         let unpivot = self.unpivot.iter().flat_map(|(tag, value)| [tag, value]);
         let unpivot = unpivot.map(|name| of_flag("--unpivot", name)).collect::<Result<Vec<_>>>()?;
         let unpivot = <[usize; 2]>::try_from(unpivot).ok();
         if let Some([tag, _]) = unpivot {
             let name = &table.columns[tag];
-            ensure!(table.tags.contains(name), "--unpivot: \"{name}\" is not a tag of the primary key");
+            ensure!(
+                table.tags.contains(name),
+                "--unpivot: \"{name}\" is not a tag of the primary key"
+            );
         }
-        let constants = self.set.iter().map(|(name, value)| Ok((of_flag("--set", name)?, value.clone())));
+        let constants =
+            self.set.iter().map(|(name, value)| Ok((of_flag("--set", name)?, value.clone())));
         let constants = constants.collect::<Result<Vec<_>>>()?;
         if !names.iter().any(|name| self.find(table, name).is_some()) {
-            let (first, all) = (excerpt(names.first().map_or("", |it| it)), table.columns.join(", "));
+            let (first, all) =
+                (excerpt(names.first().map_or("", |it| it)), table.columns.join(", "));
             bail!(
                 "column \"{first}\" is not in the table, and nor is any other: its columns are {}\n\
                  Give --rename \"{first}=COLUMN\".{not_a_header}",
@@ -136,7 +142,11 @@ impl ColumnOptions {
             let ty = to.map_or(ColumnType::Text, |to| table.types[to]);
             Ok(Column { name: name.clone(), fate, ty, is_tag })
         };
-        let mapping = Mapping { columns: names.iter().map(column).collect::<Result<_>>()?, constants, unpivot };
+        let mapping = Mapping {
+            columns: names.iter().map(column).collect::<Result<_>>()?,
+            constants,
+            unpivot,
+        };
         mapping.check(table).map(|()| mapping)
     }
 }
@@ -185,11 +195,15 @@ fn find(table: &Definition, name: &str) -> Option<usize> {
         alike.next().filter(|_| alike.next().is_none()).map(|it| it.1)
     };
     let is_plain = |&column: &usize| table.columns[column] == plain_name(&table.columns[column]);
-    find_named(all(), name).or_else(|| only(str::to_lowercase)).or_else(|| only(plain_name).filter(is_plain))
+    find_named(all(), name)
+        .or_else(|| only(str::to_lowercase))
+        .or_else(|| only(plain_name).filter(is_plain))
 }
 
 /// A name that needs no quotes for its case or its punctuation: `power_kw` for `Power (kW)`.
 pub fn plain_name(name: &str) -> String {
     let words = name.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
-    trefoil_model::cut_name(&Vec::from_iter(words).join("_").to_lowercase()).trim_end_matches('_').into()
+    trefoil_model::cut_name(&Vec::from_iter(words).join("_").to_lowercase())
+        .trim_end_matches('_')
+        .into()
 }

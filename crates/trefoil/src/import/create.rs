@@ -51,24 +51,34 @@ impl CreateOptions {
         let sample = sample(source, flags)?;
         let mut drafts = Vec::<Draft>::new();
         for (name, values) in source.names.iter().zip(sample) {
-            let (Some(own), Some(values)) = (flags.name_of(name).filter(|it| !it.is_empty()), values) else { continue };
+            let (Some(own), Some(values)) =
+                (flags.name_of(name).filter(|it| !it.is_empty()), values)
+            else {
+                continue;
+            };
             let (plain, ty) = (plain_name(own), type_of(&values, conventions));
             match drafts.iter_mut().find(|it| it.name == plain) {
                 Some(first) if first.ty == ColumnType::Timestamp || own != name => {
                     first.ty = ColumnType::Timestamp;
                     first.sample.push(values);
                 }
-                None if !plain.is_empty() => drafts.push(Draft { name: plain, sample: vec![values], ty }),
+                None if !plain.is_empty() => {
+                    drafts.push(Draft { name: plain, sample: vec![values], ty })
+                }
                 _ if flags.unpivot.is_some() => {}
                 _ => bail!("column \"{name}\" needs another name; give --rename \"{name}=COLUMN\""),
             }
         }
 
-        let mut key = Vec::from_iter(self.key.iter().map(|it| plain_name(flags.name_of(it).unwrap_or(it))));
+        let mut key =
+            Vec::from_iter(self.key.iter().map(|it| plain_name(flags.name_of(it).unwrap_or(it))));
         if key.is_empty() {
             let is_time = |it: &&Draft| it.ty == ColumnType::Timestamp || it.name == "time";
             let time = drafts.iter().find(is_time).with_context(|| {
-                format!("no column has times; name it with --key, and give any --time-format.{}", source.not_a_header)
+                format!(
+                    "no column has times; name it with --key, and give any --time-format.{}",
+                    source.not_a_header
+                )
             })?;
             let leading = drafts.iter().take_while(|it| it.ty == ColumnType::Text || is_time(it));
             let tags = leading.filter(|it| !is_time(it));
@@ -84,18 +94,26 @@ impl CreateOptions {
         }
         if let Some((_, value)) = &flags.unpivot {
             drafts.retain(|it| key.contains(&it.name));
-            drafts.push(Draft { name: plain_name(value), sample: Vec::new(), ty: ColumnType::Float64 });
+            drafts.push(Draft {
+                name: plain_name(value),
+                sample: Vec::new(),
+                ty: ColumnType::Float64,
+            });
         }
         for draft in &mut drafts {
             draft.ty = match (key.iter().position(|it| *it == draft.name), draft.ty) {
                 (Some(0), _) => {
                     // A table that its own file cannot fill is not made.
-                    if let [only] = &draft.sample[..] && let Err((_, error)) = conventions.times.read(only) {
+                    if let [only] = &draft.sample[..]
+                        && let Err((_, error)) = conventions.times.read(only)
+                    {
                         bail!("column \"{}\": {error}\n{}", draft.name, error.advice());
                     }
                     ColumnType::Timestamp
                 }
-                (Some(_), _) if draft.sample.iter().any(|it| it.data_type().is_integer()) => ColumnType::Int64,
+                (Some(_), _) if draft.sample.iter().any(|it| it.data_type().is_integer()) => {
+                    ColumnType::Int64
+                }
                 (Some(_), _) => ColumnType::Text,
                 (None, ty) => ty,
             };
@@ -103,16 +121,25 @@ impl CreateOptions {
         if self.key.is_empty() {
             check_tells_apart(&Vec::from_iter(drafts.iter().filter(|it| key.contains(&it.name))))?;
         }
-        let columns = drafts.iter().map(|it| format!("{} {}", quoted_name(&it.name), it.ty.sql_name()));
+        let columns =
+            drafts.iter().map(|it| format!("{} {}", quoted_name(&it.name), it.ty.sql_name()));
         let columns = Vec::from_iter(columns).join(", ");
-        Ok(format!("CREATE TABLE IF NOT EXISTS {} ({columns}, PRIMARY KEY ({}))", quoted_name(table), quoted_list(&key)))
+        Ok(format!(
+            "CREATE TABLE IF NOT EXISTS {} ({columns}, PRIMARY KEY ({}))",
+            quoted_name(table),
+            quoted_list(&key)
+        ))
     }
 }
 
 /// The first values of each column that is not left out.
 fn sample(source: &mut Source, flags: &ColumnOptions) -> Result<Vec<Option<ArrayRef>>> {
     let column = |name: &String| {
-        let fate = if flags.name_of(name).is_some_and(|it| !it.is_empty()) { Fate::Saved(0) } else { Fate::Ignored };
+        let fate = if flags.name_of(name).is_some_and(|it| !it.is_empty()) {
+            Fate::Saved(0)
+        } else {
+            Fate::Ignored
+        };
         // As for a number, nothing in quotes is no value.
         Column { name: name.clone(), fate, ty: ColumnType::Float64, is_tag: false }
     };
@@ -123,8 +150,12 @@ fn sample(source: &mut Source, flags: &ColumnOptions) -> Result<Vec<Option<Array
     ensure!(!values.is_empty(), "the file has no rows to make a table from");
     let rest = std::mem::replace(&mut source.chunks, Box::new(std::iter::empty()));
     source.chunks = Box::new(chunks.into_iter().map(Ok).chain(rest));
-    let whole = |at: usize| arrow::compute::concat(&Vec::from_iter(values.iter().map(|it| &*it.columns[at])));
-    Ok((0..columns.len()).map(|at| columns[at].is_read().then(|| whole(at)).transpose()).collect::<Result<_, _>>()?)
+    let whole = |at: usize| {
+        arrow::compute::concat(&Vec::from_iter(values.iter().map(|it| &*it.columns[at])))
+    };
+    Ok((0..columns.len())
+        .map(|at| columns[at].is_read().then(|| whole(at)).transpose())
+        .collect::<Result<_, _>>()?)
 }
 
 /// A column of CSV that has only whole numbers so far may still come to a fraction, so it gets doubles if they hold those.
@@ -134,7 +165,9 @@ fn type_of(values: &ArrayRef, Conventions { times, numbers }: &Conventions) -> C
         DataType::Float32 => return ColumnType::Float32,
         ty if ty.is_integer() => return ColumnType::Int64,
         ty if ty.is_numeric() => return ColumnType::Float64,
-        DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 => return ColumnType::Timestamp,
+        DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 => {
+            return ColumnType::Timestamp;
+        }
         _ => {}
     }
     let Ok(texts) = plain(values, ColumnType::Text) else { return ColumnType::Text };
@@ -145,12 +178,15 @@ fn type_of(values: &ArrayRef, Conventions { times, numbers }: &Conventions) -> C
     if numbers.convert(&texts, ColumnType::Float64).is_ok() {
         return match numbers.convert(&texts, ColumnType::Int64) {
             _ if all().any(is_code) => ColumnType::Text,
-            Ok(whole) if whole.as_primitive::<Int64Type>().iter().flatten().any(is_long) => ColumnType::Int64,
+            Ok(whole) if whole.as_primitive::<Int64Type>().iter().flatten().any(is_long) => {
+                ColumnType::Int64
+            }
             _ => ColumnType::Float64,
         };
     }
     // A time that is ambiguous is a time, and reading it will name the flag that it needs.
-    let is_time = times.read(&texts).err().is_none_or(|(_, error)| error.message.contains("ambiguous"));
+    let is_time =
+        times.read(&texts).err().is_none_or(|(_, error)| error.message.contains("ambiguous"));
     match () {
         () if all().all(is_flag) => ColumnType::Boolean,
         () if is_time => ColumnType::Timestamp,
@@ -160,7 +196,9 @@ fn type_of(values: &ArrayRef, Conventions { times, numbers }: &Conventions) -> C
 
 fn check_tells_apart(key: &[&Draft]) -> Result<()> {
     let samples = key.iter().flat_map(|it| &it.sample);
-    let texts = samples.map(|it| plain(it, ColumnType::Text).map_err(|it| it.1)).collect::<Result<Vec<_>, _>>()?;
+    let texts = samples
+        .map(|it| plain(it, ColumnType::Text).map_err(|it| it.1))
+        .collect::<Result<Vec<_>, _>>()?;
     let of_row = |row: usize| Vec::from_iter(texts.iter().map(|it| it.as_string_view().value(row)));
     let (mut seen, rows) = (HashSet::new(), texts.first().map_or(0, |it| it.len()));
     if let Some(row) = (0..rows).find(|&row| !seen.insert(of_row(row))) {

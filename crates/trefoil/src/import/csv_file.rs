@@ -89,16 +89,22 @@ pub fn open(
     let (mut rows, mut options) = (rows_of(file, options, bar)?, options.clone());
     rows.skip(options.skip)?;
     let (mut waiting, mut not_a_header) = (Lines::default(), String::new());
-    let is_empty = if options.skip > 0 { "the file has no more lines than --skip" } else { "the file is empty" };
+    let is_empty = if options.skip > 0 {
+        "the file has no more lines than --skip"
+    } else {
+        "the file is empty"
+    };
     ensure!(waiting.read(&mut rows)?, is_empty);
     let names = if options.no_header {
         table.context("a table cannot be made without a header")?.columns.clone()
     } else {
         let Lines { text, rows } = std::mem::take(&mut waiting);
         let line = rows[0].1;
-        let header = options.text(&text).map_err(|(_, why)| anyhow!("line {line}: the header {why}"))?;
+        let header =
+            options.text(&text).map_err(|(_, why)| anyhow!("line {line}: the header {why}"))?;
         let names = |delimiter| {
-            let name = |field: &[u8]| String::from_utf8_lossy(&unquoted(field.trim_ascii())).into_owned();
+            let name =
+                |field: &[u8]| String::from_utf8_lossy(&unquoted(field.trim_ascii())).into_owned();
             Vec::from_iter(fields(header.as_bytes(), delimiter).map(name))
         };
         let fit = |&delimiter: &u8| {
@@ -124,13 +130,18 @@ pub fn open(
             has_ended = !waiting.read(&mut rows)?;
         }
         let (lines, options) = (waiting.take_all_but(footer), options.clone());
-        Ok((!lines.rows.is_empty()).then(|| Box::new(move |columns: &_| lines.parse(&options, columns)) as Chunk))
+        Ok((!lines.rows.is_empty())
+            .then(|| Box::new(move |columns: &_| lines.parse(&options, columns)) as Chunk))
     };
     let chunks = Box::new(std::iter::from_fn(move || next().transpose()));
     Ok(Source { names, unit: "line", not_a_header, chunks })
 }
 
-fn rows_of(file: &Path, options: &CsvOptions, bar: &ProgressBar) -> Result<Rows<impl BufRead + Send + use<>>> {
+fn rows_of(
+    file: &Path,
+    options: &CsvOptions,
+    bar: &ProgressBar,
+) -> Result<Rows<impl BufRead + Send + use<>>> {
     let mut source: Box<dyn Read + Send> = match is_standard_stream(file) {
         true => Box::new(std::io::stdin()),
         false => Box::new(bar.wrap_read(File::open(file)?)),
@@ -139,7 +150,11 @@ fn rows_of(file: &Path, options: &CsvOptions, bar: &ProgressBar) -> Result<Rows<
         source = Box::new(flate2::read::MultiGzDecoder::new(source));
     }
     let mut decoder = DecodeReaderBytesBuilder::new();
-    decoder.encoding(options.other_encoding()).utf8_passthru(true).bom_override(true).strip_bom(true);
+    decoder
+        .encoding(options.other_encoding())
+        .utf8_passthru(true)
+        .bom_override(true)
+        .strip_bom(true);
     Ok(Rows::new(BufReader::with_capacity(1 << 20, decoder.build(source))))
 }
 
@@ -158,7 +173,10 @@ impl Lines {
         let start = self.text.len();
         while let Some(line) = rows.next(&mut self.text)? {
             let mut marks = self.text[start..].iter().filter(|it| !it.is_ascii_whitespace());
-            if marks.next().is_some_and(|first| !DELIMITERS.contains(first) || marks.any(|it| it != first)) {
+            if marks
+                .next()
+                .is_some_and(|first| !DELIMITERS.contains(first) || marks.any(|it| it != first))
+            {
                 self.rows.push((start..self.text.len(), line));
                 self.text.push(b'\n');
                 return Ok(true);
@@ -180,11 +198,13 @@ impl Lines {
     fn parse(&self, options: &CsvOptions, columns: &[Column]) -> Result<Values> {
         let text = options.text(&self.text).map_err(|(at, why)| {
             let (row, line) = &self.rows[self.rows.partition_point(|it| it.0.end <= at)];
-            let column = columns.get(fields(&self.text[row.start..at], options.delimiter()).count() - 1);
+            let column =
+                columns.get(fields(&self.text[row.start..at], options.delimiter()).count() - 1);
             anyhow!("line {line}, column \"{}\": it {why}", column.map_or("", |it| &it.name))
         })?;
         let room = |column: &Column| if column.is_read() { self.rows.len() } else { 0 };
-        let mut texts = Vec::from_iter(columns.iter().map(|it| StringViewBuilder::with_capacity(room(it))));
+        let mut texts =
+            Vec::from_iter(columns.iter().map(|it| StringViewBuilder::with_capacity(room(it))));
         let mut written = Vec::new();
         for (at, line) in &self.rows {
             let (row, mut start) = (&text[at.clone()], 0);
@@ -214,10 +234,14 @@ impl CsvOptions {
 
     /// Decoded bytes as text, or where and why they are none.
     fn text<'a>(&self, bytes: &'a [u8]) -> Result<&'a str, (usize, String)> {
-        let refusal = |at, encoding: &Encoding| (at, format!("is not {}; {OTHER_ENCODING}", encoding.name()));
-        let text = str::from_utf8(bytes).map_err(|it| refusal(it.valid_up_to(), encoding_rs::UTF_8))?;
+        let refusal = |at, encoding: &'static Encoding| {
+            (at, format!("is not {}; {OTHER_ENCODING}", encoding.name()))
+        };
+        let text =
+            str::from_utf8(bytes).map_err(|it| refusal(it.valid_up_to(), encoding_rs::UTF_8))?;
         // The decoder puts this in the place of what it cannot read.
-        let replaced = self.other_encoding().and_then(|it| Some(refusal(text.find('\u{fffd}')?, it)));
+        let replaced =
+            self.other_encoding().and_then(|it| Some(refusal(text.find('\u{fffd}')?, it)));
         replaced.map_or(Ok(text), Err)
     }
 
@@ -235,11 +259,17 @@ impl CsvOptions {
             ": there is extra data after the last column\nA text or a number that has a {:?} in it must be in quotes.",
             char::from(self.delimiter())
         );
-        if let Some(Column { name, .. }) = columns.iter().skip(fields.len()).find(|it| it.fate != Fate::Blank) {
+        if let Some(Column { name, .. }) =
+            columns.iter().skip(fields.len()).find(|it| it.fate != Fate::Blank)
+        {
             bail!(", column \"{name}\": its data is missing\n{}", super::times::NOT_DATA);
         }
-        let shows_padding = |(field, column): (&&str, &Column)| column.ty != ColumnType::Text && is_padded(field.as_bytes());
-        let spaces = self.spaces.or_else(|| fields.iter().zip(columns).any(shows_padding).then_some(Spaces::Trim));
+        let shows_padding = |(field, column): (&&str, &Column)| {
+            column.ty != ColumnType::Text && is_padded(field.as_bytes())
+        };
+        let spaces = self
+            .spaces
+            .or_else(|| fields.iter().zip(columns).any(shows_padding).then_some(Spaces::Trim));
         for (at, ((&written, column), texts)) in fields.iter().zip(columns).zip(texts).enumerate() {
             let name = &column.name;
             let field = if spaces == Some(Spaces::Trim) { written.trim_ascii() } else { written };
@@ -257,7 +287,8 @@ impl CsvOptions {
                 continue;
             }
             let is_null = |text: &str| self.null.iter().any(|it| it == text);
-            let bytes = if has_quotes { unquoted(field.as_bytes()) } else { field.as_bytes().into() };
+            let bytes =
+                if has_quotes { unquoted(field.as_bytes()) } else { field.as_bytes().into() };
             let text = if has_quotes { str::from_utf8(&bytes)? } else { field };
             // Only a text can be empty, or be what stands for null.
             let is_null = match column.ty {

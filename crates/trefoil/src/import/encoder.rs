@@ -77,10 +77,17 @@ struct Cell {
 }
 
 impl Encoder {
-    pub fn new(table: Arc<Definition>, conventions: Arc<Conventions>, mapping: Mapping, unit: &'static str) -> Self {
+    pub fn new(
+        table: Arc<Definition>,
+        conventions: Arc<Conventions>,
+        mapping: Mapping,
+        unit: &'static str,
+    ) -> Self {
         let is_given = |&at: &usize| mapping.sources(at).count() + mapping.flags_for(at) > 0;
         let mut sent = Vec::from_iter((0..table.columns.len()).filter(is_given));
-        sent.sort_by_key(|&at| (!table.is_key(&table.columns[at]), table.columns[at] != table.time));
+        sent.sort_by_key(|&at| {
+            (!table.is_key(&table.columns[at]), table.columns[at] != table.time)
+        });
         Self { table, conventions, mapping, unit, sent }
     }
 
@@ -100,9 +107,14 @@ impl Encoder {
             }
         }
         let is_unpivoted = |&column: &usize| unpivot.is_some_and(|[_, value]| value == column);
-        let typed = self.sent.iter().map(|it| (!is_unpivoted(it)).then(|| self.column(*it, &values, &names)).transpose());
+        let typed = self
+            .sent
+            .iter()
+            .map(|it| (!is_unpivoted(it)).then(|| self.column(*it, &values, &names)).transpose());
         let typed = typed.collect::<Result<Vec<_>>>()?;
-        let writers = Vec::from_iter(typed.iter().map(|it| it.as_ref().map(|(typed, pick)| (typed.writers(), *pick))));
+        let writers = Vec::from_iter(
+            typed.iter().map(|it| it.as_ref().map(|(typed, pick)| (typed.writers(), *pick))),
+        );
         let unpivoted_writers = Vec::from_iter(unpivoted.iter().map(Typed::writers));
 
         let time = self.sent.first().filter(|&&at| self.table.columns[at] == self.table.time);
@@ -110,8 +122,10 @@ impl Encoder {
             Some(Some((Typed::Times(times, _), pick))) => Some((times, *pick)),
             _ => None,
         };
-        let keys = self.sent.iter().filter(|&&at| self.table.is_key(&self.table.columns[at])).count();
-        let instants = |cell: Cell| times.and_then(|(times, pick)| times[pick.of(cell)]).unwrap_or_default();
+        let keys =
+            self.sent.iter().filter(|&&at| self.table.is_key(&self.table.columns[at])).count();
+        let instants =
+            |cell: Cell| times.and_then(|(times, pick)| times[pick.of(cell)]).unwrap_or_default();
         // Returns the hash of its key, in which the time's nanoseconds do not count.
         let put = |cell: Cell, out: &mut Vec<u8>| {
             out.extend((writers.len() as u16).to_be_bytes());
@@ -122,7 +136,8 @@ impl Encoder {
                     None => unpivoted_writers[cell.column][cell.instant](cell.row, out),
                 }
                 if at < keys {
-                    tags = if at == 0 && times.is_some() { out.len() } else { tags.start }..out.len();
+                    tags =
+                        if at == 0 && times.is_some() { out.len() } else { tags.start }..out.len();
                 }
             }
             let series = xxh3_128(&out[tags]);
@@ -131,9 +146,13 @@ impl Encoder {
 
         let mut encoded = Encoded::default();
         for (row, &place) in values.places.iter().enumerate() {
-            for column in (0..unpivoted.len().max(1)).filter(|&at| unpivoted.get(at).is_none_or(|it| it.has(row))) {
+            for column in (0..unpivoted.len().max(1))
+                .filter(|&at| unpivoted.get(at).is_none_or(|it| it.has(row)))
+            {
                 let cell = Cell { row, column, instant: 0 };
-                if let [earlier, later] = instants(cell) && earlier != later {
+                if let [earlier, later] = instants(cell)
+                    && earlier != later
+                {
                     let mut bytes = Vec::new();
                     let key = put(Cell { instant: 1, ..cell }, &mut bytes);
                     encoded.later.push((encoded.rows.len(), bytes, key));
@@ -156,10 +175,14 @@ impl Encoder {
         Ok(match (&Vec::from_iter(self.mapping.sources(column))[..], constant) {
             (&[only], _) => (self.typed_at(values, only, &values.columns[only])?, Pick::Row),
             (&[date, clock], _) => {
-                let text = |at: usize| self.located(values, at, plain(&values.columns[at], ColumnType::Text));
+                let text = |at: usize| {
+                    self.located(values, at, plain(&values.columns[at], ColumnType::Text))
+                };
                 let (dates, clocks) = (text(date)?, text(clock)?);
                 let both = dates.as_string_view().iter().zip(clocks.as_string_view());
-                let joined = StringViewArray::from_iter(both.map(|(date, clock)| Some(format!("{} {}", date?, clock?))));
+                let joined = StringViewArray::from_iter(
+                    both.map(|(date, clock)| Some(format!("{} {}", date?, clock?))),
+                );
                 (self.typed_at(values, date, &(Arc::new(joined) as _))?, Pick::Row)
             }
             (_, Some((_, text))) => (of_flag("--set", &[text])?, Pick::Only),
@@ -174,21 +197,31 @@ impl Encoder {
     fn typed(&self, array: &ArrayRef, ty: ColumnType) -> Converted<Typed> {
         let Conventions { times, numbers } = &*self.conventions;
         match ty {
-            ColumnType::Timestamp => times.read(array).map(|(times, rest)| Typed::Times(times, rest)),
+            ColumnType::Timestamp => {
+                times.read(array).map(|(times, rest)| Typed::Times(times, rest))
+            }
             _ => numbers.convert(&plain(array, ty)?, ty).map(Typed::Other),
         }
     }
 
     fn located<T>(&self, values: &Values, column: usize, outcome: Converted<T>) -> Result<T> {
         outcome.map_err(|(row, error)| {
-            fault(&format!("{} {}", self.unit, values.places[row]), &self.mapping.columns[column].name, &error)
+            fault(
+                &format!("{} {}", self.unit, values.places[row]),
+                &self.mapping.columns[column].name,
+                &error,
+            )
         })
     }
 }
 
 fn fault(place: &str, column: &str, error: &Error) -> anyhow::Error {
     let hint = error.hint.as_ref().map(|it| format!("\n{it}")).unwrap_or_default();
-    anyhow!("{place}, column \"{column}\": {} (SQLSTATE {}){hint}", error.message, error.kind.sqlstate())
+    anyhow!(
+        "{place}, column \"{column}\": {} (SQLSTATE {}){hint}",
+        error.message,
+        error.kind.sqlstate()
+    )
 }
 
 impl Typed {

@@ -67,8 +67,8 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<()> {
-let Options { table, files, format, client, csv, columns, numbers, times, create } = options;
-numbers.check()?;
+    let Options { table, files, format, client, csv, columns, numbers, times, create } = options;
+    numbers.check()?;
     let formats = files.iter().map(|file| Format::of(file, format)).collect::<Result<Vec<_>>>()?;
     let size = |file: &PathBuf| match is_standard_stream(file) {
         true => Ok(0),
@@ -81,7 +81,7 @@ numbers.check()?;
     let mut loader = Loader::connect(login.clone()).await?;
     let settings = login.postgres.get_options().unwrap_or_default();
     let times = Times::new(times, &loader.client, settings).await?;
-let conventions = Arc::new(Conventions { times, numbers });
+    let conventions = Arc::new(Conventions { times, numbers });
     let name = client::without_schema(&table);
     let (paths, progress) = (files.clone(), bar.clone());
     let open = move |at: usize, table: Option<&Definition>, columns: &_| match formats[at] {
@@ -93,7 +93,8 @@ let conventions = Arc::new(Conventions { times, numbers });
             anyhow::ensure!(create.create, "{error:#}\nTo make it from the file, give --create.");
             let in_file = |error| anyhow!("{}: {error:#}", files[0].display());
             let mut source = open(0, None, &columns).map_err(in_file)?;
-            let statement = create.statement(name, &mut source, &columns, &conventions).map_err(in_file)?;
+            let statement =
+                create.statement(name, &mut source, &columns, &conventions).map_err(in_file)?;
             loader.client.run(&statement).await?;
             bar.suspend(|| eprintln!("{statement}"));
             (Definition::read(&loader.client, name).await?, Some(source))
@@ -101,13 +102,15 @@ let conventions = Arc::new(Conventions { times, numbers });
         definition => (definition?, None),
     };
 
-    let (definition, (batches, mut ready), count_of_files) = (Arc::new(definition), mpsc::channel(1), files.len());
+    let (definition, (batches, mut ready), count_of_files) =
+        (Arc::new(definition), mpsc::channel(1), files.len());
     let reading = tokio::task::spawn_blocking(move || {
         let mut batcher = Batcher::new(definition.clone(), batches);
         for at in 0..count_of_files {
             let source = first.take().map_or_else(|| open(at, Some(&definition), &columns), Ok)?;
             let mapping = columns.map(&definition, &source.names, &source.not_a_header)?;
-            let encoder = Encoder::new(definition.clone(), conventions.clone(), mapping, source.unit);
+            let encoder =
+                Encoder::new(definition.clone(), conventions.clone(), mapping, source.unit);
             batcher.add_file(source, encoder)?;
         }
         batcher.finish()

@@ -30,7 +30,10 @@ fn mark(text: &str) -> anyhow::Result<char> {
 
 impl NumberOptions {
     pub fn check(self) -> anyhow::Result<()> {
-        anyhow::ensure!(self.thousands != Some(self.decimal), "--thousands must differ from --decimal");
+        anyhow::ensure!(
+            self.thousands != Some(self.decimal),
+            "--thousands must differ from --decimal"
+        );
         Ok(())
     }
 
@@ -54,12 +57,15 @@ impl NumberOptions {
             respelt.append_option(number.map(|it| it.unwrap_or_else(|| "?".into())));
         }
         let respelt: ArrayRef = Arc::new(respelt.finish());
-        values::convert(&respelt, to).map_err(|(row, error)| (row, explained(error, texts.value(row), to)))
+        values::convert(&respelt, to)
+            .map_err(|(row, error)| (row, explained(error, texts.value(row), to)))
     }
 
     fn respelt(self, text: &str, is_integer: bool) -> Option<String> {
         let (whole, fraction) = text.split_once(self.decimal).unzip();
-        let is_mark = |it: char| self.thousands.is_some_and(|mark| it == mark || mark == ' ' && it.is_whitespace());
+        let is_mark = |it: char| {
+            self.thousands.is_some_and(|mark| it == mark || mark == ' ' && it.is_whitespace())
+        };
         let mut groups = whole.unwrap_or(text).split(is_mark);
         let mut number = groups.next()?.to_owned();
         let mut lead = number.trim_start_matches(['-', '+', '−']).len();
@@ -84,7 +90,10 @@ fn explained(error: Error, text: &str, to: ColumnType) -> Error {
         true => "If it has other marks than 1234.5 has, give --decimal or --thousands.".into(),
         false => format!("If it stands for no value, give --null \"{}\".", excerpt(text)),
     };
-    error.kind.error(format!("\"{}\" is not a valid {}", excerpt(text), to.sql_name())).with_hint(hint)
+    error
+        .kind
+        .error(format!("\"{}\" is not a valid {}", excerpt(text), to.sql_name()))
+        .with_hint(hint)
 }
 
 #[cfg(test)]
@@ -102,7 +111,10 @@ mod tests {
             ('.', Some(','), "1234,567", None),
             ('.', Some(','), "NaN", Some("NaN")),
         ] {
-            assert_eq!(NumberOptions { decimal, thousands }.respelt(text, false).as_deref(), expected);
+            assert_eq!(
+                NumberOptions { decimal, thousands }.respelt(text, false).as_deref(),
+                expected
+            );
         }
     }
 }

@@ -23,14 +23,17 @@ pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
     let reader = reader(file)?;
     let total = reader.metadata().file_metadata().num_rows().max(1);
     let names = Vec::from_iter(reader.schema().fields().iter().map(|it| it.name().clone()));
-    let batches = reader.with_batch_size((CHUNK_VALUES / names.len().max(1)).clamp(1, 8192)).build()?;
+    let batches =
+        reader.with_batch_size((CHUNK_VALUES / names.len().max(1)).clamp(1, 8192)).build()?;
     let mut read = 0;
     let chunks = batches.map(move |batch| {
         let batch = batch.with_context(|| format!("after row {read}"))?;
         let places = Vec::from_iter((read + 1..).take(batch.num_rows()));
         read += batch.num_rows() as u64;
         bar.set_position(start + (bytes as f64 * read as f64 / total as f64) as u64);
-        let values = move |_: &[Column]| Ok(Values { columns: batch.columns().to_vec(), places: places.clone() });
+        let values = move |_: &[Column]| {
+            Ok(Values { columns: batch.columns().to_vec(), places: places.clone() })
+        };
         Ok(Box::new(values) as Chunk)
     });
     Ok(Source { names, unit: "row", not_a_header: String::new(), chunks: Box::new(chunks) })

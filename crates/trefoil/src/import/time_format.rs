@@ -19,7 +19,10 @@ pub enum TimeFormat {
     Unix(u32),
     /// A spreadsheet's days, by a local clock.
     Excel,
-    Pattern { items: Vec<Item<'static>>, has_zone: bool },
+    Pattern {
+        items: Vec<Item<'static>>,
+        has_zone: bool,
+    },
 }
 
 impl TimeFormat {
@@ -32,10 +35,14 @@ impl TimeFormat {
             "excel" => Self::Excel,
             _ if name.contains("%Z") => bail!("a zone's name cannot be read so; give --time-zone"),
             _ if name.contains('%') => Self::Pattern {
-items: StrftimeItems::new(&name.replace(".%f", "%.f")).parse_to_owned().context("strftime has no such field")?,
-has_zone: ["%s", "%+", "%z", "%#z", ":z"].iter().any(|it| name.contains(it)),
-},
-            _ => bail!("it must be like \"%d/%m/%Y %H:%M\", or unix, unix-ms, unix-us, unix-ns or excel"),
+                items: StrftimeItems::new(&name.replace(".%f", "%.f"))
+                    .parse_to_owned()
+                    .context("strftime has no such field")?,
+                has_zone: ["%s", "%+", "%z", "%#z", ":z"].iter().any(|it| name.contains(it)),
+            },
+            _ => bail!(
+                "it must be like \"%d/%m/%Y %H:%M\", or unix, unix-ms, unix-us, unix-ns or excel"
+            ),
         })
     }
 
@@ -43,12 +50,16 @@ has_zone: ["%s", "%+", "%z", "%#z", ":z"].iter().any(|it| name.contains(it)),
     pub fn read(&self, texts: &StringViewArray) -> Converted<ArrayRef> {
         let read = |(row, text): (usize, Option<&str>)| {
             let refusal = || {
-                let message = format!("\"{}\" is not a time in that --time-format", excerpt(texts.value(row)));
+                let message = format!(
+                    "\"{}\" is not a time in that --time-format",
+                    excerpt(texts.value(row))
+                );
                 (row, ErrorKind::InvalidText.error(message).with_hint(super::times::NOT_DATA))
             };
             text.map(|text| self.nanoseconds(text.trim()).ok_or_else(refusal)).transpose()
         };
-        let times = texts.iter().enumerate().map(read).collect::<Converted<TimestampNanosecondArray>>()?;
+        let times =
+            texts.iter().enumerate().map(read).collect::<Converted<TimestampNanosecondArray>>()?;
         Ok(Arc::new(times.with_timezone_opt(self.has_zone().then_some("+00:00"))))
     }
 
@@ -60,13 +71,19 @@ has_zone: ["%s", "%+", "%z", "%#z", ":z"].iter().any(|it| name.contains(it)),
         match self {
             Self::Unix(power) => trefoil_sql::literal::whole(&match text.split_once('.') {
                 None => format!("{text}{}", &"000000000"[*power as usize..]),
-                Some((whole, fraction)) => format!("{whole}{fraction:0<digits$.digits$}", digits = 9 - *power as usize),
+                Some((whole, fraction)) => {
+                    format!("{whole}{fraction:0<digits$.digits$}", digits = 9 - *power as usize)
+                }
             })
             .ok()
-            .filter(|_| text.bytes().all(|it| it.is_ascii_digit() || b"-.".contains(&it)) && text.ends_with(char::is_numeric)),
+            .filter(|_| {
+                text.bytes().all(|it| it.is_ascii_digit() || b"-.".contains(&it))
+                    && text.ends_with(char::is_numeric)
+            }),
             // Their days have too few digits for less than a millisecond.
             Self::Excel => {
-                let days = text.replace(',', ".").parse::<f64>().ok().filter(|it| it.is_finite())?;
+                let days =
+                    text.replace(',', ".").parse::<f64>().ok().filter(|it| it.is_finite())?;
                 (((days - SPREADSHEET_EPOCH) * 86_400e3).round() as i64).checked_mul(1_000_000)
             }
             Self::Pattern { items, has_zone } => {
@@ -80,7 +97,11 @@ has_zone: ["%s", "%+", "%z", "%#z", ":z"].iter().any(|it| name.contains(it)),
                 }
                 match has_zone {
                     true => parsed.to_datetime().ok()?.timestamp_nanos_opt(),
-                    false => parsed.to_naive_datetime_with_offset(0).ok()?.and_utc().timestamp_nanos_opt(),
+                    false => parsed
+                        .to_naive_datetime_with_offset(0)
+                        .ok()?
+                        .and_utc()
+                        .timestamp_nanos_opt(),
                 }
             }
         }

@@ -20,7 +20,8 @@ const ORDERS: [(&str, DateOrder); 3] =
 const SHARED_ABBREVIATIONS: [&str; 4] = ["cdt", "cst", "ist", "pst"];
 
 /// What to do about a time that is none at all.
-pub const NOT_DATA: &str = "A row of units or of totals is left out by --skip-after-header or --skip-footer.";
+pub const NOT_DATA: &str =
+    "A row of units or of totals is left out by --skip-after-header or --skip-footer.";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Times")]
@@ -107,13 +108,23 @@ impl Times {
         if let Some(format) = self.format.as_ref().filter(|_| !array.data_type().is_temporal()) {
             array = format.read(plain(&array, ColumnType::Text)?.as_string_view())?;
         }
-        let (plain, mut rounded_off) = (plain(&array, ColumnType::Timestamp)?, RoundedOff::default());
-        let times = self.read_plain(&plain).map_err(|(row, error)| match plain.data_type().is_numeric() {
-            true => (row, error.with_hint("Give its unit with --time-format, such as unix or unix-ms.")),
-            false => (row, error),
+        let (plain, mut rounded_off) =
+            (plain(&array, ColumnType::Timestamp)?, RoundedOff::default());
+        let times = self.read_plain(&plain).map_err(|(row, error)| {
+            match plain.data_type().is_numeric() {
+                true => (
+                    row,
+                    error.with_hint("Give its unit with --time-format, such as unix or unix-ms."),
+                ),
+                false => (row, error),
+            }
         })?;
         let earlier = Vec::from_iter(times.iter().map(|it| it.unwrap_or_default()[0]));
-        rounded_off.note_array(0, if plain.data_type().is_string() { &plain } else { &array }, &earlier);
+        rounded_off.note_array(
+            0,
+            if plain.data_type().is_string() { &plain } else { &array },
+            &earlier,
+        );
         Ok((times, rounded_off))
     }
 
@@ -195,7 +206,8 @@ impl Times {
             _ => ErrorKind::InvalidText
                 .error(format!("\"{}\" is not a time", excerpt(text)))
                 .with_hint(format!(
-"Give --time-format, such as \"%d/%m/%Y %H:%M\", unix or excel. {NOT_DATA}")),
+                    "Give --time-format, such as \"%d/%m/%Y %H:%M\", unix or excel. {NOT_DATA}"
+                )),
         })
     }
 
