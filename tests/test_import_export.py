@@ -153,11 +153,11 @@ def test_parquet_values_are_saved_as_copy_would_save_them_or_refused(shared_clus
 def test_no_line_of_csv_is_passed_over_unless_it_is_empty_or_a_header(shared_cluster, table, tmp_path):
     into, file = table(), tmp_path / "in.csv"
     for text, flags, problem in [
-        (b"time,the key,n\r2026-01-01,a,1\r2026-01-01,b,2\r", [], "line 1: a carriage return"),
+        (b"time,the key,n\r2026-01-01,a,1\r2026-01-01,b,x\r", [], 'line 3, column "n"'),
         (b"2026-01-01,a,1\n", [], 'column "2026-01-01"'),
         (b"", [], "the file is empty"),
         (b"", ["--no-header"], "the file is empty"),
-        (b"time\tthe key\tn\n\t\t\n", ["--delimiter", "\t"], "line 2"),
+        (b"time\tthe key\tn\n\t\t1\n", ["--delimiter", "\t"], "line 2"),
     ]:
         file.write_bytes(text)
         done = run(shared_cluster, "import", into, file, *flags, check=False)

@@ -84,7 +84,7 @@ enum Command {
     /// Restore a backup: all of it, or nothing.
     Restore(backup::RestoreOptions),
     /// Load CSV or Parquet files into a table.
-    Import(import::Options),
+    Import(Box<import::Options>),
     /// Write a table or a query's answer to a CSV or Parquet file, at one snapshot.
     Export(export::Options),
     /// Copy tables from a running cluster, which may be of an earlier release, and verify them.
@@ -129,7 +129,7 @@ fn run(command: Command) -> Result<()> {
         Command::Recover(options) => on_this_thread(recover::run(options)),
         Command::Backup(options) => on_this_thread(backup::backup(options)),
         Command::Restore(options) => on_this_thread(backup::restore(options)),
-        Command::Import(options) => on_all_cores(import::run(options)),
+        Command::Import(options) => on_all_cores(import::run(*options)),
         Command::Export(options) => on_this_thread(export::run(options)),
         Command::Migrate(options) => on_all_cores(migrate::run(options)),
         Command::Bench(options) => on_all_cores(bench::run(*options)),

@@ -94,7 +94,9 @@ pub fn open(
     } else {
         "the file is empty"
     };
-    ensure!(waiting.read(&mut rows)?, is_empty);
+    // In a table without a time, a row may well have no value.
+    let needs_value = table.is_none_or(|table| table.columns.contains(&table.time));
+    ensure!(waiting.read(&mut rows, needs_value)?, is_empty);
     let names = if options.no_header {
         table.context("a table cannot be made without a header")?.columns.clone()
     } else {
@@ -127,7 +129,7 @@ pub fn open(
     let mut next = move || -> Result<Option<Chunk>> {
         let footer = usize::from(options.skip_footer);
         while !has_ended && (waiting.text.len() < CHUNK_BYTES || waiting.rows.len() <= footer) {
-            has_ended = !waiting.read(&mut rows)?;
+            has_ended = !waiting.read(&mut rows, needs_value)?;
         }
         let (lines, options) = (waiting.take_all_but(footer), options.clone());
         Ok((!lines.rows.is_empty())
@@ -168,14 +170,16 @@ struct Lines {
 }
 
 impl Lines {
-    /// Adds the next row that has anything but spaces and delimiters, and says whether there was one.
-    fn read(&mut self, rows: &mut Rows<impl BufRead>) -> Result<bool> {
+    /// Adds the next row, and says whether there was one. If it `needs_value`, rows of just delimiters do not count.
+    fn read(&mut self, rows: &mut Rows<impl BufRead>, needs_value: bool) -> Result<bool> {
         let start = self.text.len();
         while let Some(line) = rows.next(&mut self.text)? {
-            let mut marks = self.text[start..].iter().filter(|it| !it.is_ascii_whitespace());
-            if marks
-                .next()
-                .is_some_and(|first| !DELIMITERS.contains(first) || marks.any(|it| it != first))
+            let mut marks =
+                self.text[start..].iter().filter(|it| !it.is_ascii_whitespace() && **it != b'"');
+            if !needs_value
+                || marks
+                    .next()
+                    .is_some_and(|first| !DELIMITERS.contains(first) || marks.any(|it| it != first))
             {
                 self.rows.push((start..self.text.len(), line));
                 self.text.push(b'\n');
