@@ -88,7 +88,7 @@ fn explained(error: Error, text: &str, to: ColumnType) -> Error {
     }
     let hint = match text.contains(|it: char| it.is_ascii_digit()) {
         true => "If it has other marks than 1234.5 has, give --decimal or --thousands.".into(),
-        false => format!("If it stands for no value, give --null \"{}\".", excerpt(text)),
+        false => format!("If it stands for no value, give --null \"{}\". {}", excerpt(text), super::times::NOT_DATA),
     };
     error
         .kind
