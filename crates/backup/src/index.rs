@@ -30,6 +30,9 @@ pub struct Backup {
     pub users: Vec<(String, Arc<User>)>,
     /// The key that gave the salts of all other names.
     pub decoys: Option<trefoil_model::Secret>,
+    /// The schemas that users had made.
+    #[serde(default)]
+    pub schemas: Vec<String>,
 }
 
 /// One table of a backup.

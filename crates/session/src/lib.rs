@@ -5,13 +5,12 @@
 //! [`Session::fail`], which knows what the statement had saved and so what the client must be told.
 
 mod backup;
+mod definitions;
 mod delete;
-mod drops;
 mod isolation;
 mod message;
 mod parameters;
 mod rights;
-mod search_path;
 mod setting_functions;
 mod transaction;
 mod write;
@@ -25,21 +24,22 @@ use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
+use definitions::Uncommitted;
 use futures::{StreamExt, TryStreamExt};
 use parameters::coerce;
 use parking_lot::Mutex;
 use rights::Access;
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
-use trefoil_catalog::{Change, EventKind};
-use trefoil_cluster::{Answer, Snapshot, StaleReadLease, find_table, recency};
+use trefoil_catalog::{Change, EventKind, Redefinition};
+use trefoil_cluster::{Answer, Snapshot, StaleReadLease, recency};
 use trefoil_model::{Client, Error, ErrorKind, InventoryItem, NodeId, Result, Table, cut_name};
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::Query;
 use trefoil_sql::modes::{GivenModes, Modes};
 use trefoil_sql::statement::{
-    Command, CopyFormat, Declaration, Named, Statement, Target, Values, long_names,
+    Command, CopyFormat, Declaration, Named, Statement, TableName, Target, Values, long_names,
 };
 use trefoil_sql::variables::{self, Variables};
 pub use write::{
@@ -59,6 +59,8 @@ pub struct Session {
     transaction: Option<Transaction>,
     /// Outside one, the statements of a message or a pipeline share this, once any has changed a setting.
     implicit: Option<Box<Transaction>>,
+    /// Its temporary tables.
+    temporary: Uncommitted,
     /// Whether the transaction, or else the message, has run a statement that PostgreSQL takes a snapshot for.
     has_queried: bool,
     /// See [`Session::begin_message`].
@@ -89,8 +91,8 @@ pub enum Outcome {
     Done(&'static str),
     /// This many rows are saved.
     Inserted(usize),
-    /// This many rows are deleted.
-    Deleted(u64),
+    /// It is done, under this name, with this many rows.
+    Counted(&'static str, u64),
     /// This many rows are checked and **not saved**. See [`Session::batch_inserts`].
     Batched(usize),
     /// It is a query, and is running.
@@ -123,6 +125,7 @@ impl Session {
             initial,
             transaction,
             implicit: None,
+            temporary: Uncommitted::default(),
             has_queried: false,
             is_in_message: false,
             cursors: 0,
@@ -306,7 +309,6 @@ impl Session {
     ) -> Result<Signature> {
         self.check_transaction(statement)?;
         self.authorize(statement)?;
-        self.check_search_path(&statement.0)?;
         self.variables.settings.recency.note_arrival(Instant::now());
         let settings = &self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
         let engine = &self.engine;
@@ -328,6 +330,9 @@ impl Session {
             | Command::Delete(trefoil_sql::statement::Delete { rows: query, .. }) => {
                 (engine.prepare(query, declared, settings).await?.parameters, None)
             }
+            Command::Define(it) if let Some(query) = it.query() => {
+                (engine.prepare(query, declared, settings).await?.parameters, None)
+            }
             Command::InsertValues(target, values) => {
                 let types = insert::parameter_types(engine, settings, target, values, declared);
                 (Box::pin(types).await?, None)
@@ -335,7 +340,7 @@ impl Session {
             // Some drivers lose their place in the protocol if a COPY fails only when it is executed.
             Command::CopyIn(target, ..) => {
                 self.check_writable()?;
-                write::check_target(&self.fresh_snapshot().await?, target)?;
+                write::check_target(&self.fresh_snapshot().await?, settings, target)?;
                 (as_declared(), None)
             }
             Command::Show(name) => (as_declared(), Some(self.show(name.as_deref())?.schema)),
@@ -358,17 +363,15 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
-        self.check_search_path(&statement.0)?;
+        self.check_temporary()?;
         self.truncate_before(statement).await?;
         self.variables.settings.recency.note_arrival(arrived);
         self.has_queried |= statement.query().is_some();
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
-        if let Some(open) = &mut self.transaction
-            && !matches!(access, Access::Anyone | Access::Read)
-        {
-            open.has_gone_further |= !open.drops.would_undo(&statement.0);
+        if self.transaction.is_some() && !matches!(access, Access::Anyone | Access::Read) {
+            self.current().has_gone_further |= !self.would_undo(&statement.0);
         }
         let outcome = match &*statement.0 {
             Command::Query(query) => Outcome::Rows(
@@ -498,7 +501,7 @@ impl Session {
     ) -> Result<Outcome> {
         if matches!(command, Command::Trash(_) | Command::Backup(_)) {
             // These work on the catalog itself, where a drop that waits has not happened.
-            self.commit_implicit_drops().await?;
+            self.commit_implicit_definitions().await?;
         }
         let engine = &self.engine;
         let outcome = match command {
@@ -537,18 +540,15 @@ impl Session {
                 Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format, *attempt)?))
             }
             Command::CreateTable { name, table, if_not_exists } => {
-                match self.create_table(name, table.clone()).await {
+                match self.create_table(name, table).await {
                     Err(error) if *if_not_exists && error.kind == ErrorKind::DuplicateTable => {}
                     outcome => outcome?,
                 }
                 Outcome::Done("CREATE TABLE")
             }
-            Command::AlterTable { name, if_exists, changes, if_not_exists } => {
-                match self.alter_table(name, changes.clone(), if_not_exists).await {
-                    Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => {}
-                    outcome => outcome?,
-                }
-                Outcome::Done("ALTER TABLE")
+            Command::Define(definition) => {
+                let parameters = coerce(parameters, types, &self.variables.settings)?;
+                self.run_definition(definition, parameters).await?
             }
             Command::FinishUpgrade => {
                 self.define(engine.cluster().finish_upgrade()).await?;
@@ -558,18 +558,15 @@ impl Session {
                 self.define(engine.cluster().accept_clocks()).await?;
                 Outcome::Done("ACCEPT CLOCKS")
             }
-            Command::Trash(_) if !self.variables.settings.uncommitted.is_empty() => {
-                let message = "the tables that this transaction drops are not in the trash yet";
+            Command::Trash(_) if self.open().is_some_and(|it| !it.definitions.is_empty()) => {
+                let message =
+                    "the trash cannot be used while a transaction's definitions wait for its end";
                 return Err(ErrorKind::ActiveTransaction.error(message).with_hint("COMMIT first."));
             }
             Command::Trash(command) => {
                 let change = command.change(&self.fresh_snapshot().await?)?;
                 self.define(engine.cluster().change(change)).await?;
                 Outcome::Done(command.tag())
-            }
-            Command::DropTables { names, if_exists } => {
-                self.drop_tables(names, *if_exists).await?;
-                Outcome::Done("DROP TABLE")
             }
             Command::Checkpoint => {
                 engine.cluster().checkpoint().await?;
@@ -638,16 +635,17 @@ impl Session {
                 Outcome::Done("SET")
             }
             Command::Commit => Outcome::Done(self.commit().await?),
-            Command::Rollback => Outcome::Done(self.rollback().await?),
+            Command::Rollback => Outcome::Done(self.rollback()?),
             Command::Savepoint(name) => Outcome::Done(self.savepoint(name)?),
             Command::Release(name) => Outcome::Done(self.release(name)?),
-            Command::RollbackTo(name) => Outcome::Done(self.rollback_to(name).await?),
+            Command::RollbackTo(name) => Outcome::Done(self.rollback_to(name)?),
             Command::DiscardAll if self.transaction.is_some() => {
                 let message = "DISCARD ALL cannot run inside a transaction block";
                 return Err(ErrorKind::ActiveTransaction.error(message));
             }
             Command::DiscardAll => {
                 self.reset(None, false).await?;
+                self.drop_temporary();
                 Outcome::Named(Named::DiscardAll)
             }
             Command::ClearNothing(tag) => Outcome::Done(tag),
@@ -660,8 +658,10 @@ impl Session {
     /// Brings up to date what follows from the transaction and the variables.
     fn settle(&mut self) {
         self.variables.in_transaction = self.open().map(|it| it.modes);
-        self.variables.settings.uncommitted =
-            self.open().map(|it| it.drops.changes.clone()).unwrap_or_default();
+        let own = [&self.temporary].into_iter().chain(self.open().map(|it| &it.definitions));
+        let has_temporary = own.clone().any(Uncommitted::has_temporary);
+        self.variables.settings.uncommitted = own.flat_map(Uncommitted::list).collect();
+        self.variables.settings.conventions.search_path.has_temporary = has_temporary;
         // The lease is taken as soon as stale reads are allowed, so that there is a snapshot before an election.
         if self.variables.settings.max_staleness.is_zero() {
             self.stale_reads = None;
@@ -673,7 +673,7 @@ impl Session {
     /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
     pub async fn ingest(&self, table: &str, schema: &Schema) -> Result<Ingest> {
         let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
-        Ingest::new(self.load(table).await?, &names, names.len())
+        Ingest::new(self.load(&TableName::new("public", table)).await?, &names, names.len())
     }
 
     /// The tables that a query would see, for the protocols that list them without SQL.
@@ -684,15 +684,23 @@ impl Session {
         Ok(catalog.tables_at(stamp).map(|entry| entry.table_as_of(stamp)).collect())
     }
 
-    async fn load(&self, table: &str) -> Result<Load> {
+    async fn load(&self, table: &TableName) -> Result<Load> {
         self.check_writable()?;
-        self.load_at(self.engine.cluster().snapshot_to_write().await?, table)
+        let load = self.load_at(self.engine.cluster().snapshot_to_write().await?, table)?;
+        load.with_defaults(self).await
     }
 
-    fn load_at(&self, snapshot: Snapshot, table: &str) -> Result<Load> {
+    fn load_at(&self, snapshot: Snapshot, table: &TableName) -> Result<Load> {
         // Every write begins here, with or without a statement, and the catalog is now up to date.
-        self.require(Access::Write, || trefoil_sql::statement::writing_to(table))?;
-        Load::begin(self, self.variables.settings.view(snapshot), table)
+        self.require(Access::Write, || trefoil_sql::statement::writing_to(&table.to_string()))?;
+        Load::begin(self, snapshot, table, self.variables.settings.uncommitted.clone())
+    }
+
+    /// Begins a write to a table that these changes show. Nothing comes of it unless they are made.
+    async fn load_unseen(&self, table: &TableName, shown: Vec<Redefinition>) -> Result<Load> {
+        let snapshot = self.engine.cluster().snapshot_to_write().await?;
+        let changes = [self.variables.settings.uncommitted.clone(), shown].concat();
+        Ok(Load::begin(self, snapshot, table, changes)?.unrecorded())
     }
 
     /// A fresh snapshot, as the transaction sees it.
@@ -727,34 +735,6 @@ impl Session {
         cluster.change(Change::RemoveNode(node)).await?;
         cluster.spread_catalog().await;
         Ok(())
-    }
-
-    async fn alter_table(
-        &self,
-        name: &str,
-        mut changes: trefoil_model::TableChanges,
-        if_not_exists: &[bool],
-    ) -> Result<()> {
-        let cluster = self.engine.cluster();
-        let (id, table) = find_table(&self.fresh_snapshot().await?, name)?;
-        for (mut column, &is_optional) in
-            std::mem::take(&mut changes.added_columns).into_iter().zip(if_not_exists)
-        {
-            let is_taken = table.column(&column.name).is_some();
-            column.name = cut_name(&column.name).into();
-            match is_taken || changes.added_columns.iter().any(|it| it.name == column.name) {
-                false => changes.added_columns.push(column),
-                true if is_optional => {}
-                true => return Err(table.has_column_already(&column.name)),
-            }
-        }
-        let change = async {
-            cluster.change(Change::AlterTable(id, changes)).await?;
-            // A replica turns away queries of a column that its node has yet to hear of.
-            cluster.spread_catalog().await;
-            Ok(())
-        };
-        self.define(change).await
     }
 
     async fn change_users(&mut self, change: trefoil_catalog::UserChange) -> Result<()> {

@@ -16,7 +16,6 @@ mod inbox;
 mod inventory;
 mod login;
 mod named;
-pub(crate) mod numeric;
 mod outbox;
 pub(crate) mod parameter;
 mod portal;

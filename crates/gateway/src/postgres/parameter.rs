@@ -12,7 +12,7 @@ use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed};
 
 use super::encode::DAY;
 use super::request::Reader;
-use super::{numeric, spelling, types};
+use super::{spelling, types};
 
 const MAX_ELEMENTS: usize = 1 << 20;
 
@@ -128,7 +128,7 @@ fn from_binary(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
         Type::FLOAT4 => f32::from_be_bytes(fixed(bytes)?).into(),
         Type::FLOAT8 => f64::from_be_bytes(fixed(bytes)?).into(),
         Type::NUMERIC => {
-            ScalarValue::LargeBinary(Some(Numeric::parse(&numeric::read(bytes)?)?.encode()))
+            ScalarValue::LargeBinary(Some(Numeric::parse(&literal::numeric(bytes)?)?.encode()))
         }
         Type::BYTEA => ScalarValue::Binary(Some(bytes.into())),
         Type::DATE => {

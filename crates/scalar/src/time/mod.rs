@@ -70,7 +70,7 @@ pub(crate) fn out_of_range(what: &str) -> Error {
 }
 
 /// The timestamp, if there is one such. Room is left to add any zone's offset to it.
-pub(crate) fn checked_timestamp(micros: i128) -> Result<i64> {
+pub fn checked_timestamp(micros: i128) -> Result<i64> {
     match i64::try_from(micros) {
         Ok(micros) if (-JULIAN_1970 * DAY..LATEST - 8 * DAY).contains(&micros) => Ok(micros),
         _ if (0..(LAST_TIMESTAMP_DAY + 1) * i128::from(DAY)).contains(&micros) => {
@@ -84,7 +84,8 @@ pub(crate) fn checked_timestamp(micros: i128) -> Result<i64> {
 /// The last day of PostgreSQL's timestamps, which count from 2000 and so reach 30 years further.
 const LAST_TIMESTAMP_DAY: i128 = 106_762_939;
 
-pub(crate) fn checked_date(days: i64) -> Result<i64> {
+/// The same for a date, in days since 1970.
+pub fn checked_date(days: i64) -> Result<i64> {
     if (-JULIAN_1970..=LAST_DATE).contains(&days) { Ok(days) } else { Err(out_of_range("date")) }
 }
 

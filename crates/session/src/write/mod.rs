@@ -16,9 +16,11 @@ mod collisions;
 mod conflict;
 mod conform;
 mod copy;
+mod declared;
 mod delimited;
 mod ingest;
 pub(super) mod insert;
+mod keyless;
 mod line_protocol;
 mod memory;
 mod points;
@@ -26,6 +28,7 @@ mod refusals;
 mod rounding;
 mod slices;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,18 +42,19 @@ pub use memory::{Budget, Reservation};
 use parking_lot::Mutex;
 pub use refusals::Refusals;
 pub use rounding::{RoundedOff, nanoseconds_in};
-use trefoil_catalog::Uncommitted;
-use trefoil_cluster::{Cluster, Recency, Snapshot, find_table, require};
+use trefoil_catalog::Redefinition;
+use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require};
 use trefoil_model::{
     Attempt, Client, Collisions, Error, ErrorKind, Gathered, MAX_PART_BYTES, OnConflict,
-    PART_BYTES, Result, Role, Rows, Saved, Table, TableId,
+    PART_BYTES, Result, Role, Rows, Saved, SearchPath, Table, TableId, TableKind,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
-use trefoil_sql::statement::Target;
+use trefoil_sql::statement::{TableName, Target};
 
 use self::builder::RowsBuilder;
 use self::collisions::Trace;
+use self::declared::Rules;
 use super::Session;
 
 /// Input beyond this many bytes is saved in batches of this size.
@@ -78,6 +82,8 @@ struct Tally {
     saved: usize,
     /// Rows that were handed to the cluster, with no word yet that they are saved or refused.
     in_doubt: usize,
+    /// Whether a row that is sent again is saved again.
+    repeats: bool,
 }
 
 impl Progress {
@@ -94,16 +100,23 @@ impl Progress {
             return ErrorKind::OutcomeUnknown
                 .error(format!("{error}; the rows may still be deleted"));
         }
-        let Some(Tally { saved, in_doubt }) = self.unfinished.take() else { return error };
+        let Some(Tally { saved, in_doubt, repeats }) = self.unfinished.take() else { return error };
         self.changed |= in_doubt > 0;
         let message = format!("{error}; {saved} rows were saved");
-        match (saved, in_doubt) {
-            (0, 0) => Error { message, ..error },
+        let error = match (saved, in_doubt) {
+            (0, 0) => return Error { message, ..error },
             (_, 0) => ErrorKind::OutcomeUnknown.error(message).with_hint(
                 "Those are the first rows sent. Send the rest, or all again: that duplicates nothing.",
             ),
             _ => ErrorKind::OutcomeUnknown
                 .error(format!("{message} for certain, and the next {in_doubt} may have been")),
+        };
+        match repeats {
+            true => error.with_hint(
+                "The table has no primary key, so rows that are sent again are saved twice. Wait a \
+                 minute, look which are there, and send only the others.",
+            ),
+            false => error,
         }
     }
 }
@@ -139,10 +152,12 @@ pub(super) struct Load {
     client: Arc<Client>,
     snapshot: Snapshot,
     snapshot_taken: Instant,
-    /// What the statement called the table.
-    name: String,
+    /// The table's name, with its schema.
+    name: TableName,
     id: TableId,
+    /// With its columns' names as they are written.
     table: Arc<Table>,
+    rules: Option<Arc<Rules>>,
     style: TimeStyle,
     numbering: Numbering,
     attempt: Option<Attempt>,
@@ -163,13 +178,21 @@ pub(super) struct Load {
     skipped: usize,
     progress: Arc<Mutex<Progress>>,
     recency: Recency,
-    uncommitted: Vec<Uncommitted>,
+    uncommitted: Vec<Redefinition>,
 }
 
 impl Load {
-    pub fn begin(session: &Session, snapshot: Snapshot, name: &str) -> Result<Self> {
-        let progress = session.progress.clone();
-        let (id, table) = find_table(&snapshot, name)?;
+    /// Begins a write at a snapshot, to which these changes have yet to be applied.
+    pub fn begin(
+        session: &Session,
+        snapshot: Snapshot,
+        name: &TableName,
+        uncommitted: Vec<Redefinition>,
+    ) -> Result<Self> {
+        let (progress, snapshot) =
+            (session.progress.clone(), snapshot.with_uncommitted(&uncommitted));
+        let (id, table) =
+            find_table(&snapshot, session.variables.settings.conventions.search_path, name)?;
         progress.lock().unfinished = Some(Tally::default());
         let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
         Ok(Self {
@@ -177,8 +200,9 @@ impl Load {
             client: session.client.clone(),
             snapshot,
             snapshot_taken,
-            name: name.into(),
+            name: TableName::new(table.schema(), table.own_name()),
             id,
+            rules: Rules::of(&table, session.time_style()).map(Arc::new),
             table,
             style: session.time_style(),
             numbering,
@@ -194,8 +218,34 @@ impl Load {
             skipped: 0,
             progress,
             recency: session.variables.settings.recency.clone(),
-            uncommitted: session.variables.settings.uncommitted.clone(),
+            uncommitted,
         })
+    }
+
+    /// The same, once the defaults of its table's columns have been worked out.
+    pub async fn with_defaults(mut self, session: &Session) -> Result<Self> {
+        if let Some(rules) = self.rules.take().and_then(Arc::into_inner) {
+            let settings = session.at_held_snapshot(Cow::Borrowed(&session.variables.settings));
+            let settings = insert::at_snapshot_of(&self, &settings);
+            self.rules =
+                Some(Box::pin(rules.with_defaults(&session.engine, &settings)).await?.into());
+        }
+        Ok(self)
+    }
+
+    /// The same, for rows that are given up if the statement fails, so that its error need not count them.
+    pub fn unrecorded(self) -> Self {
+        self.progress.lock().unfinished = None;
+        Self { progress: Arc::default(), ..self }
+    }
+
+    /// For rows that have these columns.
+    fn builder(&self, columns: &[usize]) -> RowsBuilder {
+        RowsBuilder::following(self.rules.clone(), self.table.clone(), columns, self.style)
+    }
+
+    fn is_keyless(&self) -> bool {
+        self.table.declaration.kind == TableKind::Keyless
     }
 
     /// Has it follow the statement's `ON CONFLICT`, if there is one, and not change each column that is named.
@@ -219,6 +269,9 @@ impl Load {
         let row = times.iter().position(|time| !range.contains(time))?;
         let fault = match times[row] < accepted.first {
             true => "is older than the table's retention",
+            false if self.table.max_ahead.is_some() => {
+                "is further ahead than the table's max_ahead"
+            }
             false => "is over an hour ahead",
         };
         let (first_time, last_time) = (show(accepted.first), show(accepted.last));
@@ -236,7 +289,7 @@ impl Load {
         self.snapshot = self.cluster.snapshot_to_write().await?.with_uncommitted(&self.uncommitted);
         self.snapshot_taken = Instant::now();
         require(&self.snapshot.catalog, &self.client, Some(Role::Writer))?;
-        if find_table(&self.snapshot, &self.name)?.0 != self.id {
+        if find_table(&self.snapshot, SearchPath::default(), &self.name)?.0 != self.id {
             let message = format!("table \"{}\" was dropped meanwhile", self.name);
             return Err(ErrorKind::UndefinedTable.error(message));
         }
@@ -258,6 +311,14 @@ impl Load {
     /// Checks the next rows, gives them the statement's rule, and has the memory for them.
     async fn admit(&mut self, rows: &mut Rows) -> Result<()> {
         rows.on_conflict = self.on_conflict.clone();
+        if self.is_keyless() {
+            let own = || keyless::reserve(self.id, rows.len(), self.snapshot.stamp);
+            let clients = self.attempt.and_then(|it| Some((it.client, it.first_row?)));
+            let first = clients.map_or_else(own, |(name, first)| {
+                (name, first.wrapping_add(self.next_row() as u64))
+            });
+            keyless::number(rows, first);
+        }
         let bytes = off_the_reactor(rows.len() / 4, || rows.bytes());
         let most = most_text_in_a_row();
         if bytes > most
@@ -397,18 +458,58 @@ impl Load {
     fn record(&self, in_doubt: usize) {
         let mut progress = self.progress.lock();
         progress.changed |= self.saved > self.skipped;
-        progress.unfinished = Some(Tally { saved: self.saved, in_doubt });
+        progress.unfinished =
+            Some(Tally { saved: self.saved, in_doubt, repeats: self.is_keyless() });
     }
 }
 
+/// The table that a write names, with its columns' names as they are written.
+fn find_table(
+    snapshot: &Snapshot,
+    path: SearchPath,
+    name: &TableName,
+) -> Result<(TableId, Arc<Table>)> {
+    let entry = crate::definitions::find(snapshot, path, name)?;
+    if entry.table.view().is_some() {
+        let error = ErrorKind::Unsupported
+            .error(format!("writing to the view \"{name}\" is not supported"));
+        return Err(error.with_hint("Write to its table."));
+    }
+    Ok((entry.id, entry.table.clone().as_written()))
+}
+
 /// Checks that whole rows can be copied to `target`.
-pub(super) fn check_target(snapshot: &Snapshot, target: &Target) -> Result<()> {
-    copied_columns(&find_table(snapshot, &target.table)?.1, &target.columns).map(drop)
+pub(super) fn check_target(
+    snapshot: &Snapshot,
+    settings: &Settings,
+    target: &Target,
+) -> Result<()> {
+    let (_, table) = find_table(snapshot, settings.conventions.search_path, &target.table)?;
+    copied_columns(&table, &target.columns).map(drop)
+}
+
+/// Fails if a table's defaults cannot be worked out, or do not fit their columns.
+pub(super) async fn check_defaults(session: &Session, table: Arc<Table>) -> Result<()> {
+    match Rules::of(&table, session.time_style()) {
+        Some(rules) => {
+            rules.with_defaults(&session.engine, &session.variables.settings).await.map(drop)
+        }
+        None => Ok(()),
+    }
+}
+
+/// The columns that SQL sees.
+fn shown_columns(table: &Table) -> impl Iterator<Item = usize> {
+    (0..table.columns.len()).filter(|&at| !table.hides(at))
 }
 
 /// The columns that a `COPY` fills: those that it names, or else all.
 fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
-    target_columns(table, names, if names.is_empty() { table.columns.len() } else { names.len() })
+    target_columns(
+        table,
+        names,
+        if names.is_empty() { shown_columns(table).count() } else { names.len() },
+    )
 }
 
 /// The table's columns that a statement's fields go to. Without `names` they are the first `width`.
@@ -422,20 +523,27 @@ fn target_columns(table: &Table, names: &[String], width: usize) -> Result<Vec<u
         columns.push(column);
     }
     if names.is_empty() {
-        columns.extend(0..width.min(table.columns.len()));
+        columns.extend(shown_columns(table).take(width));
     }
     if columns.len() != width {
         let message = format!("there are {width} values for {} columns", columns.len());
         return Err(ErrorKind::Syntax.error(message));
     }
-    match [table.time].iter().chain(&table.tags).find(|key| !columns.contains(key)) {
-        Some(&key) => Err(builder::in_column(builder::null_key(), &table.columns[key].name)),
-        None => Ok(columns),
+    let declared = |at| table.declaration.columns.get(&at).and_then(Option::as_ref);
+    for at in shown_columns(table).filter(|at| !columns.contains(at)) {
+        let error = match declared(at) {
+            Some(column) if column.default.is_some() => continue,
+            Some(column) if column.not_null => declared::not_null(),
+            _ if table.values.contains(&at) => continue,
+            _ => builder::null_key(),
+        };
+        return Err(builder::in_column(error, &table.columns[at].name));
     }
+    Ok(columns)
 }
 
 fn find_column(table: &Table, name: &str) -> Result<usize> {
-    table.column(name).ok_or_else(|| no_such_column(table, name))
+    table.column(name).filter(|&at| !table.hides(at)).ok_or_else(|| no_such_column(table, name))
 }
 
 fn no_such_column(table: &Table, name: &str) -> Error {
@@ -473,7 +581,7 @@ mod tests {
                 "stop; 0 rows were saved for certain, and the next 3 may have been",
             ),
         ] {
-            let unfinished = Some(Tally { saved, in_doubt });
+            let unfinished = Some(Tally { saved, in_doubt, repeats: false });
             let mut progress = Progress { unfinished, ..Progress::default() };
             let error = progress.account_for(ErrorKind::Cancelled.error("stop"));
             assert_eq!((error.kind, &*error.message), (kind, message));

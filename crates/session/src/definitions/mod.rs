@@ -1,0 +1,162 @@
+//! The statements that define tables, views and schemas.
+//!
+//! Each is turned into [`Redefinition`]s, which are checked against the catalog as the connection sees it.
+//! They are then made at once, or wait for the end of their transaction or message.
+
+mod alter;
+mod create;
+mod drop;
+mod names;
+mod uncommitted;
+
+use datafusion::common::ScalarValue;
+use trefoil_catalog::{Catalog, Change, EventKind, Redefinition};
+use trefoil_cluster::Snapshot;
+use trefoil_model::{ErrorKind, Result};
+use trefoil_sql::statement::{Definition, Noun};
+
+pub(crate) use self::names::find;
+pub(crate) use self::uncommitted::Uncommitted;
+use crate::{Access, Outcome, Session};
+
+impl Session {
+    pub(crate) async fn run_definition(
+        &mut self,
+        definition: &Definition,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        let done = Outcome::Done(definition.tag());
+        if let Definition::DropTemporary = definition {
+            self.drop_temporary();
+            return Ok(done);
+        }
+        self.check_writable()?;
+        let snapshot = &self.fresh_snapshot().await?;
+        let changes = match definition {
+            Definition::CreateTableAs { .. } => {
+                return Box::pin(self.create_table_as(snapshot, definition, parameters)).await;
+            }
+            Definition::CreateView { name, or_replace, columns, query } => {
+                self.create_view(snapshot, name, *or_replace, columns, query).await?
+            }
+            Definition::Alter { noun, name, if_exists, alterations } => {
+                match self.find_as(snapshot, name, Some(*noun).filter(|it| *it != alter::EITHER)) {
+                    Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => {
+                        return Ok(done);
+                    }
+                    entry => self.alter(entry?.id, alterations).await?,
+                }
+            }
+            Definition::Comment { noun, name, column, text } => {
+                alter::comment(&*self.find_as(snapshot, name, *noun)?, column.as_deref(), text)?
+                    .into()
+            }
+            Definition::Drop { noun, names, if_exists, cascade } => {
+                self.drop_tables(snapshot, *noun, names, *if_exists, *cascade)?.into()
+            }
+            Definition::CreateIndex { name, columns } => {
+                let table = &self.find_as(snapshot, name, Some(Noun::Table))?.table;
+                columns.iter().try_for_each(|column| table.declared_named(column).map(drop))?;
+                return Ok(done);
+            }
+            Definition::CreateSchema { name, if_not_exists } => {
+                create::schema(snapshot, name, *if_not_exists)?.into()
+            }
+            Definition::DropSchemas { names, if_exists, cascade } => {
+                drop::schemas(snapshot, names, *if_exists, *cascade)?.into()
+            }
+            Definition::DropTemporary => unreachable!("it needs no snapshot"),
+        };
+        self.redefine(changes).await.map(|()| done)
+    }
+
+    /// Whether changes wait for the end of a transaction or a message.
+    fn defers(&self) -> bool {
+        self.transaction.is_some() || self.is_in_message
+    }
+
+    /// Makes one statement's changes, or has them wait.
+    async fn redefine(&mut self, changes: Uncommitted) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let Snapshot { stamp, catalog } = self.fresh_snapshot().await?;
+        Catalog::clone(&catalog).redefine(stamp, &changes.list())?;
+        changes.check_room_beside(&self.variables.settings.uncommitted)?;
+        if !self.defers() {
+            return self.commit_definitions(changes, false).await;
+        }
+        self.current().definitions.append(changes);
+        Ok(())
+    }
+
+    /// Makes the changes that wait for the end of their message.
+    pub(crate) async fn commit_implicit_definitions(&mut self) -> Result<()> {
+        let Some(open) = self.implicit.as_mut().filter(|it| !it.definitions.is_empty()) else {
+            return Ok(());
+        };
+        let changes = std::mem::take(&mut open.definitions);
+        Box::pin(self.commit_definitions(changes, true)).await
+    }
+
+    /// Makes changes at one stamp. If they have `waited`, that is an event of its own in the audit log.
+    pub(crate) async fn commit_definitions(
+        &mut self,
+        changes: Uncommitted,
+        waited: bool,
+    ) -> Result<()> {
+        let (lasting, temporary) = changes.split_by(&self.temporary);
+        let outcome = self.commit_lasting(lasting, waited).await;
+        if outcome.is_ok() {
+            self.temporary.add_temporary(temporary);
+        }
+        self.settle();
+        outcome
+    }
+
+    async fn commit_lasting(&self, changes: Uncommitted, waited: bool) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let (cluster, audit) = (self.engine.cluster(), self.engine.audit());
+        let summary = format!("COMMIT of {}", changes.summary(&cluster.catalog()));
+        let entry = match waited {
+            true => Some(audit.begin(EventKind::Statement, &self.client, &summary).await?),
+            false => None,
+        };
+        let list = changes.list();
+        // A replica turns away queries of a column that its node has yet to hear of.
+        let must_spread = list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
+        let commit = async {
+            cluster.change(Change::Redefine(list)).await?;
+            changes.keep();
+            if must_spread {
+                cluster.spread_catalog().await;
+            }
+            Ok(())
+        };
+        let outcome = match self.require(Access::Admin, || summary.clone()) {
+            Ok(()) => self.change_catalog(commit).await,
+            refusal => refusal,
+        };
+        match entry {
+            Some(entry) => self.record(entry, outcome).await,
+            None => outcome,
+        }
+    }
+
+    /// Fails once if the catalog has given up a temporary table, whose name would otherwise mean another table.
+    pub(crate) fn check_temporary(&mut self) -> Result<()> {
+        if self.temporary.is_empty()
+            || !self.temporary.forget_lost(&self.engine.cluster().catalog())
+        {
+            return Ok(());
+        }
+        self.settle();
+        Err(trefoil_catalog::was_lost())
+    }
+
+    pub(crate) fn drop_temporary(&mut self) {
+        self.temporary = Uncommitted::default();
+    }
+}
