@@ -39,6 +39,15 @@ def by_parameters(node, table, rows):
     node.sql(f"INSERT INTO {table} VALUES {places}", sum(as_texts(rows), ()))
 
 
+def by_batch_of_declared_parameters(node, table, rows):
+    class Declared(psycopg.types.string.StrDumper):
+        oid = psycopg.postgres.types["timestamptz"].oid
+
+    with node.connect() as connection:
+        connection.adapters.register_dumper(str, Declared)
+        connection.cursor().executemany(f"INSERT INTO {table} VALUES (%t, %s, %s)", as_texts(rows))
+
+
 def by_copy(node, table, rows):
     statement = f"COPY {table} (time, k, v) FROM STDIN"
     with node.connect() as connection, connection.cursor().copy(statement) as copy:
@@ -63,7 +72,7 @@ def by_flight_parameters(node, table, rows):
 
 @pytest.mark.parametrize(
     "write",
-    [by_insert, by_parameters, by_copy, by_flight, by_flight_as_texts, by_flight_parameters],
+    [by_insert, by_parameters, by_batch_of_declared_parameters, by_copy, by_flight, by_flight_as_texts, by_flight_parameters],
 )
 def test_two_times_in_one_microsecond_are_refused(shared_cluster, table, write):
     node = shared_cluster.node(1)

@@ -119,7 +119,7 @@ def test_fields_that_come_in_separate_lines_make_one_row(node):
         ("{table},site=s value=1", 400, "23502", 'column "region"'),
         ("{table},{tags} value=1 1", 400, "22008", "retention"),
         ("{table},{tags}{long} value=1", 400, "54000", "a tag has at most"),
-        ("nowhere,site=s value=1", 404, "42P01", 'CREATE TABLE "nowhere"'),
+        ("nowhere" * 10 + ",site=s value=1", 404, "42P01", "over 63 bytes"),
     ],
 )
 def test_a_bad_line_is_named_and_the_others_are_saved(node, table, bad, status, sqlstate, words):

@@ -140,6 +140,13 @@ def test_a_narrow_table_is_made_from_parquet(table):
     assert table.rows() == [(TIMES[0], 1, "a", 0.5), (TIMES[0], 1, "b", 3), (TIMES[0], 2, "b", 4)]
 
 
+def test_an_ordinary_table_takes_its_own_types_and_rows_that_repeat_or_are_null(table):
+    table.cluster.sql(f"CREATE TABLE {table.name} (name varchar(5), price numeric(6, 2), day date, at timestamp)")
+    assert table.load("Name;Price;Day;At\n" + "a;-1,5;01.03.2026;29.03.2026 02:30\n" * 2 + ";;;\n", "--decimal , --date-order dmy --time-zone Europe/Paris") == ""
+    row = ("a", -1.5, TIMES[0].date(), datetime(2026, 3, 29, 2, 30))
+    assert table.rows() == [row, row, (None,) * 4]
+
+
 @pytest.mark.parametrize(("name", "codec", "text"), [("WIN1252", "cp1252", "Süd"), ("SJIS", "shift_jis", "風ソ表")])
 def test_copy_reads_other_encodings(table, name, codec, text):
     def copy(data):

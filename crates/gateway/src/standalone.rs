@@ -4,11 +4,12 @@
 
 use std::time::Instant;
 
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::ScalarValue;
 use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
-use trefoil_session::{Budget, Outcome, Session};
+use trefoil_session::{Argument, Budget, Outcome, Session};
 use trefoil_sql::statement::Statement;
 
 use crate::postgres::{parameter, types};
@@ -139,6 +140,30 @@ impl<'a> Repeated<'a> {
         Ok(())
     }
 
+    /// Adds the rows of a batch from `first` on, as far as they can [repeat](trefoil_session::Repeat) the one before.
+    /// Returns how many those were.
+    pub async fn repeat(&mut self, batch: &RecordBatch, first: usize) -> Result<usize> {
+        let is_as_meant = |(array, ty): (&ArrayRef, &DataType)| match array.data_type() {
+            DataType::Utf8 | DataType::Utf8View => !parameter::may_be_long(ty),
+            DataType::Boolean | DataType::Null => true,
+            own => own.is_primitive() && as_meant(own.clone()) == *own,
+        };
+        let are_as_meant = batch.columns().iter().zip(self.types.iter().flatten()).all(is_as_meant);
+        let Some(mut repeat) = self.session.repeat(self.statement).filter(|_| are_as_meant) else {
+            return Ok(0);
+        };
+        let (mut row, mut arguments) = (first, Vec::new());
+        while row < batch.num_rows() {
+            arguments.clear();
+            arguments.extend(batch.columns().iter().map_while(|array| argument(array, row)));
+            if arguments.len() < batch.num_columns() || repeat.push(&arguments)?.is_none() {
+                break;
+            }
+            row += 1;
+        }
+        repeat.finish().await.map(|()| row - first)
+    }
+
     /// Saves what is left unless there was a `failure`, and returns the number of rows written in all.
     pub async fn finish(self, failure: Option<Error>) -> Result<usize> {
         let outcome = match failure {
@@ -155,6 +180,16 @@ impl<'a> Repeated<'a> {
             }
         }
     }
+}
+
+fn argument(array: &ArrayRef, row: usize) -> Option<Argument<'_>> {
+    Some(match array.data_type() {
+        _ if array.is_null(row) => Argument::Value(ScalarValue::Null),
+        DataType::Utf8 => Argument::Text(array.as_string::<i32>().value(row).as_bytes()),
+        DataType::Utf8View => Argument::Text(array.as_string_view().value(row).as_bytes()),
+        DataType::Float64 => Argument::Value(array.as_primitive::<Float64Type>().value(row).into()),
+        _ => Argument::Value(ScalarValue::try_from_array(array, row).ok()?),
+    })
 }
 
 async fn types_for(

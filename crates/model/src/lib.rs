@@ -57,7 +57,9 @@ pub use rows::{
 };
 pub use sharding::{ShardKey, ShardMap};
 pub use stamp::{SnapshotId, Stamp};
-pub use table::{Column, ColumnRole, ColumnType, Layout, Table, TableChanges, TableDefinition};
+pub use table::{
+    Column, ColumnRole, ColumnType, Layout, MAX_COLUMNS, Table, TableChanges, TableDefinition,
+};
 pub use tag_test::{Evaluator, TagTest};
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};
 pub use user::{Client, FIRST_USER, Protocol, Role, Secret, UserId, Verifier};

@@ -13,7 +13,8 @@ use crate::{
     find_named,
 };
 
-pub(crate) const MAX_COLUMNS: usize = 256;
+/// The most columns that a table has.
+pub const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;
 const MAX_LAYOUTS: usize = 3;
 const MIN_GRAIN: Duration = Duration::from_millis(1);

@@ -43,8 +43,8 @@ use trefoil_sql::statement::{
 };
 use trefoil_sql::variables::{self, Variables};
 pub use write::{
-    BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Reservation, RoundedOff, convert,
-    nanoseconds_in,
+    Argument, BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Repeat, Reservation,
+    RoundedOff, convert, nanoseconds_in,
 };
 use write::{Batch, Load, Progress, insert};
 

@@ -10,7 +10,11 @@ use crate::client::{Client, explain, quoted_list, quoted_name, quoted_text, type
 pub struct Definition {
     pub name: String,
     pub columns: Vec<String>,
+    /// For a column of another type, the nearest of these.
     pub types: Vec<ColumnType>,
+    /// The type of each such column.
+    pub declared: Vec<Option<Type>>,
+    /// Empty if the key has none.
     pub time: String,
     pub tags: Vec<String>,
     pub options: Listed,
@@ -19,7 +23,7 @@ pub struct Definition {
 /// A row of `system.tables`. Earlier releases lack some of its columns.
 #[derive(Deserialize)]
 pub struct Listed {
-    time_column: String,
+    time_column: Option<String>,
     tags: String,
     layouts: String,
     shard_by: String,
@@ -32,11 +36,21 @@ pub struct Listed {
 }
 
 impl Definition {
+    /// Fails if a column is of none of the stored types.
     pub async fn read(client: &Client, name: &str) -> Result<Self> {
+        let table = Self::read_any(client, name).await?;
+        if let Some(ty) = table.declared.iter().flatten().next() {
+            bail!("rows cannot be loaded into a column of type {ty}");
+        }
+        Ok(table)
+    }
+
+    pub async fn read_any(client: &Client, name: &str) -> Result<Self> {
         let query = format!("SELECT * FROM {}", quoted_name(name));
         let described = client.driver().prepare(&query).await.map_err(explain)?;
         let columns = Vec::from_iter(described.columns().iter().map(|it| it.name().to_owned()));
-        let types = described.columns().iter().map(|it| column_type(it.type_()));
+        let (types, declared) =
+            described.columns().iter().map(|it| column_type(it.type_())).unzip();
         let query = format!(
             "SELECT * FROM system.tables WHERE table_name IN ({}, {}) ORDER BY table_name",
             quoted_text(name),
@@ -46,8 +60,9 @@ impl Definition {
             typed(&client.records(&query).await?)?.pop().context("the table has been dropped")?;
         Ok(Self {
             name: name.into(),
-            types: types.collect::<Result<_>>()?,
-            time: options.time_column.clone(),
+            types,
+            declared,
+            time: options.time_column.clone().unwrap_or_default(),
             tags: names_in(&options.tags, &columns).context("the table has just been replaced")?,
             columns,
             options,
@@ -118,8 +133,8 @@ fn names_in(list: &str, columns: &[String]) -> Option<Vec<String>> {
     })
 }
 
-fn column_type(ty: &Type) -> Result<ColumnType> {
-    Ok(match *ty {
+fn column_type(ty: &Type) -> (ColumnType, Option<Type>) {
+    let stored = match *ty {
         Type::TIMESTAMPTZ => ColumnType::Timestamp,
         Type::TEXT => ColumnType::Text,
         Type::INT2 => ColumnType::Int16,
@@ -128,6 +143,9 @@ fn column_type(ty: &Type) -> Result<ColumnType> {
         Type::FLOAT4 => ColumnType::Float32,
         Type::FLOAT8 => ColumnType::Float64,
         Type::BOOL => ColumnType::Boolean,
-        _ => bail!("rows cannot be loaded into a column of type {ty}"),
-    })
+        Type::TIMESTAMP | Type::DATE => return (ColumnType::Timestamp, Some(ty.clone())),
+        Type::NUMERIC => return (ColumnType::Float64, Some(ty.clone())),
+        _ => return (ColumnType::Text, Some(ty.clone())),
+    };
+    (stored, None)
 }

@@ -115,6 +115,10 @@ pub fn field_writer(array: &dyn Array) -> PutField<'_> {
                 put_bytes(flags.is_valid(row).then_some(&[flags.value(row).into()]), out)
             })
         }
+        DataType::BinaryView => {
+            let values = array.as_binary_view();
+            Box::new(|row, out| put_bytes(values.is_valid(row).then(|| values.value(row)), out))
+        }
         _ => {
             let texts = array.as_string_view();
             Box::new(|row, out| {

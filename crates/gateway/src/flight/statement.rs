@@ -168,8 +168,10 @@ impl Handle {
                 match decoder.decode(message)? {
                     Decoded::Schema(sent) => schema = sent,
                     Decoded::Batch(batch, _) if batch.num_columns() > 0 => {
-                        for row in 0..batch.num_rows() {
+                        let mut row = 0;
+                        while row < batch.num_rows() {
                             repeated.push(values(&batch, row)?).await?;
+                            row += 1 + repeated.repeat(&batch, row + 1).await?;
                             tokio::task::coop::consume_budget().await;
                         }
                     }

@@ -39,6 +39,7 @@ pub(super) async fn authenticate(
         return refusal(ErrorKind::Forbidden.error("requests from other web sites are refused"));
     }
     let authorization = request.headers_mut().remove(header::AUTHORIZATION);
+    let authorization = authorization.or_else(|| super::write::credentials_of_1(request.uri()));
     match logins.by_header(&origin.0, Protocol::Http, authorization.as_ref()).await {
         // A site can have its own name resolve to loopback, and the browser then sees nothing wrong.
         Ok(login)

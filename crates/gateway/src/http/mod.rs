@@ -31,6 +31,7 @@ pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
     let routes = Router::new()
         .route("/sql", post(sql::run))
         .route("/api/v2/write", post(write::write))
+        .route(write::PATH_OF_1, post(write::write_as_1))
         .route("/ping", get(async || StatusCode::NO_CONTENT))
         .merge(console::routes())
         .with_state(shared.clone())

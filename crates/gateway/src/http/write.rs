@@ -1,21 +1,34 @@
-//! `POST /api/v2/write`, which takes InfluxDB's line protocol as InfluxDB 2 does.
+//! `POST /api/v2/write`, which takes InfluxDB's line protocol as InfluxDB 2 does, and InfluxDB 1's `/write`.
 //!
-//! The organisation and the bucket that clients must name are ignored, since there is one database.
+//! The organisation, bucket or database that clients must name are ignored, since there is one database.
 
 use std::sync::Arc;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use trefoil_model::{Client, Error, ErrorKind};
 use trefoil_session::{Precision, Refusals};
 
 use super::{Failure, body, check_cluster};
 use crate::{Shared, supervise};
+
+pub(super) const PATH_OF_1: &str = "/write";
+
+#[derive(Deserialize)]
+pub(super) struct OptionsOf1 {
+    #[serde(default)]
+    precision: String,
+    #[serde(rename = "trefoil.cluster")]
+    cluster: Option<String>,
+    u: Option<String>,
+    #[serde(default)]
+    p: String,
+}
 
 #[derive(Deserialize)]
 pub(super) struct Options {
@@ -32,7 +45,56 @@ pub(super) async fn write(
     request: Request,
 ) -> Result<Response, Failure> {
     let invalid = |_| ErrorKind::InvalidParameter.error("the precision must be ns, us, ms or s");
-    let Query(Options { precision, cluster }) = options.map_err(invalid)?;
+    let Query(options) = options.map_err(invalid)?;
+    Ok(answer(save(shared, client, options, request).await?))
+}
+
+/// Its clients find what went wrong under `error`, and look for "partial write" there before they drop a request.
+pub(super) async fn write_as_1(
+    State(shared): State<Shared>,
+    Extension(client): Extension<Arc<Client>>,
+    options: Result<Query<OptionsOf1>, QueryRejection>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let invalid = || ErrorKind::InvalidParameter.error("the precision must be n, u, ms, s, m or h");
+    let Query(OptionsOf1 { precision, cluster, .. }) = options.map_err(|_| invalid())?;
+    let precision = match &*precision {
+        "" | "n" | "ns" => Precision::Nanoseconds,
+        "u" | "us" => Precision::Microseconds,
+        "ms" => Precision::Milliseconds,
+        "s" => Precision::Seconds,
+        "m" => Precision::Minutes,
+        "h" => Precision::Hours,
+        _ => return Err(invalid().into()),
+    };
+    let refused = save(shared, client, Options { precision, cluster }, request).await?;
+    Ok(answer(refused.map(|(_, mut body)| {
+        body["error"] =
+            format!("partial write: {}", body["message"].as_str().unwrap_or_default()).into();
+        (StatusCode::BAD_REQUEST, body)
+    })))
+}
+
+/// InfluxDB 1's clients may give their user and password in the address. This is the same as a header.
+pub(super) fn credentials_of_1(address: &Uri) -> Option<HeaderValue> {
+    (address.path() == PATH_OF_1).then_some(())?;
+    let Query(OptionsOf1 { u, p, .. }) = Query::try_from_uri(address).ok()?;
+    HeaderValue::from_bytes(format!("Token {}:{p}", u?).as_bytes()).ok()
+}
+
+fn answer(refused: Option<(StatusCode, Value)>) -> Response {
+    refused.map_or(StatusCode::NO_CONTENT.into_response(), |(status, body)| {
+        (status, Json(body)).into_response()
+    })
+}
+
+/// Returns a status and a body if any line is refused.
+async fn save(
+    shared: Shared,
+    client: Arc<Client>,
+    Options { precision, cluster }: Options,
+    request: Request,
+) -> Result<Option<(StatusCode, Value)>, Failure> {
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
     let text = body::read(&head, body, &mut memory).await?;
 
@@ -41,9 +103,10 @@ pub(super) async fn write(
     if let Some(cluster) = cluster {
         session.configure("trefoil.cluster", &cluster).await?;
     }
-    let outcome = supervise(session.write_points(&text, precision), session.time_out()).await;
+    let time_out = session.time_out();
+    let outcome = supervise(session.write_points(&text, precision), time_out).await;
     let refusals = outcome.map_err(|error| with_advice(session.fail(error)))?;
-    let Some(error) = refusals.error() else { return Ok(StatusCode::NO_CONTENT.into_response()) };
+    let Some(error) = refusals.error() else { return Ok(None) };
 
     let mut body = with_advice(error).body();
     let (status, code) = classify(&refusals);
@@ -52,7 +115,7 @@ pub(super) async fn write(
     body["saved"] = refusals.saved.into();
     body["refused"] = refusals.refused.into();
     body["lines"] = refusals.lines.iter().map(line).collect();
-    Ok((status, Json(body)).into_response())
+    Ok(Some((status, body)))
 }
 
 /// InfluxDB's clients show only the message.

@@ -31,7 +31,7 @@ pub(super) struct Pipeline {
     waiting_from: Option<usize>,
     saved_rows: usize,
     /// The body of the last `Parse` of the unnamed statement.
-    last_parse: Bytes,
+    pub last_parse: Bytes,
 }
 
 impl Connection<'_> {

@@ -179,6 +179,9 @@ impl<'a> Connection<'a> {
                 }
                 let time_out = self.session.time_out();
                 supervise(self.execute(portal, limit), time_out).await?;
+                if portal.is_empty() && self.is_batching() {
+                    Box::pin(self.take_repeats()).await?;
+                }
             }
             Request::Close(subject) => {
                 match subject {

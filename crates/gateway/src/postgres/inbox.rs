@@ -67,6 +67,16 @@ impl Inbox {
         self.unwanted == 0 && self.buffer.first() == Some(&b'S')
     }
 
+    /// The bytes that have arrived behind the last frame.
+    pub fn arrived(&self) -> &[u8] {
+        if self.unwanted == 0 { &self.buffer } else { &[] }
+    }
+
+    /// Takes away whole frames that have been read as they [`arrived`](Self::arrived).
+    pub fn pass_over(&mut self, bytes: usize) {
+        self.buffer.advance(bytes);
+    }
+
     /// The next frame. After an error there is none, and every later call fails too.
     pub async fn next(&mut self) -> Result<Frame> {
         self.kept = 0;

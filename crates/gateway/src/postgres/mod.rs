@@ -19,6 +19,7 @@ mod named;
 mod outbox;
 pub(crate) mod parameter;
 mod portal;
+mod repeats;
 mod request;
 mod results;
 mod spelling;

@@ -94,7 +94,7 @@ impl Prepared {
             && self.statement.as_ref().is_some_and(Statement::inserts_values)
     }
 
-    fn decode(
+    pub fn decode(
         &self,
         at: usize,
         bytes: Option<&[u8]>,
@@ -104,13 +104,14 @@ impl Prepared {
         let decoded = parameter::decode(&self.parameters[at], bytes, binary, style);
         // Text that does not fit its column is left for the INSERT, which knows its row and column.
         let may_be_long = || self.signature.parameters.get(at).is_some_and(parameter::may_be_long);
+        let is_unfit = self.is_for_a_column(at) && decoded.is_err();
         // So is a time that must be rounded, which could merge its row with another.
-        let is_left = || {
-            decoded.is_err()
-                || self.parameters[at] == Type::TIMESTAMPTZ
-                    && bytes.and_then(trefoil_session::nanoseconds_in).is_some()
+        let is_rounded = || {
+            self.parameters[at] == Type::TIMESTAMPTZ
+                && self.statement.as_ref().is_some_and(Statement::inserts_values)
+                && bytes.and_then(trefoil_session::nanoseconds_in).is_some()
         };
-        if !binary && self.is_for_a_column(at) && is_left() && !may_be_long() {
+        if !binary && (is_unfit || is_rounded()) && !may_be_long() {
             return parameter::decode(&Type::TEXT, bytes, binary, style);
         }
         decoded

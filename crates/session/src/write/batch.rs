@@ -17,20 +17,20 @@ use super::builder::RowsBuilder;
 use super::{Budget, Load, Tally, insert, target_columns};
 
 /// A batch that has this many bytes of statements and parameters takes no more.
-const FULL_BYTES: usize = 8 << 20;
+pub(super) const FULL_BYTES: usize = 8 << 20;
 
 pub(crate) struct Batch {
-    load: Load,
+    pub(super) load: Load,
     target: Target,
     /// The table's column for each position of the statements.
-    columns: Vec<usize>,
-    builder: RowsBuilder,
+    pub(super) columns: Vec<usize>,
+    pub(super) builder: RowsBuilder,
     /// The rows of the statements that were accepted. Part of a refused one may follow them.
-    rows: usize,
+    pub(super) rows: usize,
     /// Whether every statement so far was accepted.
-    is_whole: bool,
-    statements: usize,
-    bytes: usize,
+    pub(super) is_whole: bool,
+    pub(super) statements: usize,
+    pub(super) bytes: usize,
 }
 
 impl Batch {

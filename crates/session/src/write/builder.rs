@@ -308,6 +308,10 @@ impl RowsBuilder {
         }
     }
 
+    pub fn has_rules(&self) -> bool {
+        self.rules.is_some()
+    }
+
     /// The number of fields in a row.
     pub fn width(&self) -> usize {
         self.width

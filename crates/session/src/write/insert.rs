@@ -61,6 +61,9 @@ struct Expressions<'a> {
 impl<'a> Expressions<'a> {
     fn find(values: &'a Values, table: &Table, columns: &[usize]) -> Result<Self> {
         let (mut found, mut seen) = (Self::default(), HashMap::default());
+        if values.are_surely_plain_in(table, columns) {
+            return Ok(found);
+        }
         values.for_each(|cell| {
             if cell.plain_in(table, columns[cell.position]).is_some() {
                 return Ok(());
@@ -201,22 +204,10 @@ pub(super) async fn build(
     expansion.add(load, copied).await?;
 
     let mut uses = expressions.uses.iter();
-    let mut push = |cell: &Cell| {
-        let column = &table.columns[columns[cell.position]];
-        let array = match cell.plain_in(table, columns[cell.position]) {
-            Some(Plain::Default) => return builder.push_default(cell.position),
-            None => Ok(results[*uses.next().expect("each expression was found")].clone()),
-            Some(plain) => match (field(plain, parameters), plain) {
-                (Some(field), _) => return builder.push(cell.position, field),
-                (None, &Plain::Parameter(index)) => parameters[index].to_array(),
-                (None, _) => unreachable!("every literal is a field"),
-            },
-        };
-        let unreadable = |error: DataFusionError| ErrorKind::BadData.error(error.to_string());
-        builder.push_array(
-            cell.position,
-            &array.map_err(|it| in_column(unreadable(it), &column.name))?,
-        )
+    let mut push = |cell: &Cell| match cell.plain_in(table, columns[cell.position]) {
+        Some(plain) => push_plain(builder, cell.position, plain, parameters),
+        None => builder
+            .push_array(cell.position, &results[*uses.next().expect("each expression was found")]),
     };
     off_the_reactor(values.bytes() + copied, || {
         values.for_each(|cell| push(&cell).map_err(|error| load.numbering.locate(error, cell.row)))
@@ -229,22 +220,51 @@ pub(super) fn is_plain(values: &Values, table: &Table, columns: &[usize]) -> boo
     found.is_ok_and(|expressions| expressions.distinct.is_empty())
 }
 
-/// `None` for a parameter of one of the rarer types, which goes by way of Arrow.
-fn field<'a>(plain: &'a Plain, parameters: &'a [ScalarValue]) -> Option<Field<'a>> {
-    Some(match plain {
-        Plain::Null | Plain::Default => Field::Null,
+/// Adds a literal or a parameter.
+#[inline]
+pub(super) fn push_plain(
+    builder: &mut RowsBuilder,
+    position: usize,
+    plain: &Plain,
+    parameters: &[ScalarValue],
+) -> Result<()> {
+    let field = match plain {
+        Plain::Null => Field::Null,
         Plain::Boolean(value) => Field::Boolean(*value),
         Plain::Number(number) => Field::Number(number),
         Plain::Text(text) => Field::Text(text.as_bytes()),
-        Plain::Parameter(index) => match &parameters[*index] {
-            ScalarValue::Utf8(Some(text)) => Field::Text(text.as_bytes()),
-            ScalarValue::Float64(Some(value)) => Field::Float(*value),
-            ScalarValue::Int64(Some(value)) => Field::Integer(*value),
-            ScalarValue::TimestampMicrosecond(Some(time), Some(_)) => Field::Time(*time),
-            null if null.is_null() => Field::Null,
-            _ => return None,
-        },
-    })
+        Plain::Default => return builder.push_default(position),
+        Plain::Parameter(index) => return push_value(builder, position, &parameters[*index]),
+    };
+    builder.push(position, field)
+}
+
+/// Adds a parameter. One of the rarer types goes by way of Arrow.
+#[inline]
+pub(super) fn push_value(
+    builder: &mut RowsBuilder,
+    position: usize,
+    value: &ScalarValue,
+) -> Result<()> {
+    let field = match value {
+        ScalarValue::Utf8(Some(text)) => Field::Text(text.as_bytes()),
+        ScalarValue::Float64(Some(value)) => Field::Float(*value),
+        ScalarValue::Int64(Some(value)) => Field::Integer(*value),
+        ScalarValue::TimestampMicrosecond(Some(time), Some(_)) => Field::Time(*time),
+        null if null.is_null() => Field::Null,
+        // A column of type numeric would keep all the digits of the wider float.
+        ScalarValue::Float32(Some(value)) if !builder.has_rules() => Field::Float((*value).into()),
+        ScalarValue::Int32(Some(value)) => Field::Integer((*value).into()),
+        ScalarValue::Int16(Some(value)) => Field::Integer((*value).into()),
+        ScalarValue::Boolean(Some(value)) => Field::Boolean(*value),
+        other => {
+            let unreadable = |error: DataFusionError| {
+                in_column(ErrorKind::BadData.error(error.to_string()), builder.name(position))
+            };
+            return builder.push_array(position, &other.to_array().map_err(unreadable)?);
+        }
+    };
+    builder.push(position, field)
 }
 
 /// Runs `INSERT ... SELECT`, and returns the number of rows.

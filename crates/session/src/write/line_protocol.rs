@@ -31,6 +31,12 @@ pub enum Precision {
     /// Seconds.
     #[serde(rename = "s")]
     Seconds,
+    /// Minutes, which only InfluxDB 1 has.
+    #[serde(skip)]
+    Minutes,
+    /// Hours, likewise.
+    #[serde(skip)]
+    Hours,
 }
 
 impl Precision {
@@ -45,6 +51,8 @@ impl Precision {
             Self::Microseconds => (ticks, 0),
             Self::Milliseconds => (ticks.saturating_mul(1000), 0),
             Self::Seconds => (ticks.saturating_mul(1_000_000), 0),
+            Self::Minutes => (ticks.saturating_mul(60_000_000), 0),
+            Self::Hours => (ticks.saturating_mul(3_600_000_000), 0),
         }
     }
 }
@@ -53,6 +61,7 @@ impl Precision {
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Value<'a> {
     Text(Cow<'a, str>),
+    Integer(&'a str),
     Number(&'a str),
     Boolean(bool),
 }
@@ -61,7 +70,7 @@ impl Value<'_> {
     pub fn as_field(&self) -> Field<'_> {
         match self {
             Self::Text(text) => Field::Text(text.as_bytes()),
-            Self::Number(number) => Field::Number(number),
+            Self::Integer(number) | Self::Number(number) => Field::Number(number),
             Self::Boolean(value) => Field::Boolean(*value),
         }
     }
@@ -313,7 +322,7 @@ impl<'a> Line<'a> {
         let is_float =
             || word.bytes().all(|byte| byte.is_ascii_digit() || b"+-.eE".contains(&byte));
         Ok(match (word, whole) {
-            (_, Some(digits)) => Value::Number(digits),
+            (_, Some(digits)) => Value::Integer(digits),
             ("t" | "T" | "true" | "True" | "TRUE", _) => Value::Boolean(true),
             ("f" | "F" | "false" | "False" | "FALSE", _) => Value::Boolean(false),
             _ if is_float() && word.parse::<f64>().is_ok() => Value::Number(word),

@@ -9,21 +9,26 @@ use std::fmt::Write;
 use trefoil_cluster::{Snapshot, find_table, recency};
 use trefoil_model::{
     Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Result, Rounded, Rows,
-    Table,
 };
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::TableName;
 
-use super::builder::{Field, RowsBuilder, in_column, null_key};
+use super::builder::{Field, RowsBuilder, in_column};
 use super::collisions::{self, collision_with, collision_with_stored};
-use super::line_protocol::{Parser, Point, Precision, Value};
-use super::{BATCH_BYTES, Load, Numbering, Refusals, most_text_in_a_row, too_much_text};
+use super::growth::Growth;
+use super::line_protocol::{Parser, Point, Precision};
+use super::{
+    BATCH_BYTES, Load, Numbering, Refusals, Reservation, most_text_in_a_row, no_such_column,
+    too_much_text,
+};
 use crate::Session;
 
 /// Memory is reserved for this many lines at a time.
 const LINES_AT_ONCE: usize = 2048;
+/// A request is read again once its tables have grown. Another may have made one of them first, with other columns.
+const MOST_READINGS: usize = 3;
 
 /// A short line makes a whole row however wide its table is, so the rows need a limit of their own. They
 /// are all held at once, and copied on their way, whatever the share of loads has left.
@@ -65,34 +70,27 @@ struct Request<'a> {
     parser: Parser<'a>,
     targets: Vec<Target>,
     refusals: Refusals,
+    growth: &'a mut Growth,
 }
 
 impl Session {
     /// Saves the good points of one request, and returns the others. Those without a time get `now()`.
     ///
     /// An error is about the request as a whole, and good points may then be unsaved.
-    pub async fn write_points(&self, text: &[u8], precision: Precision) -> Result<Refusals> {
+    pub async fn write_points(&mut self, text: &[u8], precision: Precision) -> Result<Refusals> {
         self.check_writable()?;
-        let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        let (parser, (targets, refusals)) = (Parser::new(text), Default::default());
-        let mut request = Request { session: self, snapshot, precision, parser, targets, refusals };
-        let (mut memory, mut has_more) = (self.loads.reservation(), true);
-        while has_more {
-            has_more = off_the_reactor(text.len() / 8, || request.read_some())?;
-            let bytes: usize = request.targets.iter().map(|target| target.rows.fixed_bytes()).sum();
-            if bytes > max_row_bytes() {
-                let most = max_row_bytes() >> 20;
-                let message = format!("the request's rows take over {most} MiB in memory");
-                let error = ErrorKind::TooLarge.error(message);
-                return Err(error.with_hint("Send fewer lines at a time."));
+        let (mut growth, mut readings) = (Growth::new(self), 0);
+        let (targets, mut refusals, mut memory) = loop {
+            let read = self.read_points(text, precision, &mut growth).await?;
+            readings += 1;
+            if !growth.is_wanted() || readings == MOST_READINGS {
+                break read;
             }
-            memory.grow_to(bytes).await?;
-            // Bad lines take no memory, so nothing else here need wait, and a time-out must be seen.
-            tokio::task::consume_budget().await;
-        }
+            drop(read);
+            growth.carry_out(self).await?;
+        };
 
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
-        let Request { targets, mut refusals, .. } = request;
         for mut target in targets {
             let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals));
             let mut load = target.load;
@@ -109,6 +107,34 @@ impl Session {
         }
         self.progress.lock().unfinished = None;
         Ok(refusals)
+    }
+
+    async fn read_points(
+        &self,
+        text: &[u8],
+        precision: Precision,
+        growth: &mut Growth,
+    ) -> Result<(Vec<Target>, Refusals, Reservation)> {
+        let snapshot = self.engine.cluster().snapshot_to_write().await?;
+        let (parser, (targets, refusals)) = (Parser::new(text), Default::default());
+        let mut request =
+            Request { session: self, snapshot, precision, parser, targets, refusals, growth };
+        let (mut memory, mut has_more) = (self.loads.reservation(), true);
+        while has_more {
+            has_more = off_the_reactor(text.len() / 8, || request.read_some())?;
+            let bytes: usize = request.targets.iter().map(|target| target.rows.fixed_bytes()).sum();
+            if bytes > max_row_bytes() {
+                let most = max_row_bytes() >> 20;
+                let message = format!("the request's rows take over {most} MiB in memory");
+                let error = ErrorKind::TooLarge.error(message);
+                return Err(error.with_hint("Send fewer lines at a time."));
+            }
+            memory.grow_to(bytes).await?;
+            // Bad lines take no memory, so nothing else here need wait, and a time-out must be seen.
+            tokio::task::consume_budget().await;
+        }
+
+        Ok((request.targets, request.refusals, memory))
     }
 }
 
@@ -147,11 +173,15 @@ impl Request<'_> {
             };
             let Parser { line, last_line, .. } = self.parser;
             if let Err(mut error) = outcome {
+                if matches!(error.kind, ErrorKind::UndefinedTable | ErrorKind::UndefinedColumn) {
+                    let target = self.targets.iter().find(|it| it.measurement == point.measurement);
+                    error = self.growth.note(&point, target.map(|it| &*it.load.table), error);
+                }
                 self.refusals.add(line, || {
                     if last_line > line {
                         let _ = write!(error.message, " (its quotes go on to line {last_line})");
                     }
-                    at_line(suggest_table(error, &point), line)
+                    at_line(error, line)
                 });
             }
         }
@@ -242,7 +272,9 @@ impl Target {
         self.columns.resize(point.pairs.len(), 0);
         for ((name, value), column) in point.pairs.iter().zip(&mut self.columns) {
             if table.columns[*column].name != *name {
-                *column = table.column(name).ok_or_else(|| no_such_column(table, name))?;
+                *column = table
+                    .column(name)
+                    .ok_or_else(|| no_such_column(table, &excerpt(name.as_bytes())))?;
             }
             if self.filled[*column] {
                 return Err(in_column(ErrorKind::BadData.error("the line gives it twice"), name));
@@ -252,7 +284,9 @@ impl Target {
         }
         for (column, filled) in self.filled.iter_mut().enumerate().filter(|(_, filled)| !**filled) {
             if self.rows.is_key(column) {
-                return Err(in_column(null_key(), self.rows.name(column)));
+                self.rows.push_default(column)?;
+                *filled = true;
+                continue;
             }
             // A null here would keep what an existing row has, and leave a new row without the default.
             if table
@@ -274,39 +308,6 @@ impl Target {
     }
 }
 
-fn no_such_column(table: &Table, name: &str) -> Error {
-    let error = super::no_such_column(table, &excerpt(name.as_bytes()));
-    let names = Vec::from_iter(
-        table.columns.iter().map(|column| &*column.name).filter(|it| !it.is_empty()),
-    );
-    error.with_hint(format!("Its columns are {}.", names.join(", ")))
-}
-
 fn at_line(error: Error, line: usize) -> Error {
     Numbering::Lines(0).locate(error, line - 1)
-}
-
-/// InfluxDB creates a measurement when it is first written. A table's key and layouts are worth choosing,
-/// so we do not, and instead say what would fit the line.
-fn suggest_table(error: Error, point: &Point) -> Error {
-    if error.kind != ErrorKind::UndefinedTable {
-        return error;
-    }
-    let quoted = |name: &str| format!("\"{}\"", excerpt(name.as_bytes()).replace('"', "\"\""));
-    let (mut columns, mut key) = (String::from("time timestamptz"), String::from("time"));
-    for (at, (name, value)) in point.pairs.iter().enumerate() {
-        let ty = match value {
-            Value::Text(_) => "text",
-            Value::Number(_) => "double precision",
-            Value::Boolean(_) => "boolean",
-        };
-        let _ = write!(columns, ", {} {ty}", quoted(name));
-        if at < point.tags {
-            let _ = write!(key, ", {}", quoted(name));
-        }
-    }
-    error.with_hint(format!(
-        "Create it first: CREATE TABLE {} ({columns}, PRIMARY KEY ({key}))",
-        quoted(&point.measurement)
-    ))
 }

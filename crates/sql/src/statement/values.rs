@@ -18,6 +18,8 @@ pub struct Values {
     pub width: usize,
     /// The highest `$n` in them.
     pub parameters: usize,
+    /// Unless a cell has an expression or a cast, a bit for each position, modulo 128, that has a number.
+    numbers: Option<u128>,
 }
 
 /// One value of one row.
@@ -51,6 +53,11 @@ pub enum Plain<'a> {
 }
 
 impl<'a> Cell<'a> {
+    /// The literal or the parameter that it is, whatever that is cast to.
+    pub fn literal(&self) -> Option<&Plain<'a>> {
+        self.plain.as_ref()
+    }
+
     /// Its value for a column of a table, or `None` if it has to be evaluated.
     pub fn plain_in(&self, table: &Table, column: usize) -> Option<&Plain<'a>> {
         match table.converted(column) {
@@ -104,8 +111,14 @@ impl Values {
 
     /// Reads the rows that follow `VALUES`. `None` if they go on as a query, with `ORDER BY`, say.
     pub(super) fn parse(lexer: &mut Lexer) -> Result<Option<Self>> {
-        let mut parameters = 0;
+        let (mut parameters, mut numbers) = (0, Some(0));
         let (width, after) = walk(lexer.rest(), |cell| {
+            let is_number = matches!(cell.plain, Some(Plain::Number(_)));
+            numbers = numbers.filter(|_| cell.plain.is_some() && cell.cast.is_none());
+            numbers = numbers.map(|bits| bits | u128::from(is_number) << (cell.position % 128));
+            if is_number || matches!(cell.plain, Some(Plain::Text(_))) {
+                return Ok(());
+            }
             let mut lexer = Lexer::new(if cell.text.contains('$') { cell.text } else { "" });
             loop {
                 match lexer.next()? {
@@ -119,7 +132,7 @@ impl Values {
         let are_all = after.peek()? == Token::End || { after }
             .any_of(&["on conflict", "returning"])
             .is_some();
-        Ok(are_all.then(|| Self { text: text.into(), width, parameters }))
+        Ok(are_all.then(|| Self { text: text.into(), width, parameters, numbers }))
     }
 
     /// The same rows, with each expression respelled. A bare parameter or literal is left as it is.
@@ -136,6 +149,13 @@ impl Values {
             Ok(())
         })?;
         Ok(Self { text: text + ")", ..*self })
+    }
+
+    /// Whether it is known without reading them that every cell is [plain](Cell::plain_in) in these columns.
+    pub fn are_surely_plain_in(&self, table: &Table, columns: &[usize]) -> bool {
+        let mut texts =
+            (0..columns.len()).filter(|&at| table.columns[columns[at]].ty == ColumnType::Text);
+        self.numbers.is_some_and(|bits| texts.all(|at| bits >> (at % 128) & 1 == 0))
     }
 
     /// The length of their text.
@@ -177,6 +197,16 @@ fn walk<'a>(
 
 fn cell<'a>(lexer: &mut Lexer<'a>, row: usize, position: usize) -> Result<Cell<'a>> {
     let start = *lexer;
+    if let Some((plain, rest)) = simple(lexer.rest()) {
+        *lexer = Lexer::new(rest);
+        return Ok(Cell {
+            row,
+            position,
+            text: lexer.since(start),
+            plain: Some(plain),
+            cast: None,
+        });
+    }
     if let Some((plain, cast)) = plain(lexer)
         && ({ *lexer }.symbol(b',') || { *lexer }.symbol(b')'))
     {
@@ -185,6 +215,29 @@ fn cell<'a>(lexer: &mut Lexer<'a>, row: usize, position: usize) -> Result<Cell<'
 
     *lexer = start;
     Ok(Cell { row, position, text: lexer.list_item()?, plain: None, cast: None })
+}
+
+/// The usual cell, which needs no tokens: a string with no quote in it or a decimal number, and then its end.
+#[inline]
+fn simple(text: &str) -> Option<(Plain<'_>, &str)> {
+    let text = text.strip_prefix(' ').unwrap_or(text);
+    let digits = |from: usize| {
+        from + text.as_bytes()[from..].iter().take_while(|it| it.is_ascii_digit()).count()
+    };
+    let (plain, length) = match text.as_bytes() {
+        [b'\'', inside @ ..] => {
+            let length = inside.iter().position(|&byte| byte == b'\'')?;
+            (Plain::Text(text[1..=length].into()), length + 2)
+        }
+        [b'0'..=b'9', ..] | [b'-', b'0'..=b'9', ..] => {
+            let whole = digits(1);
+            let length =
+                if text.as_bytes().get(whole) == Some(&b'.') { digits(whole + 1) } else { whole };
+            (Plain::Number(text[..length].into()), length)
+        }
+        _ => return None,
+    };
+    matches!(text.as_bytes().get(length), Some(b',' | b')')).then(|| (plain, &text[length..]))
 }
 
 /// A literal or a parameter, and the type that it is cast to.

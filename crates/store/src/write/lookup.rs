@@ -197,8 +197,7 @@ impl Lookup<'_> {
         let (mut found, mut predicate) = (RowSet::new(&self.version.table), None);
         for (at, chunk) in self.version.memtable.iter().enumerate() {
             let Some(time) = self.index.times_in(chunk.time.intersect(part)) else { continue };
-            let predicate =
-                predicate.get_or_insert_with(|| self.index.predicate(part));
+            let predicate = predicate.get_or_insert_with(|| self.index.predicate(part));
             predicate.time = time;
             if !chunk.may_match(predicate) {
                 continue;
@@ -223,7 +222,9 @@ impl Lookup<'_> {
                 continue;
             }
             let lists = index.lists(&segment.data.file.path, &blocks)?;
-            blocks.retain(|&at| self.index.times_in(lists.block(at).bounds.time.intersect(time)).is_some());
+            blocks.retain(|&at| {
+                self.index.times_in(lists.block(at).bounds.time.intersect(time)).is_some()
+            });
             let mut reader = Reader::open(index, &segment.data.file.path, blocks, &found)?;
             let mut replacements = Batch::default();
             while self.findings.kept_text <= self.most_text

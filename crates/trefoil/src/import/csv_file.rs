@@ -96,8 +96,9 @@ pub fn open(
     };
     // In a table without a time, a row may well have no value.
     let needs_value = table.is_none_or(|table| table.columns.contains(&table.time));
-    let in_title = |error| anyhow!("{error}\nIf that is a title, give --skip with the number of such lines.");
-ensure!(waiting.read(&mut rows, needs_value).map_err(in_title)?, is_empty);
+    let in_title =
+        |error| anyhow!("{error}\nIf that is a title, give --skip with the number of such lines.");
+    ensure!(waiting.read(&mut rows, needs_value).map_err(in_title)?, is_empty);
     let names = if options.no_header {
         table.context("a table cannot be made without a header")?.columns.clone()
     } else {

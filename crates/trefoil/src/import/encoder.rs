@@ -11,6 +11,7 @@ use trefoil_session::RoundedOff;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use super::columns::{Fate, Mapping};
+use super::declared;
 use super::numbers::NumberOptions;
 use super::source::{Chunk, Values};
 use super::times::{Instants, Times};
@@ -168,7 +169,7 @@ impl Encoder {
     fn column(&self, column: usize, values: &Values, names: &[&str]) -> Result<(Typed, Pick)> {
         let of_flag = |flag: &str, texts: &[&str]| {
             let texts: ArrayRef = Arc::new(StringViewArray::from_iter_values(texts));
-            let typed = self.typed(&texts, self.table.types[column]);
+            let typed = self.typed(&texts, column);
             typed.map_err(|(_, error)| fault(flag, &self.table.columns[column], &error))
         };
         let constant = self.mapping.constants.iter().find(|it| it.0 == column);
@@ -191,16 +192,23 @@ impl Encoder {
     }
 
     fn typed_at(&self, values: &Values, at: usize, array: &ArrayRef) -> Result<Typed> {
-        self.located(values, at, self.typed(array, self.mapping.columns[at].ty))
+        let column = match (&self.mapping.columns[at].fate, self.mapping.unpivot) {
+            (&Fate::Saved(column), _) | (_, Some([_, column])) => column,
+            _ => unreachable!("no other column is read"),
+        };
+        self.located(values, at, self.typed(array, column))
     }
 
-    fn typed(&self, array: &ArrayRef, ty: ColumnType) -> Converted<Typed> {
+    fn typed(&self, array: &ArrayRef, column: usize) -> Converted<Typed> {
         let Conventions { times, numbers } = &*self.conventions;
-        match ty {
+        if let Some(ty) = &self.table.declared[column] {
+            return declared::convert(array, ty, &self.conventions).map(Typed::Other);
+        }
+        match self.table.types[column] {
             ColumnType::Timestamp => {
                 times.read(array).map(|(times, rest)| Typed::Times(times, rest))
             }
-            _ => numbers.convert(&plain(array, ty)?, ty).map(Typed::Other),
+            ty => numbers.convert(&plain(array, ty)?, ty).map(Typed::Other),
         }
     }
 

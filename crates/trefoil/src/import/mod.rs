@@ -6,6 +6,7 @@ mod batcher;
 mod columns;
 mod create;
 mod csv_file;
+mod declared;
 mod encoder;
 mod numbers;
 mod parquet_file;
@@ -88,7 +89,7 @@ pub async fn run(options: Options) -> Result<()> {
         Format::Csv => csv_file::open(&paths[at], &csv, (table, columns), &progress),
         Format::Parquet => parquet_file::open(&paths[at], &progress),
     };
-    let (definition, mut first) = match Definition::read(&loader.client, name).await {
+    let (definition, mut first) = match Definition::read_any(&loader.client, name).await {
         Err(error) if format!("{error:#}").contains("42P01") => {
             anyhow::ensure!(create.create, "{error:#}\nTo make it from the file, give --create.");
             let in_file = |error| anyhow!("{}: {error:#}", files[0].display());
@@ -97,7 +98,7 @@ pub async fn run(options: Options) -> Result<()> {
                 create.statement(name, &mut source, &columns, &conventions).map_err(in_file)?;
             loader.client.run(&statement).await?;
             bar.suspend(|| eprintln!("{statement}"));
-            (Definition::read(&loader.client, name).await?, Some(source))
+            (Definition::read_any(&loader.client, name).await?, Some(source))
         }
         definition => (definition?, None),
     };

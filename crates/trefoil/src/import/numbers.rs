@@ -58,10 +58,15 @@ impl NumberOptions {
         }
         let respelt: ArrayRef = Arc::new(respelt.finish());
         values::convert(&respelt, to)
-            .map_err(|(row, error)| (row, explained(error, texts.value(row), to)))
+            .map_err(|(row, error)| (row, explained(error, texts.value(row), to.sql_name())))
     }
 
-    fn respelt(self, text: &str, is_integer: bool) -> Option<String> {
+    /// The flags do not apply to numbers that a file has as such.
+    pub fn unless_typed(self, array: &ArrayRef) -> Self {
+        if array.data_type().is_numeric() { Self { decimal: '.', thousands: None } } else { self }
+    }
+
+    pub fn respelt(self, text: &str, is_integer: bool) -> Option<String> {
         let (whole, fraction) = text.split_once(self.decimal).unzip();
         let is_mark = |it: char| {
             self.thousands.is_some_and(|mark| it == mark || mark == ' ' && it.is_whitespace())
@@ -82,18 +87,19 @@ impl NumberOptions {
     }
 }
 
-fn explained(error: Error, text: &str, to: ColumnType) -> Error {
+pub fn explained(error: Error, text: &str, ty: &str) -> Error {
     if error.kind != ErrorKind::InvalidText {
         return error;
     }
     let hint = match text.contains(|it: char| it.is_ascii_digit()) {
         true => "If it has other marks than 1234.5 has, give --decimal or --thousands.".into(),
-        false => format!("If it stands for no value, give --null \"{}\". {}", excerpt(text), super::times::NOT_DATA),
+        false => format!(
+            "If it stands for no value, give --null \"{}\". {}",
+            excerpt(text),
+            super::times::NOT_DATA
+        ),
     };
-    error
-        .kind
-        .error(format!("\"{}\" is not a valid {}", excerpt(text), to.sql_name()))
-        .with_hint(hint)
+    error.kind.error(format!("\"{}\" is not a valid {ty}", excerpt(text))).with_hint(hint)
 }
 
 #[cfg(test)]

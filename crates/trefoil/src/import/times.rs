@@ -81,6 +81,8 @@ pub type Instants = [i64; 2];
 pub struct Times {
     format: Option<TimeFormat>,
     zone: Zone,
+    /// Whether a zone in a text is ignored, as it is for a `timestamp`.
+    keeps_clocks: bool,
     order: Option<DateOrder>,
     repeated_hour: Option<RepeatedHour>,
 }
@@ -96,10 +98,16 @@ impl Times {
         let was_given = order != DateOrder::Mdy || words.any(|it| it.eq_ignore_ascii_case("mdy"));
         Ok(Self {
             format: flags.time_format,
+            keeps_clocks: false,
             zone: flags.time_zone.unwrap_or(zone),
             order: flags.date_order.or(was_given.then_some(order)),
             repeated_hour: flags.repeated_hour,
         })
+    }
+
+    /// For times that are kept as their clocks show them.
+    pub fn of_clocks(&self) -> Self {
+        Self { format: self.format.clone(), zone: Zone::UTC, keeps_clocks: true, ..*self }
     }
 
     /// Also returns what was rounded off them.
@@ -143,6 +151,7 @@ impl Times {
         match self.moment(text)? {
             moment @ Moment::At(_, _, own) => {
                 let local = moment.value(Type::Timestamp, self.zone)?;
+                let own = own.filter(|_| !self.keeps_clocks);
                 self.of_clock(local, own.map_or(Ok(self.zone), |own| self.meant(own, text))?)
             }
             _ => {

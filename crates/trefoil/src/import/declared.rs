@@ -1,0 +1,56 @@
+//! Brings a file's columns to the types that a table declares and does not store, in the binary form of `COPY`.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Int32Array, Int64Array};
+use bytes::BytesMut;
+use tokio_postgres::types::Type;
+use trefoil_model::{ColumnType, ErrorKind};
+use trefoil_scalar::Numeric;
+use trefoil_scalar::time::DAY;
+use trefoil_sql::literal::{POSTGRES_EPOCH, write_numeric};
+
+use super::encoder::Conventions;
+use super::values::{Converted, plain};
+
+pub fn convert(
+    array: &ArrayRef,
+    ty: &Type,
+    Conventions { times, numbers }: &Conventions,
+) -> Converted<ArrayRef> {
+    let clocks = || {
+        let read = times.of_clocks().read(array)?.0.into_iter();
+        Ok(read.map(|time| time.map(|[time, _]| time.saturating_sub(POSTGRES_EPOCH))))
+    };
+    Ok(match *ty {
+        Type::VARCHAR => plain(array, ColumnType::Text)?,
+        Type::TIMESTAMP => Arc::new(Int64Array::from_iter(clocks()?)),
+        Type::DATE => Arc::new(Int32Array::from_iter(
+            clocks()?.map(|it| it.map(|it| it.div_euclid(DAY) as i32)),
+        )),
+        Type::NUMERIC => {
+            let (texts, numbers) = (plain(array, ColumnType::Text)?, numbers.unless_typed(array));
+            let binary = |text: &str| {
+                let mut bytes = BytesMut::new();
+                let respelt = numbers.respelt(text.trim(), false);
+                let number = Numeric::parse(respelt.as_deref().unwrap_or("?"));
+                write_numeric(
+                    &number
+                        .map_err(|it| super::numbers::explained(it, text, "numeric"))?
+                        .to_string(),
+                    &mut bytes,
+                );
+                Ok(bytes)
+            };
+            let texts = texts.as_string_view().iter().enumerate();
+            let binaries =
+                texts.map(|(row, text)| text.map(binary).transpose().map_err(|it| (row, it)));
+            Arc::new(binaries.collect::<Converted<BinaryViewArray>>()?)
+        }
+        _ => {
+            let error =
+                ErrorKind::Unsupported.error(format!("a column of type {ty} cannot be imported"));
+            return Err((0, error.with_hint("Use psql's \\copy, or leave it out with --ignore.")));
+        }
+    })
+}

@@ -1,0 +1,80 @@
+"""Collectors work as they do with InfluxDB."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from test_http import post
+
+
+@pytest.fixture
+def node(shared_cluster):
+    return shared_cluster.node(1)
+
+
+def send(node, *lines, path="/api/v2/write?precision=s", **headers):
+    status, body = post(node, path, "\n".join(lines).encode(), **headers)
+    return status, json.loads(body or "{}")
+
+
+def test_a_new_measurement_makes_a_table_and_a_new_field_a_column(node):
+    first = ['mast,site=a,height=80 wind=7i,count=3i,ok=t,No\\ "te="x" 60', "mast,site=b wind=7.5 60"]
+    assert send(node, *first)[0] == send(node, "mast,site=b gust=9,wind=8 60", "mast,site=c gust=1 60")[0] == 204
+    with node.connect() as connection:
+        cursor = connection.execute("SELECT * FROM mast ORDER BY site")
+        assert [(it.name, it.type_display) for it in cursor.description] == [
+            *[("time", "timestamptz"), ("site", "text"), ("height", "text"), ("wind", "float8"), ("count", "int8")],
+            *[("ok", "bool"), ('No "te', "text"), ("gust", "float8")],
+        ]
+        assert [row[1:] for row in cursor] == [
+            ("a", "80", 7, 3, True, "x", None),
+            ("b", "", 8, None, None, None, 9),
+            ("c", "", None, None, None, None, 1),
+        ]
+    status, error = send(node, "mast,site=a,boom=north wind=1,other=2 60", "mast,site=d wind=1 60")
+    assert (status, error["saved"]) == (422, 1) and "A tag cannot be added" in error["message"]
+    assert len(node.sql("SELECT * FROM mast")[0]) == 8
+
+
+def test_collectors_that_start_together_lose_no_field(shared_cluster):
+    def collect(number):
+        return send(shared_cluster.node(1 + number % 3), f"together,k=x f{number}={number} 60")
+
+    with ThreadPoolExecutor(6) as pool:
+        assert list(pool.map(collect, range(6))) == [(204, {})] * 6
+    assert shared_cluster.sql("SELECT f0, f1, f2, f3, f4, f5 FROM together") == [tuple(range(6))]
+
+
+def test_lines_beyond_a_limit_are_refused_by_themselves(node):
+    status, error = send(node, *(f"many_{number} n=1 60" for number in range(33)))
+    assert (status, error["saved"], error["lines"][0]["line"]) == (422, 32, 33) and "at most 32" in error["message"]
+    status, error = send(node, *(f"wide f{number}=1 60" for number in range(300)))
+    assert (status, error["saved"]) == (422, 255) and "at most 256 columns" in error["message"]
+    status, error = send(node, "nul\0name n=1 60", "many_0 n=2 60")
+    assert (status, error["saved"]) == (422, 1)
+
+
+def test_only_an_admins_lines_change_tables_and_the_audit_log_has_that(node):
+    node.sql("CREATE USER collector PASSWORD 'only for a test' IN ROLE writer")
+    lines, writer = ["guarded,k=x a=1 60", "guarded,k=x b=1i 60"], {"Authorization": "Token collector:only for a test"}
+    status, error = send(node, lines[0], **writer)
+    assert status == 404 and 'CREATE TABLE IF NOT EXISTS public."guarded"' in error["message"]
+    assert send(node, lines[0])[0] == 204
+    status, error = send(node, *lines, **writer)
+    assert (status, error["saved"]) == (422, 1)
+    node.sql(error["hint"].partition("run: ")[2])
+    assert send(node, *lines, **writer)[0] == 204
+    assert any("CREATE TABLE" in str(row) and "guarded" in str(row) for row in node.sql("SELECT * FROM system.audit"))
+
+
+def test_the_path_of_influxdb_1(node):
+    for precision, ticks in [("", 3600 * 10**9), ("u", 3600 * 10**6), ("m", 60), ("h", 1)]:
+        assert send(node, f"old,unit={precision}s n=1 {ticks}", path=f"/write?db=any&rp=&precision={precision}")[0] == 204
+    assert node.sql("SELECT extract(epoch FROM time), count(*) FROM old GROUP BY 1") == [(3600, 4)]
+    status, error = send(node, "old,unit=s n=x", "old,unit=s n=2", path="/write")
+    assert (status, error["saved"]) == (400, 1) and error["error"].startswith("partial write: line 1")
+
+    node.sql("CREATE USER in_address PASSWORD 'only for a test' IN ROLE writer")
+    assert send(node, "old,unit=s n=3", path="/write?u=in_address&p=only+for%20a+test")[0] == 204
+    assert send(node, "old,unit=s n=3", path="/write?u=in_address&p=another")[0] == 401
