@@ -442,8 +442,8 @@ mod tests {
             ("k=", text("a,b\\c")),
             ("é", text("x=y")),
             ("s", text("q\"\\\n,")),
-            ("i", Value::Number("-1")),
-            ("u", Value::Number("2")),
+            ("i", Value::Integer("-1")),
+            ("u", Value::Integer("2")),
             ("f", Value::Number("-1.5e3")),
             ("b", Value::Boolean(true)),
         ];
