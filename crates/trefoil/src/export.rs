@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
-use bytes::{Buf, Bytes};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::ipc::reader::StreamDecoder;
+use bytes::Bytes;
 use console::style;
 use futures::{Stream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
@@ -21,17 +23,12 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 use tokio_postgres::Column;
-use tokio_postgres::types::Type;
 
 use crate::client::{self, Client, explain, quoted_name, without_schema};
 use crate::csv::with_spaces_quoted;
 use crate::display::{self, count};
-use crate::file_format::{
-    COPY_HEADER, Format, array_of, arrow_type, doubles_of, is_gzip, is_standard_stream,
-};
+use crate::file_format::{Format, arrow_type, doubles_of, is_gzip, is_standard_stream};
 
-/// Rows are turned into columns when there are this many bytes of them.
-const BATCH_BYTES: usize = 1 << 20;
 /// A Parquet row group is in memory until it ends, which it does at this size if not before.
 const ROW_GROUP_BYTES: usize = 128 << 20;
 
@@ -129,8 +126,7 @@ async fn write(
             let described = client.driver().prepare(query).await.map_err(explain)?;
             let field = |it: &Column| Ok(Field::new(it.name(), arrow_type(it)?, true));
             let fields = described.columns().iter().map(field).collect::<Result<Vec<_>>>()?;
-            let schema = Arc::new(Schema::new(fields));
-            write_parquet(copy("FORMAT binary").await?, (schema, described.columns()), out, report)
+            write_parquet(copy("FORMAT arrow").await?, Schema::new(fields).into(), out, report)
                 .await
         }
     };
@@ -158,63 +154,50 @@ async fn write_csv(
 
 async fn write_parquet(
     messages: impl Stream<Item = Result<Bytes>>,
-    (schema, described): (SchemaRef, &[Column]),
+    schema: SchemaRef,
     out: impl Write + Send,
     report: impl Fn(u64),
 ) -> Result<u64> {
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-    // Parquet's own types say all there is to say, and not every reader knows Arrow's string views.
+    // Parquet's own types say all there is to say, and readers would keep its dictionaries.
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())
         .with_skip_arrow_metadata(true);
     let mut writer = ArrowWriter::try_new_with_options(out, schema.clone(), options)?;
-    let (mut messages, mut pending) = (pin!(messages), Vec::new());
-    let (mut header, mut rows, mut has_ended) = (COPY_HEADER.len(), 0, false);
-    while !has_ended {
-        // No message ends within a row.
-        match messages.try_next().await? {
-            Some(message) => pending.extend_from_slice(&message),
-            None => has_ended = true,
-        }
-        if has_ended || pending.len() >= BATCH_BYTES {
-            let batch = decode(
-                pending.get(std::mem::take(&mut header)..).unwrap_or_default(),
-                &schema,
-                described,
-            )?;
-            writer.write(&batch)?;
+    let (mut messages, mut decoder, mut rows) = (pin!(messages), StreamDecoder::new(), 0);
+    while let Some(message) = messages.try_next().await? {
+        let mut bytes = message.into();
+        while let Some(batch) = decoder.decode(&mut bytes)? {
+            let names =
+                |it: &Schema| Vec::from_iter(it.fields().iter().map(|it| it.name().clone()));
+            ensure!(
+                names(&batch.schema()) == names(&schema),
+                "the table was altered as the export began: try again"
+            );
+            let columns = batch.columns().iter().zip(schema.fields()).map(as_written);
+            writer
+                .write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)?;
             if writer.memory_size() > ROW_GROUP_BYTES {
                 writer.flush()?;
             }
             rows += batch.num_rows() as u64;
             report(rows);
-            pending.clear();
         }
     }
+    decoder.finish()?;
     writer.into_inner()?.flush()?;
     Ok(rows)
 }
 
-/// Reads whole rows of binary `COPY`, and perhaps its trailer.
-fn decode(mut data: &[u8], schema: &SchemaRef, described: &[Column]) -> Result<RecordBatch> {
-    let mut columns = vec![Vec::new(); schema.fields().len()];
-    while !data.is_empty()
-        && let Ok(width) = usize::try_from(data.try_get_i16()?)
-    {
-        ensure!(width == columns.len(), "the table was altered as the export began: try again");
-        for fields in &mut columns {
-            let length = usize::try_from(data.try_get_i32()?).ok();
-            let field = length.map(|length| data.split_off(..length).context("a row is cut short"));
-            fields.push(field.transpose()?);
-        }
-    }
-    let arrays = schema.fields().iter().zip(described).zip(columns);
-    let arrays = arrays.map(|((field, column), fields)| match *column.type_() {
-        Type::NUMERIC => {
-            doubles_of(fields.into_iter()).with_context(|| format!("column \"{}\"", column.name()))
-        }
-        _ => array_of(field.data_type(), fields.into_iter()),
-    });
-    Ok(RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?)?)
+fn as_written((array, field): (&ArrayRef, &FieldRef)) -> Result<ArrayRef> {
+    let written = match (array.as_string_opt::<i32>(), field.data_type()) {
+        (Some(numerics), DataType::Float64) => doubles_of(numerics),
+        (_, ty) => Ok(cast_with_options(
+            array,
+            ty,
+            &CastOptions { safe: false, ..CastOptions::default() },
+        )?),
+    };
+    written.with_context(|| format!("column \"{}\"", field.name()))
 }

@@ -1,16 +1,13 @@
-//! The files that `import` and `export` know, and the columns that pass between Parquet and binary `COPY`.
+//! The files that `import` and `export` know, and their columns in Parquet and in binary `COPY`.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Float64Array, PrimitiveArray, StringViewArray,
-    make_array,
-};
+use anyhow::{Result, bail, ensure};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringArray};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type,
-    Int64Type, TimeUnit, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    TimeUnit,
 };
 use tokio_postgres::types::Type;
 
@@ -51,13 +48,15 @@ pub fn is_gzip(file: &Path) -> bool {
     file.extension().is_some_and(|it| it.eq_ignore_ascii_case("gz"))
 }
 
-/// The Arrow type in which a column is kept on its way to or from Parquet.
+/// The Arrow type in which a column is kept on its way to Parquet.
 pub fn arrow_type(column: &tokio_postgres::Column) -> Result<DataType> {
     Ok(match *column.type_() {
         Type::TIMESTAMPTZ => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
         Type::TIMESTAMP => DataType::Timestamp(TimeUnit::Microsecond, None),
         Type::DATE => DataType::Date32,
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => DataType::Utf8View,
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => {
+            DataType::Dictionary(DataType::UInt32.into(), DataType::Utf8.into())
+        }
         Type::INT2 => DataType::Int16,
         Type::INT4 => DataType::Int32,
         Type::INT8 => DataType::Int64,
@@ -128,39 +127,9 @@ pub fn field_writer(array: &dyn Array) -> PutField<'_> {
     }
 }
 
-/// Makes an array of one of the [`arrow_type`]s, from fields of binary `COPY`.
-pub fn array_of<'a>(
-    ty: &DataType,
-    fields: impl Iterator<Item = Option<&'a [u8]>>,
-) -> Result<ArrayRef> {
-    match ty {
-        DataType::Timestamp(..) => {
-            let time = |bytes| i64::from_be_bytes(bytes).saturating_add(EPOCH_MICROS);
-            let times = numbers::<TimestampMicrosecondType, _>(fields, time)?;
-            Ok(make_array(times.to_data().into_builder().data_type(ty.clone()).build()?))
-        }
-        DataType::Date32 => {
-            numbers::<Date32Type, _>(fields, |it| i32::from_be_bytes(it).saturating_add(EPOCH_DAYS))
-        }
-        DataType::Int16 => numbers::<Int16Type, _>(fields, i16::from_be_bytes),
-        DataType::Int32 => numbers::<Int32Type, _>(fields, i32::from_be_bytes),
-        DataType::Int64 => numbers::<Int64Type, _>(fields, i64::from_be_bytes),
-        DataType::Float32 => numbers::<Float32Type, _>(fields, f32::from_be_bytes),
-        DataType::Float64 => numbers::<Float64Type, _>(fields, f64::from_be_bytes),
-        DataType::Boolean => {
-            Ok(Arc::new(BooleanArray::from_iter(fields.map(|it| it.map(|byte| byte != [0])))))
-        }
-        _ => {
-            let texts = fields.map(|field| field.map(str::from_utf8).transpose());
-            Ok(Arc::new(texts.collect::<Result<StringViewArray, _>>()?))
-        }
-    }
-}
-
-/// Makes doubles of fields of the type `numeric`, as Flight SQL does. But no digit of an integer may be lost.
-pub fn doubles_of<'a>(fields: impl Iterator<Item = Option<&'a [u8]>>) -> Result<ArrayRef> {
-    let double = |bytes| {
-        let text = trefoil_sql::literal::numeric(bytes)?;
+/// Makes doubles of the texts of a `numeric`, as Flight SQL does. But no digit of an integer may be lost.
+pub fn doubles_of(texts: &StringArray) -> Result<ArrayRef> {
+    let double = |text: &str| {
         let (double, digits) = (text.parse::<f64>()?, text.trim_start_matches('-'));
         let fits = match digits.bytes().position(|it| !it.is_ascii_digit()) {
             None => format!("{double:.0}") == text,
@@ -169,19 +138,10 @@ pub fn doubles_of<'a>(fields: impl Iterator<Item = Option<&'a [u8]>>) -> Result<
         ensure!(
             fits,
             "no double holds {}: cast it to bigint, double precision or text",
-            trefoil_scalar::text::excerpt(&text)
+            trefoil_scalar::text::excerpt(text)
         );
         Ok(double)
     };
-    let doubles = fields.map(|field| field.map(double).transpose());
+    let doubles = texts.iter().map(|text| text.map(double).transpose());
     Ok(Arc::new(doubles.collect::<Result<Float64Array>>()?))
-}
-
-fn numbers<'a, T: ArrowPrimitiveType, const N: usize>(
-    fields: impl Iterator<Item = Option<&'a [u8]>>,
-    read: impl Fn([u8; N]) -> T::Native,
-) -> Result<ArrayRef> {
-    let numbers = fields.map(|field| field.map(|bytes| bytes.try_into().map(&read)).transpose());
-    let array: Result<PrimitiveArray<T>, _> = numbers.collect();
-    Ok(Arc::new(array.context("the node sent a number of another width")?))
 }

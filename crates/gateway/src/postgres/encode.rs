@@ -144,7 +144,11 @@ fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowErr
             out.put_slice(itoa::Buffer::new().format(it).as_bytes())
         }),
         Type::FLOAT4 => each::<Float32Type>(array, |it, out| written(write_float(it, out))),
-        Type::FLOAT8 => each::<Float64Type>(array, |it, out| written(write_float(it, out))),
+        Type::FLOAT8 => each::<Float64Type>(array, |it, out| {
+            if !put_short_decimal(it, out) {
+                written(write_float(it, out))
+            }
+        }),
         Type::DATE => each::<Date32Type>(array, |it, out| written(time::write_date(date(it), out))),
         Type::TIME => each::<Time64MicrosecondType>(array, |it, out| {
             written(time::write_clock(it.unsigned_abs(), out))
@@ -158,6 +162,37 @@ fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowErr
         }),
         _ => texts(array),
     }
+}
+
+/// Writes a double if, like most readings, it is a decimal of at most eight digits and six decimals. No other decimal
+/// of so few digits gives that double, so this is the shortest text, and needs no search.
+#[inline(always)]
+fn put_short_decimal(value: f64, out: &mut BytesMut) -> bool {
+    const ZEROS: u64 = u64::from_le_bytes([b'0'; 8]);
+    let millionths = (value.abs() * 1e6 + 0.5) as i64;
+    if !(100..100_000_000_000_000).contains(&millionths) || millionths as f64 / 1e6 != value.abs() {
+        return false;
+    }
+    // A digit in each byte, the first in the lowest: two halves, then four pairs, then eight digits.
+    let digits = |number: u64| {
+        let halves = (number / 10_000) | (number % 10_000) << 32;
+        let hundreds = ((halves * 10_486) >> 20) & 0x7f_0000_007f;
+        let pairs = hundreds | (halves - 100 * hundreds) << 16;
+        let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
+        tens | (pairs - 10 * tens) << 8
+    };
+    let whole = digits(millionths as u64 / 1_000_000);
+    let fraction = digits(millionths as u64 % 1_000_000 * 100);
+    let (zeros, sign) = ((whole.trailing_zeros() as usize / 8).min(7), usize::from(value < 0.0));
+    let decimals = 8 - fraction.leading_zeros() as usize / 8;
+    put_start(b"-", sign, out);
+    put_start(&((whole + ZEROS) >> (8 * zeros)).to_le_bytes(), 8 - zeros, out);
+    put_start(
+        &((fraction + ZEROS) << 8 | u64::from(b'.')).to_le_bytes(),
+        decimals + usize::from(decimals > 0),
+        out,
+    );
+    true
 }
 
 fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
@@ -413,6 +448,23 @@ mod tests {
         let edges = shown(Float64Array::from(vec![1e-4, -999_999_999_999_999.9, 20.0])).unwrap();
         assert_eq!(edges, ["0.0001", "-999999999999999.9", "20"]);
         assert_eq!(shown(Float32Array::from(vec![2e-4, 999_999.0])).unwrap(), ["0.0002", "999999"]);
+    }
+
+    #[test]
+    fn a_short_decimal_is_spelt_as_any_other_float() {
+        let digits =
+            (0..40_000_u64).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (14 + it % 50));
+        let mut found = 0;
+        for (digits, decimals) in digits.flat_map(|it| (0..8).map(move |decimals| (it, decimals))) {
+            let value = digits as f64 / 10_f64.powi(decimals) * [1.0, -1.0][digits as usize % 2];
+            let (mut short, mut text) = (BytesMut::new(), BytesMut::new());
+            if put_short_decimal(value, &mut short) {
+                write_float(value, &mut text).unwrap();
+                assert_eq!(short, text);
+                found += 1;
+            }
+        }
+        assert!(found > 100_000);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! clients send is decoded here, because its decoders trust a message's own lengths and replace
 //! bytes that are not UTF-8.
 
+mod arrow_copy;
 mod batch;
 mod cancel;
 mod connection;

@@ -10,6 +10,8 @@ use trefoil_model::{Error, Result};
 use super::inbox::hung_up;
 
 const FULL_BYTES: usize = 64 << 10;
+/// Each write wakes the client, which costs as much as encoding a full buffer. So a long answer is sent in larger pieces.
+const LONG_PIECE_BYTES: usize = 3 * FULL_BYTES;
 
 /// It only ever takes whole messages, so a statement can be dropped at any await and an error can
 /// still follow what it sent.
@@ -74,6 +76,11 @@ impl Outbox {
 
     pub fn is_full(&self) -> bool {
         self.buffer.len() >= FULL_BYTES
+    }
+
+    /// The same, for an answer that is being sent. Those that wait for slow clients are in no share of the memory.
+    pub fn is_full_of_rows(&self) -> bool {
+        self.buffer.len() >= LONG_PIECE_BYTES || self.is_full() && trefoil_resources::is_short()
     }
 
     pub async fn flush(&mut self) -> Result<()> {

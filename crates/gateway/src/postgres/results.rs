@@ -167,7 +167,7 @@ impl Cursor {
             for row in self.rows.by_ref().take(limit - (self.position - start)) {
                 outbox.send_with(tag, |out| write(columns, row, out));
                 self.position += 1;
-                if outbox.is_full() {
+                if outbox.is_full_of_rows() {
                     outbox.flush().await?;
                     // A client that reads quickly must not keep this thread from other connections.
                     tokio::task::yield_now().await;
@@ -193,13 +193,15 @@ pub(super) async fn copy_out(
     zone: Tz,
     outbox: &mut Outbox,
 ) -> Result<usize> {
-    let (schema, binary) = (answer.schema.clone(), *format == CopyFormat::Binary);
-    let (mut cursor, formats) = (Cursor::new(answer, &schema, zone)?, &Formats(vec![binary]));
-    let width = schema.fields().len();
+    let (schema, binary) = (answer.schema.clone(), !matches!(format, CopyFormat::Delimited(_)));
+    let (width, formats) = (schema.fields().len(), &Formats(vec![binary]));
+    check_width(&schema)?;
     outbox.send(CopyOutResponse::new(binary.into(), width as i16, vec![binary.into(); width]));
 
     let rows = match format {
+        CopyFormat::Arrow => super::arrow_copy::send(answer, outbox).await?,
         CopyFormat::Binary => {
+            let mut cursor = Cursor::new(answer, &schema, zone)?;
             // Drivers expect the header in the same message as what follows it.
             let mut header = [CopyFormat::SIGNATURE, &[0; 8]].concat();
             let row = |columns: &[Fields], row, out: &mut BytesMut| {
@@ -213,6 +215,7 @@ pub(super) async fn copy_out(
             rows
         }
         CopyFormat::Delimited(format) => {
+            let mut cursor = Cursor::new(answer, &schema, zone)?;
             if format.header {
                 outbox.send_with(b'd', |out| fields::header(&schema, format, out));
             }

@@ -51,6 +51,7 @@ struct Decoder {
 impl Decoder {
     fn new(format: &CopyFormat, builder: RowsBuilder) -> Result<Self> {
         let (reader, header) = match format {
+            CopyFormat::Arrow => unreachable!("no COPY FROM is parsed so"),
             CopyFormat::Binary => (Reader::Binary(BinaryReader::default()), false),
             CopyFormat::Delimited(format) => {
                 (Reader::Delimited(DelimitedReader::new(format, &builder)?), format.header)
@@ -129,7 +130,7 @@ impl CopyIn {
             CopyFormat::Delimited(format) => {
                 format.encoding.map(|it| it.new_decoder_without_bom_handling())
             }
-            CopyFormat::Binary => None,
+            _ => None,
         };
         Ok(Self { load, decoder, transcoder, batch_bytes: 0, part_bytes: 0, chunk_bytes: 0 })
     }

@@ -16,6 +16,8 @@ pub enum CopyFormat {
     Delimited(Delimited),
     /// PostgreSQL's binary format.
     Binary,
+    /// Arrow's IPC stream, which is only written.
+    Arrow,
 }
 
 impl CopyFormat {
@@ -81,6 +83,11 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
         return Err(ErrorKind::Unsupported.error("COPY TO writes only UTF-8"));
     }
     let format = format(options)?;
+    if from && format == CopyFormat::Arrow {
+        return Err(ErrorKind::Unsupported
+            .error("COPY only writes Arrow")
+            .with_hint("Send it by Flight SQL."));
+    }
     if from {
         let mut lexer = start;
         let target = target(table_name(&mut lexer)?, &mut lexer)?;
@@ -156,6 +163,7 @@ fn format(mut options: Options) -> Result<CopyFormat> {
     let name = one(&mut options, "format").map_or("text".into(), |name| name.to_lowercase());
     let format = match name.as_str() {
         "binary" => CopyFormat::Binary,
+        "arrow" => CopyFormat::Arrow,
         "text" => CopyFormat::Delimited(delimited(&mut options, b'\t', "\\N", None)?),
         "csv" => {
             let quote = character(&mut options, "quote", b'"')?;
