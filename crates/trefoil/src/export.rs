@@ -5,7 +5,6 @@
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -191,9 +190,11 @@ async fn write_parquet(
 }
 
 fn as_written((array, field): (&ArrayRef, &FieldRef)) -> Result<ArrayRef> {
-    let written = match (array.as_string_opt::<i32>(), field.data_type()) {
-        (Some(numerics), DataType::Float64) => doubles_of(numerics),
-        (_, ty) => Ok(cast_with_options(
+    let written = match field.data_type() {
+        DataType::Float64 if !array.data_type().is_floating() => {
+            doubles_of(arrow::compute::cast(array, &DataType::Utf8)?.as_string())
+        }
+        ty => Ok(cast_with_options(
             array,
             ty,
             &CastOptions { safe: false, ..CastOptions::default() },

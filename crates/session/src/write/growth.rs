@@ -90,8 +90,10 @@ impl Growth {
         let columns =
             table.map_or(1, |it| it.columns.len()) + known.map_or(0, |it| it.columns.len());
         let why_not = match new().map(|(_, pair)| &*pair.0).chain([name]) {
-            names if names.clone().any(|it| cut_name(it) != it) => {
-                "A name of over 63 bytes is not added.".into()
+            names
+                if names.clone().any(|it| cut_name(it) != it || it.contains(char::is_control)) =>
+            {
+                "A name of over 63 bytes, or with a control character, is not added.".into()
             }
             _ if columns + new().filter(|(_, pair)| !is_wanted(&pair.0)).count() > MAX_COLUMNS => {
                 format!("A table has at most {MAX_COLUMNS} columns.")

@@ -284,7 +284,11 @@ impl Target {
         }
         for (column, filled) in self.filled.iter_mut().enumerate().filter(|(_, filled)| !**filled) {
             if self.rows.is_key(column) {
-                self.rows.push_default(column)?;
+                // To InfluxDB, a tag that is left out is empty.
+                let may_be_empty =
+                    table.declared_at(column).is_some_and(|it| it.default.as_deref() == Some("''"));
+                self.rows
+                    .push(column, if may_be_empty { Field::Text(b"") } else { Field::Null })?;
                 *filled = true;
                 continue;
             }
