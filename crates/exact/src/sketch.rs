@@ -14,11 +14,13 @@
 //! enough to be sorted together.
 
 use std::borrow::Cow;
+use std::hint::select_unpredictable;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::order::{canonical, interpolate, rank, unrank};
+use crate::tally::tally;
 
 /// So many values wait at most.
 const WAITING: usize = 2048;
@@ -67,6 +69,17 @@ impl Sketch {
         self.take_in(&other.buckets);
     }
 
+    /// The sketch of all but `some` of its values, if it has kept each value exactly.
+    pub fn without(self, some: &Self) -> Option<Self> {
+        let mut rest = Some(self.settled().into_owned()).filter(|it| it.shift == 0)?;
+        for gone in &some.settled().buckets {
+            let at = rest.buckets.binary_search_by_key(&gone.least, |it| it.least).ok()?;
+            rest.buckets[at].count = rest.buckets[at].count.checked_sub(gone.count)?;
+        }
+        rest.buckets.retain(|bucket| bucket.count > 0);
+        Some(rest)
+    }
+
     /// An estimate of the value that `fraction` of the others precede, as `percentile_cont`
     /// defines it. Fractions of 0 and 1 give the exact extremes. There is none of an empty set.
     pub fn percentile(&self, fraction: f64) -> Option<f64> {
@@ -95,23 +108,34 @@ impl Sketch {
 
     /// Puts the waiting values into buckets.
     fn settle(&mut self) {
-        self.take_in(&counted(&self.waiting));
+        let each =
+            |(rank, count): (i64, u32)| Bucket { count: count.into(), least: rank, greatest: rank };
+        let binned = (self.shift > 0).then(|| binned(&self.waiting, self.shift)).flatten();
+        self.take_in(
+            &binned.unwrap_or_else(|| tally(&self.waiting).into_iter().map(each).collect()),
+        );
         self.waiting = Vec::new();
     }
 
     /// Adds buckets that are in order, and no wider than its own.
     fn take_in(&mut self, others: &[Bucket]) {
+        let mut all = Vec::with_capacity(self.buckets.len() + others.len());
         let (mut own, mut others) = (&self.buckets[..], others);
-        let mut all = Vec::with_capacity(own.len() + others.len());
         while let ([a, ..], [b, ..]) = (own, others) {
             // Which comes next is as good as random, so nothing branches on it.
-            let is_own = a.least <= b.least;
-            all.push(*std::hint::select_unpredictable(is_own, a, b));
-            (own, others) = (&own[usize::from(is_own)..], &others[usize::from(!is_own)..]);
+            let (is_own, is_other) = (a.least <= b.least, b.least <= a.least);
+            let count = u64::from(is_own) * a.count + u64::from(is_other) * b.count;
+            let [of_own, of_other] = [(is_own, a), (is_other, b)]
+                .map(|(is, it)| select_unpredictable(is, it.greatest, i64::MIN));
+            all.push(Bucket { count, least: a.least.min(b.least), greatest: of_own.max(of_other) });
+            (own, others) = (&own[usize::from(is_own)..], &others[usize::from(is_other)..]);
         }
         all.extend_from_slice(own);
         all.extend_from_slice(others);
-        join(&mut all, self.shift);
+        // Without a shift, only equal values share a bucket, and those have just been joined.
+        if self.shift > 0 {
+            join(&mut all, self.shift);
+        }
         if all.len() > Self::BUCKETS {
             self.shift = least_shift(&all);
             join(&mut all, self.shift);
@@ -121,24 +145,24 @@ impl Sketch {
     }
 }
 
-/// A bucket for each of the different ranks, in order. Readings repeat a great deal, so they are
-/// counted before they are sorted.
-fn counted(ranks: &[i64]) -> Vec<Bucket> {
-    let bits = (2 * ranks.len()).next_power_of_two().ilog2().max(1);
-    let (mut places, mut counts) = (vec![0u32; 1 << bits], Vec::<(i64, u64)>::new());
+/// The buckets of some ranks at a shift, in order, if they are finite and lie in few enough to need no sort.
+fn binned(ranks: &[i64], shift: u8) -> Option<Vec<Bucket>> {
+    let ends = |[least, most]: [i64; 2], &rank: &i64| [least.min(rank), most.max(rank)];
+    let [least, most] = ranks.iter().fold([i64::MAX, i64::MIN], ends);
+    let (first, span) = (least >> shift, (most >> shift).abs_diff(least >> shift));
+    (rank(f64::MIN) <= least && most <= rank(f64::MAX) && span < 2 * ranks.len() as u64)
+        .then_some(())?;
+    let mut all = vec![Bucket { count: 0, least: i64::MAX, greatest: i64::MIN }; span as usize + 1];
     for &rank in ranks {
-        // A rank that finds its place taken is listed again, and joined with its equals later.
-        let hash = (rank as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits);
-        match counts.get_mut(places[hash as usize] as usize) {
-            Some((known, count)) if *known == rank => *count += 1,
-            _ => {
-                places[hash as usize] = counts.len() as u32;
-                counts.push((rank, 1));
-            }
-        }
+        let it = &mut all[((rank >> shift) - first) as usize];
+        *it = Bucket {
+            count: it.count + 1,
+            least: it.least.min(rank),
+            greatest: it.greatest.max(rank),
+        };
     }
-    counts.sort_unstable_by_key(|&(rank, _)| rank);
-    counts.into_iter().map(|(rank, count)| Bucket { count, least: rank, greatest: rank }).collect()
+    all.retain(|bucket| bucket.count > 0);
+    Some(all)
 }
 
 /// The least at which some buckets, which are in order and apart, become few enough. Two neighbours
@@ -174,7 +198,7 @@ fn join(buckets: &mut Vec<Bucket>, shift: u8) {
         };
         buckets[len] = open;
         len += usize::from(!is_same);
-        open = std::hint::select_unpredictable(is_same, joined, next);
+        open = select_unpredictable(is_same, joined, next);
     }
     buckets[len] = open;
     buckets.truncate(len + 1);
@@ -187,16 +211,16 @@ impl Serialize for Sketch {
         let Self { shift, buckets, .. } = &*self.settled();
         let most = buckets.iter().fold(1, |most, bucket| most | bucket.count);
         let width = most.ilog2() as usize / 8 + 1;
-        let mut bytes = Vec::with_capacity(10 + buckets.len() * (16 + width));
-        bytes.extend([*shift, width as u8]);
-        for bucket in buckets {
-            bytes.extend_from_slice(&bucket.least.to_le_bytes());
-            if *shift > 0 {
-                bytes.extend_from_slice(&bucket.greatest.to_le_bytes());
-            }
-            bytes.extend_from_slice(&bucket.count.to_le_bytes());
-            bytes.truncate(bytes.len() - 8 + width);
+        let (greatest, mut bytes) = (if *shift > 0 { 8 } else { 0 }, vec![*shift, width as u8]);
+        let each = 8 + greatest + width;
+        bytes.resize(2 + buckets.len() * each + 8, 0);
+        for (at, bucket) in buckets.iter().enumerate() {
+            let own = &mut bytes[2 + at * each..][..16 + greatest];
+            own[greatest..][..8].copy_from_slice(&bucket.greatest.to_le_bytes());
+            own[..8].copy_from_slice(&bucket.least.to_le_bytes());
+            own[greatest + 8..].copy_from_slice(&bucket.count.to_le_bytes());
         }
+        bytes.truncate(bytes.len() - 8);
         to.serialize_bytes(&bytes)
     }
 }

@@ -38,6 +38,7 @@ pub fn start_governor() -> std::io::Result<()> {
         loop {
             let pause = governor.step(|| resident_memory().unwrap_or(0), allocator::purge);
             allocator::set_purge_delay(if governor.is_tight() { 0 } else { PURGE_DELAY_MS });
+            allocator::recent::set_tight(governor.is_tight());
             std::thread::sleep(pause);
         }
     };

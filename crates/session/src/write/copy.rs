@@ -3,7 +3,7 @@
 //! A short line may make a wide row, so the rows are handed on whenever they are enough for a part.
 
 use encoding_rs::DecoderResult;
-use trefoil_model::{Attempt, Error, ErrorKind, OnConflict, PART_BYTES, Result};
+use trefoil_model::{Attempt, Error, ErrorKind, PART_BYTES, Result};
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::CopyFormat;
 
@@ -122,10 +122,11 @@ impl CopyIn {
         attempt: Option<Attempt>,
     ) -> Result<Self> {
         let columns = copied_columns(&load.table, names)?;
-        load.on_conflict = OnConflict::set(&load.table, &columns);
+        load.attempt = attempt;
+        load.assign(&columns);
         let builder = load.builder(&columns);
         let decoder = Decoder::new(format, builder)?;
-        (load.numbering, load.attempt) = (decoder.numbering, attempt);
+        load.numbering = decoder.numbering;
         let transcoder = match format {
             CopyFormat::Delimited(format) => {
                 format.encoding.map(|it| it.new_decoder_without_bom_handling())

@@ -318,6 +318,31 @@ impl Sweep {
         }
     }
 
+    /// Deals its tasks out to so many others, which have the same cells and no rows yet.
+    pub fn divide(&mut self, count: usize) -> Vec<Self> {
+        let each = self.blocks_left().div_ceil(count as u64);
+        let new = |_| {
+            let mut other = Self::new(&self.question, &self.resolved);
+            other.partial.add_intervals(self.partial.intervals.iter().copied());
+            other
+        };
+        let (mut others, mut at) = (Vec::from_iter((0..count).map(new)), 0);
+        while let Some(mut task) = self.tasks.pop_front() {
+            at += usize::from(others[at].blocks >= each && at + 1 < count);
+            let room = each.saturating_sub(others[at].blocks) as usize;
+            if let Work::Blocks(segment, blocks) = &mut task.work
+                && (1..blocks.len()).contains(&room)
+            {
+                let work = Work::Blocks(*segment, blocks.split_off(room));
+                self.tasks.push_front(Task { time: task.time, series: task.series.clone(), work });
+            }
+            others[at].blocks += task.blocks();
+            others[at].tasks.push_back(task);
+        }
+        self.blocks = self.blocks_read;
+        others
+    }
+
     /// Leaves only the series of groups that have no row yet, and says whether there are any.
     pub fn narrow_to_unseen(&mut self) -> bool {
         let (rows, groups) = (&self.partial.sheet.rows, &self.resolved.groups);
@@ -339,6 +364,7 @@ impl Sweep {
     /// Reads at most one batch of rows, since formulas may take long over it.
     pub fn step(&mut self) -> Result<()> {
         let until = self.blocks_read + STEP_BLOCKS as u64;
+        let had_named = self.tasks.len() > self.unnamed;
         for _ in 0..STEP_BLOCKS {
             if self.blocks_read >= until || self.has_batch() || self.is_done() {
                 break;
@@ -346,7 +372,7 @@ impl Sweep {
             let (outcome, waits) = Waits::of(|| self.read_next());
             outcome.inspect_err(|error| self.question.version.alarm.note(error))?;
             // The rest may be worth fetching ahead.
-            if waits.slow > 0 {
+            if waits.slow > 0 || had_named && self.tasks.len() == self.unnamed {
                 break;
             }
         }
@@ -534,7 +560,10 @@ impl Sweep {
         let series = predicate.series.map(Arc::new);
         for task in tasks {
             self.blocks += task.blocks();
-            self.tasks.push_front(Task { series: series.clone(), ..task });
+            // It comes next, unless others have been fetched ahead. Then it can be fetched with those that they lead to.
+            let named = self.tasks.len().saturating_sub(self.unnamed);
+            self.tasks.insert(named, Task { series: series.clone(), ..task });
+            self.unnamed = self.tasks.len() - named;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use std::ops::Range;
 use trefoil_exact::Digest;
 use trefoil_model::{Assignment, OnConflict, Result, Stamp, TimeRange};
 
+use crate::changes::{Cells, Edit};
 use crate::predicate::Predicate;
 use crate::replacements::Batch;
 use crate::rowset::{RowSet, Visibility, runs};
@@ -34,6 +35,8 @@ pub struct Findings {
     pub kept_text: usize,
     /// The rows of each key for which the write changes a value that is not null. Listed only if they are only compared.
     pub overwriting: Vec<u32>,
+    /// If the write is described by [edits](Edit): its rows that replace one, each with that one's values.
+    pub replaced: Option<Vec<(usize, Cells)>>,
 }
 
 /// The suspects by key.
@@ -126,12 +129,12 @@ impl Index {
         runs(times).filter(|run| self.times.binary_search(&times[run.start]).is_ok())
     }
 
-    /// Passes every live row that has a suspect's key in `time`.
-    fn predicate(&self, time: TimeRange) -> Predicate {
+    /// Passes every row that has a suspect's key in `time`, and was live at `stamp`.
+    fn predicate(&self, time: TimeRange, stamp: Stamp) -> Predicate {
         let end = self.first + self.starts.len() as u32 - 1;
         let has_one = |&id: &u32| self.of_series(id).iter().any(|entry| time.contains(entry.0));
         let series = Selection::of(end as usize, (self.first..end).filter(has_one).collect());
-        Predicate { stamp: Visibility::NEVER, time, series: Some(series), ..Predicate::ALL }
+        Predicate { stamp, time, series: Some(series), ..Predicate::ALL }
     }
 }
 
@@ -164,7 +167,8 @@ pub fn look_up(
         let winner = index.winner(rows.times[loser], rows.series[loser]);
         rows.keep_of_own(winner.expect("a later row has its key"), loser, rule);
     }
-    let findings = Findings { dropped, ..Findings::default() };
+    let replaced = Edit::suits(&version.table, rows.len()).then(Vec::new);
+    let findings = Findings { dropped, replaced, ..Findings::default() };
     let mut lookup = Lookup { version, rows, rule, most_text, stamp, index, findings };
     for part in parts_of_time(lookup.rows, suspects) {
         lookup.search_memtable(part);
@@ -193,11 +197,20 @@ fn parts_of_time(rows: &RowSet, suspects: &[u32]) -> Vec<TimeRange> {
 }
 
 impl Lookup<'_> {
+    /// A deletion that is only compared finds what it would have removed when its rows were read.
+    fn read_at(&self) -> Stamp {
+        match *self.rule {
+            OnConflict::DeleteAsRead(read) if self.stamp == Visibility::NEVER => read,
+            _ => Visibility::NEVER,
+        }
+    }
+
     fn search_memtable(&mut self, part: TimeRange) {
         let (mut found, mut predicate) = (RowSet::new(&self.version.table), None);
         for (at, chunk) in self.version.memtable.iter().enumerate() {
             let Some(time) = self.index.times_in(chunk.time.intersect(part)) else { continue };
-            let predicate = predicate.get_or_insert_with(|| self.index.predicate(part));
+            let predicate =
+                predicate.get_or_insert_with(|| self.index.predicate(part, self.read_at()));
             predicate.time = time;
             if !chunk.may_match(predicate) {
                 continue;
@@ -216,7 +229,7 @@ impl Lookup<'_> {
         for (at, segment) in self.version.segments.iter().enumerate() {
             let index = &segment.data.index;
             let Some(time) = self.index.times_in(segment.time.intersect(part)) else { continue };
-            let predicate = self.index.predicate(time);
+            let predicate = self.index.predicate(time, self.read_at());
             let mut blocks = predicate.pruner(self.version).blocks_of(&segment.data);
             if blocks.is_empty() {
                 continue;
@@ -257,7 +270,9 @@ impl Lookup<'_> {
                 if self.most_text < usize::MAX {
                     findings.kept_text += self.rows.kept_text(new, stored, self.rule);
                 }
-                if !self.rows.changes(new, stored, self.rule) {
+                if let OnConflict::DeleteAsRead(_) = self.rule {
+                    replaced.push(old);
+                } else if !self.rows.changes(new, stored, self.rule) {
                     findings.dropped[new] = true;
                 } else if self.stamp == Visibility::NEVER {
                     if self.rows.overwrites(new, stored, self.rule) {
@@ -267,6 +282,9 @@ impl Lookup<'_> {
                 } else if findings.kept_text <= self.most_text {
                     if may_keep {
                         self.rows.keep_of_stored(new, stored, self.rule);
+                    }
+                    if let Some(all) = &mut findings.replaced {
+                        all.push((new, Edit::cells(found, old)));
                     }
                     replaced.push(old);
                 }

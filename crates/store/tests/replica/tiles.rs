@@ -75,11 +75,17 @@ fn windows_of_one_aggregate_share_their_tiles_and_do_not_push_one_another_out() 
 }
 
 #[test]
-fn a_correction_spoils_only_the_bucket_that_it_falls_in() {
+fn a_correction_has_rows_read_only_if_it_takes_an_extreme_away_and_then_only_its_buckets() {
     let mut hour = Hour::new();
-    hour.blocks(&chart(), seconds(0, 3_000));
-    hour.model.write(1, &[reading(1_234, 1, 9.0)]);
-    assert!((1..10).contains(&hour.blocks(&chart(), seconds(0, 3_000))));
+    let measures = [Function::Mean, Function::Min, Function::Max, Function::Last];
+    let chart = Grouping { measures: measures.map(|it| Measure::of(it, 2)).into(), ..chart() };
+    hour.blocks(&chart, seconds(0, 3_000));
+    for value in [4.0, 9.0] {
+        hour.model.write(1, &[reading(1_234, 1, value), reading(77, 3, value)]);
+    }
+    assert_eq!(hour.blocks(&chart, seconds(0, 3_000)), 0);
+    hour.model.write(1, &[reading(1_234, 1, 8.0)]);
+    assert!((1..10).contains(&hour.blocks(&chart, seconds(0, 3_000))));
 }
 
 #[test]
@@ -133,6 +139,15 @@ fn a_few_silent_series_are_searched_for_by_themselves() {
         let view = hour.replica.view();
         assert_eq!(view.cached_share(&Filter::default(), &grouping.into(), &hour.cache), 0.0);
     }
+}
+
+#[test]
+fn a_ranking_of_many_groups_has_tiles_too() {
+    let mut hour = Hour::new();
+    hour.model.write(1, &Vec::from_iter((2..30_000).map(|series| reading(1_000, series, 1.0))));
+    let ranking = by(vec![1], None, vec![Measure::of(Function::Mean, 2)]);
+    assert!(hour.blocks(&ranking, seconds(10, 3_000)) > 0);
+    assert_eq!(hour.blocks(&ranking, seconds(10, 3_000)), 0);
 }
 
 #[test]
