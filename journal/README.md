@@ -12,6 +12,7 @@ Why things are as they are, with what was tried and what failed.
 - [A driver that is not the bottleneck, and scenarios that can be compared](benchmark-driver.md)
 - [Binding the structure of a query ourselves](binder.md)
 - [The times of the build and of CI](build-and-ci-times.md)
+- [Correcting rows in bulk](bulk-corrections.md)
 - [Chaining the log, and keeping what is given up](chained-log.md)
 - [What a small write costs, and what did not help](cheap-writes.md)
 - [Checking the answers that were timed](checking-answers.md)
@@ -36,7 +37,9 @@ Why things are as they are, with what was tried and what failed.
 - [The first and last rows](first-and-last-rows.md)
 - [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
+- [A source's batch as a frame](frames.md)
 - [Fuzzing the parsers](fuzzing.md)
+- [Gathering an hour into one file](gathering.md)
 - [Generic plans, and running the small side first](generic-plans.md)
 - [Ninety days: rollups, and replicas that go dormant](history.md)
 - [Imports that guess nothing, and migrating](imports-that-guess-nothing.md)
@@ -44,14 +47,17 @@ Why things are as they are, with what was tried and what failed.
 - [Ingest](ingest.md)
 - [Keeping a client's SQL away from the node](isolation.md)
 - [Joins by time, and joins that do not fit](joins-by-time.md)
+- [Series as lanes: one vector engine for aggregates](lanes.md)
 - [Names have 63 bytes](long-names.md)
 - [When can the next node go?](losing-a-node.md)
 - [One budget for memory](memory-budget.md)
 - [A node's memory](memory.md)
+- [Merging, checking and rebuilding by coded runs](merging-by-runs.md)
 - [Merging](merging.md)
 - [Metrics, slow queries and the console](monitoring.md)
 - [Naming a cluster, and saying what a restore is for](naming-a-cluster.md)
 - [A disk that goes back in time](old-disks.md)
+- [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
 - [A voter that stays silent loses its vote](overdue-voters.md)
 - [Changing only the columns that a write names](partial-rows.md)
 - [Partitioning](partitioning.md)
@@ -62,9 +68,11 @@ Why things are as they are, with what was tried and what failed.
 - [What C-Store and heterogeneous replicas teach](prior-work.md)
 - [The leaf of a query plan](query-leaf.md)
 - [The Raft library, and the driver around it](raft-library.md)
+- [Reading ahead of a scan](reading-ahead.md)
 - [Testing on real processes, and what it found first](real-process-tests.md)
 - [Rebuilding](rebuilding.md)
 - [Proving that a stopped disk is current](receipts.md)
+- [Taking freed memory again while it is warm](recent-blocks.md)
 - [Recovery epochs](recovery-epochs.md)
 - [Bad lines in line protocol](refused-lines.md)
 - [Replacing rows](replacing-rows.md)
@@ -218,6 +226,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A parameter of a type that we lack was read as another value](bug-parameters-of-types-that-we-lack.md)
 - [A recovery, or a pinned number, could show part of a write](bug-part-of-a-write-was-seen.md)
 - [A voter that had been paused set the cluster's time back](bug-paused-voter-set-the-time-back.md)
+- [A failed pipeline dropped a table](bug-pipeline-dropped-a-table.md)
 - [DataFusion rejected its own plan for several lanes](bug-plan-rejected-for-many-lanes.md)
 - [A power cut could tear more of the log than a start checks](bug-power-cut-in-a-purge.md)
 - [The only replica with the lost rows was outvoted, and a forked catalog crashed its node](bug-proof-of-a-loss-was-outvoted.md)
