@@ -1,16 +1,13 @@
-//! The files that `import` and `export` know, and the columns that pass between Parquet and binary `COPY`.
+//! The files that `import` and `export` know, and their columns in Parquet and in binary `COPY`.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Float64Array, PrimitiveArray, StringViewArray,
-    make_array,
-};
+use anyhow::{Result, bail, ensure};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringArray};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type,
-    Int64Type, TimeUnit, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    TimeUnit,
 };
 use tokio_postgres::types::Type;
 
@@ -51,13 +48,15 @@ pub fn is_gzip(file: &Path) -> bool {
     file.extension().is_some_and(|it| it.eq_ignore_ascii_case("gz"))
 }
 
-/// The Arrow type in which a column is kept on its way to or from Parquet.
+/// The Arrow type in which a column is kept on its way to Parquet.
 pub fn arrow_type(column: &tokio_postgres::Column) -> Result<DataType> {
     Ok(match *column.type_() {
         Type::TIMESTAMPTZ => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
         Type::TIMESTAMP => DataType::Timestamp(TimeUnit::Microsecond, None),
         Type::DATE => DataType::Date32,
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => DataType::Utf8View,
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => {
+            DataType::Dictionary(DataType::UInt32.into(), DataType::Utf8.into())
+        }
         Type::INT2 => DataType::Int16,
         Type::INT4 => DataType::Int32,
         Type::INT8 => DataType::Int64,
@@ -73,6 +72,7 @@ pub fn arrow_type(column: &tokio_postgres::Column) -> Result<DataType> {
 }
 
 /// Appends one field of a row of binary `COPY`.
+#[inline(always)]
 fn put_bytes(bytes: Option<&[u8]>, out: &mut Vec<u8>) {
     out.extend(bytes.map_or(-1, |it| it.len() as i32).to_be_bytes());
     out.extend(bytes.unwrap_or_default());
@@ -87,56 +87,49 @@ pub fn put_time(time: Option<i64>, nanoseconds: i16, out: &mut Vec<u8>) {
     put_bytes(Some(&bytes[..if nanoseconds == 0 { 8 } else { 10 }]), out);
 }
 
-/// Appends any other field, from an array of a table's column.
-pub fn put_field(array: &dyn Array, row: usize, out: &mut Vec<u8>) {
-    if array.is_null(row) {
-        return put_bytes(None, out);
-    }
-    let mut put = |bytes: &[u8]| put_bytes(Some(bytes), out);
-    match array.data_type() {
-        DataType::Int16 => put(&array.as_primitive::<Int16Type>().value(row).to_be_bytes()),
-        DataType::Int32 => put(&array.as_primitive::<Int32Type>().value(row).to_be_bytes()),
-        DataType::Int64 => put(&array.as_primitive::<Int64Type>().value(row).to_be_bytes()),
-        DataType::Float32 => put(&array.as_primitive::<Float32Type>().value(row).to_be_bytes()),
-        DataType::Float64 => put(&array.as_primitive::<Float64Type>().value(row).to_be_bytes()),
-        DataType::Boolean => put(&[array.as_boolean().value(row).into()]),
-        _ => put(array.as_string_view().value(row).as_bytes()),
-    }
-}
+/// Appends a row's field to a row of binary `COPY`.
+pub type PutField<'a> = Box<dyn Fn(usize, &mut Vec<u8>) + 'a>;
 
-/// Makes an array of one of the [`arrow_type`]s, from fields of binary `COPY`.
-pub fn array_of<'a>(
-    ty: &DataType,
-    fields: impl Iterator<Item = Option<&'a [u8]>>,
-) -> Result<ArrayRef> {
-    match ty {
-        DataType::Timestamp(..) => {
-            let time = |bytes| i64::from_be_bytes(bytes).saturating_add(EPOCH_MICROS);
-            let times = numbers::<TimestampMicrosecondType, _>(fields, time)?;
-            Ok(make_array(times.to_data().into_builder().data_type(ty.clone()).build()?))
-        }
-        DataType::Date32 => {
-            numbers::<Date32Type, _>(fields, |it| i32::from_be_bytes(it).saturating_add(EPOCH_DAYS))
-        }
-        DataType::Int16 => numbers::<Int16Type, _>(fields, i16::from_be_bytes),
-        DataType::Int32 => numbers::<Int32Type, _>(fields, i32::from_be_bytes),
-        DataType::Int64 => numbers::<Int64Type, _>(fields, i64::from_be_bytes),
-        DataType::Float32 => numbers::<Float32Type, _>(fields, f32::from_be_bytes),
-        DataType::Float64 => numbers::<Float64Type, _>(fields, f64::from_be_bytes),
+/// For any other field, from an array of a table's column.
+pub fn field_writer(array: &dyn Array) -> PutField<'_> {
+    fn numbers<T: ArrowPrimitiveType, const N: usize>(
+        array: &dyn Array,
+        bytes: impl Fn(T::Native) -> [u8; N] + 'static,
+    ) -> PutField<'_> {
+        let array = array.as_primitive::<T>();
+        Box::new(move |row, out| match array.is_valid(row) {
+            true => put_bytes(Some(&bytes(array.value(row))), out),
+            false => put_bytes(None, out),
+        })
+    }
+    match array.data_type() {
+        DataType::Int16 => numbers::<Int16Type, _>(array, i16::to_be_bytes),
+        DataType::Int32 => numbers::<Int32Type, _>(array, i32::to_be_bytes),
+        DataType::Int64 => numbers::<Int64Type, _>(array, i64::to_be_bytes),
+        DataType::Float32 => numbers::<Float32Type, _>(array, f32::to_be_bytes),
+        DataType::Float64 => numbers::<Float64Type, _>(array, f64::to_be_bytes),
         DataType::Boolean => {
-            Ok(Arc::new(BooleanArray::from_iter(fields.map(|it| it.map(|byte| byte != [0])))))
+            let flags = array.as_boolean();
+            Box::new(|row, out| {
+                put_bytes(flags.is_valid(row).then_some(&[flags.value(row).into()]), out)
+            })
+        }
+        DataType::BinaryView => {
+            let values = array.as_binary_view();
+            Box::new(|row, out| put_bytes(values.is_valid(row).then(|| values.value(row)), out))
         }
         _ => {
-            let texts = fields.map(|field| field.map(str::from_utf8).transpose());
-            Ok(Arc::new(texts.collect::<Result<StringViewArray, _>>()?))
+            let texts = array.as_string_view();
+            Box::new(|row, out| {
+                put_bytes(texts.is_valid(row).then(|| texts.value(row).as_bytes()), out)
+            })
         }
     }
 }
 
-/// Makes doubles of fields of the type `numeric`, as Flight SQL does. But no digit of an integer may be lost.
-pub fn doubles_of<'a>(fields: impl Iterator<Item = Option<&'a [u8]>>) -> Result<ArrayRef> {
-    let double = |bytes| {
-        let text = trefoil_sql::literal::numeric(bytes)?;
+/// Makes doubles of the texts of a `numeric`, as Flight SQL does. But no digit of an integer may be lost.
+pub fn doubles_of(texts: &StringArray) -> Result<ArrayRef> {
+    let double = |text: &str| {
         let (double, digits) = (text.parse::<f64>()?, text.trim_start_matches('-'));
         let fits = match digits.bytes().position(|it| !it.is_ascii_digit()) {
             None => format!("{double:.0}") == text,
@@ -145,19 +138,10 @@ pub fn doubles_of<'a>(fields: impl Iterator<Item = Option<&'a [u8]>>) -> Result<
         ensure!(
             fits,
             "no double holds {}: cast it to bigint, double precision or text",
-            trefoil_scalar::text::excerpt(&text)
+            trefoil_scalar::text::excerpt(text)
         );
         Ok(double)
     };
-    let doubles = fields.map(|field| field.map(double).transpose());
+    let doubles = texts.iter().map(|text| text.map(double).transpose());
     Ok(Arc::new(doubles.collect::<Result<Float64Array>>()?))
-}
-
-fn numbers<'a, T: ArrowPrimitiveType, const N: usize>(
-    fields: impl Iterator<Item = Option<&'a [u8]>>,
-    read: impl Fn([u8; N]) -> T::Native,
-) -> Result<ArrayRef> {
-    let numbers = fields.map(|field| field.map(|bytes| bytes.try_into().map(&read)).transpose());
-    let array: Result<PrimitiveArray<T>, _> = numbers.collect();
-    Ok(Arc::new(array.context("the node sent a number of another width")?))
 }

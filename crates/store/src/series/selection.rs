@@ -22,7 +22,32 @@ pub struct Selection {
     allowed: Arc<[(usize, BitSet)]>,
 }
 
+/// A selection without its set of members, which has a bit for every series of the replica.
+#[derive(Clone)]
+pub struct ListedSelection {
+    ids: Arc<[u32]>,
+    allowed: Arc<[(usize, BitSet)]>,
+}
+
+impl ListedSelection {
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    /// The selection again, out of `total` series.
+    pub fn selection(&self, total: usize) -> Selection {
+        let total = if self.ids.is_empty() { 0 } else { total };
+        let members = BitSet::of(total, self.ids.iter().copied()).into();
+        Selection { ids: self.ids.clone(), members, allowed: self.allowed.clone() }
+    }
+}
+
 impl Selection {
+    /// The form in which it is kept for long.
+    pub fn listed(&self) -> ListedSelection {
+        ListedSelection { ids: self.ids.clone(), allowed: self.allowed.clone() }
+    }
+
     /// The series that pass `filter`, or `None` if all do.
     pub fn matching(dictionary: &Dictionary, filter: &Filter) -> Option<Self> {
         Self::matching_with(dictionary, filter, Failures::Exclude)
@@ -101,9 +126,7 @@ impl Selection {
 
     /// These series, out of `total`.
     pub fn of(total: usize, ids: Vec<u32>) -> Self {
-        let total = if ids.is_empty() { 0 } else { total };
-        let members = BitSet::of(total, ids.iter().copied()).into();
-        Self { members, ids: ids.into(), allowed: Arc::default() }
+        ListedSelection { ids: ids.into(), allowed: Arc::default() }.selection(total)
     }
 
     pub fn len(&self) -> usize {
@@ -148,15 +171,19 @@ impl Selection {
     /// The ranks of those members that `ranking` knows.
     pub fn ranks(&self, ranking: Arc<Ranking>) -> SelectedRanks {
         let ranks = self.ids.iter().filter_map(|&id| ranking.ranks.get(id as usize).copied());
-        let mut hull = [u32::MAX, 0];
-        let ranks = ranks.inspect(|&rank| hull = [hull[0].min(rank), hull[1].max(rank)]);
-        SelectedRanks { members: BitSet::of(ranking.len(), ranks).indexed(), hull, ranking }
+        let ranks = Vec::from_iter(ranks);
+        let hull =
+            ranks.iter().fold([u32::MAX, 0], |[least, most], &it| [least.min(it), most.max(it)]);
+        let len = hull[1].saturating_sub(hull[0]) as usize + 1;
+        let members = BitSet::of(len, ranks.into_iter().map(|rank| rank - hull[0])).indexed();
+        SelectedRanks { members, hull, ranking }
     }
 }
 
 /// A selection as it lies in one order.
 pub struct SelectedRanks {
     pub ranking: Arc<Ranking>,
+    /// Counted from the least, since those of a layout that suits them lie close together.
     members: IndexedBitSet,
     /// The least and the greatest, if there are any.
     hull: [u32; 2],
@@ -177,7 +204,9 @@ impl SelectedRanks {
     #[inline]
     pub fn any_in(&self, ends: [u32; 2]) -> bool {
         let [first, last] = ends.map(|series| self.ranking.ranks[series as usize]);
-        self.members.next_from(first) <= last
+        let [least, most] = self.hull;
+        first.max(least) <= last.min(most)
+            && self.members.next_from(first.saturating_sub(least)) <= last - least
     }
 }
 
