@@ -3,9 +3,10 @@
 //! A node asks no partition whose listing lacks the values that a query names. So a listing may have more
 //! values than the query's snapshot, and must never have fewer. That rests on four rules:
 //!
-//! 1. A replica's dictionary has the values of exactly the writes that it has applied.
+//! 1. A replica's dictionary has the values of exactly the writes that it has applied. After a forced recovery it
+//!    may also have those of lost ones, such as a write of which it took back some parts.
 //! 2. A write's stamp is asked for as one that [may add tags](crate::Stamped), unless its leader's dictionary has
-//!    all its values. So the first write of each value in a log was.
+//!    all its values and the group has never been recovered by force. So the first write of each value in a log was.
 //! 3. A query is told of the last such stamp of each partition, as a
 //!    [threshold](crate::WriteWatermarks::tags_threshold), or else of its seal. The listing must have reached that.
 //! 4. Only a recovery takes values away, and it raises the [barrier](crate::Catalog::barrier). No listing is used across one.

@@ -19,6 +19,7 @@ const STEPS: usize = 400;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     RestoreIsNotMarked,
+    RecoveredLeaderIsTrusted,
     NewLeaderHasNoFloor,
     ListingDoesNotWait,
     AnySealWillDo,
@@ -31,6 +32,8 @@ struct Partition {
     /// The committed writes, each of one value.
     log: Vec<(Stamp, u64)>,
     applied: [usize; 3],
+    /// Once it has been recovered, the values of lost writes that are still in each replica's dictionary.
+    strays: Option<[Vec<u64>; 3]>,
     /// Writes that a leader has looked at, and whether they may add tags.
     judged: Vec<(u64, bool)>,
     /// The one that has its stamp, and is yet to be logged or thrown away.
@@ -41,7 +44,8 @@ struct Partition {
 
 impl Partition {
     fn values(&self, replica: usize) -> BTreeSet<u64> {
-        self.log[..self.applied[replica]].iter().map(|&(_, value)| value).collect()
+        let strays = self.strays.iter().flat_map(|all| &all[replica]).copied();
+        self.log[..self.applied[replica]].iter().map(|&(_, value)| value).chain(strays).collect()
     }
 
     fn has_reached(&self, replica: usize, threshold: Threshold) -> bool {
@@ -99,7 +103,9 @@ impl World {
         match self.below(100) {
             0..8 => {
                 let is_new = !self.partitions[at].values(replica).contains(&value);
-                self.partitions[at].judged.push((value, is_new));
+                let is_doubted = self.partitions[at].strays.is_some()
+                    && self.lacks(Flaw::RecoveredLeaderIsTrusted);
+                self.partitions[at].judged.push((value, is_new || is_doubted));
             }
             8 => {
                 let is_marked = self.lacks(Flaw::RestoreIsNotMarked);
@@ -165,12 +171,13 @@ impl World {
         self.leaders = WriteWatermarks::above(self.barrier);
         let partition = &mut self.partitions[at];
         let kept = any % (partition.log.len() + 1);
+        let strays = Some([0, 1, 2].map(|replica| Vec::from_iter(partition.values(replica))));
         for (stamp, _) in partition.log.split_off(kept) {
             let lost = self.history.iter_mut().filter(|it| it.1 == stamp);
             lost.for_each(|it| it.3 = Some(self.barrier));
         }
         let (log, listing) = (std::mem::take(&mut partition.log), partition.listing.take());
-        *partition = Partition { log, listing, applied: [kept; 3], ..Partition::default() };
+        *partition = Partition { log, listing, strays, applied: [kept; 3], ..Partition::default() };
     }
 
     fn route(&mut self, (stamp, seals): Snapshot, at: usize) {
@@ -237,6 +244,7 @@ fn the_model_finds_a_wrong_answer_without_any_one_rule() {
     use Flaw::*;
     for flaw in [
         RestoreIsNotMarked,
+        RecoveredLeaderIsTrusted,
         NewLeaderHasNoFloor,
         ListingDoesNotWait,
         AnySealWillDo,

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
 use trefoil_catalog::{Phase, Stamped, table_was_dropped, window_has_expired};
-use trefoil_log::Failure;
+use trefoil_log::{FORCED_TERMS, Failure};
 use trefoil_model::{
     EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Parts, Stamp, Term, WriteId,
 };
@@ -435,7 +435,9 @@ impl Replica {
             }
 
             let count = writes.iter().map(|write| write.payload.stamps()).sum();
-            let may_add_tags = writes.iter().any(|write| write.may_add_tags);
+            // Its dictionary may have values of writes that a recovery has lost, and a peer's may lack them.
+            let was_recovered = term.as_ref().is_ok_and(|term| term.0 >= FORCED_TERMS);
+            let may_add_tags = was_recovered || writes.iter().any(|write| write.may_add_tags);
             let wanted = (Stamped { partition: self.id, may_add_tags }, count);
             let stamped =
                 async { self.stamp_while_open(term?, wanted, catalog, peers).await }.await;

@@ -216,3 +216,10 @@ fn a_statement_is_expected_to_cost_what_its_cheapest_recent_run_did() {
     assert_eq!(after(&[dear; 20]), dear);
     assert_eq!(dear.expected_after(cheap), cheap);
 }
+
+#[test]
+fn a_few_slow_panels_are_no_overload() {
+    let slow = (0..58_000).step_by(600).map(|ms| (query(1_900), 1, ms..ms + 1));
+    let queries = run(&Vec::from_iter(slow.chain([(query(4), 10, ALWAYS)])), 0..0);
+    assert_eq!(share(&queries, 1_900, ALWAYS, true, 1_000), 1.0);
+}
