@@ -1,11 +1,18 @@
 """Collectors work as they do with InfluxDB."""
 
+import contextlib
 import json
+import os
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness import ports, programs, system
+from harness.waiting import wait_until
 from test_http import post
+from test_tools import snippet
 
 
 @pytest.fixture
@@ -78,3 +85,46 @@ def test_the_path_of_influxdb_1(node):
     node.sql("CREATE USER in_address PASSWORD 'only for a test' IN ROLE writer")
     assert send(node, "old,unit=s n=3", path="/write?u=in_address&p=only+for%20a+test")[0] == 204
     assert send(node, "old,unit=s n=3", path="/write?u=in_address&p=another")[0] == 401
+
+
+@contextlib.contextmanager
+def running(*command, **options):
+    process = subprocess.Popen(list(map(str, command)), **options)
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
+def test_the_documented_bridge_from_mqtt_loses_no_message_when_it_or_the_node_is_down(up, tmp_path):
+    cluster, times = up(1), [f"2026-03-01T12:{n // 60:02}:{n % 60:02}Z" for n in range(300)]
+    libraries = system.find("usr/lib*/*/libmosquitto.so.1").parent
+    of_debian = {"env": os.environ | {"LD_LIBRARY_PATH": str(libraries)}}
+
+    def publish(sensor, first=""):
+        lines = first + "".join(json.dumps({"time": it, "value": n}) + "\n" for n, it in enumerate(times))
+        command = [system.find("usr/bin/mosquitto_pub"), "-h", "127.0.0.1", "-p", str(port), "-q", "1", "-l"]
+        subprocess.run([*command, "-t", f"wind/T 1/{sensor}"], input=lines, text=True, check=True, **of_debian)
+
+    def has(sensor):
+        columns = cluster.sql("SELECT column_name FROM information_schema.columns WHERE table_name = 'wind'")
+        return (sensor,) in columns and cluster.value(f"SELECT count({sensor}) FROM wind") == len(times)
+
+    with ports.claim() as port:
+        (config := tmp_path / "broker.conf").write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nlog_type all\n")
+        source = snippet("MQTT").replace("5433", str(cluster.node(1).http_port)).replace(", 1883)", f", {port})")
+        bridge, log = (sys.executable, "-c", source), tmp_path / "broker.log"
+        with log.open("w") as out, running(system.find("usr/sbin/mosquitto"), "-c", config, stderr=out, **of_debian):
+            wait_until(lambda: " running" in log.read_text(), "the broker listens")
+            with running(*bridge, env=programs.with_paho()) as first:
+                wait_until(lambda: "SUBACK" in log.read_text(), "the bridge has subscribed")
+                publish("kw", 'not JSON\n{"time": "2200-01-01T00:00:00Z", "value": 1}\n')
+                wait_until(lambda: has("kw"), "the first sensor is saved")
+                cluster.stop()
+                publish("pitch")
+                wait_until(lambda: first.poll(), "the bridge has failed")
+            cluster.start()
+            with running(*bridge, env=programs.with_paho()):
+                wait_until(lambda: has("pitch"), "the second sensor is saved")
+    assert cluster.sql("SELECT turbine, kw, pitch FROM wind ORDER BY time") == [("T 1", n, n) for n in range(300)]

@@ -24,6 +24,7 @@ FLIGHT_JDBC = {
 }
 #: DuckDB's extensions are built for one version, and this is the newest that PyPI has this one for.
 DUCKDB = ["duckdb==1.5.5", "duckdb-extension-postgres-scanner==1.5.5"]
+PAHO = "paho-mqtt==2.1.0"
 
 
 def run(*command, env=None, timeout=10 * PATIENCE, **options):
@@ -84,6 +85,15 @@ def python_with_duckdb(source, *arguments):
 
     folder = _installed(DUCKDB[0].replace("==", "-"), install)
     return run(sys.executable, source, *arguments, env={"PYTHONPATH": folder, "HOME": folder})
+
+
+def with_paho():
+    """The environment in which Python finds the MQTT client."""
+
+    def install(folder):
+        run(sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--target", folder, PAHO)
+
+    return os.environ | {"PYTHONPATH": str(_installed(PAHO.replace("==", "-"), install))}
 
 
 def python_with_odbc(source, folder):
