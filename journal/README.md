@@ -12,7 +12,9 @@ Why things are as they are, with what was tried and what failed.
 - [A driver that is not the bottleneck, and scenarios that can be compared](benchmark-driver.md)
 - [Binding the structure of a query ourselves](binder.md)
 - [The times of the build and of CI](build-and-ci-times.md)
+- [Correcting rows in bulk](bulk-corrections.md)
 - [Chaining the log, and keeping what is given up](chained-log.md)
+- [What a small write costs, and what did not help](cheap-writes.md)
 - [Checking the answers that were timed](checking-answers.md)
 - [Checking the promises](checking-the-promises.md)
 - [Setting up ClickHouse and DuckDB](clickhouse-and-duckdb.md)
@@ -25,6 +27,7 @@ Why things are as they are, with what was tried and what failed.
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Decimal literals are numerics](decimal-literals.md)
 - [Deleting rows, and adding columns](deleting.md)
+- [Detours in a busy cluster](detours.md)
 - [The differential test](differential-test.md)
 - [Ending the snapshots that a power cut or a restore may have changed](ending-snapshots.md)
 - [Exact sums](exact-sums.md)
@@ -34,21 +37,27 @@ Why things are as they are, with what was tried and what failed.
 - [The first and last rows](first-and-last-rows.md)
 - [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
+- [A source's batch as a frame](frames.md)
 - [Fuzzing the parsers](fuzzing.md)
+- [Gathering an hour into one file](gathering.md)
 - [Generic plans, and running the small side first](generic-plans.md)
 - [Ninety days: rollups, and replicas that go dormant](history.md)
 - [Imports that guess nothing, and migrating](imports-that-guess-nothing.md)
 - [Every aggregate is incremental](incremental-aggregates.md)
 - [Ingest](ingest.md)
 - [Keeping a client's SQL away from the node](isolation.md)
+- [Joins by time, and joins that do not fit](joins-by-time.md)
+- [Series as lanes: one vector engine for aggregates](lanes.md)
 - [Names have 63 bytes](long-names.md)
 - [When can the next node go?](losing-a-node.md)
 - [One budget for memory](memory-budget.md)
 - [A node's memory](memory.md)
+- [Merging, checking and rebuilding by coded runs](merging-by-runs.md)
 - [Merging](merging.md)
 - [Metrics, slow queries and the console](monitoring.md)
 - [Naming a cluster, and saying what a restore is for](naming-a-cluster.md)
 - [A disk that goes back in time](old-disks.md)
+- [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
 - [A voter that stays silent loses its vote](overdue-voters.md)
 - [Changing only the columns that a write names](partial-rows.md)
 - [Partitioning](partitioning.md)
@@ -59,9 +68,11 @@ Why things are as they are, with what was tried and what failed.
 - [What C-Store and heterogeneous replicas teach](prior-work.md)
 - [The leaf of a query plan](query-leaf.md)
 - [The Raft library, and the driver around it](raft-library.md)
+- [Reading ahead of a scan](reading-ahead.md)
 - [Testing on real processes, and what it found first](real-process-tests.md)
 - [Rebuilding](rebuilding.md)
 - [Proving that a stopped disk is current](receipts.md)
+- [Taking freed memory again while it is warm](recent-blocks.md)
 - [Recovery epochs](recovery-epochs.md)
 - [Bad lines in line protocol](refused-lines.md)
 - [Replacing rows](replacing-rows.md)
@@ -75,6 +86,7 @@ Why things are as they are, with what was tried and what failed.
 - [Sealing, and reading without leaders](sealing.md)
 - [Passwords, roles, TLS and the audit log](security.md)
 - [The segment format](segment-format.md)
+- [One rule for overload](shedding-by-cost.md)
 - [Summaries, tiles and the search backwards](shortcuts.md)
 - [Simulating whole nodes](simulation.md)
 - [Snapshots](snapshots.md)
@@ -83,6 +95,7 @@ Why things are as they are, with what was tried and what failed.
 - [Taking the catalog's leader off the path of each request](stamp-proxies.md)
 - [One survey at every start](surveys.md)
 - [Suspicions, and what came of them](suspicions.md)
+- [One voter replaces another by joint consensus](swapping-voters.md)
 - [The tail on small machines](tails.md)
 - [What Trefoil promises, and whether it does](the-numbered-promises.md)
 - [Ties](ties.md)
@@ -106,7 +119,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Backups and restores took away the way back from an upgrade](bug-backups-took-away-the-way-back-from-an-upgrade.md)
 - [A log with a bad sector needed an operator](bug-bad-sector-needs-an-operator.md)
 - [A binary array parameter lost its lower bound](bug-binary-array-lost-its-bounds.md)
-- [Date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
+- [date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
 - [A cached plan took the position in an ORDER BY for a constant](bug-cached-plan-lost-a-position.md)
 - [A cached plan failed where a full plan did not](bug-cached-plan-met-a-needless-error.md)
 - [Queries from cached plans escaped the limits that workers keep](bug-cached-plans-escaped-the-limits.md)
@@ -201,6 +214,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Nodes that had missed a recovery let its survivor give up its disk](bug-old-epoch-vouches-for-a-disk.md)
 - [One failed call of the log ended a node](bug-one-failed-call-ends-a-node.md)
 - [A node deleted what may have been the only copy](bug-only-copy-deleted.md)
+- [In line protocol, an open quote cost the lines after it](bug-open-quote-cost-good-lines.md)
 - [A page without TLS could post to a node that has it](bug-origin-without-its-scheme.md)
 - [Pacing refused loads on slow followers, and slowed them for a stuck one](bug-pacing-refused-and-slowed-sound-loads.md)
 - [A new panel waited for a worker behind a crowd of analysts](bug-panel-waited-behind-analysts.md)
@@ -212,6 +226,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A parameter of a type that we lack was read as another value](bug-parameters-of-types-that-we-lack.md)
 - [A recovery, or a pinned number, could show part of a write](bug-part-of-a-write-was-seen.md)
 - [A voter that had been paused set the cluster's time back](bug-paused-voter-set-the-time-back.md)
+- [A failed pipeline dropped a table](bug-pipeline-dropped-a-table.md)
 - [DataFusion rejected its own plan for several lanes](bug-plan-rejected-for-many-lanes.md)
 - [A power cut could tear more of the log than a start checks](bug-power-cut-in-a-purge.md)
 - [The only replica with the lost rows was outvoted, and a forked catalog crashed its node](bug-proof-of-a-loss-was-outvoted.md)
