@@ -296,3 +296,13 @@ def test_a_temporary_table_goes_with_its_connection(up):
         connection.execute("CREATE TEMP TABLE t AS SELECT 1")
         assert list(folder.iterdir())
     wait_until(lambda: not list(folder.iterdir()), "its replica is deleted")
+
+
+def test_connections_that_add_the_same_column_if_it_is_not_there_all_succeed(up):
+    cluster = up()
+    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY)")
+    with ThreadPoolExecutor(3) as pool:
+        for number in range(15):
+            sql = f"ALTER TABLE t ADD COLUMN IF NOT EXISTS c{number} int"
+            list(pool.map(lambda node, sql=sql: node.sql(sql), cluster.nodes))
+    assert cluster.value("SELECT count(*) FROM information_schema.columns WHERE table_name = 't'") == 16

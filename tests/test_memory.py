@@ -14,10 +14,11 @@ SPILL = {
     "SELECT count(*) FROM (SELECT sum(value) FROM readings GROUP BY time, turbine)": ROWS,
     "SELECT count(*) FROM (SELECT DISTINCT time, value, turbine FROM readings)": ROWS,
     "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY value, turbine, time) n FROM readings)": ROWS,
+    "SELECT max(a.site || b.site), max(a.model || b.model) FROM readings a JOIN readings b USING (time, turbine, sensor, region)": "s9s9",
     "SELECT count(*) FROM generate_series(1, 300000000)": 300_000_000,
 }
 FAIL = [
-    "SELECT max(a.site || b.site), max(a.model || b.model) FROM readings a JOIN readings b USING (time, turbine, sensor, region)",
+    "SELECT max(a.site || b.site), max(a.model || b.model) FROM readings a JOIN readings b USING (sensor, region)",
     "SELECT max(concat(a.time, a.site, a.model, a.turbine, b.time, b.site, b.model, b.turbine)) FROM readings a, readings b",
     "SELECT array_agg(value ORDER BY turbine) FROM readings",
     "SELECT string_agg(turbine, ',') FROM readings",

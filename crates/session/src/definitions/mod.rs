@@ -19,8 +19,34 @@ pub(crate) use self::names::find;
 pub(crate) use self::uncommitted::Uncommitted;
 use crate::{Access, Outcome, Session};
 
+/// How often a statement is decided, if others keep changing what it depends on.
+const MAX_TRIES: usize = 3;
+
 impl Session {
+    /// Another connection may make or drop the same thing between a statement's look at the catalog and its
+    /// change. It is then decided again, so that `IF EXISTS` and `IF NOT EXISTS` hold.
     pub(crate) async fn run_definition(
+        &mut self,
+        definition: &Definition,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        use ErrorKind::{DuplicateColumn, DuplicateSchema, DuplicateTable};
+        use ErrorKind::{UndefinedColumn, UndefinedSchema, UndefinedTable};
+        let may_be_stale = |kind| {
+            matches!(kind, DuplicateColumn | DuplicateSchema | DuplicateTable)
+                || matches!(kind, UndefinedColumn | UndefinedSchema | UndefinedTable)
+        };
+        let mut tries = if self.defers() { 1 } else { MAX_TRIES };
+        loop {
+            tries -= 1;
+            match Box::pin(self.try_definition(definition, parameters.clone())).await {
+                Err(error) if tries > 0 && may_be_stale(error.kind) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_definition(
         &mut self,
         definition: &Definition,
         parameters: Vec<ScalarValue>,

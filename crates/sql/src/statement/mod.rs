@@ -654,7 +654,7 @@ mod tests {
                 "START TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY",
                 "begin read only isolation level serializable",
             ),
-            ("DROP TABLE trefoil.public.T CASCADE", "drop table public.\"t\""),
+            ("DROP TABLE trefoil.public.T RESTRICT", "drop table public.\"t\""),
             ("END WORK", "commit"),
         ] {
             assert_eq!(parsed(one), parsed(other));
