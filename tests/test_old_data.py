@@ -46,6 +46,10 @@ def assert_holds(cluster, steps):
     for layout in ["by_time", "by_region", "by_sensor"]:
         totals = cluster.sql("SELECT count(value), min(value), max(value) FROM readings", layout=layout)
         assert totals == [(len(values), min(values), max(values))]
+        # And this one from rows, with vector instructions.
+        chart = """SELECT date_bin('70 s', time), site, sum(value), stddev(value), last(value, time)
+            FROM readings GROUP BY 1, 2 ORDER BY 1, 2"""
+        assert cluster.sql(chart, layout=layout) == cluster.sql(chart, shortcuts="off")
     cluster.verify()
 
 

@@ -82,12 +82,13 @@ fn take_out(
     if old.rows[from] == 0 {
         return Some(());
     }
-    sheet.rows[to] -= old.rows[from];
+    // The cell lacks an old row that a larger write brought meanwhile. That write has spoilt it anyway.
+    sheet.rows[to] = sheet.rows[to].checked_sub(old.rows[from])?;
     for (own, sides) in sheet.columns.iter_mut().zip(old.columns.iter().zip(&new.columns)) {
         // An extreme stays if it is not an old row's, or if a new row is as good.
         let stays = match (own, sides) {
             (Counts(own), (Counts(old), _)) => {
-                own[to] -= old[from];
+                own[to] = own[to].checked_sub(old[from])?;
                 true
             }
             (IntegerSums(own), (IntegerSums(old), _)) => {

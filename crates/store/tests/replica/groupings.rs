@@ -40,6 +40,11 @@ impl Compiled for Named {
         })
     }
 
+    fn without(&self, state: &[u8], some: &[u8]) -> Option<Vec<u8>> {
+        let [all, some] = [state, some].map(|it| i64::from_le_bytes(it.try_into().unwrap()));
+        Some((all - some).to_le_bytes().into())
+    }
+
     fn accumulator(&self) -> Result<Box<dyn Accumulator>> {
         Ok(Box::new(Total(Vec::new())))
     }

@@ -3,6 +3,7 @@
 mod aggregates;
 mod changes;
 mod concurrency;
+mod corrections;
 mod damage;
 mod exports;
 mod fuzz;
