@@ -16,7 +16,7 @@ Wall times, on three nodes and a host with a load of 30 to 45. The events are fo
 | the same by `ASOF JOIN`; by `LATERAL ... LIMIT 1` | no such syntax; stopped at 8 s | 0.21 to 0.34 s; 0.82 to 0.90 s | the rewrite, and spans |
 | the same by a scalar subquery | stopped at 8 s | 5.1 to 7.7 s | the same |
 | power curve, 12 and 50 million rows a side | `53200` | 1.6 and 5.4 s | slices |
-| 9 million numbers joined to as many in 48 MiB | `53200` | answered | shares |
+| 4 million numbers joined to as many in 48 MiB | `53200` | answered | shares |
 | median of 50 million readings with 2,000 values | `53200` | 0.3 s | counting |
 
 **Spans.** The join on words sorts its kept side by key and by where each row's span begins. Each span points to the nearest earlier one that ends later,

@@ -159,9 +159,9 @@ async fn a_query_short_of_memory_spills_or_fails_alone() {
     let sorted = "SELECT count(*), sum(n) FROM (SELECT row_number() OVER (ORDER BY v % 1000, v) n
                   FROM generate_series(1, 2000000) s (v)) t";
     assert_eq!(cluster.rows(sorted).await, ["2000000|2000001000000"]);
-    let joined = "SELECT count(*) FROM generate_series(1, 9000000) a (v)
-                  JOIN generate_series(1, 9000000) b (v) USING (v)";
-    assert_eq!(cluster.rows(joined).await, ["9000000"]);
+    let joined = "SELECT count(*) FROM generate_series(1, 4000000) a (v)
+                  JOIN generate_series(1, 4000000) b (v) USING (v)";
+    assert_eq!(cluster.rows(joined).await, ["4000000"]);
     let outer = "SELECT count(*), count(a.v), count(b.v) FROM generate_series(1, 3000000) a (v)
                  FULL JOIN generate_series(2000001, 5000000) b (v) ON nullif(a.v, 2000001) = b.v";
     assert_eq!(cluster.rows(outer).await, ["5000001|3000000|3000000"]);

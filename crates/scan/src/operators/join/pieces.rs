@@ -14,6 +14,7 @@ use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DataFusionError, Result, resources_err};
 use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
@@ -26,16 +27,21 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use trefoil_model::TimeRange;
 
+use super::table::Table;
 use crate::barrier;
 use crate::leaf::LeafExec;
 use crate::operators::coded::Batches;
 use crate::operators::stand_in::{self, Plan, StandIn, over};
 use crate::serve::ScanExec;
 
-/// About how many rows of the kept side a slice has.
-const SLICE_ROWS: u64 = 1 << 19;
-/// Rows need not be spread evenly over time. A slice is divided if it has more than this.
-const MAX_SLICE_ROWS: usize = 1 << 21;
+/// About how many rows of the kept side a slice has at most, and what each is expected to take.
+const SLICE_ROWS: usize = 1 << 19;
+const USUAL_ROW_BYTES: usize = 128;
+/// Rows need not be spread evenly over time. A slice is divided if it takes more than this.
+const MAX_SLICE_BYTES: usize = 2 * SLICE_ROWS * USUAL_ROW_BYTES;
+/// So is a slice or a share that takes over one part in so many of the query memory. Once a piece has given a
+/// row it cannot be divided, so the other side's replies must still find room.
+const PARTS_OF_MEMORY: [usize; 2] = [8, 3];
 /// While one slice is joined, the replicas read the next.
 const SLICES_AT_ONCE: usize = 3;
 /// A piece is divided into this many, and at most so often.
@@ -84,8 +90,12 @@ impl Piece {
         let join = plan.downcast_ref::<HashJoinExec>().expect("only those are divided");
         let (left_keys, right_keys) = join.on().iter().cloned().unzip();
         let mut left = self.of_side(join.left(), left_keys)?;
-        if matches!(self.part, Part::Slice { .. }) && self.can_be_divided() {
-            left = StandIn::plan(left, at_most_a_slice);
+        if self.can_be_divided() {
+            let is_slice = matches!(self.part, Part::Slice { .. });
+            left = StandIn::plan(left, move |side, lane, task| {
+                let bytes = room(&task, is_slice);
+                Ok(at_most(bytes, stand_in::execute(side, lane, task)?))
+            });
         }
         over(plan, vec![left, self.of_side(join.right(), right_keys)?])?.reset_state()
     }
@@ -128,17 +138,22 @@ fn slices(times: TimeRange, rows: TimeRange, count: u64) -> Vec<Part> {
     starts.map(slice).collect()
 }
 
-fn at_most_a_slice(side: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
-    let mut count = 0;
-    let rows = stand_in::execute(side, lane, task)?.map(move |batch| {
-        count += batch.as_ref().map_or(0, RecordBatch::num_rows);
-        if count > MAX_SLICE_ROWS {
-            resources_err!("a slice of a join is too large")
-        } else {
-            batch
-        }
+/// The bytes that the kept side of a slice or a share may take.
+fn room(task: &TaskContext, is_slice: bool) -> usize {
+    let MemoryLimit::Finite(all) = task.memory_pool().memory_limit() else {
+        return MAX_SLICE_BYTES;
+    };
+    let [of_slice, of_share] = PARTS_OF_MEMORY.map(|parts| all / parts);
+    if is_slice { of_slice.min(MAX_SLICE_BYTES) } else { of_share }
+}
+
+fn at_most(room: usize, rows: Batches) -> Batches {
+    let (schema, mut bytes) = (rows.schema(), 0);
+    let rows = rows.map(move |batch| {
+        bytes += batch.as_ref().map_or(0, Table::<2>::bytes_for);
+        if bytes > room { resources_err!("a piece of a join is too large") } else { batch }
     });
-    Ok(Box::pin(RecordBatchStreamAdapter::new(side.schema(), rows)))
+    Box::pin(RecordBatchStreamAdapter::new(schema, rows))
 }
 
 fn share(
@@ -161,12 +176,13 @@ pub(in crate::operators) fn in_slices(plan: &Plan) -> Option<Plan> {
     let leaf = join.on().iter().find_map(|(left, right)| {
         leaf_with_time(join.right(), right).and(leaf_with_time(join.left(), left))
     })?;
-    let (count, rows) = (leaf.rows().div_ceil(SLICE_ROWS), leaf.times());
-    if count <= 1 || rows.is_empty() {
+    let (count, rows) = (leaf.rows(), leaf.times());
+    if count <= SLICE_ROWS as u64 || rows.is_empty() {
         return None;
     }
-    let parts = slices(TimeRange::default(), rows, count);
     Some(StandIn::plan(plan.clone(), move |plan, _, task| {
+        let each = (room(&task, true) / USUAL_ROW_BYTES).clamp(1, SLICE_ROWS);
+        let parts = slices(TimeRange::default(), rows, count.div_ceil(each as u64));
         Ok(run(plan, &parts, SLICES_AT_ONCE, task))
     }))
 }

@@ -40,17 +40,20 @@ pub(super) struct Table<const N: usize> {
 }
 
 impl<const N: usize> Table<N> {
+    /// What some more rows would take in it.
+    pub fn bytes_for(batch: &RecordBatch) -> usize {
+        let per_row = size_of::<[i64; N]>() + (1 + 2 * BUCKETS_PER_ROW) * size_of::<u32>();
+        get_record_batch_memory_size(batch) + per_row * batch.num_rows()
+    }
+
     pub async fn build(
         mut input: Batches,
         keys: &[PhysicalExprRef],
         memory: MemoryReservation,
     ) -> Result<Self> {
-        let bytes_per_row = size_of::<[i64; N]>() + (1 + 2 * BUCKETS_PER_ROW) * size_of::<u32>();
         let (mut batches, mut count) = (vec![RecordBatch::new_empty(input.schema())], 0);
         while let Some(batch) = input.try_next().await? {
-            memory.try_grow(
-                get_record_batch_memory_size(&batch) + bytes_per_row * batch.num_rows(),
-            )?;
+            memory.try_grow(Self::bytes_for(&batch))?;
             count += batch.num_rows();
             batches.push(batch);
         }
