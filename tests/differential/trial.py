@@ -225,6 +225,8 @@ def _contrast(encode, query, answers):
 
 def start(cluster, nodes=NODES):
     """Starts a cluster of three nodes that are unlike one another."""
+    # Older snapshots read dropped copies, which a node would purge if the host's disk is nearly full.
+    cluster.options["keep_free"] = "0"
     cluster.start().stop()
     for node, settings in zip(cluster.nodes, nodes, strict=True):
         file = node.dir / "config.toml"
