@@ -29,12 +29,14 @@ Why things are as they are, with what was tried and what failed.
 - [Deleting rows, and adding columns](deleting.md)
 - [Detours in a busy cluster](detours.md)
 - [The differential test](differential-test.md)
+- [The directory of tags](directory-of-tags.md)
 - [Ending the snapshots that a power cut or a restore may have changed](ending-snapshots.md)
 - [Exact sums](exact-sums.md)
 - [Replacing a leader in a third of a second](failover.md)
 - [The fault test](fault-tests.md)
 - [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
 - [The first and last rows](first-and-last-rows.md)
+- [What a panel costs besides its rows](fixed-costs.md)
 - [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
 - [A source's batch as a frame](frames.md)
@@ -58,6 +60,7 @@ Why things are as they are, with what was tried and what failed.
 - [Naming a cluster, and saying what a restore is for](naming-a-cluster.md)
 - [A disk that goes back in time](old-disks.md)
 - [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
+- [Aggregates of aggregates](outer-aggregates.md)
 - [A voter that stays silent loses its vote](overdue-voters.md)
 - [Changing only the columns that a write names](partial-rows.md)
 - [Partitioning](partitioning.md)
@@ -102,6 +105,8 @@ Why things are as they are, with what was tried and what failed.
 - [One snapshot for a transaction, and a drop that waits for its commit](transactions.md)
 - [Rolling upgrades](upgrades.md)
 - [Panels that cannot be tuned to](varied-panels.md)
+- [The ways in and out](ways-in-and-out.md)
+- [What is pushed down, and what tiles keep](what-tiles-keep.md)
 - [Wrong clocks, and the trash](wrong-clocks.md)
 - [Losing a zone](zones.md)
 

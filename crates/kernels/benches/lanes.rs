@@ -28,6 +28,7 @@ struct Block {
 fn block(rng: &mut StdRng) -> Block {
     let (mut packer, mut pack, mut lens) = (Packer::default(), Vec::new(), Vec::new());
     let mut places = vec![Places::default(); ROWS.div_ceil(LANES)];
+    #[expect(clippy::needless_range_loop, reason = "it is the inner index")]
     for lane in 0..LANES {
         let (mut level, mut integers) = (rng.random_range(400..900), Vec::new());
         for row in 0..ROWS {
