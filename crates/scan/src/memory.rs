@@ -129,9 +129,12 @@ pub(crate) fn fan_in(capacity: usize, lanes: usize) -> usize {
 
 const TO_SPILL: &str = " even by spilling";
 
-/// Whether a sort or a grouping had too little memory even to spill. Only an error's text leaves a stage.
+pub(crate) const REPLY: &str = "a replica's reply";
+
+/// Whether a sort or a grouping had too little memory even to spill, or left none for a reply. Only an error's text leaves a stage.
 pub fn is_for_spilling(error: &trefoil_model::Error) -> bool {
-    error.kind == trefoil_model::ErrorKind::OutOfMemory && error.message.contains(TO_SPILL)
+    error.kind == trefoil_model::ErrorKind::OutOfMemory
+        && [TO_SPILL, REPLY].iter().any(|it| error.message.contains(it))
 }
 
 /// How full the pool may get for the sake of an operator that would then hold `bytes`.

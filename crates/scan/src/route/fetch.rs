@@ -35,6 +35,7 @@ use crate::messages::{Failure, Piece, Read, Scan, Summary};
 use crate::pools;
 
 const MAX_HELD_BYTES: usize = 8 << 20;
+const ROOM_WAIT: Duration = Duration::from_secs(1);
 /// With three replicas that are all behind, a query gives up after some ten seconds.
 const MOST_PASSES: u32 = 3;
 
@@ -171,7 +172,7 @@ impl Fetch {
             };
             match piece {
                 Some(Piece::Batch(batch)) => {
-                    self.hold(&batch, held)?;
+                    self.hold_when_there_is_room(&batch, held).await?;
                     if held.is_streaming() {
                         self.pass_on(held).await;
                     }
@@ -201,6 +202,21 @@ impl Fetch {
         self.dispatcher.read(node, Read { scan: self.scan.clone(), partitions: each.collect() })
     }
 
+    /// Memory is often short only until an operator has spilled, or a scan that was given up has stopped.
+    async fn hold_when_there_is_room(&self, batch: &RecordBatch, held: &mut Held) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.hold(batch, held) {
+                Err(error)
+                    if error.kind == ErrorKind::OutOfMemory && began.elapsed() < ROOM_WAIT =>
+                {
+                    tokio::time::sleep(ROOM_WAIT / 100).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
     pub(super) fn hold(&self, batch: &RecordBatch, held: &mut Held) -> Result<()> {
         if self.batches.is_none() {
             return Err(ErrorKind::Internal.error("a batch came unasked"));
@@ -210,7 +226,7 @@ impl Fetch {
         // on counting, for the part of it that is on its way.
         if !held.is_streaming() {
             let pool = self.dispatcher.scanner.memory();
-            let register = || MemoryConsumer::new("a replica's reply").register(pool);
+            let register = || MemoryConsumer::new(crate::memory::REPLY).register(pool);
             held.memory
                 .get_or_insert_with(register)
                 .try_grow(bytes.min(MAX_HELD_BYTES))
