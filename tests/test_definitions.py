@@ -11,7 +11,7 @@ import pytest
 import sqlalchemy
 from psycopg import errors
 
-from harness import wait_until
+from harness import trefoil, wait_until
 from harness.conversation import assert_goes_as_with
 from test_backup import backup, restore
 from test_http import post
@@ -296,3 +296,19 @@ def test_a_temporary_table_goes_with_its_connection(up):
         connection.execute("CREATE TEMP TABLE t AS SELECT 1")
         assert list(folder.iterdir())
     wait_until(lambda: not list(folder.iterdir()), "its replica is deleted")
+
+
+def test_a_failed_import_warns_that_a_table_without_a_key_would_get_its_rows_twice(node, tmp_path):
+    node.sql("CREATE TABLE unkeyed (n int)")
+    (file := tmp_path / "rows.csv").write_text("n\n1\nmany\n")
+    assert "would duplicate" in trefoil("import", "unkeyed", file, "--url", node.url, check=False).stderr
+
+
+def test_a_failed_pipeline_says_that_the_rows_of_its_new_table_are_gone(node):
+    with node.connect() as connection:
+        with pytest.raises(errors.DivisionByZero, match="rolled back with them"), connection.pipeline():
+            connection.execute("CREATE TABLE fleeting (n int)")
+            connection.execute("INSERT INTO fleeting VALUES (%s)", [1])
+            connection.execute("SELECT 1 / (count(*) - 1) FROM fleeting")
+        with pytest.raises(errors.UndefinedTable):
+            connection.execute("TABLE fleeting")

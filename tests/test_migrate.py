@@ -154,3 +154,26 @@ def test_a_name_that_begins_like_the_schema_is_another_table(source, up):
         source.sql(f"CREATE TABLE {name} (time timestamptz PRIMARY KEY)")
     migrate(source, target := up(1))
     assert [it["table_name"] for it in definitions(target)] == ["public.t", "t"]
+
+
+def test_what_is_beyond_a_table_of_readings_is_carried_or_named(up):
+    source, target = up(1), up(1)
+    keyless = "CREATE TABLE keyless (n int)"
+    source.sql(
+        f"""CREATE TABLE r (time timestamptz PRIMARY KEY, n int NOT NULL DEFAULT 3, s varchar(2))
+               WITH (max_ahead = '30 days');
+           INSERT INTO r VALUES (now() + interval '9 days'); CREATE VIEW v AS TABLE r;
+           COMMENT ON COLUMN r.n IS 'n'; {keyless}; INSERT INTO keyless VALUES (1);
+           CREATE SCHEMA work; CREATE TABLE work.r (time timestamptz PRIMARY KEY)"""
+    )
+    target.sql(keyless)
+    done = migrate(source, target, "--json", check=False)
+    assert json.loads(done.stdout)["not_carried"] == [
+        "views: public.v",
+        "the comments on: r",
+        "NOT NULL of the column n in r",
+        "DEFAULT 3 of the column n in r",
+        "varchar(2) of the column s in r",
+    ]
+    assert done.returncode != 0 and done.stderr.count("move this one with a backup") == 2
+    assert target.sql("TABLE r") == source.sql("TABLE r") and target.sql("TABLE keyless") == []

@@ -32,6 +32,7 @@ pub struct Listed {
     pub time_window_seconds: u64,
     pub retention_seconds: Option<u64>,
     trash_retention_seconds: Option<u64>,
+    max_ahead_seconds: Option<u64>,
     grains: Option<String>,
 }
 
@@ -56,8 +57,9 @@ impl Definition {
             quoted_text(name),
             quoted_text(cut_name(name))
         );
-        let options: Listed =
-            typed(&client.records(&query).await?)?.pop().context("the table has been dropped")?;
+        let options: Listed = typed(&client.records(&query).await?)?
+            .pop()
+            .context("it is a view, or the table has been dropped")?;
         Ok(Self {
             name: name.into(),
             types,
@@ -67,6 +69,10 @@ impl Definition {
             columns,
             options,
         })
+    }
+
+    pub fn has_key(&self) -> bool {
+        !self.time.is_empty() || !self.tags.is_empty()
     }
 
     pub fn is_key(&self, column: &String) -> bool {
@@ -90,6 +96,7 @@ impl Definition {
             ("time_window", Some(seconds(listed.time_window_seconds))),
             ("retention", listed.retention_seconds.map(seconds)),
             ("trash_retention", listed.trash_retention_seconds.map(seconds)),
+            ("max_ahead", listed.max_ahead_seconds.map(seconds)),
         ];
         let option =
             |(name, value): (_, Option<String>)| Some(format!("{name} = {}", quoted_text(&value?)));

@@ -116,6 +116,7 @@ impl Connection<'_> {
     /// Tells the client that a request has failed. Inserts that were accepted before it are saved
     /// first, unless it was their saving that failed.
     pub async fn report(&mut self, error: Error, registration: &Registration<'_>) {
+        let had_new_tables = self.session.has_new_tables();
         let mut error = self.session.fail(error);
         if self.session.has_batch()
             && let Err(earlier) = supervise(self.save_batch(), registration.cancelled()).await
@@ -127,6 +128,9 @@ impl Connection<'_> {
         if let rows @ 1.. = self.pipeline.saved_rows {
             let note = format!("; the {rows} rows of earlier statements in this batch were saved");
             error.message.push_str(&note);
+            if had_new_tables {
+                error.message.push_str(", but those in new tables are rolled back with them");
+            }
         }
         self.outbox.error("ERROR", &error);
     }

@@ -255,4 +255,7 @@ pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
     columns.integer("trash_retention_seconds", |TableRow { entry, .. }| {
         Some(entry.table.trash_retention?.as_secs())
     });
+    columns.integer("max_ahead_seconds", |TableRow { entry, .. }| {
+        Some(entry.table.max_ahead?.as_secs())
+    });
 }

@@ -70,6 +70,11 @@ impl Session {
         self.redefine(changes).await.map(|()| done)
     }
 
+    /// Whether a rollback would take a table with it.
+    pub fn has_new_tables(&self) -> bool {
+        self.open().is_some_and(|open| open.definitions.creates_any())
+    }
+
     /// Whether changes wait for the end of a transaction or a message.
     fn defers(&self) -> bool {
         self.transaction.is_some() || self.is_in_message

@@ -103,6 +103,10 @@ impl Uncommitted {
         self.shown().any(|it| it.0 == table)
     }
 
+    pub fn creates_any(&self) -> bool {
+        self.shown().next().is_some()
+    }
+
     pub fn has_temporary(&self) -> bool {
         self.shown().any(|it| it.1 == TEMPORARY)
     }

@@ -103,6 +103,10 @@ pub async fn run(options: Options) -> Result<()> {
         definition => (definition?, None),
     };
 
+    let advice = match definition.has_key() {
+        true => "Importing the same rows again duplicates nothing.",
+        false => "The table has no key, so importing them again would duplicate them.",
+    };
     let (definition, (batches, mut ready), count_of_files) =
         (Arc::new(definition), mpsc::channel(1), files.len());
     let reading = tokio::task::spawn_blocking(move || {
@@ -127,7 +131,6 @@ pub async fn run(options: Options) -> Result<()> {
     };
     let replaced = sending.await.map_err(|error| {
         let file = files[files_saved.min(files.len() - 1)].display();
-        let advice = "Importing the same rows again duplicates nothing.";
         anyhow!("{file}: {error:#}\n{} rows of earlier batches were saved. {advice}", count(saved))
     })?;
     bar.finish_and_clear();

@@ -8,7 +8,7 @@ mod slices;
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use console::style;
 use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -27,6 +27,15 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How often progress is printed where no bar can be drawn.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+const VIEWS: &str = "SELECT table_schema || '.' || table_name FROM information_schema.tables
+    WHERE table_type = 'VIEW' AND table_schema NOT IN ('pg_catalog', 'information_schema', 'system')
+    ORDER BY 1";
+const COMMENTED: &str = "SELECT DISTINCT relname FROM pg_catalog.pg_description
+    JOIN pg_catalog.pg_class c ON c.oid = objoid
+    JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname = 'public' ORDER BY 1";
+const USE_A_BACKUP: &str =
+    "only tables of readings in the schema public are copied; move this one with a backup";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -140,6 +149,8 @@ async fn never_carried(source: &Client, tables: &[Value]) -> Vec<String> {
             ),
         ),
         ("the trash of the tables", "SELECT DISTINCT table_name FROM system.trash".into()),
+        ("views", VIEWS.into()),
+        ("the comments on", COMMENTED.into()),
     ] {
         match source.run(&query).await {
             Ok(answer) if answer.rows.is_empty() => {}
@@ -147,8 +158,8 @@ async fn never_carried(source: &Client, tables: &[Value]) -> Vec<String> {
                 let names = Vec::from_iter(answer.rows.into_iter().flatten().flatten());
                 left_behind.push(format!("{what}: {}", names.join(", ")));
             }
-            // The first release has neither table.
-            Err(error) if error.to_string().contains("(SQLSTATE 42P01)") => {}
+            // The first release has none of these tables.
+            Err(error) if is_missing(&error) => {}
             Err(error) => left_behind.push(format!("{what}, which cannot be listed: {error}")),
         }
     }
@@ -160,6 +171,34 @@ async fn never_carried(source: &Client, tables: &[Value]) -> Vec<String> {
     left_behind
 }
 
+fn is_missing(error: &anyhow::Error) -> bool {
+    error.to_string().contains("(SQLSTATE 42P01)")
+}
+
+/// What a table's columns demand or supply beyond their types. The first release has no list of columns.
+async fn rules_of(client: &Client, table: &Definition) -> Result<Vec<String>> {
+    let query = format!(
+        "SELECT * FROM information_schema.columns WHERE table_schema = 'public' AND table_name = {}",
+        client::quoted_text(&table.name)
+    );
+    let columns = match client.records(&query).await {
+        Err(error) if is_missing(&error) => Vec::new(),
+        columns => columns?,
+    };
+    let mut rules = Vec::new();
+    for column in &columns {
+        let name = column["column_name"].as_str().unwrap_or_default().to_owned();
+        let is_required = column["is_nullable"] == "NO" && !table.is_key(&name);
+        let each = [
+            is_required.then(|| "NOT NULL".to_owned()),
+            column["column_default"].as_str().map(|it| format!("DEFAULT {it}")),
+            column["character_maximum_length"].as_u64().map(|it| format!("varchar({it})")),
+        ];
+        rules.extend(each.into_iter().flatten().map(|rule| format!("{rule} of the column {name}")));
+    }
+    Ok(rules)
+}
+
 impl Migration {
     async fn copy_table(
         &self,
@@ -169,7 +208,13 @@ impl Migration {
     ) -> Result<Outcome> {
         let (source, target) =
             (Client::log_in(&self.source).await?, Client::log_in(&self.target).await?);
-        let table = Definition::read(&source, name).await?;
+        let table = match Definition::read(&source, name).await {
+            Err(error) if name.contains('.') && all.contains(&name) && is_missing(&error) => {
+                bail!(USE_A_BACKUP)
+            }
+            table => table?,
+        };
+        ensure!(!table.time.is_empty(), USE_A_BACKUP);
         check_stays_apart(name, all, &target).await?;
         // A writer may fill a table that an admin has made.
         let made = match Definition::read(&target, name).await {
@@ -180,6 +225,9 @@ impl Migration {
             }
         };
         check_same_shape(&table, &made)?;
+        let kept = rules_of(&target, &made).await?;
+        let lost = rules_of(&source, &table).await?.into_iter().filter(|it| !kept.contains(it));
+        left_behind.extend(lost.map(|rule| format!("{rule} in {name}")));
         let long = table.columns.iter().chain([&table.name]).filter(|it| cut_name(it) != *it);
         left_behind.extend(long.map(|it| format!("more than 63 bytes of the name {it}")));
 
