@@ -312,3 +312,40 @@ def test_a_failed_pipeline_says_that_the_rows_of_its_new_table_are_gone(node):
             connection.execute("SELECT 1 / (count(*) - 1) FROM fleeting")
         with pytest.raises(errors.UndefinedTable):
             connection.execute("TABLE fleeting")
+
+
+def test_connections_that_add_the_same_column_if_it_is_not_there_all_succeed(up):
+    cluster = up()
+    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY)")
+    with ThreadPoolExecutor(3) as pool:
+        for number in range(15):
+            sql = f"ALTER TABLE t ADD COLUMN IF NOT EXISTS c{number} int"
+            list(pool.map(lambda node, sql=sql: node.sql(sql), cluster.nodes))
+    assert cluster.value("SELECT count(*) FROM information_schema.columns WHERE table_name = 't'") == 16
+
+
+@pytest.mark.parametrize("begin", ["CREATE TEMP VIEW", "BEGIN; CREATE VIEW"])
+@pytest.mark.parametrize("away", ["ALTER TABLE t RENAME TO u", "DROP TABLE t"])
+def test_a_view_that_others_do_not_see_never_reads_another_table_of_the_same_name(node, begin, away):
+    schema = f"tied_{len(begin)}_{len(away)}"
+    with node.connect() as own, node.connect() as other:
+        other.execute(f"CREATE SCHEMA {schema}; SET search_path = {schema}; CREATE TABLE t AS SELECT 1 n")
+        own.execute(f"SET search_path = {schema}")
+        own.execute(f"{begin} v AS TABLE t")
+        other.execute(f"{away}; CREATE TABLE t AS SELECT 2 n")
+        if away.startswith("DROP"):
+            with pytest.raises(errors.UndefinedTable):
+                own.execute("COMMIT; TABLE v")
+        else:
+            assert own.execute("TABLE v").fetchall() == [(1,)]
+            own.execute("COMMIT")
+            assert own.execute("TABLE v").fetchall() == [(1,)]
+
+
+def test_a_view_is_not_committed_once_its_column_has_been_dropped(node):
+    node.sql("CREATE TABLE narrowed AS SELECT 1 a, 2 b")
+    with node.connect() as connection:
+        connection.execute("BEGIN; CREATE VIEW of_b AS SELECT b FROM narrowed")
+        node.sql("ALTER TABLE narrowed DROP b")
+        with pytest.raises(errors.UndefinedTable):
+            connection.execute("COMMIT")

@@ -160,6 +160,7 @@ impl Uncommitted {
             }
             Redefinition::Drop(table) => about("DROP", table, None),
             Redefinition::Edit(table, _) => about("ALTER", table, None),
+            Redefinition::Tie(..) => None,
             Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
             Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
         });
