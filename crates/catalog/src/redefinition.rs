@@ -38,13 +38,19 @@ pub enum Redefinition {
     CreateSchema(String),
     /// Removes a schema that is empty.
     DropSchema(String),
+    /// Keeps a view on the tables that these names meant when its text was read. Until it is committed,
+    /// others do not see it, and so rename and drop tables without regard to it.
+    Tie(TableId, Vec<(String, TableId)>),
 }
 
 impl Redefinition {
     /// The table that it changes.
     pub fn table(&self) -> Option<TableId> {
         match self {
-            Self::Show { table, .. } | Self::Drop(table) | Self::Edit(table, _) => Some(*table),
+            Self::Show { table, .. }
+            | Self::Drop(table)
+            | Self::Edit(table, _)
+            | Self::Tie(table, _) => Some(*table),
             Self::CreateSchema(_) | Self::DropSchema(_) => None,
         }
     }
@@ -129,6 +135,24 @@ impl Catalog {
                 let user = views.find(|it| it.table.may_use(&table.name, *at));
                 user.map_or(Ok(()), |view| Err(is_needed("the column", &view.table)))
             }
+            Redefinition::Tie(view, sources) => {
+                let view = table(view)?;
+                let is_whole = |name: &str, entry: &TableEntry| {
+                    let is_gone = |at| entry.table.declared_at(at).is_none();
+                    let read = view.view().into_iter().flat_map(|it| &it.sources);
+                    let mut used = read.filter(|it| it.table == name).flat_map(|it| &it.used);
+                    entry.name_at(stamp).is_some() && !used.any(|&at| is_gone(at))
+                };
+                match sources
+                    .iter()
+                    .find(|(name, id)| !self.tables.get(id).is_some_and(|it| is_whole(name, it)))
+                {
+                    Some((name, _)) => Err(ErrorKind::UndefinedTable.error(format!(
+                        "table \"{name}\", or a column of it, was dropped meanwhile"
+                    ))),
+                    None => Ok(()),
+                }
+            }
             Redefinition::DropSchema(name) => {
                 let table = self.tables_at(stamp).find(|it| it.table.schema() == name);
                 table.map_or(Ok(()), |it| Err(is_needed(&format!("schema \"{name}\""), &it.table)))
@@ -159,6 +183,20 @@ impl Catalog {
                 Arc::make_mut(&mut self.schemas).insert(name.clone());
             }
             Redefinition::DropSchema(name) => _ = Arc::make_mut(&mut self.schemas).remove(name),
+            Redefinition::Tie(view, sources) => self.tie(stamp, *view, sources)?,
+        }
+        Ok(())
+    }
+
+    fn tie(&mut self, stamp: Stamp, id: TableId, sources: &[(String, TableId)]) -> Result<()> {
+        let before = self.tables.get(&id).ok_or_else(was_lost)?.table.clone();
+        let after = following(&before, |old| {
+            let (_, table) = sources.iter().find(|it| it.0 == old)?;
+            let name = self.tables.get(table).and_then(|it| it.name_at(stamp));
+            Some(name.map_or_else(|| format!("{old} (dropped)"), Into::into))
+        });
+        if after.declaration != before.declaration {
+            Arc::make_mut(self.table_mut(id)?).redefine(stamp, after);
         }
         Ok(())
     }
@@ -171,7 +209,8 @@ impl Catalog {
             self.check_name_is_free(&after.name, stamp)?;
             for id in Vec::from_iter(self.views_of(&before.name, stamp).map(|it| it.id)) {
                 let entry = Arc::make_mut(self.table_mut(id)?);
-                entry.redefine(stamp, following(&entry.table, &before.name, &after.name));
+                let new_name = |old: &str| (old == before.name).then(|| after.name.clone());
+                entry.redefine(stamp, following(&entry.table, new_name));
             }
         }
         Arc::make_mut(self.table_mut(id)?).redefine(stamp, after);
@@ -195,11 +234,15 @@ impl TableEntry {
     }
 }
 
-/// A view, once a table that it reads has been renamed.
-fn following(view: &Table, old: &str, new: &str) -> Table {
+/// A view, once tables that it reads have been renamed.
+fn following(view: &Table, new_name: impl Fn(&str) -> Option<String>) -> Table {
     let mut view = view.clone();
     if let TableKind::View(query) = &mut Arc::make_mut(&mut view.declaration).kind {
-        query.sources.iter_mut().filter(|it| it.table == old).for_each(|it| it.table = new.into());
+        for source in &mut query.sources {
+            if let Some(name) = new_name(&source.table) {
+                source.table = name;
+            }
+        }
     }
     view
 }

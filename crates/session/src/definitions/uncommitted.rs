@@ -103,6 +103,10 @@ impl Uncommitted {
         self.shown().any(|it| it.0 == table)
     }
 
+    pub fn creates_any(&self) -> bool {
+        self.shown().next().is_some()
+    }
+
     pub fn has_temporary(&self) -> bool {
         self.shown().any(|it| it.1 == TEMPORARY)
     }
@@ -156,6 +160,7 @@ impl Uncommitted {
             }
             Redefinition::Drop(table) => about("DROP", table, None),
             Redefinition::Edit(table, _) => about("ALTER", table, None),
+            Redefinition::Tie(..) => None,
             Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
             Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
         });
