@@ -77,6 +77,7 @@ Why things are as they are, with what was tried and what failed.
 - [Proving that a stopped disk is current](receipts.md)
 - [Taking freed memory again while it is warm](recent-blocks.md)
 - [Recovery epochs](recovery-epochs.md)
+- [Why the whole fleet collapsed, and what each remedy was worth](refreshes-of-the-whole-fleet.md)
 - [Bad lines in line protocol](refused-lines.md)
 - [Replacing rows](replacing-rows.md)
 - [The limit on replicas](replica-limit.md)

@@ -132,14 +132,15 @@ def test_every_line_that_collides_is_counted_and_the_others_are_saved(shared_clu
     assert shared_cluster.sql(f"SELECT k, v FROM {table} ORDER BY k") == [(k, 1 + k % 2) for k in range(600)]
 
 
-@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("suffix", ["csv", "parquet", "int96.parquet"])
 def test_an_import_refuses_them_too(shared_cluster, table, tmp_path, suffix):
     def imported(rows):
         file = tmp_path / f"rows.{suffix}"
         if suffix == "csv":
             file.write_text("".join(f"{t},{k},{v}\n" for t, k, v in [("time", "k", "v"), *as_texts(rows)]))
         else:
-            pyarrow.parquet.write_table(arrow(rows, pa.timestamp("ns", "UTC")), file)
+            old = {"use_deprecated_int96_timestamps": True, "store_schema": False} if "int96" in suffix else {}
+            pyarrow.parquet.write_table(arrow(rows, pa.timestamp("ns", "UTC")), file, **old)
         return run(shared_cluster, "import", table, file, check=False)
 
     first, second = ("line 2", "line 3") if suffix == "csv" else ("row 1", "row 2")

@@ -5,8 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow::datatypes::{DataType, Schema, TimeUnit};
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Schema, TimeUnit, TimestampMicrosecondType};
 use indicatif::ProgressBar;
+use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
@@ -39,20 +41,35 @@ pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
     Ok(Source { names, unit: "row", not_a_header: String::new(), chunks: Box::new(chunks) })
 }
 
-/// Times in the old type INT96 are read as microseconds. As nanoseconds, those after 2262 would wrap around.
+/// Times in the old type INT96 are read as nanoseconds, in which those after 2262 would wrap around. So they
+/// are first read as microseconds, and stay so in a column that has such a time.
 fn reader(file: File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
-    let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
-    let mut fields = metadata.schema().fields().to_vec();
-    for (field, stored) in
-        fields.iter_mut().zip(metadata.parquet_schema().root_schema().get_fields())
-    {
+    let metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let in_microseconds = |columns: &[usize]| -> Result<_> {
+        let (mut fields, mut metadata) = (metadata.schema().fields().to_vec(), metadata.clone());
+        for &at in columns {
+            Arc::make_mut(&mut fields[at])
+                .set_data_type(DataType::Timestamp(TimeUnit::Microsecond, None));
+        }
+        if !columns.is_empty() {
+            let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
+            metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
+        }
+        Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, metadata))
+    };
+    let mut far = Vec::new();
+    for (at, stored) in metadata.parquet_schema().root_schema().get_fields().iter().enumerate() {
         if stored.is_primitive() && stored.get_physical_type() == parquet::basic::Type::INT96 {
-            Arc::make_mut(field).set_data_type(DataType::Timestamp(TimeUnit::Microsecond, None));
+            let only = ProjectionMask::roots(metadata.parquet_schema(), [at]);
+            for batch in in_microseconds(&[at])?.with_projection(only).build()? {
+                let times = batch?.column(0).as_primitive::<TimestampMicrosecondType>().clone();
+                if times.iter().flatten().any(|time| time.unsigned_abs() >= i64::MAX as u64 / 1000)
+                {
+                    far.push(at);
+                    break;
+                }
+            }
         }
     }
-    if fields != metadata.schema().fields().as_ref() {
-        let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
-        metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
-    }
-    Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata))
+    in_microseconds(&far)
 }
