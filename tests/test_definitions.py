@@ -11,7 +11,7 @@ import pytest
 import sqlalchemy
 from psycopg import errors
 
-from harness import wait_until
+from harness import trefoil, wait_until
 from harness.conversation import assert_goes_as_with
 from test_backup import backup, restore
 from test_http import post
@@ -298,6 +298,22 @@ def test_a_temporary_table_goes_with_its_connection(up):
     wait_until(lambda: not list(folder.iterdir()), "its replica is deleted")
 
 
+def test_a_failed_import_warns_that_a_table_without_a_key_would_get_its_rows_twice(node, tmp_path):
+    node.sql("CREATE TABLE unkeyed (n int)")
+    (file := tmp_path / "rows.csv").write_text("n\n1\nmany\n")
+    assert "would duplicate" in trefoil("import", "unkeyed", file, "--url", node.url, check=False).stderr
+
+
+def test_a_failed_pipeline_says_that_the_rows_of_its_new_table_are_gone(node):
+    with node.connect() as connection:
+        with pytest.raises(errors.DivisionByZero, match="rolled back with them"), connection.pipeline():
+            connection.execute("CREATE TABLE fleeting (n int)")
+            connection.execute("INSERT INTO fleeting VALUES (%s)", [1])
+            connection.execute("SELECT 1 / (count(*) - 1) FROM fleeting")
+        with pytest.raises(errors.UndefinedTable):
+            connection.execute("TABLE fleeting")
+
+
 def test_connections_that_add_the_same_column_if_it_is_not_there_all_succeed(up):
     cluster = up()
     cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY)")
@@ -306,3 +322,30 @@ def test_connections_that_add_the_same_column_if_it_is_not_there_all_succeed(up)
             sql = f"ALTER TABLE t ADD COLUMN IF NOT EXISTS c{number} int"
             list(pool.map(lambda node, sql=sql: node.sql(sql), cluster.nodes))
     assert cluster.value("SELECT count(*) FROM information_schema.columns WHERE table_name = 't'") == 16
+
+
+@pytest.mark.parametrize("begin", ["CREATE TEMP VIEW", "BEGIN; CREATE VIEW"])
+@pytest.mark.parametrize("away", ["ALTER TABLE t RENAME TO u", "DROP TABLE t"])
+def test_a_view_that_others_do_not_see_never_reads_another_table_of_the_same_name(node, begin, away):
+    schema = f"tied_{len(begin)}_{len(away)}"
+    with node.connect() as own, node.connect() as other:
+        other.execute(f"CREATE SCHEMA {schema}; SET search_path = {schema}; CREATE TABLE t AS SELECT 1 n")
+        own.execute(f"SET search_path = {schema}")
+        own.execute(f"{begin} v AS TABLE t")
+        other.execute(f"{away}; CREATE TABLE t AS SELECT 2 n")
+        if away.startswith("DROP"):
+            with pytest.raises(errors.UndefinedTable):
+                own.execute("COMMIT; TABLE v")
+        else:
+            assert own.execute("TABLE v").fetchall() == [(1,)]
+            own.execute("COMMIT")
+            assert own.execute("TABLE v").fetchall() == [(1,)]
+
+
+def test_a_view_is_not_committed_once_its_column_has_been_dropped(node):
+    node.sql("CREATE TABLE narrowed AS SELECT 1 a, 2 b")
+    with node.connect() as connection:
+        connection.execute("BEGIN; CREATE VIEW of_b AS SELECT b FROM narrowed")
+        node.sql("ALTER TABLE narrowed DROP b")
+        with pytest.raises(errors.UndefinedTable):
+            connection.execute("COMMIT")

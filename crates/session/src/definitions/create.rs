@@ -167,15 +167,22 @@ impl Session {
         let columns = columns_of(&prepared.schema, names)?;
         let Settings { time_zone: zone, conventions, .. } = settings;
         let (text, date_order) = (query.text.to_string(), conventions.date_order);
+        let sources = Vec::from_iter(prepared.sources.iter().filter_map(|it| {
+            Some((it.table.clone(), snapshot.catalog.table_at(&it.table, snapshot.stamp)?.id))
+        }));
         let view = View { text, sources: prepared.sources, zone, date_order };
         if or_replace && find(snapshot, conventions.search_path, &name).is_ok() {
             let old = self.find_as(snapshot, &name, Some(Noun::View))?;
-            return Ok(vec![Redefinition::Edit(old.id, Edit::Query(view, columns))].into());
+            let edit = Redefinition::Edit(old.id, Edit::Query(view, columns));
+            return Ok(vec![edit, Redefinition::Tie(old.id, sources)].into());
         }
         self.free_name(snapshot, &name)?;
         let stored = TableDefinition { name: str::to_owned(&name), ..Default::default() };
         let table = Table::new(stored.with_view(view, columns))?;
-        self.create_unseen(&table.moved(schema_of(&name), &name)).await
+        let mut created = self.create_unseen(&table.moved(schema_of(&name), &name)).await?;
+        let id = created.list()[0].table().expect("it shows the view");
+        created.append(vec![Redefinition::Tie(id, sources)].into());
+        Ok(created)
     }
 }
 
