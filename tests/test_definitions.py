@@ -349,3 +349,11 @@ def test_a_view_is_not_committed_once_its_column_has_been_dropped(node):
         node.sql("ALTER TABLE narrowed DROP b")
         with pytest.raises(errors.UndefinedTable):
             connection.execute("COMMIT")
+
+
+def test_an_update_refuses_a_function_that_returns_a_set(up):
+    (node := up(1)).sql("CREATE TABLE t AS SELECT 0 n")
+    with pytest.raises(errors.FeatureNotSupported):
+        node.sql("UPDATE t SET n = 1 + generate_series(1, 2)")
+    node.sql("UPDATE t SET n = (SELECT max(g) FROM generate_series(1, 2) g)")
+    assert node.sql("TABLE t") == [(2,)]

@@ -1,7 +1,5 @@
 """Rows and tables that are known to be merged, dropped or left out. See docs/known-issues.md."""
 
-import psycopg
-
 from test_known_issues_disks import StillBroken, known_issue
 from test_migrate import migrate
 
@@ -16,13 +14,3 @@ def test_migrate_copies_a_table_that_has_the_name_of_one_of_the_catalogs(up):
         raise StillBroken(done.stderr)
     assert done.returncode == 0, done.stderr
     assert target.sql("SELECT n FROM public.pg_tables") == [(1,)]
-
-
-@known_issue("the new values are a query's select list, where such functions are allowed")
-def test_an_update_refuses_a_function_that_returns_a_set(up):
-    (node := up(1)).sql("CREATE TABLE t AS SELECT 0 n")
-    try:
-        node.sql("UPDATE t SET n = generate_series(1, 2)")
-    except psycopg.errors.FeatureNotSupported:
-        return
-    raise StillBroken(node.sql("TABLE t"))

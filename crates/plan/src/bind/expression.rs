@@ -9,8 +9,10 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{Expr, SortExpr, lit};
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use trefoil_model::ErrorKind;
+use trefoil_sql::statement::ASSIGN;
 
 use super::scope::{Named, find};
+use super::search::any_expression;
 use super::{
     Binder, aggregate, error, folded, folded_parts, foreign, refusal, scalar, set_function,
     timescale,
@@ -111,6 +113,11 @@ pub(super) fn without_brackets(expr: &ast::Expr) -> &ast::Expr {
         ast::Expr::Nested(inner) => without_brackets(inner),
         other => other,
     }
+}
+
+fn is_set_call(syntax: &ast::Expr) -> bool {
+    let ast::Expr::Function(call) = syntax else { return false };
+    function_name(&call.name).is_ok_and(|name| set_function::returns_set(&name))
 }
 
 /// Whether a name can be a column's. The parser knows the other keywords, such as `current_user`.
@@ -262,6 +269,10 @@ impl Binder<'_> {
         }
         match call.name.as_str() {
             "grouping" => return self.grouping_call(&call).map(Some),
+            ASSIGN if any_expression(&function.args, is_set_call) => {
+                let what = "a set-returning function in an assigned value";
+                return Err(refusal(what, "Call it in the FROM of a subquery of one value."));
+            }
             "time_bucket_gapfill" => return self.gapfill_call(&call).map(Some),
             "locf" | "interpolate" => return self.fill_call(&call).map(Some),
             name if timescale::is_accessor(name) => return self.accessor(&call).map(Some),
