@@ -302,6 +302,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A folder with another partition's files was served](bug-swapped-folder-was-served.md)
 - [Several forms of syntax were read otherwise than in PostgreSQL](bug-syntax-read-otherwise.md)
 - [A join over many different tags was refused memory that it did not need](bug-tags-counted-many-times-over.md)
+- [A recovered leader knew tags that its peers did not](bug-tags-of-lost-writes.md)
 - [Two more tests failed by chance](bug-tests-met-by-chance.md)
 - [A process could crash when a thread with a large stack ended while it was being detached](bug-thread-ends-while-it-is-detached.md)
 - [The rules of time zones were out of date](bug-time-zone-rules.md)
