@@ -139,3 +139,13 @@ fn the_promises_hold_when_silent_voters_are_demoted() {
     });
     assert!(total.is_none_or(|total| total.covers_upheavals()), "the storms were too mild");
 }
+
+#[test]
+#[should_panic(expected = "cannot show that it has")]
+fn a_sound_member_that_a_survey_sends_for_a_checkpoint_sets_nothing_aside() {
+    let seed = 7_103_359;
+    let weather = Weather::upheavals(seed);
+    let weather =
+        Weather { demotes: true, tells_of_losses: true, peers_remember: false, ..weather };
+    super::endure(seed, weather).unwrap();
+}
