@@ -393,3 +393,62 @@ It caught all 46 planted lies, of which 14 are new. Records from the busiest min
 - The other cases of former bugs, the direct tests and the project's fault test.
 - After two bad disks the cluster refused, so not all of its rows could be read back.
 - Stalls on a quiet machine, fsync, real power cuts, separate machines and large tables.
+
+## An eighth check
+
+Someone else again, who wrote none of the code, checked once the memtable, the log's entries, merges, the scan engine, the tiles, the routing and the swap of voters had been replaced,
+and ordinary tables added. **In these 36 runs, with 320 faults, 163,602 saved writes and 241,426 checked answers, no saved write was found lost, no answer was wrong, and no node died.**
+The program was optimised, without debug assertions or overflow checks. The nodes' folders were on tmpfs. The load was between 60 and 360 on 32 cores, so the clients did less than in earlier checks.
+
+| commit | test | faults | nodes | seeds | number | writes saved | answers | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b1883de2 | the record | the mix | 3, 5, 7 | 9143, 9145, 9147 | 43 | 5,862 | 11,557 | 2, 3 |
+| b1883de2 | the record | restores, forced recoveries, damage, a wrong clock | 5 | 9155 | 5 | 1,871 | 3,808 | |
+| b1883de2 | the record | eight of the nine faults behind bugs of 860ddf4 | 3, 4, 5 | 9156 to 9159, 9161 to 9163, 9165 | 8 | 6,300 | 13,747 | 4 |
+| b1883de2 | new clients | none; moves, rebuilds, kills, cuts, damage | 3, 4, 5 | 9142, 9152, 9164 | 28 | 14,434 | 21,278 | |
+| b1883de2 | panels under faults | its own | 4 | 9150 | 15 | 4,406 | 10,456 | |
+| b1883de2 | the fault test | `--changes`, with kills and lost, old and damaged disks; `replace-disks,kill` | 4 | 9151, 9170 | 18 | 27,492 | 27,401 | **1** |
+| 78595f42 | the record | none; the founder's early disk; two bad disks | 3 | 9168, 9173, 9174 | 2 | 1,992 | 5,059 | |
+| 78595f42 | new clients | moves, rebuilds, kills, cuts, damage | 3, 4 | 9166, 9167 | 33 | 19,592 | 32,205 | 2 |
+| 78595f42 | panels under faults | its own | 5 | 9169 | 12 | 6,272 | 18,169 | |
+| 78595f42 | the fault test | `--changes`, with kills, bad links, and old and damaged disks | 3 | 9175 | 16 | 19,742 | 15,645 | |
+| 0a5d8342 | the record | the mix | 3, 5, 7 | 9183, 9185, 9187 | 51 | 8,845 | 19,576 | 2 |
+| 0a5d8342 | new clients | moves, rebuilds, kills, cuts, damage | 4 | 9184 | 15 | 5,501 | 6,299 | |
+| 0a5d8342 | panels under faults | its own | 3 | 9186 | 14 | 4,873 | 9,536 | |
+| 0a5d8342 | the fault test | 9151 again, after the mend; the default faults with `--changes` | 4, 5 | 9151, 9188 | 31 | 24,544 | 21,445 | |
+| 0abe02b0 | the record | the mix; restores and recoveries; losses of one node | 3, 5, 7 | 9193, 9195, 9197 | 22 | 5,860 | 13,343 | |
+| 0abe02b0 | new clients | moves, rebuilds, kills, cuts | 4 | 9194 | 7 | 6,016 | 11,902 | |
+
+Seed 9163, with two bad disks, recorded too little to count by itself, so that fault came again as 9174. Two runs of the founder's disk (9160, 9172) ended in the checker's set-up,
+which had not restarted the lone node with a `join` list. They, three trials of the checker and one run of the last release are not counted.
+
+### The checker
+
+The record was adapted anew, as in the seventh check: rows are worked out column by column, and pins may be refused and stamps may leap only after a second node has lost its mark.
+It caught all 32 planted lies, in the records of seeds 9168 and 9155. Busier records had no place for three or four of them, and none was missed. Nobody else has reviewed this adaptation.
+
+The *new clients* ran on the record's cluster and faults, in place of its readers and half of its writers.
+
+- Four each owned a table and a copy of it in DuckDB. They sent new and late rows, single corrections, nulls, new tag values, and `UPDATE` and `DELETE` by value. Between writes they refreshed panels
+  through any node and layout, and some at earlier pins. Each answer had to be DuckDB's: exactly, or within 1e-11 in a panel with a mean or a variance. A new tag value was asked for just before and after its first write.
+  A row that was dropped from an answer on purpose was caught.
+- Four raised counters by `UPDATE`, read them through a view, raced for keys of an ordinary table, and made a table, its rows and a view in one transaction.
+
+### What it found
+
+1. **Two `ADD COLUMN IF NOT EXISTS` of one name at once failed one with `42701`** (P19). This was new with ordinary tables. On 78595f42, three clients in step met it in 38 of 90 statements.
+   `DROP COLUMN IF EXISTS` failed likewise in 23 of 45, and `CREATE OR REPLACE VIEW` in 30 of 45. cb9488c4 decides such a statement again, and on 0a5d8342 none of them failed.
+2. **Eleven of 86 losses of one node stalled the others for over 2 s**, and for up to 7.9 s (P54). All were at a load of over 220. Three of the four longest fell during a benchmark that had priority,
+   and before the fourth, writes took 3 to 5 s without a fault. Three others were resets or lost packets, a known issue. None of the 42 at a load of under 200 took over 2 s, so this is put down to the host.
+   The fault test, whose faults overlap, saw 53 s while disks were emptied in turn, at a load of over 300. At about 150 that took 6.4 s, and 9.5 s on the last release beside it.
+3. **One stop by SIGTERM took 5.8 s** (P61), at a load of over 300. The node had left its receipt after 0.3 s. The seventh check saw the same.
+4. **Survivors that are rebooted within `grace` wait for a lost node** (P47), as the guarantees say.
+
+### What was not checked
+
+- Any commit after 0abe02b0, and `--all-faults`: so no full disks, zones, or clocks that are wrong together.
+- A copy that is damaged between a move's two checks. Damage and moves came only one after the other.
+- Panels whose table is written while they run, beyond those of the record and of panels under faults. Each new client waited for its own write.
+- [Tag values of writes that a forced recovery lost](bug-tags-of-lost-writes.md), which a review found meanwhile. The new clients ran through no recovery.
+- The cases of former bugs, and the direct tests.
+- Overload, caches that are full, stalls on a quiet machine, fsync, real power cuts, separate machines and large tables.
