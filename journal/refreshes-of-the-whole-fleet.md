@@ -18,6 +18,8 @@ All were saturated, at 26.5 to 28 cores. No checked answer was wrong. [docs/perf
 
 The first row is from an earlier run, on a quiet host, of a burst to that rate.
 
+Compilers and tests shared the host, so single rows differ by more than some remedies are worth.
+
 ## The wrong guess
 
 The model said that rows were the cost, and the vector engine made them four times cheaper. It did not change the share that was missed.

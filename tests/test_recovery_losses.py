@@ -537,7 +537,9 @@ def test_slow_clocks_that_lead_a_restore_over_forgotten_stamps_bring_back_no_sna
     slow = faketime.env(f"-{time.time() - copied / 1e6:.0f}")
     for node in cluster.nodes:
         node.start(env=slow)
-    wait_until(lambda: stamp() > pins[-1], "the stamps have come round again")
+    # Snapshots' numbers leap at a recovery, so only the time shows where the stamps are.
+    now = lambda: eventually(lambda: cluster.value("SELECT now()")).timestamp() * 1e6
+    wait_until(lambda: now() > pins[-1], "the stamps have come round again")
     for pin in pins:
         assert_pin_is_refused(cluster, pin)
     for node in cluster.nodes:
