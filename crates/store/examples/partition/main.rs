@@ -6,6 +6,7 @@
 
 mod live;
 mod rebuild;
+mod sights;
 mod workload;
 
 use std::sync::Arc;
@@ -80,6 +81,9 @@ struct Arguments {
     /// Instead of scanning, rebuild each other layout from each one
     #[arg(long)]
     rebuild: bool,
+    /// Instead of scanning, time first sights, of merged rows and of those that are only flushed
+    #[arg(long)]
+    sights: bool,
 }
 
 fn main() -> Result<()> {
@@ -108,9 +112,13 @@ fn main() -> Result<()> {
         };
         let (mut live, age) =
             (arguments.live.map(live), Duration::from_secs(arguments.flush_seconds));
-        load(&replica, layout, &workload.writes, age, live.as_mut())?;
+        load(&replica, layout, &workload.writes, age, live.as_mut(), !arguments.sights)?;
+        if arguments.sights {
+            sights::measure(&replica.view(), &workload.fleet, &arguments)?;
+            continue;
+        }
         if arguments.correct {
-            load(&replica, layout, &corrections(&workload), age, None)?;
+            load(&replica, layout, &corrections(&workload), age, None, true)?;
         }
         live.iter().for_each(|live| live.print(shards));
         if arguments.load_only || arguments.correct || live.is_some() {
@@ -170,6 +178,7 @@ fn load(
     writes: &[Write],
     age: Duration,
     mut live: Option<&mut Live>,
+    comes_to_rest: bool,
 ) -> Result<()> {
     let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
     let mut flushed = writes[0].stamp;
@@ -186,7 +195,9 @@ fn load(
         }
     }
     timed(&mut flushing, || replica.flush())?;
-    replica.come_to_rest();
+    if comes_to_rest {
+        replica.come_to_rest();
+    }
     while timed(&mut merging, || replica.merge())? {}
     let stats = replica.stats();
     let each = |time: Duration| time.as_nanos() as f64 / stats.rows as f64;

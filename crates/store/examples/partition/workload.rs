@@ -15,7 +15,7 @@ use crate::Arguments;
 
 pub const SECOND: i64 = 1_000_000;
 /// A midnight.
-const START: i64 = 20_833 * 86_400;
+pub const START: i64 = 20_833 * 86_400;
 const COLUMNS: [&str; 7] = ["time", "region", "site", "model", "turbine", "sensor", "value"];
 
 pub struct Query {
