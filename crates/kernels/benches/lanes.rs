@@ -12,7 +12,6 @@ use std::time::Instant;
 use rand::prelude::*;
 use trefoil_kernels::lanes::*;
 use trefoil_kernels::rice::{Packer, Unpacker};
-use trefoil_kernels::scale::ladder;
 use trefoil_model::ColumnType::Float64;
 
 /// Five minutes of 16 temperatures, in tenths, with one reading in twenty missing.
@@ -21,33 +20,34 @@ const BUCKET: usize = 10;
 
 struct Block {
     pack: Vec<u8>,
-    lens: Vec<usize>,
-    places: Vec<Places>,
+    takes: Vec<Take>,
+    /// Each is a lane and a row.
+    gaps: Vec<(usize, u32)>,
 }
 
 fn block(rng: &mut StdRng) -> Block {
-    let (mut packer, mut pack, mut lens) = (Packer::default(), Vec::new(), Vec::new());
-    let mut places = vec![Places::default(); ROWS.div_ceil(LANES)];
-    #[expect(clippy::needless_range_loop, reason = "it is the inner index")]
+    let (mut packer, mut pack, mut takes) = (Packer::default(), Vec::new(), Vec::new());
+    let mut gaps = Vec::new();
     for lane in 0..LANES {
         let (mut level, mut integers) = (rng.random_range(400..900), Vec::new());
         for row in 0..ROWS {
             level += rng.random_range(-1..=1);
             if rng.random_bool(0.95) {
-                places[row / LANES][lane] |= 1 << (row % LANES);
                 integers.push(level + rng.random_range(-4..=4));
+            } else {
+                gaps.push((lane, row as u32));
             }
         }
         packer.push(&integers);
-        lens.push(integers.len());
+        takes.push(Take { len: integers.len() as u32, count: integers.len() as u32 });
     }
     packer.finish(&mut pack);
-    Block { pack, lens, places }
+    Block { pack, takes, gaps }
 }
 
 fn main() {
     let repeats = if std::env::args().any(|it| it == "--bench") { 2_000 } else { 1 };
-    let Block { pack, lens, places } = block(&mut StdRng::seed_from_u64(1));
+    let Block { pack, takes, gaps } = block(&mut StdRng::seed_from_u64(1));
     let band = |at: usize| Band { rows: at as u32..(at + BUCKET) as u32, lanes: u16::MAX };
     let bands = Vec::from_iter((0..ROWS).step_by(BUCKET).map(band));
     let steps = [Step::Multiply(1.8), Step::Add(32.0)];
@@ -60,35 +60,48 @@ fn main() {
             let once = |_| {
                 let began = Instant::now();
                 work();
-                began.elapsed().as_nanos() as f64 / lens.iter().sum::<usize>() as f64
+                began.elapsed().as_nanos() as f64 / (LANES * ROWS - gaps.len()) as f64
             };
             let best = (0..repeats).map(once).fold(f64::MAX, f64::min);
             println!("  {name:<12}{best:7.3}{:9.0}", 1e3 / best);
         };
         let (mut sequences, mut rows) = (Sequences::default(), vec![Row::default(); ROWS]);
-        let (mut masks, mut counts, mut keys, mut sums, mut squares) = Default::default();
+        let (mut masks, mut counts, mut keys, mut places) =
+            (vec![], vec![], vec![], Places::default());
         time("unpack", &mut || {
             let mut pack = Unpacker::new(&pack).unwrap();
+            let scales: [i32; LANES] = std::array::from_fn(|lane| 1 + lane as i32 % 2);
             sequences.clear();
-            for (lane, &len) in lens.iter().enumerate() {
-                let scale = (ladder(Float64)[1 + lane % 2], Float64);
-                assert_eq!(sequences.take(isa, (&mut pack, len, len), lane, scale), Some(true));
-            }
+            assert_eq!(isa.take(&mut pack, &takes, (&scales, Float64), 0, &mut sequences), Some(0));
         });
-        time("decode", &mut || isa.decode(&sequences, &places, 0..ROWS, &mut rows));
-        time("present", &mut || isa.present(&places, 0..ROWS, &mut masks));
+        places.set(0, 0..ROWS as u32);
+        time("place", &mut || {
+            places.clear(0..ROWS);
+            (0..LANES).for_each(|lane| places.set(lane, 0..ROWS as u32));
+            gaps.iter().for_each(|&(lane, row)| places.leave_out_one(lane, row));
+            isa.present(&mut places, 0..ROWS, 0, &mut masks);
+        });
+        time("decode", &mut || assert!(isa.decode(&sequences, &places, 0..ROWS, &mut rows)));
         let (order, mut computed) = (Order::new(true), rows.clone());
         let range = [[trefoil_exact::rank(45.0), i64::MAX]];
         time("keep_within", &mut || isa.keep_within(order, &range, &rows, &mut masks));
-        time("compute", &mut || {
-            _ = black_box(isa.compute(&fahrenheit, &rows, &masks, &mut computed))
-        });
-        let portions = Portions { masks: &masks, bands: &bands, sets: Some(&[u16::MAX]) };
+        time("compute", &mut || isa.compute(&fahrenheit, &rows, &mut computed));
+        let portions = Portions { masks: &masks, bands: &bands, longest: BUCKET };
         time("count", &mut || isa.count(portions, &mut counts));
-        time("greatest", &mut || isa.greatest(order, 0, &computed, portions, &mut keys));
-        time("sum", &mut || assert!(isa.sum(&computed, portions, &mut sums)));
-        time("sum_squares", &mut || assert!(isa.sum_squares(&computed, portions, &mut squares)));
-        results.push((counts, keys, sums, squares));
+        time("greatest", &mut || isa.greatest_number(0, &computed, portions, &mut keys));
+        let sums = [("sum", false), ("sum_squares", true)].map(|(name, are_squares)| {
+            let (mut sums, mut totals) = (Sums::default(), Vec::new());
+            sums.reset(are_squares);
+            time(name, &mut || {
+                if !sums.add(isa, &computed, portions) {
+                    sums.drain(isa, |rows, _| _ = black_box(rows));
+                    assert!(sums.begin(isa, &computed, portions));
+                }
+            });
+            sums.drain(isa, |rows, _| totals = rows.to_vec());
+            totals
+        });
+        results.push((counts, keys, sums));
     }
     assert!(results.iter().all(|it| *it == results[0]));
 }

@@ -55,26 +55,32 @@ impl Predictor {
 
     /// Fills in values, each from its residual. That of a first value which is given is zero.
     #[inline(always)]
-    pub(crate) fn follow<'a>(self, first: i64, values: impl Iterator<Item = (&'a mut i64, i64)>) {
+    pub(crate) fn follow<'a, T: 'a>(
+        self,
+        first: i64,
+        values: impl Iterator<Item = (&'a mut T, i64)>,
+        convert: impl Fn(i64) -> T,
+    ) {
         #[inline(always)]
-        fn by<'a>(
+        fn by<'a, T: 'a>(
             predictor: Predictor,
             first: i64,
-            values: impl Iterator<Item = (&'a mut i64, i64)>,
+            values: impl Iterator<Item = (&'a mut T, i64)>,
+            convert: impl Fn(i64) -> T,
         ) {
             let (mut before, mut last) = (first, first);
             for (value, residual) in values {
-                *value = residual.wrapping_add(predictor.predict(before, last));
-                (before, last) = (last, *value);
+                (before, last) = (last, residual.wrapping_add(predictor.predict(before, last)));
+                *value = convert(last);
             }
         }
         // Each arm is a loop of its own, without a branch in it.
         match self {
-            Self::Last => by(Self::Last, first, values),
-            Self::Mean => by(Self::Mean, first, values),
-            Self::Linear => by(Self::Linear, first, values),
+            Self::Last => by(Self::Last, first, values, convert),
+            Self::Mean => by(Self::Mean, first, values, convert),
+            Self::Linear => by(Self::Linear, first, values, convert),
             Self::Centre => {
-                values.for_each(|(value, residual)| *value = residual.wrapping_add(first))
+                values.for_each(|(value, residual)| *value = convert(residual.wrapping_add(first)))
             }
         }
     }
@@ -294,6 +300,12 @@ pub(crate) struct Head {
 }
 
 impl Head {
+    /// How many a sequence of `len` values has.
+    #[inline(always)]
+    pub(crate) fn unary_parts(&self, len: usize) -> usize {
+        (len - self.predictor.unpredicted()) * usize::from(self.k.is_some())
+    }
+
     /// The first value, and where the low bits begin after it, unless it is malformed.
     #[inline(always)]
     pub(crate) fn first(&self, low: &[u8]) -> Option<(i64, usize)> {
@@ -330,8 +342,7 @@ impl<'a> Unpacker<'a> {
     #[inline]
     pub fn skip(&mut self, len: usize) {
         if len > 0 {
-            let Head { predictor, k, .. } = self.next_head(len);
-            self.skipped += (len - predictor.unpredicted()) * usize::from(k.is_some());
+            self.skipped += self.next_head(len).unary_parts(len);
         }
     }
 
@@ -469,6 +480,7 @@ fn read_start(pack: &mut Unpacker, len: usize, out: &mut [i64]) -> Option<()> {
             let residual = *value;
             (value, residual)
         }),
+        |value| value,
     );
     Some(())
 }

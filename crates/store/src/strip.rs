@@ -21,6 +21,8 @@ pub struct Strip {
     /// For each row, the lanes that have a reading, and a range around the times of those.
     pub present: Vec<u16>,
     pub spans: Vec<TimeRange>,
+    /// Unless it is zero, each span is that before it, so much later.
+    pub step: i64,
     /// The values that are read, none of which is text.
     pub columns: Vec<Numbers>,
 }
@@ -33,6 +35,8 @@ pub struct Numbers {
     pub rows: Vec<Row>,
     /// For each row, the lanes that are null. It is empty if none is.
     pub nulls: Vec<u16>,
+    /// Whether all are known to be zero, or doubles between 10^-9 and 2^52 in magnitude, and none is -0.
+    pub are_decimals: bool,
 }
 
 impl Strip {
@@ -41,13 +45,19 @@ impl Strip {
         let mut old = std::mem::take(&mut self.columns).into_iter();
         self.columns.extend(like.iter().map(|&ValueColumn { value, ty, .. }| {
             let rows = old.next().map_or_else(Vec::new, |it| it.rows);
-            Numbers { value, ty, rows, nulls: Vec::new() }
+            Numbers { value, ty, rows, nulls: Vec::new(), are_decimals: false }
         }));
     }
 
     /// Takes out the readings that some lanes have in a range of time.
     pub fn hide(&mut self, lanes: u16, time: TimeRange, time_of: TimeOf) {
-        for (row, (present, span)) in self.present.iter_mut().zip(&self.spans).enumerate() {
+        let mut rows = 0..self.spans.len();
+        if self.step > 0 {
+            rows.start = self.spans.partition_point(|it| it.last < time.first);
+            rows.end = self.spans.partition_point(|it| it.first <= time.last);
+        }
+        for row in rows {
+            let (present, span) = (&mut self.present[row], self.spans[row]);
             if span.overlaps(time) {
                 let hidden =
                     lanes_in(*present & lanes).filter(|&it| time.contains(time_of(row, it)));
@@ -61,8 +71,11 @@ impl Numbers {
     /// Makes room for so many rows, which have any numbers and no nulls.
     #[inline]
     pub fn reset(&mut self, rows: usize) {
-        self.rows.resize(self.rows.len().max(rows), Row::default());
+        if self.rows.len() < rows {
+            self.rows.resize(rows, Row::default());
+        }
         self.nulls.clear();
+        self.are_decimals = false;
     }
 
     /// Marks some lanes of a row as null, in a strip of so many rows.

@@ -40,44 +40,92 @@ impl Arithmetic {
         (is_safe && self.0.len() <= MAX_STEPS).then_some(self)
     }
 
+    /// Whether a result can be -0 although the value is not.
+    #[inline]
+    pub fn may_negate_zero(&self) -> bool {
+        self.0.iter().any(|step| match *step {
+            Step::Add(_) | Step::Absolute => false,
+            Step::Multiply(it) | Step::Divide(it) => it < 0.0,
+            Step::AtLeast(it) | Step::AtMost(it) => it == 0.0 && it.is_sign_negative(),
+        })
+    }
+
     /// Whether it leaves values as they are.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 }
 
 kernel!(
-    /// Fills `out` with the results for some doubles. They are of no use, and it is false, if one in the
-    /// lanes of `masks` is not finite, or is extremely large or small.
-    pub fn compute(arithmetic: &Arithmetic, rows: &[Row], masks: &[u16], out: &mut [Row]) -> bool = compute
+    /// Whether the doubles in the lanes of `masks` are all finite, and neither extremely large nor extremely small.
+    pub fn are_usual(rows: &[Row], masks: &[u16]) -> bool = are_usual
 );
 
 #[inline(always)]
-fn compute<S: Simd>(
-    simd: S,
-    arithmetic: &Arithmetic,
-    rows: &[Row],
-    masks: &[u16],
-    out: &mut [Row],
-) -> bool {
+fn are_usual<S: Simd>(simd: S, rows: &[Row], masks: &[u16]) -> bool {
     let (zero, magnitude) = (simd.splat(0), simd.splat(i64::MAX as u64));
     let (least, most) = (simd.splat((1.0 / VALUES).to_bits()), simd.splat(VALUES.to_bits()));
     let mut unusual = 0;
-    for ((row, &mask), out) in rows.iter().zip(masks).zip(out) {
-        let mut values = simd.select(mask, simd.load(row), zero);
-        let sizes = simd.and(values, magnitude);
-        unusual |= simd.above(sizes, most) | simd.above(least, sizes) & simd.above(sizes, zero);
-        for step in &arithmetic.0 {
-            values = match *step {
-                Step::Add(it) => simd.add(values, simd.splat(it.to_bits())),
-                Step::Multiply(it) => simd.mul(values, simd.splat(it.to_bits())),
-                Step::Divide(it) => simd.div(values, simd.splat(it.to_bits())),
-                Step::Absolute => simd.and(values, magnitude),
-                Step::AtLeast(it) => simd.larger(simd.splat(it.to_bits()), values),
-                Step::AtMost(it) => simd.smaller(simd.splat(it.to_bits()), values),
-            };
-        }
-        *out = simd.store(values);
+    for (row, &mask) in rows.iter().zip(masks) {
+        let sizes = simd.and(simd.load(row), magnitude);
+        unusual |=
+            mask & (simd.above(sizes, most) | simd.above(least, sizes) & simd.above(sizes, zero));
     }
     unusual == 0
+}
+
+kernel!(
+    /// Fills `out` with the results for some doubles. Only those for [usual](Self::are_usual) ones are of use.
+    pub fn compute(arithmetic: &Arithmetic, rows: &[Row], out: &mut [Row]) = compute
+);
+
+#[inline(always)]
+fn compute<S: Simd>(simd: S, arithmetic: &Arithmetic, rows: &[Row], out: &mut [Row]) {
+    // Two rows at a time share the choice of each step.
+    let ((pairs, last), out) = (rows.as_chunks(), &mut out[..rows.len()]);
+    for (pair, out) in pairs.iter().zip(out.as_chunks_mut().0) {
+        *out = compute_some::<S, 2>(simd, arithmetic, pair);
+    }
+    if let (Some(last), Some(out)) = (last.first_chunk(), out.last_chunk_mut()) {
+        *out = compute_some::<S, 1>(simd, arithmetic, last);
+    }
+}
+
+#[inline(always)]
+fn compute_some<S: Simd, const N: usize>(
+    simd: S,
+    arithmetic: &Arithmetic,
+    rows: &[Row; N],
+) -> [Row; N] {
+    let (mut all, mut out) = ([simd.splat(0); N], [Row::default(); N]);
+    macro_rules! each {
+        ($operation:ident, $bits:expr) => {
+            for values in &mut all {
+                *values = simd.$operation(*values, simd.splat($bits));
+            }
+        };
+        ($bits:expr, $operation:ident) => {
+            for values in &mut all {
+                *values = simd.$operation(simd.splat($bits), *values);
+            }
+        };
+    }
+    for (values, row) in all.iter_mut().zip(rows) {
+        *values = simd.load(row);
+    }
+    for step in &arithmetic.0 {
+        match *step {
+            Step::Add(it) => each!(add, it.to_bits()),
+            Step::Multiply(it) => each!(mul, it.to_bits()),
+            Step::Divide(it) => each!(div, it.to_bits()),
+            Step::Absolute => each!(and, i64::MAX as u64),
+            Step::AtLeast(it) => each!(it.to_bits(), larger),
+            Step::AtMost(it) => each!(it.to_bits(), smaller),
+        }
+    }
+    for (out, &values) in out.iter_mut().zip(&all) {
+        *out = simd.store(values);
+    }
+    out
 }

@@ -69,6 +69,7 @@ impl Simd for Avx2 {
         plus32 = _mm256_add_epi32, minus32 = _mm256_sub_epi32,
         and32 = _mm256_and_si256, or32 = _mm256_or_si256, xor32 = _mm256_xor_si256,
         left32 = _mm256_sllv_epi32, right32 = _mm256_srav_epi32,
+        min32 = _mm256_min_epi32, max32 = _mm256_max_epi32,
     );
 
     as_arrays!();
@@ -128,6 +129,18 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
+    fn upper(self, a: Self::Wide) -> Self::Wide {
+        unsafe { each!(at in 0 1 2 3 => _mm256_srli_epi64::<32>(a[at])) }
+    }
+
+    #[inline(always)]
+    fn integer_total(self, a: Self::Wide) -> i64 {
+        let a = self.plus(a, [a[2], a[3], a[0], a[1]]);
+        let [a, b, c, d, ..] = self.store(self.plus(a, [a[1], a[0], a[3], a[2]])).0;
+        a.wrapping_add(b).wrapping_add(c.wrapping_add(d)) as i64
+    }
+
+    #[inline(always)]
     fn greatest(self, a: Self::Wide) -> i64 {
         let a = self.max(a, [a[2], a[3], a[0], a[1]]);
         let [a, b, c, d, ..] = self.store(self.max(a, [a[1], a[0], a[3], a[2]])).0;
@@ -148,6 +161,15 @@ impl Simd for Avx2 {
     fn extended(self, a: Self::Narrow) -> Self::Wide {
         unsafe {
             each!(at in 0 1 2 3 => _mm256_cvtepi32_epi64(transmute::<_, [__m128i; 4]>(a)[at]))
+        }
+    }
+
+    #[inline(always)]
+    fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
+        unsafe {
+            let [a, b, signs]: [[__m256; 2]; 3] =
+                transmute([a, b, self.left32(by, self.splat32(31))]);
+            each!(at in 0 1 => _mm256_blendv_ps(b[at], a[at], signs[at]))
         }
     }
 

@@ -59,6 +59,7 @@ impl Simd for Avx512 {
         plus32 = _mm512_add_epi32, minus32 = _mm512_sub_epi32,
         and32 = _mm512_and_si512, or32 = _mm512_or_si512, xor32 = _mm512_xor_si512,
         left32 = _mm512_sllv_epi32, right32 = _mm512_srav_epi32,
+        min32 = _mm512_min_epi32, max32 = _mm512_max_epi32,
     );
 
     as_arrays!();
@@ -97,6 +98,16 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn upper(self, a: Self::Wide) -> Self::Wide {
+        unsafe { halves!(at => _mm512_srli_epi64::<32>(a[at])) }
+    }
+
+    #[inline(always)]
+    fn integer_total(self, a: Self::Wide) -> i64 {
+        unsafe { _mm512_reduce_add_epi64(_mm512_add_epi64(a[0], a[1])) }
+    }
+
+    #[inline(always)]
     fn greatest(self, a: Self::Wide) -> i64 {
         unsafe { _mm512_reduce_max_epi64(_mm512_max_epi64(a[0], a[1])) }
     }
@@ -114,6 +125,13 @@ impl Simd for Avx512 {
     #[inline(always)]
     fn extended(self, a: Self::Narrow) -> Self::Wide {
         unsafe { halves!(at => _mm512_cvtepi32_epi64(transmute::<_, [__m256i; 2]>(a)[at])) }
+    }
+
+    #[inline(always)]
+    fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
+        unsafe {
+            [_mm512_mask_mov_epi32(b[0], _mm512_test_epi32_mask(by[0], _mm512_set1_epi32(1)), a[0])]
+        }
     }
 
     #[inline(always)]

@@ -9,19 +9,17 @@ use std::ops::Range;
 
 use trefoil_model::ColumnType;
 
+use super::places::{Bits, Places};
 use super::simd::Simd;
-use super::unpack::Residuals;
-use super::{Isa, LANES, Row, lanes_in};
+use super::unpack::{Residuals, Start};
+use super::{LANES, Row, lanes_in};
 use crate::rice::{Predictor, Unpacker};
-use crate::scale::{Meaning, Scale, float};
+use crate::scale::{Meaning, Scale, float, ladder};
 
 /// While distances are below this, no step of a predictor can overflow.
 const MAX_DISTANCE: i32 = 1 << 28;
 /// A decimal's integer is then below 2^51, where a double holds it as [`Scale`] does.
 const MAX_FIRST_DECIMAL: u64 = 1 << 50;
-
-/// For 16 rows: in each lane, a bit for each row that has one of its sequence's values.
-pub type Places = [i32; LANES];
 
 /// A cell as a lane has it, where every float is a double.
 #[inline]
@@ -29,17 +27,24 @@ pub fn number(ty: ColumnType, cell: u64) -> u64 {
     if ty == ColumnType::Float32 { float(ty, cell).to_bits() } else { cell }
 }
 
+/// The first `count` values of a sequence that has `len`, at least one. If that is none, it is passed over.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Take {
+    pub len: u32,
+    pub count: u32,
+}
+
 /// The starts of some sequences, half decoded.
 #[derive(Default)]
 pub struct Sequences {
     residuals: Residuals,
-    /// The lanes that have one, and of each where its residuals begin.
+    /// The lanes that have one, and of each where its residuals begin. All else is left over in the others.
     lanes: u16,
-    starts: [usize; LANES],
+    starts: [i32; LANES],
     firsts: Row,
+    predictors: [i32; LANES],
     scales: [Option<(Scale, ColumnType)>; LANES],
-    /// For each predictor, all ones in the lanes that have it.
-    predictors: [[i32; LANES]; 4],
     /// The lanes whose integers stand for floats' bits, for themselves, and for decimals that were floats.
     singles: u16,
     plain: u16,
@@ -52,31 +57,20 @@ impl Sequences {
     /// Starts again, and keeps the memory.
     #[inline]
     pub fn clear(&mut self) {
-        (self.lanes, self.singles, self.plain, self.rounded) = (0, 0, 0, 0);
-        (self.residuals.len, self.predictors) = (0, Default::default());
+        (self.lanes, self.residuals.len) = (0, 0);
     }
 
-    /// Takes the next sequence of a pack, which has `len` values, and gives a lane the first `count`, at
-    /// least one. It is false if they are too far apart for that, and nothing if the pack is malformed.
-    #[inline]
-    pub fn take(
-        &mut self,
-        isa: Isa,
-        (pack, len, count): (&mut Unpacker, usize, usize),
-        lane: usize,
-        (scale, ty): (Scale, ColumnType),
-    ) -> Option<bool> {
-        let start = self.residuals.len;
-        let Some(origin) = isa.unpack(pack, len, count, &mut self.residuals)? else {
-            return Some(false);
-        };
+    /// A lane mostly has the scale that it had before.
+    #[cold]
+    fn set_scale(&mut self, lane: usize, scale: Scale, ty: ColumnType) {
         let bit = 1 << lane;
+        self.scales[lane] = Some((scale, ty));
+        for lanes in [&mut self.singles, &mut self.plain, &mut self.rounded] {
+            *lanes &= !bit;
+        }
         match scale.meaning(ty) {
             Meaning::Itself => self.plain |= bit,
             Meaning::SingleBits => self.singles |= bit,
-            Meaning::Decimal { .. } if origin.first.unsigned_abs() >= MAX_FIRST_DECIMAL => {
-                return Some(false);
-            }
             Meaning::Decimal { places, is_single } => {
                 self.rounded |= if is_single { bit } else { 0 };
                 for (row, number) in self.powers.iter_mut().zip(POWERS[usize::from(places)]) {
@@ -84,23 +78,17 @@ impl Sequences {
                 }
             }
         }
-        self.lanes |= bit;
-        self.scales[lane] = Some((scale, ty));
-        (self.starts[lane], self.firsts.0[lane]) = (start, origin.first as u64);
-        self.predictors[origin.predictor as usize][lane] = -1;
-        Some(true)
     }
 
     /// Decodes one lane by itself, in 64 bits.
     #[cold]
-    fn decode_far(&self, lane: usize, places: &[Places], rows: Range<usize>, out: &mut [Row]) {
-        let has = |predictor: Predictor| self.predictors[predictor as usize][lane] != 0;
-        let predictor = Predictor::ALL.into_iter().find(|&it| has(it)).expect("it has one");
+    fn decode_far(&self, lane: usize, places: &Places, rows: Range<usize>, out: &mut [Row]) {
+        let predictor = Predictor::ALL[self.predictors[lane] as usize];
         let first = self.firsts.0[lane] as i64;
         let (scale, ty) = self.scales[lane].expect("it has one");
         let (mut before, mut last) = (first, first);
-        let own = (0..rows.end).filter(|row| places[row / LANES][lane] >> (row % LANES) & 1 == 1);
-        for (row, &residual) in own.zip(&self.residuals.all[self.starts[lane]..]) {
+        let own = places.of_lane(lane, rows.end);
+        for (row, &residual) in own.zip(&self.residuals.all[self.starts[lane] as usize..]) {
             let value = predictor.predict(before, last).wrapping_add(residual.into());
             if predictor != Predictor::Centre {
                 (before, last) = (last, value);
@@ -122,93 +110,198 @@ static POWERS: [[f64; 3]; 10] = {
 };
 
 kernel!(
+    /// Takes the next sequences of a pack, each with the position of its scale on the type's ladder. Those that are
+    /// not passed over go into the lanes from `lane` on. It gives the lanes whose values are too far apart for
+    /// that, or nothing if the pack is malformed.
+    pub fn take(
+        pack: &mut Unpacker,
+        takes: &[Take],
+        scales: (&[i32], ColumnType),
+        lane: usize,
+        into: &mut Sequences,
+    ) -> Option<u16> = take
+);
+
+#[inline(always)]
+fn take<S: Simd>(
+    simd: S,
+    pack: &mut Unpacker,
+    takes: &[Take],
+    (scales, ty): (&[i32], ColumnType),
+    first_lane: usize,
+    into: &mut Sequences,
+) -> Option<u16> {
+    let (mut starts, mut len, mut all_highs, ladder) = ([Start::NONE; LANES], 0, 0, ladder(ty));
+    for (take, &scale) in takes.iter().zip(scales) {
+        let (values, count) = (take.len as usize, take.count as usize);
+        if count > 0 {
+            starts[len] = Start::next(pack, values, count, &mut all_highs)?;
+            let scale = *ladder.get(scale as usize)?;
+            if into.scales[first_lane + len] != Some((scale, ty)) {
+                into.set_scale(first_lane + len, scale, ty);
+            }
+            len += 1;
+        } else if len > 0 {
+            all_highs += pack.next_head(values).unary_parts(values);
+        } else {
+            pack.skip(values);
+        }
+    }
+    let Some(last) = starts[..len].last() else { return Some(0) };
+    let (highs, mut refused) = (into.residuals.find_highs(simd, pack, all_highs, last)?, 0);
+    for (lane, start) in (first_lane..LANES).zip(&starts[..len]) {
+        (into.starts[lane], into.firsts.0[lane]) = (into.residuals.len as i32, start.first as u64);
+        into.predictors[lane] = start.predictor as i32;
+        let fits = start.first.unsigned_abs() < MAX_FIRST_DECIMAL
+            || (into.plain | into.singles) >> lane & 1 == 1;
+        match fits && into.residuals.append(simd, pack, start, highs)? {
+            true => into.lanes |= 1 << lane,
+            false => refused |= 1 << lane,
+        }
+    }
+    Some(refused)
+}
+
+kernel!(
     /// Fills `out` with these `rows` of some sequences: doubles for floats, and otherwise integers. Up to the
     /// end of those rows, a lane has no more `places` than values. Where it has no value, `out` has anything.
-    pub fn decode(of: &Sequences, places: &[Places], rows: Range<usize>, out: &mut [Row]) = decode
+    ///
+    /// It says whether all are known to be decimals: zero, or between 10^-9 and 2^52 in magnitude, and not -0.
+    pub fn decode(of: &Sequences, places: &Places, rows: Range<usize>, out: &mut [Row]) -> bool = decode
 );
 
 #[inline(always)]
 fn decode<S: Simd>(
     simd: S,
     of: &Sequences,
-    places: &[Places],
+    places: &Places,
     rows: Range<usize>,
     out: &mut [Row],
-) {
+) -> bool {
     if of.lanes == 0 {
-        return;
+        return false;
     }
-    let [_, mean, linear, centre] = &of.predictors;
-    let (mean, linear, centre) = (simd.load32(mean), simd.load32(linear), simd.load32(centre));
-    let (zero, one, sign) = (simd.splat32(0), simd.splat32(1), simd.splat32(31));
-    let (ones, bias) = (simd.splat32(-1), simd.splat32(MAX_DISTANCE));
-    let (forgets, moves) = (simd.xor32(linear, ones), simd.xor32(centre, ones));
-    let (mut taken, mut used) = ([0; LANES], [0; LANES]);
-    let (mut whole_firsts, mut single_firsts) = (Row::default(), [0; LANES]);
+    let (bits, are_decimals) = (places.up_to(rows.end), (of.plain | of.singles) & of.lanes == 0);
+    let far = match (are_decimals, of.rounded & of.lanes) {
+        (true, 0) => decode_near::<S, false, false>(simd, of, bits, rows.clone(), out),
+        (true, _) => decode_near::<S, true, false>(simd, of, bits, rows.clone(), out),
+        (false, _) => decode_near::<S, true, true>(simd, of, bits, rows.clone(), out),
+    };
+    for lane in lanes_in(far) {
+        of.decode_far(lane, places, rows.clone(), out);
+    }
+    are_decimals && far == 0
+}
+
+/// Gives the lanes whose values stray too far for it. Any lane may have been `ROUNDED`, or have `OTHERS` than decimals.
+#[inline(always)]
+fn decode_near<S: Simd, const ROUNDED: bool, const OTHERS: bool>(
+    simd: S,
+    of: &Sequences,
+    places: &[Bits],
+    rows: Range<usize>,
+    out: &mut [Row],
+) -> u16 {
+    let (zero, residuals) = (simd.splat32(0), &of.residuals.all[..]);
+    let (mut used, mut whole_firsts, mut single_firsts) = ([0; LANES], Row::default(), [0; LANES]);
     for lane in 0..LANES {
-        used[lane] = -i32::from(of.lanes >> lane & 1);
-        taken[lane] = if used[lane] == 0 { 0 } else { of.starts[lane] };
+        used[lane] = -(i32::from(of.lanes) >> lane & 1);
         whole_firsts.0[lane] = (of.firsts.0[lane] as i64 as f64).to_bits();
         single_firsts[lane] = of.firsts.0[lane] as i32;
     }
+    let (used, whole_firsts) = (simd.load32(&used), simd.load(&whole_firsts));
     let powers = [simd.load(&of.powers[0]), simd.load(&of.powers[1]), simd.load(&of.powers[2])];
+    let mut taken = simd.and32(simd.load32(&of.starts), used);
+    let mut predictors = Predictors::new(simd, &of.predictors);
 
-    // The last value, the one before it less the last, and all the bits that any value has had.
-    let (mut last, mut fall, mut seen) = (zero, zero, zero);
-    for (at, places) in places[..rows.end.div_ceil(LANES)].iter().enumerate() {
-        let places = simd.and32(simd.load32(places), simd.load32(&used));
-        let (masks, mut block) = (simd.store32(places), [zero; LANES]);
+    for (at, bits) in places.iter().enumerate() {
+        let mut bits = simd.and32(simd.load32(bits), used);
+        if simd.negative32(simd.minus32(zero, bits)) == 0 {
+            continue;
+        }
+        // Left in registers, each lane would take several instructions to get at.
+        let lanes = [simd.store32(bits), simd.store32(taken)];
+        let ([masks, starts], mut block) = (std::hint::black_box(&lanes), [zero; LANES]);
         for lane in 0..LANES {
-            let next = of.residuals.all[taken[lane]..].first_chunk().expect("there is room");
+            let start = starts[lane] as u32 as usize;
+            let next = residuals[start..start + LANES].first_chunk().expect("it is that long");
             block[lane] = simd.expand(next, masks[lane] as u16);
-            taken[lane] += masks[lane].count_ones() as usize;
         }
-        block = simd.transpose(block);
-        for (row, vector) in block.iter_mut().enumerate() {
-            let present = simd.right32(simd.left32(places, simd.splat32(31 - row as i32)), sign);
-            let kept = simd.and32(fall, simd.xor32(simd.and32(present, forgets), ones));
-            let half = simd.and32(simd.right32(fall, one), simd.and32(present, mean));
-            fall = simd.minus32(simd.minus32(kept, simd.and32(*vector, present)), half);
-            let down = simd.and32(fall, present);
-            *vector = simd.minus32(last, down);
-            last = simd.minus32(last, simd.and32(down, moves));
-            seen = simd.or32(seen, simd.plus32(*vector, bias));
-        }
+        (block, taken) = (simd.transpose(block), simd.plus32(taken, count_bits(simd, bits)));
 
-        for row in rows.start.max(LANES * at)..rows.end.min(LANES * (at + 1)) {
-            let distances = block[row % LANES];
-            let whole = simd.add(simd.doubles(distances), simd.load(&whole_firsts));
+        let wanted = rows.start.max(LANES * at)..rows.end.min(LANES * (at + 1));
+        let (early, block) = block.split_at((wanted.start - LANES * at).min(LANES));
+        for &residuals in early {
+            predictors.next(simd, residuals, &mut bits);
+        }
+        for (out, &residuals) in
+            out[wanted.start - rows.start..][..wanted.len()].iter_mut().zip(block)
+        {
+            let distances = predictors.next(simd, residuals, &mut bits);
+            let whole = simd.add(simd.doubles(distances), whole_firsts);
             let mut numbers = simd.over_power(whole, powers);
-            if of.rounded != 0 {
+            if ROUNDED {
                 numbers = simd.select(of.rounded, simd.through_single(numbers), numbers);
             }
-            if of.singles != 0 {
+            if OTHERS {
                 let bits = simd.plus32(distances, simd.load32(&single_firsts));
-                numbers = simd.select(of.singles, simd.singles(bits), numbers);
-            }
-            if of.plain != 0 {
                 let integers = simd.plus(simd.extended(distances), simd.load(&of.firsts));
+                numbers = simd.select(of.singles, simd.singles(bits), numbers);
                 numbers = simd.select(of.plain, integers, numbers);
             }
-            out[row - rows.start] = simd.store(numbers);
+            *out = simd.store(numbers);
         }
     }
-    let beyond = simd.minus32(simd.splat32(2 * MAX_DISTANCE - 1), seen);
-    for lane in lanes_in(simd.negative32(simd.or32(seen, beyond))) {
-        of.decode_far(lane, places, rows.clone(), out);
-    }
+    let beyond = simd.minus32(simd.splat32(2 * MAX_DISTANCE - 1), predictors.seen);
+    simd.negative32(simd.or32(predictors.seen, beyond)) & of.lanes
 }
 
-kernel!(
-    /// Replaces `out` by a mask of the lanes that have a value in each of these rows.
-    pub fn present(places: &[Places], rows: Range<usize>, out: &mut Vec<u16>) = present
-);
-
+/// How many of its 16 low bits each lane has set. The others are not.
 #[inline(always)]
-fn present<S: Simd>(simd: S, places: &[Places], rows: Range<usize>, out: &mut Vec<u16>) {
-    out.resize(rows.len(), 0);
-    for (mask, row) in out.iter_mut().zip(rows) {
-        let by = simd.splat32(31 - (row % LANES) as i32);
-        *mask = simd.negative32(simd.left32(simd.load32(&places[row / LANES]), by));
+fn count_bits<S: Simd>(simd: S, mut bits: S::Narrow) -> S::Narrow {
+    for (by, mask) in [(1, 0x5555), (2, 0x3333), (4, 0x0f0f), (8, 0x00ff)] {
+        let (upper, mask) = (simd.right32(bits, simd.splat32(by)), simd.splat32(mask));
+        bits = simd.plus32(simd.and32(bits, mask), simd.and32(upper, mask));
+    }
+    bits
+}
+
+/// The predictor of each lane, as it goes from row to row.
+struct Predictors<S: Simd> {
+    /// All ones in the lanes of the mean, in those of the line, and in all but those of the centre.
+    mean: S::Narrow,
+    linear: S::Narrow,
+    moves: S::Narrow,
+    /// The last value, the one before it less the last, and all the bits that any last value has had.
+    last: S::Narrow,
+    fall: S::Narrow,
+    seen: S::Narrow,
+}
+
+impl<S: Simd> Predictors<S> {
+    #[inline(always)]
+    fn new(simd: S, of_lanes: &[i32; LANES]) -> Self {
+        let (mut all, zero) = ([[0; LANES]; 3], simd.splat32(0));
+        for (lane, &own) in of_lanes.iter().enumerate() {
+            all[0][lane] = -i32::from(own == Predictor::Mean as i32);
+            all[1][lane] = -i32::from(own == Predictor::Linear as i32);
+            all[2][lane] = -i32::from(own != Predictor::Centre as i32);
+        }
+        let (mean, linear) = (simd.load32(&all[0]), simd.load32(&all[1]));
+        Self { mean, linear, moves: simd.load32(&all[2]), last: zero, fall: zero, seen: zero }
+    }
+
+    /// The values of the next row, in the lanes that have the lowest of some `bits`, which it takes away.
+    #[inline(always)]
+    fn next(&mut self, simd: S, residuals: S::Narrow, bits: &mut S::Narrow) -> S::Narrow {
+        let one = simd.splat32(1);
+        let half = simd.and32(simd.right32(self.fall, one), self.mean);
+        let fall = simd.minus32(simd.minus32(simd.and32(self.fall, self.linear), residuals), half);
+        let values = simd.minus32(self.last, fall);
+        self.fall = simd.select_odd32(*bits, fall, self.fall);
+        self.last = simd.select_odd32(simd.and32(*bits, self.moves), values, self.last);
+        self.seen = simd.or32(self.seen, simd.plus32(self.last, simd.splat32(MAX_DISTANCE)));
+        *bits = simd.right32(*bits, one);
+        values
     }
 }

@@ -1,48 +1,48 @@
-//! Counts, exact sums and extremes of parts of some rows, and tests of their values.
+//! Counts, extremes and sums of integers of parts of some rows, and tests of their values.
 //!
-//! A double is summed exactly by adding it to a large constant, which rounds it to a fixed grid. What was
-//! rounded off is added to a smaller constant in the same way. If nothing is left of any value after the
-//! last, then each total less its constant is exact, and so is the sum of that over the lanes.
+//! Each lane of each band has a total of its own, to which any number of calls may add, as long as their bands
+//! correspond. Totals that are empty are begun. Only at the end are they [reduced](super::Isa::reduce) across lanes.
 
 use std::ops::Range;
 
-use trefoil_exact::rank;
+use trefoil_exact::{rank, unrank};
 
 use super::simd::Simd;
 use super::{LANES, Row};
 
-/// The doubles that make up a sum of values, and a sum of their squares.
-pub const SUM_PARTS: usize = 2;
-#[allow(missing_docs)]
-pub const SQUARE_PARTS: usize = 4;
-/// Magnitudes are taken to lie within this factor of one, so that squares and grids are ordinary doubles.
-const RANGE: f64 = 1e90;
+/// A sum of integers is that of their lower 32 bits, and that of the rest.
+pub const INTEGER_PARTS: usize = 2;
 
 /// Some lanes of neighbouring rows.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct Band {
     pub rows: Range<u32>,
     pub lanes: u16,
 }
 
-/// The parts of some rows that each get a result: each set of lanes, in each band.
+impl Band {
+    /// Its own of all the rows, each with the lanes that count there.
+    #[inline(always)]
+    pub(super) fn of<'a>(
+        &self,
+        rows: &'a [Row],
+        masks: &'a [u16],
+    ) -> impl Iterator<Item = (&'a Row, u16)> {
+        let (own, lanes) = (self.rows.start as usize..self.rows.end as usize, self.lanes);
+        rows[own.clone()].iter().zip(&masks[own]).map(move |(row, mask)| (row, mask & lanes))
+    }
+}
+
+/// The parts of some rows that each get a total: each lane, in each band.
 #[derive(Clone, Copy)]
 pub struct Portions<'a> {
     /// For each row, the lanes that count at all.
     pub masks: &'a [u16],
     #[allow(missing_docs)]
     pub bands: &'a [Band],
-    /// Without any, each of the 16 lanes is a set.
-    pub sets: Option<&'a [u16]>,
-}
-
-impl Portions<'_> {
-    /// The results in each band.
-    #[inline]
-    pub fn width(&self) -> usize {
-        self.sets.map_or(LANES, <[_]>::len)
-    }
+    /// No band has more rows.
+    pub longest: usize,
 }
 
 /// How numbers become the integers by which they are compared.
@@ -69,6 +69,14 @@ impl Order {
         let flips = simd.and(simd.signs(numbers), simd.splat(self.of_negative));
         simd.plus(simd.xor(numbers, flips), simd.splat(self.offset))
     }
+
+    /// The lanes whose keys lie outside a range that is not empty. Keys are turned so that it begins with the least.
+    #[inline(always)]
+    fn outside<S: Simd>(self, simd: S, row: &Row, [least, greatest]: [i64; 2]) -> u16 {
+        let turn = i64::MIN.wrapping_sub(least);
+        let turned = Self { offset: self.offset.wrapping_add_signed(turn), ..self };
+        simd.above(turned.keys(simd, row), simd.splat(greatest.wrapping_add(turn) as u64))
+    }
 }
 
 kernel!(
@@ -84,59 +92,73 @@ fn keep_within<S: Simd>(
     rows: &[Row],
     masks: &mut [u16],
 ) {
+    if let &[only] = ranges
+        && only[0] <= only[1]
+    {
+        for (row, mask) in rows.iter().zip(masks) {
+            *mask &= !order.outside(simd, row, only);
+        }
+        return;
+    }
     for (row, mask) in rows.iter().zip(masks) {
-        let (keys, mut outside) = (order.keys(simd, row), u16::MAX);
-        for &[least, greatest] in ranges {
-            outside &= simd.above(simd.splat(least as u64), keys)
-                | simd.above(keys, simd.splat(greatest as u64));
+        let mut outside = u16::MAX;
+        for &range in ranges.iter().filter(|it| it[0] <= it[1]) {
+            outside &= order.outside(simd, row, range);
         }
         *mask &= !outside;
     }
 }
 
-/// Appends the sum of each set's lanes.
+/// Fills totals up to so many rows, with one number.
 #[inline(always)]
-fn push_totals<S: Simd>(simd: S, lanes: S::Wide, sets: Option<&[u16]>, out: &mut Vec<f64>) {
-    let Some(sets) = sets else {
-        return out.extend_from_slice(&simd.store(lanes).0.map(f64::from_bits));
-    };
-    for &set in sets {
-        out.push(simd.total(simd.select(set, lanes, simd.splat(0))));
+pub(super) fn begin(totals: &mut Vec<Row>, len: usize, number: u64) {
+    totals.reserve(len - totals.len());
+    while totals.len() < len {
+        totals.push(Row([number; LANES]));
     }
 }
 
 kernel!(
-    /// Replaces `out` by how many values each portion has.
-    pub fn count(portions: Portions, out: &mut Vec<u32>) = count
+    /// Adds how many values each portion has.
+    pub fn count(portions: Portions, totals: &mut Vec<Row>) = count
 );
 
 #[inline(always)]
-fn count<S: Simd>(simd: S, portions: Portions, out: &mut Vec<u32>) {
-    out.clear();
-    for band in portions.bands {
-        let masks = &portions.masks[band.rows.start as usize..band.rows.end as usize];
-        if let Some(sets) = portions.sets {
-            for set in sets {
-                let mut count = 0;
-                for mask in masks {
-                    count += (mask & band.lanes & set).count_ones();
-                }
-                out.push(count);
-            }
-            continue;
-        }
-        let (one, mut counts) = (simd.splat(1), simd.splat(0));
-        for mask in masks {
+fn count<S: Simd>(simd: S, portions: Portions, totals: &mut Vec<Row>) {
+    begin(totals, portions.bands.len(), 0);
+    for (band, total) in portions.bands.iter().zip(totals) {
+        let (one, mut counts) = (simd.splat(1), simd.load(total));
+        for mask in &portions.masks[band.rows.start as usize..band.rows.end as usize] {
             counts = simd.select(mask & band.lanes, simd.plus(counts, one), counts);
         }
-        out.extend_from_slice(&simd.store(counts).0.map(|count| count as u32));
+        *total = simd.store(counts);
     }
 }
 
 kernel!(
-    /// Replaces `out` by the greatest key of each portion, after its bits in `flip` have been inverted. That of
+    /// Adds each portion's integers, in [`INTEGER_PARTS`] rows for each band.
+    pub fn sum_integers(rows: &[Row], portions: Portions, totals: &mut Vec<Row>) = sum_integers
+);
+
+#[inline(always)]
+fn sum_integers<S: Simd>(simd: S, rows: &[Row], portions: Portions, totals: &mut Vec<Row>) {
+    begin(totals, INTEGER_PARTS * portions.bands.len(), 0);
+    let (lower, rest) = (simd.splat(u32::MAX.into()), simd.splat(u64::MAX << 32));
+    for (band, [lows, highs]) in portions.bands.iter().zip(totals.as_chunks_mut().0) {
+        let (mut low, mut high) = (simd.load(lows), simd.load(highs));
+        for (row, mask) in band.of(rows, portions.masks) {
+            let terms = simd.select(mask, simd.load(row), simd.splat(0));
+            low = simd.plus(low, simd.and(terms, lower));
+            high = simd.plus(high, simd.or(simd.upper(terms), simd.and(simd.signs(terms), rest)));
+        }
+        (*lows, *highs) = (simd.store(low), simd.store(high));
+    }
+}
+
+kernel!(
+    /// Takes in the greatest key of each portion, after its bits in `flip` have been inverted. That of
     /// no values is the least integer.
-    pub fn greatest(order: Order, flip: i64, rows: &[Row], portions: Portions, out: &mut Vec<i64>) = greatest
+    pub fn greatest(order: Order, flip: i64, rows: &[Row], portions: Portions, totals: &mut Vec<Row>) = greatest
 );
 
 #[inline(always)]
@@ -146,94 +168,77 @@ fn greatest<S: Simd>(
     flip: i64,
     rows: &[Row],
     portions: Portions,
-    out: &mut Vec<i64>,
+    totals: &mut Vec<Row>,
 ) {
-    let (none, flip) = (simd.splat(i64::MIN as u64), simd.splat(flip as u64));
-    out.clear();
-    for band in portions.bands {
-        let (some, mut best) = (band.rows.start as usize..band.rows.end as usize, none);
-        for (row, mask) in rows[some.clone()].iter().zip(&portions.masks[some]) {
-            let keys = simd.xor(order.keys(simd, row), flip);
-            best = simd.select(mask & band.lanes, simd.max(best, keys), best);
+    begin(totals, portions.bands.len(), i64::MIN as u64);
+    for (band, total) in portions.bands.iter().zip(totals) {
+        let mut best = simd.load(total);
+        for (row, mask) in band.of(rows, portions.masks) {
+            let keys = simd.xor(order.keys(simd, row), simd.splat(flip as u64));
+            best = simd.select(mask, simd.max(best, keys), best);
         }
-        match portions.sets {
-            None => out.extend_from_slice(&simd.store(best).0.map(u64::cast_signed)),
-            Some(sets) => {
-                for &set in sets {
-                    out.push(simd.greatest(simd.select(set, best, none)));
-                }
-            }
-        }
+        *total = simd.store(best);
     }
 }
 
 kernel!(
-    /// Replaces `out` by doubles that add up to exactly the sum of each portion: for each band, the first of
-    /// [`SUM_PARTS`] for each set, and then the next. It is false if the values are not all finite, or their
-    /// magnitudes are too far apart.
-    pub fn sum(rows: &[Row], portions: Portions, out: &mut Vec<f64>) -> bool = sum::<_, SUM_PARTS, false>
-);
-
-kernel!(
-    /// The same for their squares, in [`SQUARE_PARTS`]. It is only exact for values that have a [sum](Self::sum).
-    pub fn sum_squares(rows: &[Row], portions: Portions, out: &mut Vec<f64>) -> bool
-        = sum::<_, SQUARE_PARTS, true>
+    /// The same for doubles of which none is NaN or -0, where `flip` has all its bits set or none.
+    pub fn greatest_number(flip: i64, rows: &[Row], portions: Portions, totals: &mut Vec<Row>) = greatest_number
 );
 
 #[inline(always)]
-fn sum<S: Simd, const PARTS: usize, const SQUARES: bool>(
+fn greatest_number<S: Simd>(
     simd: S,
+    flip: i64,
     rows: &[Row],
     portions: Portions,
-    out: &mut Vec<f64>,
-) -> bool {
-    let (zero, magnitude) = (simd.splat(0), simd.splat(i64::MAX as u64));
-    let mut largest = simd.splat((1.0 / RANGE).to_bits());
-    for (row, &mask) in rows.iter().zip(portions.masks) {
-        largest =
-            simd.select(mask, simd.max(largest, simd.and(simd.load(row), magnitude)), largest);
-    }
-    let largest = simd.greatest(largest) as u64;
-    if largest > RANGE.to_bits() {
-        return false;
-    }
-    // Powers of two: above every term, and at least twice as many as there are of those in a portion.
-    let ceiling = 2.0 * f64::from_bits(largest & f64::INFINITY.to_bits());
-    let mut ceiling = if SQUARES { ceiling * ceiling } else { ceiling };
-    let longest = portions.bands.iter().map(|band| band.rows.len()).fold(1, usize::max);
-    let room = (2 * LANES * (1 + usize::from(SQUARES)) * longest.next_power_of_two()) as f64;
-    let mut constants = [zero; PARTS];
-    for constant in &mut constants {
-        *constant = simd.splat((1.5 * room * ceiling).to_bits());
-        ceiling *= room * f64::EPSILON / 2.0;
-    }
-
-    let mut left = zero;
-    out.clear();
-    for band in portions.bands {
-        let (some, mut totals) = (band.rows.start as usize..band.rows.end as usize, constants);
-        for (row, mask) in rows[some.clone()].iter().zip(&portions.masks[some]) {
-            let mut terms = simd.select(mask & band.lanes, simd.load(row), zero);
-            if SQUARES {
-                let squares = simd.mul(terms, terms);
-                let errors = simd.mul_add(terms, terms, simd.sub(zero, squares));
-                (terms, left) = (squares, simd.or(left, add(simd, errors, &mut totals[1..])));
+    totals: &mut Vec<Row>,
+) {
+    begin(totals, portions.bands.len(), i64::MIN as u64);
+    // Minus infinity or a NaN, either of which loses to any number.
+    let none = simd.splat(unrank(i64::MIN ^ flip).to_bits());
+    for (band, total) in portions.bands.iter().zip(totals) {
+        let mut best = none;
+        if flip == 0 {
+            for (row, mask) in band.of(rows, portions.masks) {
+                best = simd.select(mask, simd.larger(best, simd.load(row)), best);
             }
-            left = simd.or(left, add(simd, terms, &mut totals));
+        } else {
+            for (row, mask) in band.of(rows, portions.masks) {
+                best = simd.select(mask, simd.smaller(best, simd.load(row)), best);
+            }
         }
-        for (total, constant) in totals.into_iter().zip(constants) {
-            push_totals(simd, simd.sub(total, constant), portions.sets, out);
-        }
+        let keys = Order::new(true).keys(simd, &simd.store(best));
+        *total = simd.store(simd.max(simd.load(total), simd.xor(keys, simd.splat(flip as u64))));
     }
-    simd.above(simd.and(left, magnitude), zero) == 0
 }
 
-/// Adds as much of each term to each total in turn as its grid takes, and gives what is left.
+/// How the totals of several lanes become one.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub enum Reduction {
+    SumOfIntegers,
+    SumOfDoubles,
+    GreatestInteger,
+}
+
+kernel!(
+    /// Replaces the first lanes of each row by what each of some sets of lanes comes to.
+    pub fn reduce(how: Reduction, sets: &[u16], rows: &mut [Row]) = reduce
+);
+
 #[inline(always)]
-fn add<S: Simd>(simd: S, mut terms: S::Wide, totals: &mut [S::Wide]) -> S::Wide {
-    for total in totals {
-        let next = simd.add(*total, terms);
-        (*total, terms) = (next, simd.sub(terms, simd.sub(next, *total)));
+fn reduce<S: Simd>(simd: S, how: Reduction, sets: &[u16], rows: &mut [Row]) {
+    let none = if matches!(how, Reduction::GreatestInteger) { i64::MIN as u64 } else { 0 };
+    for row in rows {
+        let all = simd.load(row);
+        for (out, &set) in row.0.iter_mut().zip(sets) {
+            let own = simd.select(set, all, simd.splat(none));
+            *out = match how {
+                Reduction::SumOfIntegers => simd.integer_total(own) as u64,
+                Reduction::SumOfDoubles => simd.total(own).to_bits(),
+                Reduction::GreatestInteger => simd.greatest(own) as u64,
+            };
+        }
     }
-    terms
 }

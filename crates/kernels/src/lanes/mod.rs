@@ -43,9 +43,11 @@ mod avx2;
 mod avx512;
 mod decode;
 mod fold;
+mod places;
 mod portable;
 mod simd;
 mod stretch;
+mod sums;
 #[cfg(test)]
 mod tests;
 mod unpack;
@@ -53,9 +55,12 @@ mod unpack;
 use std::sync::OnceLock;
 
 pub use arithmetic::{Arithmetic, Step};
-pub use decode::{Places, Sequences, number};
-pub use fold::{Band, Order, Portions, SQUARE_PARTS, SUM_PARTS};
+pub use decode::{Sequences, Take, number};
+pub use fold::{Band, INTEGER_PARTS, Order, Portions, Reduction};
+pub use places::Places;
 pub use stretch::Stretch;
+pub use sums::{SQUARE_PARTS, SUM_PARTS, Sums};
+pub use unpack::SmallIntegers;
 pub(crate) use unpack::read_start;
 
 /// How many sequences lie side by side.

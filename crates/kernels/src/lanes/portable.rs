@@ -64,6 +64,8 @@ impl Simd for Portable {
         xor32 = a ^ b,
         left32 = a << b,
         right32 = a >> b,
+        min32 = a.min(b),
+        max32 = a.max(b),
     );
 
     #[inline(always)]
@@ -135,6 +137,16 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn upper(self, a: Self::Wide) -> Self::Wide {
+        a.map(|bits| bits >> 32)
+    }
+
+    #[inline(always)]
+    fn integer_total(self, a: Self::Wide) -> i64 {
+        a.into_iter().fold(0, u64::wrapping_add) as i64
+    }
+
+    #[inline(always)]
     fn greatest(self, a: Self::Wide) -> i64 {
         a.into_iter().map(u64::cast_signed).fold(i64::MIN, i64::max)
     }
@@ -152,6 +164,11 @@ impl Simd for Portable {
     #[inline(always)]
     fn extended(self, a: Self::Narrow) -> Self::Wide {
         a.map(|integer| i64::from(integer) as u64)
+    }
+
+    #[inline(always)]
+    fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
+        from_fn(|lane| b[lane] ^ (a[lane] ^ b[lane]) & -(by[lane] & 1))
     }
 
     #[inline(always)]

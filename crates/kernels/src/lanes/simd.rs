@@ -54,6 +54,10 @@ pub trait Simd: Copy {
     fn above(self, a: Self::Wide, b: Self::Wide) -> u16;
     /// All ones in the lanes that are negative.
     fn signs(self, a: Self::Wide) -> Self::Wide;
+    /// The upper 32 bits of each lane, unsigned.
+    fn upper(self, a: Self::Wide) -> Self::Wide;
+    /// The sum of the lanes.
+    fn integer_total(self, a: Self::Wide) -> i64;
     /// The greatest of the lanes.
     fn greatest(self, a: Self::Wide) -> i64;
 
@@ -75,6 +79,10 @@ pub trait Simd: Copy {
     /// Each lane shifted by its own count, which is below 32. A shift to the right keeps the sign.
     fn left32(self, a: Self::Narrow, by: Self::Narrow) -> Self::Narrow;
     fn right32(self, a: Self::Narrow, by: Self::Narrow) -> Self::Narrow;
+    fn min32(self, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow;
+    fn max32(self, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow;
+    /// `a` in the lanes where `by` is odd, and `b` in the others.
+    fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow;
     /// The lanes that are negative.
     fn negative32(self, a: Self::Narrow) -> u16;
     /// The first few of some integers, spread over the lanes of the mask. The other lanes have anything.
@@ -88,12 +96,12 @@ pub trait Simd: Copy {
     /// Each field in the low bits of its lane, with anything above them.
     fn read_fields(self, fields: Self::Fields, from: &[u8; 64]) -> Self::Narrow;
 
-    /// Lists the set bits of a word of 56, each as its position plus `base`, modulo 256. That is a
+    /// Lists the set bits of a word, each as its position plus `base`, modulo 256. That is a
     /// multiple of 8. The rest of `out` has anything.
     #[inline(always)]
     fn list_bits(self, word: u64, base: u8, out: &mut [u8; 64]) {
         let mut len = 0;
-        for (at, byte) in word.to_le_bytes().into_iter().enumerate().take(7) {
+        for (at, byte) in word.to_le_bytes().into_iter().enumerate() {
             let base = u64::from_le_bytes([base.wrapping_add(8 * at as u8); 8]);
             out[len..len + 8].copy_from_slice(&(SET_BITS[usize::from(byte)] | base).to_le_bytes());
             len += byte.count_ones() as usize;

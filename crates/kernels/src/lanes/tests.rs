@@ -32,7 +32,7 @@ fn sequence(rng: &mut StdRng, len: usize) -> Vec<i64> {
 #[test]
 fn lanes_have_the_numbers_that_were_packed() {
     let (mut rng, mut decoded) = (StdRng::seed_from_u64(1), 0);
-    let mut sequences = Sequences::default();
+    let (mut sequences, mut places) = (Sequences::default(), Places::default());
     for _ in 0..1_500 {
         let rng = &mut rng;
         let (ty, len) =
@@ -40,44 +40,66 @@ fn lanes_have_the_numbers_that_were_packed() {
         let (mut packer, mut bytes, mut runs) = (Packer::default(), Vec::new(), Vec::new());
         for _ in 0..rng.random_range(1..=LANES) {
             let share = *[1.0, 0.95, 0.3].choose(rng).unwrap();
-            let rows = Vec::from_iter((0..len).filter(|_| rng.random_bool(share)));
+            let sure = rng.random_range(0..len);
+            let rows = Vec::from_iter((0..len).filter(|&it| it == sure || rng.random_bool(share)));
             let integers = sequence(rng, rows.len());
             packer.push(&integers);
-            runs.push((rows, integers, *ladder(ty).choose(rng).unwrap(), rng.random_bool(0.8)));
+            runs.push((
+                rows,
+                integers,
+                rng.random_range(0..ladder(ty).len()),
+                rng.random_bool(0.8),
+            ));
         }
         packer.finish(&mut bytes);
         let end = rng.random_range(1..=len);
-        let wanted = rng.random_range(0..end)..end;
-        for isa in Isa::all() {
-            let (mut pack, mut expected) = (Unpacker::new(&bytes).unwrap(), Vec::new());
-            let mut places = vec![Places::default(); end.div_ceil(LANES)];
-            let mut masks = vec![0; wanted.len()];
+        let (first, split) = (rng.random_range(0..end), rng.random_range(0..=runs.len()));
+        let scales = Vec::from_iter(runs.iter().map(|it| it.2 as i32));
+        let takes = Vec::from_iter(runs.iter().map(|(rows, _, _, is_wanted)| Take {
+            len: rows.len() as u32,
+            count: if *is_wanted { rows.partition_point(|&row| row < end) as u32 } else { 0 },
+        }));
+        let taken = Vec::from_iter(runs.iter().zip(&takes).filter(|it| it.1.count > 0));
+        for isa in Isa::all().filter(|_| !taken.is_empty()) {
+            let mut pack = Unpacker::new(&bytes).unwrap();
+            let (mut refused, mut lane) = (0, 0);
             sequences.clear();
-            for (lane, (rows, integers, scale, is_wanted)) in runs.iter().enumerate() {
-                let count = rows.partition_point(|&row| row < end);
-                if count == 0 || !is_wanted {
-                    pack.skip(rows.len());
-                    continue;
+            for some in [0..split, split..runs.len()] {
+                let (takes, scales) = (&takes[some.clone()], (&scales[some], ty));
+                refused |= isa.take(&mut pack, takes, scales, lane, &mut sequences).unwrap();
+                lane += takes.iter().filter(|it| it.count > 0).count();
+            }
+            let (mut masks, mut expected) = (vec![0; end], Vec::new());
+            for (lane, ((rows, integers, scale, _), take)) in taken.iter().enumerate() {
+                let rows = &rows[..take.count as usize];
+                places.set(lane, rows[0] as u32..rows[rows.len() - 1] as u32 + 1);
+                for [row, next] in rows.array_windows() {
+                    match next - row {
+                        2 => places.leave_out_one(lane, *row as u32 + 1),
+                        _ => places.leave_out(lane, *row as u32 + 1..*next as u32),
+                    }
                 }
-                let is_taken =
-                    sequences.take(isa, (&mut pack, rows.len(), count), lane, (*scale, ty));
-                for (&row, &integer) in rows[..count].iter().zip(integers) {
-                    places[row / LANES][lane] |= 1 << (row % LANES);
-                    let Some(row) = row.checked_sub(wanted.start) else { continue };
+                for (&row, &integer) in rows.iter().zip(integers) {
                     masks[row] |= 1 << lane;
-                    let cell = scale.cell(integer);
+                    let cell = ladder(ty)[*scale].cell(integer);
                     let number = if ty == Int64 { cell } else { float(ty, cell).to_bits() };
-                    expected.extend(is_taken.unwrap().then_some((row, lane, number)));
+                    expected.extend((refused >> lane & 1 == 0).then_some((row, lane, number)));
                 }
             }
-            let (mut out, mut present) = (vec![Row::default(); wanted.len()], Vec::new());
-            isa.decode(&sequences, &places, wanted.clone(), &mut out);
-            isa.present(&places, wanted.clone(), &mut present);
-            assert_eq!(present, masks, "{isa:?}");
-            for (row, lane, number) in expected {
-                assert_eq!(out[row].0[lane], number, "{isa:?}, row {row}, lane {lane}");
+            let rows = places.rows();
+            let first = first.clamp(rows.start, rows.end);
+            let (mut out, mut present) = (vec![Row::default(); rows.end - first], Vec::new());
+            isa.present(&mut places, rows.clone(), first, &mut present);
+            let are_decimals = isa.decode(&sequences, &places, first..rows.end, &mut out);
+            assert_eq!(present, masks[first..rows.end], "{isa:?}");
+            for (row, lane, number) in expected.into_iter().filter(|it| it.0 >= first) {
+                assert_eq!(out[row - first].0[lane], number, "{isa:?}, row {row}, lane {lane}");
+                let is_decimal =
+                    number == 0 || (1e-9..5e15).contains(&f64::from_bits(number).abs());
+                assert!(is_decimal || !are_decimals);
                 decoded += 1;
             }
+            places.clear(rows);
         }
     }
     assert!(decoded > 100_000);
@@ -96,9 +118,37 @@ fn a_damaged_pack_never_panics() {
             else {
                 continue;
             };
-            let scale = (ladder(Float64)[1], Float64);
-            (0..3).find(|&lane| sequences.take(isa, (&mut pack, 48, 48), lane, scale).is_none());
-            isa.decode(&sequences, &[[0xffff; LANES]; 3], 0..48, &mut [Row::default(); 48]);
+            SmallIntegers::default().read_with(isa, &mut pack.clone(), 48, true);
+            isa.take(
+                &mut pack,
+                &[Take { len: 48, count: 48 }; 3],
+                (&[1; 3], Float64),
+                0,
+                &mut sequences,
+            );
+            let mut places = Places::default();
+            (0..3).for_each(|lane| places.set(lane, 0..48));
+            isa.present(&mut places, 0..48, 0, &mut Vec::new());
+            isa.decode(&sequences, &places, 0..48, &mut [Row::default(); 48]);
+        }
+    }
+}
+
+#[test]
+fn small_integers_and_counts_are_those_that_were_packed() {
+    let (mut rng, mut small) = (StdRng::seed_from_u64(5), SmallIntegers::default());
+    for _ in 0..1_000 {
+        let (len, shift) = (rng.random_range(0..200), rng.random_range(0..32));
+        let integers = Vec::from_iter(sequence(&mut rng, len).into_iter().map(|it| it as i32));
+        let counts = Vec::from_iter(integers.iter().map(|&it| (it as u32 >> shift) as i32));
+        let (mut packer, mut bytes) = (Packer::default(), Vec::new());
+        packer.push(&Vec::from_iter(integers.iter().map(|&it| it.into())));
+        packer.push_counts(counts.iter().map(|&it| it as u32));
+        packer.finish(&mut bytes);
+        for isa in Isa::all() {
+            let mut pack = Unpacker::new(&bytes).unwrap();
+            assert_eq!(small.read_with(isa, &mut pack, len, false).unwrap(), integers);
+            assert_eq!(small.read_with(isa, &mut pack, len, true).unwrap(), counts);
         }
     }
 }
@@ -116,52 +166,108 @@ fn doubles(rng: &mut StdRng, len: usize) -> (Vec<Row>, Vec<u16>, bool) {
     (rows, (0..len).map(|_| rng.random::<u16>() | rng.random::<u16>()).collect(), is_odd)
 }
 
+/// Takes some totals, reduced to sets, off the exact sums that they should be.
+fn take_off(isa: Isa, sums: &mut Sums, sets: &[u16], exact: &mut [Sum]) {
+    sums.drain(isa, |rows, parts| {
+        isa.reduce(Reduction::SumOfDoubles, sets, rows);
+        for (at, sum) in exact.iter_mut().enumerate() {
+            let own = &rows[at / sets.len() * parts..][..parts];
+            own.iter().for_each(|row| sum.add(-f64::from_bits(row.0[at % sets.len()])));
+        }
+    });
+}
+
 #[test]
-fn folds_are_those_of_each_value_in_turn() {
+fn totals_of_several_calls_are_those_of_each_value_in_turn() {
     let mut rng = StdRng::seed_from_u64(3);
-    for _ in 0..600 {
+    for _ in 0..200 {
         let rng = &mut rng;
-        let len = rng.random_range(0..400u32);
-        let (rows, masks, is_odd) = doubles(rng, len as usize);
+        let (len, calls) = *[(0, 1), (3, 40), (20, 20), (400, 2)].choose(rng).unwrap();
+        let strips = Vec::from_iter((0..calls).map(|_| doubles(rng, len as usize)));
         let mut band = |_| {
             let start = rng.random_range(0..=len);
             Band { rows: start..rng.random_range(start..=len), lanes: rng.random::<u16>() | 0xff }
         };
         let bands = Vec::from_iter((0..3).map(&mut band));
-        let some = rng.random_bool(0.5).then(|| [rng.random(), u16::MAX, 0]);
-        let portions =
-            Portions { masks: &masks, bands: &bands, sets: some.as_ref().map(|it| &it[..]) };
-        let sets = some.map_or(Vec::from_iter((0..LANES).map(|lane| 1 << lane)), Vec::from);
+        let longest = bands.iter().map(|it| it.rows.len()).fold(1, usize::max);
+        let sets = [rng.random(), u16::MAX, 0, 1 << rng.random_range(0..LANES)];
+        let values_of =
+            |(rows, masks, _): &(Vec<Row>, Vec<u16>, bool), at: usize| {
+                let (band, set) = (&bands[at / sets.len()], sets[at % sets.len()]);
+                let own = band.of(rows, masks);
+                Vec::from_iter(own.flat_map(|(row, mask)| {
+                    lanes_in(mask & set).map(|it| f64::from_bits(row.0[it]))
+                }))
+            };
+        let cells = bands.len() * sets.len();
         for isa in Isa::all() {
-            let (mut counts, mut least, mut integers, mut sums, mut squares) = Default::default();
-            isa.count(portions, &mut counts);
-            isa.greatest(Order::new(true), !0, &rows, portions, &mut least);
-            isa.greatest(Order::new(false), 0, &rows, portions, &mut integers);
-            let has_sums = isa.sum(&rows, portions, &mut sums);
-            let has_squares = has_sums && isa.sum_squares(&rows, portions, &mut squares);
-            assert!(has_squares || is_odd);
-            for at in 0..bands.len() * sets.len() {
-                let (band, set) = (at / sets.len(), at % sets.len());
-                let (own, lanes) = (bands[band].rows.clone(), bands[band].lanes & sets[set]);
-                let values = Vec::from_iter(own.flat_map(|row| {
-                    let (mask, row) = (masks[row as usize], rows[row as usize]);
-                    lanes_in(mask & lanes).map(move |lane| f64::from_bits(row.0[lane]))
-                }));
-                assert_eq!(counts[at] as usize, values.len());
-                assert_eq!(!least[at], values.iter().map(|&it| rank(it)).fold(i64::MAX, i64::min));
-                let bits = values.iter().map(|it| it.to_bits() as i64);
-                assert_eq!(integers[at], bits.fold(i64::MIN, i64::max));
-                let excess = |terms: Vec<f64>, out: &[f64], parts: usize| {
-                    let mut sum = Sum::default();
-                    terms.into_iter().for_each(|term| sum.add(term));
-                    (0..parts)
-                        .for_each(|part| sum.add(-out[(band * parts + part) * sets.len() + set]));
-                    sum.value()
-                };
-                assert!(!has_sums || excess(values.clone(), &sums, SUM_PARTS) == 0.0, "{isa:?}");
-                let terms = values.iter().flat_map(|it| [it * it, it.mul_add(*it, -(it * it))]);
-                assert!(!has_squares || excess(terms.collect(), &squares, SQUARE_PARTS) == 0.0);
+            let [mut counts, mut least, mut integers, mut integer_sums] = Default::default();
+            let mut sums = [(); 2].map(|()| (Sums::default(), vec![Sum::default(); cells]));
+            sums[1].0.reset(true);
+            for strip @ (rows, masks, is_odd) in &strips {
+                let portions = Portions { masks, bands: &bands, longest };
+                isa.count(portions, &mut counts);
+                isa.greatest(Order::new(true), !0, rows, portions, &mut least);
+                isa.greatest(Order::new(false), 0, rows, portions, &mut integers);
+                isa.sum_integers(rows, portions, &mut integer_sums);
+                for (are_squares, (sums, exact)) in [false, true].into_iter().zip(&mut sums) {
+                    if !sums.add(isa, rows, portions) {
+                        take_off(isa, sums, &sets, exact);
+                        if !sums.begin(isa, rows, portions) {
+                            assert!(is_odd);
+                            break;
+                        }
+                    }
+                    for (at, sum) in exact.iter_mut().enumerate() {
+                        for it in values_of(strip, at) {
+                            let squared = [it * it, it.mul_add(it, -(it * it))];
+                            sum.add_all(&if are_squares { squared } else { [it, 0.0] });
+                        }
+                    }
+                }
             }
+            for (mut sums, mut exact) in sums {
+                take_off(isa, &mut sums, &sets, &mut exact);
+                assert!(exact.iter().all(|it| it.value() == 0.0), "{isa:?}");
+            }
+            [&mut counts, &mut integer_sums]
+                .into_iter()
+                .for_each(|it| isa.reduce(Reduction::SumOfIntegers, &sets, it));
+            [&mut least, &mut integers]
+                .into_iter()
+                .for_each(|it| isa.reduce(Reduction::GreatestInteger, &sets, it));
+            for at in 0..cells {
+                let (band, set) = (at / sets.len(), at % sets.len());
+                let values = Vec::from_iter(strips.iter().flat_map(|it| values_of(it, at)));
+                let bits = values.iter().map(|it| it.to_bits() as i64);
+                let of = |totals: &[Row], row: usize| totals[row].0[set] as i64;
+                assert_eq!(of(&counts, band), values.len() as i64);
+                assert_eq!(
+                    !of(&least, band),
+                    values.iter().map(|&it| rank(it)).fold(i64::MAX, i64::min)
+                );
+                assert_eq!(of(&integers, band), bits.clone().fold(i64::MIN, i64::max));
+                let [low, high] = [0, 1].map(|part| i128::from(of(&integer_sums, 2 * band + part)));
+                assert_eq!(low + (high << 32), bits.map(i128::from).sum());
+            }
+        }
+    }
+}
+
+#[test]
+fn plain_numbers_have_the_same_extremes_by_either_kernel() {
+    let mut rng = StdRng::seed_from_u64(6);
+    for (len, flip) in (0..50).zip([0, -1].into_iter().cycle()) {
+        let (rows, mut masks, _) = doubles(&mut rng, len);
+        let ranges = [[i64::MIN, rank(-0.0) - 1], [rank(0.0), rank(f64::INFINITY)]];
+        Isa::chosen().keep_within(Order::new(true), &ranges, &rows, &mut masks);
+        let bands = [0, 1, len].map(|end| Band { rows: 0..end.min(len) as u32, lanes: 0x7fff });
+        let portions = Portions { masks: &masks, bands: &bands, longest: len };
+        for isa in Isa::all() {
+            let [mut quick, mut general] = Default::default();
+            isa.greatest_number(flip, &rows, portions, &mut quick);
+            isa.greatest(Order::new(true), flip, &rows, portions, &mut general);
+            assert_eq!(quick, general, "{isa:?}");
         }
     }
 }
@@ -178,7 +284,8 @@ fn tests_and_arithmetic_are_those_of_each_value() {
         for isa in Isa::all() {
             let (mut kept, mut out, mut are_usual) = (masks.clone(), rows.clone(), true);
             isa.keep_within(Order::new(true), &ranges, &rows, &mut kept);
-            let is_computed = isa.compute(&arithmetic, &rows, &masks, &mut out);
+            let is_computed = isa.are_usual(&rows, &masks);
+            isa.compute(&arithmetic, &rows, &mut out);
             for (row, lane) in (0..len).flat_map(|row| (0..LANES).map(move |lane| (row, lane))) {
                 let (value, counts) =
                     (f64::from_bits(rows[row].0[lane]), masks[row] >> lane & 1 == 1);

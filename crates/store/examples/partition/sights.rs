@@ -1,6 +1,6 @@
 //! What a row costs a panel that is seen for the first time, and that no summary serves.
 
-use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use trefoil_exact::rank;
@@ -8,48 +8,63 @@ use trefoil_fleet::data::Fleet;
 use trefoil_model::{
     Condition, Filter, Function, Grid, Grouping, Measure, Stamp, TagSet, TimeRange, ValueSet,
 };
-use trefoil_store::{Cache, View};
+use trefoil_store::{Aggregate, Cache, View};
 
 use crate::workload::{SECOND, START, position};
-use crate::{Arguments, quickest};
+use crate::{Arguments, timed};
 
 /// So many seconds are merged at once, when as many again have passed.
 const SPELL: i64 = 300;
 /// One sensor in so many is read, each by a query of its own.
 const SENSOR_STRIDE: usize = 11;
+const NOW: Stamp = Stamp(i64::MAX);
 
 pub fn measure(view: &View, fleet: &Fleet, arguments: &Arguments) -> Result<()> {
     let merged = (arguments.seconds / SPELL - 1) * SPELL;
-    let between = |from, to| TimeRange {
-        first: (START + from) * SECOND,
-        last: (START + to) * SECOND - 1,
-    };
+    let between =
+        |from, to| TimeRange { first: (START + from) * SECOND, last: (START + to) * SECOND - 1 };
     let cache = Cache::new(crate::CACHE_BYTES).without_tiles();
     let times = [between(0, merged), between(merged, arguments.seconds)];
     let site = &fleet.sites[fleet.turbines[fleet.turbines.len() / 2].site].name;
-    println!("  {:<28}{:>10}{:>10}{:>10}{:>10}", "ns a row", "merged", "flushed", "a site", "");
-    for (name, grouping) in panels().into_iter().filter(|it| it.0.starts_with(&arguments.query)) {
-        print!("  {name:<28}");
-        let aggregate = grouping.into();
-        for (site, time) in [None, Some(site)].into_iter().flat_map(|it| times.map(|at| (it, at))) {
-            let (mut nanoseconds, mut rows) = (0, 0);
-            for sensor in fleet.sensors.iter().step_by(SENSOR_STRIDE) {
-                let only = |tag, name: &str| (position(tag), TagSet::of([name.into()]));
-                let mut tags = BTreeMap::from([only("sensor", &sensor.name)]);
-                tags.extend(site.map(|site| only("site", site)));
-                let filter = Filter { time, tags: tags.into_iter().collect(), ..Filter::default() };
-                for batch in view.scan(Stamp(i64::MAX), &filter, &[0])?.into_iter().flatten() {
-                    rows += batch?.num_rows();
-                }
-                let (time, ()) = quickest(arguments.repeats, || {
-                    let mut work =
-                        view.aggregate(Stamp(i64::MAX), &filter, &aggregate, Some(&cache))?;
+    let sensors = || fleet.sensors.iter().step_by(SENSOR_STRIDE);
+    let only = |tag, name: &str| (position(tag), TagSet::of([name.into()]));
+    let mut filters = Vec::new();
+    for (site, time) in [None, Some(site)].into_iter().flat_map(|it| times.map(|at| (it, at))) {
+        for sensor in sensors() {
+            let tags =
+                site.map(|it| only("site", it)).into_iter().chain([only("sensor", &sensor.name)]);
+            let filter = Filter { time, tags: tags.collect(), ..Filter::default() };
+            let batches = view.scan(NOW, &filter, &[0])?.into_iter().flatten();
+            let rows = batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<usize>>()?;
+            filters.push((filter, rows));
+        }
+    }
+
+    let panels = panels().into_iter().filter(|it| it.0.starts_with(&arguments.query));
+    let with_times =
+        |(name, grouping)| (name, Aggregate::from(grouping), vec![Duration::MAX; filters.len()]);
+    let mut panels = Vec::from_iter(panels.map(with_times));
+    for _ in 0..arguments.repeats {
+        for (_, aggregate, quickest) in &mut panels {
+            for ((filter, _), quickest) in filters.iter().zip(quickest) {
+                let mut time = Duration::ZERO;
+                timed(&mut time, || {
+                    let mut work = view.aggregate(NOW, filter, aggregate, Some(&cache))?;
                     while work.step()?.is_none() {}
-                    Ok(())
+                    anyhow::Ok(())
                 })?;
-                nanoseconds += time.as_nanos();
+                *quickest = time.min(*quickest);
             }
-            print!("{:>10.2}", nanoseconds as f64 / rows as f64);
+        }
+    }
+    println!("  {:<28}{:>10}{:>10}{:>20}", "ns a row", "merged", "flushed", "the same of a site");
+    for (name, _, quickest) in panels {
+        print!("  {name:<28}");
+        for (times, filters) in
+            quickest.chunks(sensors().len()).zip(filters.chunks(sensors().len()))
+        {
+            let rows = filters.iter().map(|it| it.1).sum::<usize>();
+            print!("{:>10.2}", times.iter().sum::<Duration>().as_nanos() as f64 / rows as f64);
         }
         println!();
     }

@@ -31,7 +31,7 @@ impl Backlog {
         let most = self.len + LANES * (rows.len() + 1);
         self.values.resize(self.values.len().max(most), 0);
         let (values, mut len) = (&mut self.values[..], self.len);
-        for (band, first) in bands.all.iter().zip(&bands.firsts) {
+        for (band, first) in bands.iter() {
             let own = band.rows.start as usize..band.rows.end as usize;
             for (set, group) in bands.sets.iter().zip(&bands.set_groups) {
                 let (start, lanes) = (len, set & band.lanes);
@@ -49,7 +49,7 @@ impl Backlog {
                     }
                     len += taken;
                 }
-                let piece = [*first as u32 + group, start as u32, len as u32];
+                let piece = [first as u32 + group, start as u32, len as u32];
                 self.pieces.extend((len > start).then_some(piece));
             }
         }

@@ -1,9 +1,9 @@
 //! Which cell of a partial aggregate each reading of a [strip](crate::strip) belongs in.
 //!
-//! A cell is an interval and a group. Rows that lie in one interval are a *band*, and neighbouring lanes of one
-//! group are a *set*. So a strip is added with one update of each state for each set of each band.
+//! A cell is an interval and a group. Rows that lie in one interval are a *band*, and the lanes of one
+//! group are a *set*. So a strip is added with at most one update of each state for each set of each band.
 
-use trefoil_kernels::lanes::{Band, LANES, Portions, lanes_in};
+use trefoil_kernels::lanes::{Band, Isa, LANES, Portions, Reduction, Row, lanes_in};
 use trefoil_model::TimeRange;
 
 use super::groups::Groups;
@@ -15,55 +15,172 @@ const MAX_SETS: usize = 4;
 
 #[derive(Default)]
 pub struct Bands {
-    pub all: Vec<Band>,
-    /// The first cell of each one's interval.
-    pub firsts: Vec<usize>,
+    cuts: Cuts,
+    /// The group of each lane. A lane that the strip does not use has that of another.
+    pub groups: [u32; LANES],
     /// The lanes of each set, and its group.
     pub sets: Vec<u16>,
     pub set_groups: Vec<u32>,
-    /// The group of each lane.
-    pub groups: Vec<u32>,
+    /// Those of the next strip, until they are known to differ.
+    next: Cuts,
+    /// Any strip with this time, first span, step and length has these cuts.
+    pattern: Option<(TimeRange, TimeRange, i64, usize)>,
+}
+
+#[derive(Default)]
+struct Cuts {
+    bands: Vec<Band>,
+    /// The first cell of each one's interval.
+    firsts: Vec<usize>,
+    longest: usize,
     /// The position of the interval that was last found.
     interval: usize,
 }
 
 impl Bands {
-    /// Cuts up a strip, and takes out its readings that are not in `time`.
+    /// For another partial aggregate.
+    pub fn clear(&mut self) {
+        self.pattern = None;
+        self.sets.clear();
+    }
+
+    /// Cuts up a strip, and takes out its readings that are not in `time`. If any lane of any band then has
+    /// another cell than before, `settle` is called first.
+    #[inline]
     pub fn find(
         &mut self,
         (strip, time_of): (&mut Strip, TimeOf),
         time: TimeRange,
-        (partial, groups): (&Partial, &Groups),
+        (partial, groups): (&mut Partial, &Groups),
+        settle: impl FnOnce(&Self, &mut Partial),
     ) {
-        self.all.clear();
-        self.firsts.clear();
-        let mut row = 0;
-        while let Some(span) = strip.spans.get(row) {
-            if strip.present[row] == 0 || !span.overlaps(time) {
-                (strip.present[row], row) = (0, row + 1);
-                continue;
-            }
-            let within = self.interval_at(span.first.max(time.first), partial).intersect(time);
-            let is_within = |it: &&TimeRange| within.first <= it.first && it.last <= within.last;
-            let len = strip.spans[row..].iter().take_while(is_within).count();
-            if len > 0 {
-                self.push(row..row + len, u16::MAX, partial);
-            } else {
-                self.cut(row, &mut strip.present[row], (time, time_of), partial);
-            }
-            row += len.max(1);
+        let first = strip.spans.first().filter(|_| strip.step > 0);
+        let pattern = first.map(|&first| (time, first, strip.step, strip.spans.len()));
+        let mut has_other_cuts = false;
+        if pattern.is_none() || pattern != self.pattern {
+            let is_by_spans = self.next.find((strip, time_of), time, partial);
+            self.pattern = pattern.filter(|_| is_by_spans);
+            has_other_cuts =
+                self.next.firsts != self.cuts.firsts || self.next.bands != self.cuts.bands;
         }
+        let mut own = self.groups;
+        own.iter_mut().zip(&strip.series).for_each(|(group, &series)| *group = groups.of(series));
+        if !has_other_cuts && own == self.groups && !self.sets.is_empty() {
+            return;
+        }
+        if !self.sets.is_empty() {
+            settle(self, partial);
+        }
+        if has_other_cuts {
+            std::mem::swap(&mut self.cuts, &mut self.next);
+        }
+        let (used, unused) = own.split_at_mut(strip.series.len());
+        unused.fill(used.last().copied().unwrap_or_default());
+        if own != self.groups || self.sets.is_empty() {
+            self.set_groups(own);
+        }
+    }
 
-        self.groups.clear();
-        self.groups.extend(strip.series.iter().map(|&series| groups.of(series)));
+    fn set_groups(&mut self, groups: [u32; LANES]) {
+        self.groups = groups;
         self.sets.clear();
         self.set_groups.clear();
         let mut lane = 0;
-        for same in self.groups.chunk_by(|a, b| a == b) {
-            self.sets.push(u16::MAX >> (LANES - same.len()) << lane);
-            self.set_groups.push(same[0]);
+        for same in groups.chunk_by(|a, b| a == b) {
+            let lanes = u16::MAX >> (LANES - same.len()) << lane;
             lane += same.len();
+            match self.set_groups.iter().take(MAX_SETS).position(|&it| it == same[0]) {
+                Some(at) => self.sets[at] |= lanes,
+                None => {
+                    self.sets.push(lanes);
+                    self.set_groups.push(same[0]);
+                }
+            }
         }
+    }
+
+    /// Each band, and the first cell of its interval.
+    #[inline]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&Band, usize)> {
+        self.cuts.bands.iter().zip(self.cuts.firsts.iter().copied())
+    }
+
+    /// How kernels are to divide the readings that `masks` has.
+    #[inline]
+    pub fn portions<'a>(&'a self, masks: &'a [u16]) -> Portions<'a> {
+        Portions { masks, bands: &self.cuts.bands, longest: self.cuts.longest }
+    }
+
+    /// Gives `visit` cells, each with some of a kernel's totals, which have so many parts. It spoils those.
+    #[inline]
+    pub fn reduce<const PARTS: usize>(
+        &self,
+        how: Reduction,
+        totals: &mut [Row],
+        mut visit: impl FnMut(usize, [u64; PARTS]),
+    ) {
+        let mut groups = &self.groups[..];
+        if self.sets.len() <= MAX_SETS {
+            Isa::chosen().reduce(how, &self.sets, totals);
+            groups = &self.set_groups;
+        }
+        for (first, rows) in self.cuts.firsts.iter().zip(totals.as_chunks::<PARTS>().0) {
+            for (lane, &group) in (0..LANES).zip(groups) {
+                let mut parts = [0; PARTS];
+                for (part, row) in parts.iter_mut().zip(rows) {
+                    *part = row.0[lane];
+                }
+                visit(first + group as usize, parts);
+            }
+        }
+    }
+
+    /// Gives `visit` the cell, the row and the lane of each reading that `masks` has, a set of a band at a time.
+    #[inline]
+    pub fn for_each_reading(&self, masks: &[u16], mut visit: impl FnMut(usize, usize, usize)) {
+        for (band, first) in self.iter() {
+            for (set, &group) in self.sets.iter().zip(&self.set_groups) {
+                for row in band.rows.clone().map(|row| row as usize) {
+                    let lanes = lanes_in(masks[row] & band.lanes & set);
+                    lanes.for_each(|lane| visit(first + group as usize, row, lane));
+                }
+            }
+        }
+    }
+}
+
+impl Cuts {
+    /// Says whether they follow from the strip's spans alone, and it has kept all its readings.
+    fn find(
+        &mut self,
+        (strip, time_of): (&mut Strip, TimeOf),
+        time: TimeRange,
+        partial: &Partial,
+    ) -> bool {
+        self.bands.clear();
+        self.firsts.clear();
+        self.longest = 1;
+        let (mut row, mut is_by_spans) = (0, true);
+        while let Some(span) = strip.spans.get(row) {
+            if strip.present[row] == 0 || span.last < time.first || span.first > time.last {
+                (strip.present[row], row, is_by_spans) = (0, row + 1, false);
+                continue;
+            }
+            let interval = self.interval_at(span.first.max(time.first), partial);
+            let (first, last) = (interval.first.max(time.first), interval.last.min(time.last));
+            let mut end = row;
+            while strip.spans.get(end).is_some_and(|it| first <= it.first && it.last <= last) {
+                end += 1;
+            }
+            if end > row {
+                self.push(row..end, u16::MAX, partial);
+            } else {
+                self.cut(row, &mut strip.present[row], (time, time_of), partial);
+                is_by_spans = false;
+            }
+            row = end.max(row + 1);
+        }
+        is_by_spans
     }
 
     /// Finds the interval of each reading of a row in which one ends.
@@ -89,48 +206,33 @@ impl Bands {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn interval_at(&mut self, time: i64, partial: &Partial) -> TimeRange {
-        let has = |at: &usize| partial.intervals.get(*at).is_some_and(|it| it.contains(time));
-        let near = [self.interval + 1, self.interval].into_iter().find(has);
-        self.interval = near.unwrap_or_else(|| partial.interval_at(time));
+        let has = |at: usize| {
+            partial.intervals.get(at).is_some_and(|it| it.first <= time && time <= it.last)
+        };
+        if has(self.interval + 1) {
+            self.interval += 1;
+        } else if !has(self.interval) {
+            self.interval = partial.interval_at(time);
+        }
         partial.intervals[self.interval]
     }
 
     /// Adds rows of the interval that was last found.
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, rows: std::ops::Range<usize>, lanes: u16, partial: &Partial) {
-        let (first, rows) = (self.interval * partial.groups, rows.start as u32..rows.end as u32);
-        match self.all.last_mut() {
+        let (first, mut rows) =
+            (self.interval * partial.groups, rows.start as u32..rows.end as u32);
+        match self.bands.last_mut() {
             Some(last) if last.lanes & lanes == u16::MAX && self.firsts.last() == Some(&first) => {
-                last.rows.end = rows.end;
+                (rows.start, last.rows.end) = (last.rows.start, rows.end);
             }
             _ => {
-                self.all.push(Band { rows, lanes });
+                self.bands.push(Band { rows: rows.clone(), lanes });
                 self.firsts.push(first);
             }
         }
-    }
-
-    /// How kernels are to divide the readings that `masks` has.
-    #[inline]
-    pub fn portions<'a>(&'a self, masks: &'a [u16]) -> Portions<'a> {
-        let sets = (self.sets.len() <= MAX_SETS).then_some(&self.sets[..]);
-        Portions { masks, bands: &self.all, sets }
-    }
-
-    /// Gives `visit` each portion's cell, and those of a kernel's results from its first on. That has so many
-    /// `parts` for each, which lie `stride` apart.
-    #[inline]
-    pub fn for_each<T>(&self, out: &[T], parts: usize, mut visit: impl FnMut(usize, &[T], usize)) {
-        let (groups, stride) = match self.sets.len() {
-            len @ ..=MAX_SETS => (&self.set_groups, len),
-            _ => (&self.groups, LANES),
-        };
-        for (first, out) in self.firsts.iter().zip(out.chunks_exact(parts * stride)) {
-            for (at, &group) in groups.iter().enumerate() {
-                visit(first + group as usize, &out[at..], stride);
-            }
-        }
+        self.longest = self.longest.max(rows.len());
     }
 }

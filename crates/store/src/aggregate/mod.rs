@@ -50,6 +50,7 @@ mod sheet;
 mod sources;
 mod stretches;
 mod strips;
+mod subtotals;
 mod summaries;
 mod sweep;
 mod tiles;

@@ -1,17 +1,16 @@
 //! Adding [strips](crate::strip) to a partial aggregate, with vector instructions.
 //!
 //! A condition leaves a mask of the lanes that pass in each row, and an operand is worked out for whole
-//! rows. Each state then takes one pass over the strip, and is updated once for each of its
+//! rows. Each state then takes one pass over the strip, which adds to the [subtotals](super::subtotals) of its
 //! [bands](super::bands). A part that has no kernel, or whose values are too odd for it, is added
 //! [row by row](super::rows).
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_exact::Moments;
-use trefoil_kernels::lanes::{
-    Arithmetic, Isa, LANES, Order, Row, SQUARE_PARTS, SUM_PARTS, lanes_in,
-};
+use trefoil_kernels::lanes::{Arithmetic, Isa, LANES, Order, Reduction, Row, lanes_in};
 use trefoil_model::{ColumnType, Condition, Operand, Result, TimeRange};
 
 use super::backlog::Backlog;
@@ -23,14 +22,17 @@ use super::partial::Partial;
 use super::parts::{Kind, Part};
 use super::question::Question;
 use super::rows::Adder;
-use super::sheet::{Column, Latest};
+use super::sheet::{Column, Latest, Sheet};
 use super::stretches::Stretches;
+use super::subtotals::Subtotals;
 use crate::rowset::RowSet;
 use crate::strip::{Strip, TimeOf};
 use crate::value_column::{is_float, key};
 
 /// Formulas are given about so many rows at a time.
 const BATCH_ROWS: usize = 4096;
+/// A thread keeps the memory for the subtotals of so many parts.
+const MAX_SPARE_PARTS: usize = 16;
 
 /// Neighbouring parts that have one condition and one operand.
 struct Job {
@@ -57,24 +59,53 @@ pub struct StripAdder {
     jobs: Vec<Job>,
     /// For each part that is a call with such states: those of each cell, once it has had a row.
     moments: Vec<Vec<Moments>>,
+    held: Option<Box<Held>>,
     /// How many rows it has left to formulas.
     pub slow_rows: usize,
+}
+
+/// What some strips have come to that is not in any cell yet.
+#[derive(Default)]
+struct Held {
+    bands: Bands,
+    subtotals: AllSubtotals,
+}
+
+#[derive(Default)]
+struct AllSubtotals {
+    /// The counts of all readings, and the parts that count just those.
+    rows: Vec<Row>,
+    counting_rows: Vec<usize>,
+    /// At least one for each part.
+    parts: Vec<Subtotals>,
+}
+
+thread_local! {
+    static SPARE: Cell<Option<Box<Held>>> = const { Cell::new(None) };
 }
 
 /// The memory in which strips are added.
 #[derive(Default)]
 pub struct Room {
-    bands: Bands,
     masks: Vec<u16>,
+    not_null: Vec<u16>,
     computed: Vec<Row>,
-    /// The readings of each portion, and those that a job takes.
-    all: Vec<u32>,
-    counts: Vec<u32>,
-    keys: Vec<i64>,
-    sums: Vec<f64>,
-    squares: Vec<f64>,
     /// The parts that the strip at hand is still to be added to.
     left: Vec<usize>,
+}
+
+impl AllSubtotals {
+    fn settle(&mut self, bands: &Bands, sheet: &mut Sheet, moments: &mut [Vec<Moments>]) {
+        for &at in &self.counting_rows {
+            self.parts[at].integers.clone_from(&self.rows);
+        }
+        let rows = &mut sheet.rows[..];
+        bands.reduce(Reduction::SumOfIntegers, &mut self.rows, |cell, [count]| rows[cell] += count);
+        self.rows.clear();
+        for (at, (own, column)) in self.parts.iter_mut().zip(&mut sheet.columns).enumerate() {
+            own.settle(bands, column, moments.get_mut(at).map_or(&mut [], |it| it));
+        }
+    }
 }
 
 impl StripAdder {
@@ -123,6 +154,7 @@ impl StripAdder {
             resolved: Arc::clone(resolved),
             jobs,
             moments: Vec::new(),
+            held: None,
             slow_rows: 0,
         }
     }
@@ -136,8 +168,49 @@ impl StripAdder {
         waiting.chain(self.moments.iter().map(|all| 4 * size_of_val(&all[..]))).sum()
     }
 
+    /// Has subtotals ready, in which some parts take the counts of all readings if they `may_share` those.
+    #[inline]
+    fn hold(&mut self, may_share: bool, partial: &mut Partial) {
+        if self.held.as_ref().is_some_and(|it| may_share || it.subtotals.counting_rows.is_empty()) {
+            return;
+        }
+        self.settle(partial);
+        let Held { bands, subtotals } = &mut **self.held.insert(SPARE.take().unwrap_or_default());
+        let (AllSubtotals { counting_rows, parts, .. }, all) = (subtotals, &self.question.parts);
+        bands.clear();
+        parts.resize_with(parts.len().max(all.len()), Subtotals::default);
+        parts[..all.len()].iter_mut().for_each(Subtotals::reset);
+        let takes_all = |job: &&Job| match &job.input {
+            Input::Keys => true,
+            Input::Value(_, arithmetic) => arithmetic.is_empty(),
+            _ => false,
+        };
+        let sharing =
+            self.jobs.iter().filter(|it| may_share && it.only.is_none()).filter(takes_all);
+        counting_rows.clear();
+        counting_rows.extend(
+            sharing.flat_map(|it| it.parts.clone()).filter(|&at| all[at].kind == Kind::Count),
+        );
+    }
+
+    /// Moves its subtotals into the cells.
+    pub fn settle(&mut self, partial: &mut Partial) {
+        if let Some(mut held) = self.held.take() {
+            held.subtotals.settle(&held.bands, &mut partial.sheet, &mut self.moments);
+            held.subtotals.parts.truncate(MAX_SPARE_PARTS);
+            SPARE.set(Some(held));
+        }
+    }
+
+    /// For when the thread may go on to other work.
+    pub fn end_step(&mut self, partial: &mut Partial) {
+        self.settle(partial);
+        self.slow_rows = 0;
+    }
+
     /// Adds the readings that a strip has in `time`, which the intervals of `partial` cover. If they
     /// `are_counted` already, they are added only to the parts that can take a row any number of times.
+    /// The cells may lack them until it has [settled](Self::settle).
     pub fn add(
         &mut self,
         (strip, time_of): (&mut Strip, TimeOf),
@@ -145,20 +218,26 @@ impl StripAdder {
         (partial, adder): (&mut Partial, &mut Adder),
         room: &mut Room,
     ) -> Result<()> {
-        let Self { question, resolved, jobs, moments, .. } = self;
+        self.hold(strip.columns.iter().all(|it| it.nulls.is_empty()), partial);
+        let Self { question, resolved, jobs, moments, held: Some(held), .. } = self else {
+            unreachable!("it holds some")
+        };
         let (isa, grouping) = (Isa::chosen(), question.grouping());
-        let Room { bands, masks, computed, all, counts, keys, sums, squares, left } = room;
-        bands.find((strip, time_of), time, (partial, &resolved.groups));
+        let (Held { bands, subtotals }, Room { masks, not_null, computed, left }) =
+            (&mut **held, room);
+        let settle = |bands: &Bands, partial: &mut Partial| {
+            subtotals.settle(bands, &mut partial.sheet, moments)
+        };
+        bands.find((strip, time_of), time, (partial, &resolved.groups), settle);
         let mut present = std::mem::take(&mut strip.present);
         keep_passing(question, &grouping.condition, strip, &mut present);
         strip.present = present;
         let (strip, sheet, len) = (&*strip, &mut partial.sheet, strip.present.len());
-        isa.count(bands.portions(&strip.present), all);
-        if all.iter().all(|&count| count == 0) {
+        if strip.present.iter().all(|&mask| mask == 0) {
             return Ok(());
         }
         if !are_counted {
-            bands.for_each(all, 1, |cell, count, _| sheet.rows[cell] += u64::from(count[0]));
+            isa.count(bands.portions(&strip.present), &mut subtotals.rows);
         }
 
         left.clear();
@@ -192,48 +271,50 @@ impl StripAdder {
                 continue;
             }
             let (mut rows, mut nulls, mut ty) = (&[][..], &[][..], ColumnType::Timestamp);
+            let mut are_ordered = false;
             if let Input::Value(at, arithmetic) = input {
                 let numbers = &strip.columns[*at];
                 (rows, nulls, ty) = (&numbers.rows[..len], &numbers.nulls, numbers.ty);
+                are_ordered = numbers.are_decimals && !arithmetic.may_negate_zero();
                 if !arithmetic.is_empty() {
-                    computed.resize(computed.len().max(len), Row::default());
-                    if !nulls.is_empty() || !isa.compute(arithmetic, rows, passing, computed) {
+                    if !(nulls.is_empty() && (numbers.are_decimals || isa.are_usual(rows, passing)))
+                    {
                         left.extend(parts);
                         continue;
                     }
+                    computed.resize(computed.len().max(len), Row::default());
+                    isa.compute(arithmetic, rows, computed);
                     rows = &computed[..len];
                 }
             }
-            let not_null =
-                Vec::from_iter(passing.iter().zip(nulls).map(|(mask, nulls)| mask & !nulls));
-            let portions = bands.portions(if nulls.is_empty() { passing } else { &not_null });
-            let counts = if only.is_none() && nulls.is_empty() {
-                &*all
-            } else {
-                isa.count(portions, counts);
-                &*counts
-            };
+            let mut portions = bands.portions(passing);
+            if !nulls.is_empty() {
+                not_null.clear();
+                not_null.extend(passing.iter().zip(nulls).map(|(mask, nulls)| mask & !nulls));
+                portions.masks = not_null;
+            }
 
-            let order = Order::new(is_float(ty));
             for at in parts {
+                let own = &mut subtotals.parts[at];
+                let flip = -i64::from(matches!(question.parts[at].kind, Kind::Least | Kind::First));
                 match &mut sheet.columns[at] {
-                    Column::Counts(own) => {
-                        bands
-                            .for_each(counts, 1, |cell, count, _| own[cell] += u64::from(count[0]));
+                    Column::Counts(_) if subtotals.counting_rows.contains(&at) => {}
+                    Column::Counts(_) => isa.count(portions, &mut own.integers),
+                    Column::Sums(all) => {
+                        own.add_to_sums(bands, (rows, portions), |cell, it| all[cell].add(it));
                     }
-                    Column::Sums(own) if isa.sum(rows, portions, sums) => {
-                        bands.for_each(sums, SUM_PARTS, |cell, parts, stride| {
-                            own[cell].add_pair(parts[0], parts[stride]);
-                        });
+                    Column::IntegerSums(_) => isa.sum_integers(rows, portions, &mut own.integers),
+                    Column::Least(_) | Column::Greatest(_) if are_ordered => {
+                        isa.greatest_number(flip, rows, portions, &mut own.integers);
                     }
-                    Column::IntegerSums(own) => add_integers(own, bands, rows, portions.masks),
-                    Column::Least(own) => {
-                        isa.greatest(order, !0, rows, portions, keys);
-                        bands.for_each(keys, 1, |cell, key, _| own[cell] = own[cell].min(!key[0]));
-                    }
-                    Column::Greatest(own) => {
-                        isa.greatest(order, 0, rows, portions, keys);
-                        bands.for_each(keys, 1, |cell, key, _| own[cell] = own[cell].max(key[0]));
+                    Column::Least(_) | Column::Greatest(_) => {
+                        isa.greatest(
+                            Order::new(is_float(ty)),
+                            flip,
+                            rows,
+                            portions,
+                            &mut own.integers,
+                        );
                     }
                     Column::Latest(own) => {
                         let ty = if is_float(ty) { ColumnType::Float64 } else { ty };
@@ -242,34 +323,21 @@ impl StripAdder {
                             Some(numbers) => Some(key(ty, numbers.0[lane])),
                             None => Some(time),
                         };
-                        let flip = -i64::from(question.parts[at].kind == Kind::First);
                         add_latest(own, bands, (strip, time_of, passing), flip, key_of);
                     }
                     Column::Members(own) => {
                         add_members(own, bands, (strip, passing), resolved.members(at));
                     }
-                    Column::Calls(_, cells)
-                        if isa.sum(rows, portions, sums)
-                            && isa.sum_squares(rows, portions, squares) =>
-                    {
+                    Column::Calls(_, cells) => {
                         moments.resize(question.parts.len(), Vec::new());
-                        let own = &mut moments[at];
-                        own.resize(cells.len(), Moments::default());
-                        bands.for_each(counts, 1, |cell, it, _| own[cell].add_count(it[0].into()));
-                        bands.for_each(sums, SUM_PARTS, |cell, parts, stride| {
-                            (0..SUM_PARTS).for_each(|at| own[cell].add_to_sum(parts[at * stride]));
-                        });
-                        bands.for_each(squares, SQUARE_PARTS, |cell, parts, stride| {
-                            let parts = (0..SQUARE_PARTS).map(|at| parts[at * stride]);
-                            parts.for_each(|part| own[cell].add_to_squares(part));
-                        });
+                        moments[at].resize_with(cells.len(), Moments::default);
+                        own.add_to_moments(bands, (rows, portions), &mut moments[at]);
                     }
-                    Column::Sums(_) | Column::Calls(..) => left.push(at),
                 }
             }
         }
         if !left.is_empty() {
-            self.add_by_rows((strip, time_of), room, (partial, adder))?;
+            self.add_by_rows((strip, time_of), left, (partial, adder))?;
         }
         self.drain_backlogs(Backlog::is_full, partial, adder)
     }
@@ -298,7 +366,7 @@ impl StripAdder {
     fn add_by_rows(
         &mut self,
         (strip, time_of): (&Strip, TimeOf),
-        Room { bands, left, .. }: &Room,
+        left: &[usize],
         (partial, adder): (&mut Partial, &mut Adder),
     ) -> Result<()> {
         let Question { parts, version, .. } = &*self.question;
@@ -307,23 +375,14 @@ impl StripAdder {
             grouping.formulas.iter().any(|it| it.columns.contains(&version.table.time))
                 || left.iter().any(|&at| matches!(parts[at].kind, Kind::First | Kind::Last));
         let mut rows = RowSet::of(self.question.blank_values());
-        // Each is a row and a lane.
-        let (mut picks, mut stretches) = (Vec::<(u32, u8)>::new(), Stretches::default());
-        for (at, (band, first)) in bands.all.iter().zip(&bands.firsts).enumerate() {
-            for (set, group) in bands.sets.iter().zip(&bands.set_groups) {
-                for row in band.rows.clone() {
-                    let lanes = lanes_in(strip.present[row as usize] & band.lanes & set);
-                    picks.extend(lanes.map(|lane| (row, lane as u8)));
-                }
-                if picks.len() > stretches.rows() {
-                    stretches.extend(*first as u32 + group, picks.len());
-                }
-            }
-            if picks.len() < BATCH_ROWS && at + 1 < bands.all.len() {
-                continue;
-            }
+        let mut all = Vec::new();
+        if let Some(Held { bands, .. }) = self.held.as_deref() {
+            let pick = |cell, row, lane| all.push((cell as u32, row as u32, lane as u8));
+            bands.for_each_reading(&strip.present, pick);
+        }
+        for picks in all.chunks(BATCH_ROWS) {
             let each =
-                || picks.iter().map(|&(row, lane)| (row as usize, usize::from(lane) % LANES));
+                || picks.iter().map(|&(_, row, lane)| (row as usize, usize::from(lane) % LANES));
             rows.series.extend(each().map(|(_, lane)| strip.series[lane]));
             rows.times
                 .extend(each().take_while(|_| wants_times).map(|(row, lane)| time_of(row, lane)));
@@ -337,16 +396,21 @@ impl StripAdder {
                 let nulls = all.filter(|(_, (row, lane))| numbers.nulls[*row] >> lane & 1 == 1);
                 nulls.for_each(|(at, _)| cells.set_null(at));
             }
-            adder.add_to_parts(&rows, std::mem::take(&mut stretches), partial, left)?;
+            adder.add_to_parts(
+                &rows,
+                Stretches::of_cells(picks.iter().map(|it| it.0)),
+                partial,
+                left,
+            )?;
             self.slow_rows += rows.len();
             rows.clear();
-            picks.clear();
         }
         Ok(())
     }
 
     /// Moves its own states into `partial`, and gives `adder` the values that wait.
     pub fn finish(&mut self, partial: &mut Partial, adder: &mut Adder) -> Result<()> {
+        self.settle(partial);
         let mut bytes = Vec::new();
         for (all, column) in self.moments.drain(..).zip(&mut partial.sheet.columns) {
             let Column::Calls(_, cells) = column else { continue };
@@ -374,18 +438,6 @@ fn keep_passing(question: &Question, condition: &Condition, strip: &Strip, masks
     }
 }
 
-fn add_integers(sums: &mut [i128], bands: &Bands, rows: &[Row], masks: &[u16]) {
-    for (band, first) in bands.all.iter().zip(&bands.firsts) {
-        for (set, &group) in bands.sets.iter().zip(&bands.set_groups) {
-            let each = band.rows.clone().flat_map(|row| {
-                let (numbers, mask) = (&rows[row as usize], masks[row as usize]);
-                lanes_in(mask & band.lanes & set).map(|lane| i128::from(numbers.0[lane] as i64))
-            });
-            sums[first + group as usize] += each.sum::<i128>();
-        }
-    }
-}
-
 /// The lanes that have any reading in some rows.
 #[inline]
 fn any_in(masks: &[u16], rows: &Range<u32>) -> u16 {
@@ -393,7 +445,7 @@ fn any_in(masks: &[u16], rows: &Range<u32>) -> u16 {
 }
 
 /// `flip` has all its bits set for a first value, and none for a last. Only the last reading of each lane
-/// in a band is looked at, and its time only if its row is late enough.
+/// in a band is looked at, and only if its row is late enough for its set.
 #[inline]
 fn add_latest(
     all: &mut [Latest],
@@ -402,24 +454,48 @@ fn add_latest(
     flip: i64,
     key_of: impl Fn(usize, usize, i64) -> Option<i64>,
 ) {
-    for (band, first) in bands.all.iter().zip(&bands.firsts) {
-        let (mut rows, mut unseen) = (band.rows.clone(), any_in(masks, &band.rows) & band.lanes);
+    let mut sets = [0; LANES];
+    for &set in &bands.sets {
+        lanes_in(set).for_each(|lane| sets[lane] = set);
+    }
+    for (band, first) in bands.iter() {
+        let used = u16::MAX.unbounded_shr((LANES - strip.series.len()) as u32);
+        let (mut rows, mut unseen) = (band.rows.clone(), band.lanes & used);
         while unseen != 0
             && let Some(row) = if flip == 0 { rows.next_back() } else { rows.next() }
         {
             let (row, span) = (row as usize, strip.spans[row as usize]);
-            let bound = (span.first ^ flip).max(span.last ^ flip);
-            for lane in lanes_in(masks[row] & unseen) {
-                let best = &mut all[first + bands.groups[lane] as usize];
-                if bound >= best.0 {
-                    let time =
-                        if span.first == span.last { span.first } else { time_of(row, lane) };
-                    *best = (*best).max((time ^ flip, key_of(row, lane, time).map(|it| it ^ flip)));
+            let (bound, mut left) =
+                ((span.first ^ flip).max(span.last ^ flip), masks[row] & unseen);
+            unseen &= !left;
+            while let Some(lane) = lanes_in(left).next() {
+                let (best, mut lanes) =
+                    (&mut all[first + bands.groups[lane] as usize], left & sets[lane]);
+                left &= !lanes;
+                let mut latest = bound;
+                if bound >= best.0 && span.first != span.last {
+                    (latest, lanes) = latest_of(lanes, |lane| time_of(row, lane) ^ flip);
+                }
+                if latest >= best.0 {
+                    let keys = lanes_in(lanes).filter_map(|lane| key_of(row, lane, latest ^ flip));
+                    *best = (*best).max((latest, keys.map(|key| key ^ flip).max()));
                 }
             }
-            unseen &= !masks[row];
         }
     }
+}
+
+/// The greatest time of some lanes, and those that have it.
+#[inline]
+fn latest_of(lanes: u16, time_of: impl Fn(usize) -> i64) -> (i64, u16) {
+    let (mut latest, mut tied) = (i64::MIN, 0);
+    for lane in lanes_in(lanes) {
+        let time = time_of(lane);
+        tied = std::hint::select_unpredictable(time > latest, 0, tied)
+            | u16::from(time >= latest) << lane;
+        latest = latest.max(time);
+    }
+    (latest, tied)
 }
 
 /// Neighbouring lanes mostly have neighbouring members, which are added as one range.
@@ -432,7 +508,7 @@ fn add_members(all: &mut [Members], bands: &Bands, (strip, masks): (&Strip, &[u1
             && members[lane].wrapping_sub(members[lane - 1]) <= 1;
         follow |= u16::from(follows) << lane;
     }
-    for (band, first) in bands.all.iter().zip(&bands.firsts) {
+    for (band, first) in bands.iter() {
         let seen = any_in(masks, &band.rows) & band.lanes;
         let joined = seen & seen << 1 & follow;
         for (start, end) in lanes_in(seen & !joined).zip(lanes_in(seen & !(joined >> 1))) {

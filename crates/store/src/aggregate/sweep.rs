@@ -376,7 +376,7 @@ impl Sweep {
                 break;
             }
         }
-        self.strips.iter_mut().for_each(|it| it.slow_rows = 0);
+        self.strips.iter_mut().for_each(|it| it.end_step(&mut self.partial));
         if self.reading.is_none() {
             Workspace::give_back(self.workspace.take());
         }
@@ -588,6 +588,7 @@ impl Sweep {
 
     /// Drops the doubts that do not matter, and reads the rows of one period for the others there.
     fn settle_a_doubt(&mut self) -> Result<()> {
+        self.strips.iter_mut().for_each(|it| it.settle(&mut self.partial));
         self.add_rows(false)?;
         let (version, doubts) = (Arc::clone(&self.question.version), &mut self.doubts);
         let sheet = &self.partial.sheet;

@@ -3,6 +3,7 @@
 //! If the vector keeps a [beat](super::beat), rows are ticks. Otherwise they are its positions, and line
 //! up with those of other vectors only roughly.
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ pub struct Axis {
 }
 
 /// One vector, as far as a range of time wants it.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Clock {
     pub axis: Axis,
     /// The row of its first time.
@@ -39,6 +40,9 @@ pub struct Clock {
     /// As a [`Beat`] has them.
     pub phases: [i64; 2],
     jumps: Range<u32>,
+    /// The position of its last jump, from which on a row is so far `ahead` of its position.
+    steady_from: u32,
+    ahead: u32,
     /// Its page among those that are held, unless it is short or regular, and where its times begin.
     page: Option<u32>,
     start: u32,
@@ -47,14 +51,15 @@ pub struct Clock {
 /// The vectors that the runs of some strips refer to.
 #[derive(Default)]
 pub struct Clocks {
+    pub all: Vec<Clock>,
     pages: Vec<Arc<Page>>,
     /// The position of each, by the number of its first vector.
     positions: HashMap<u32, u32>,
     short: Vec<i64>,
-    /// How many times all those have.
+    /// The memory that all those take, in times.
     pub times: usize,
     /// What was worked out for the last vector, which mostly holds for the next.
-    last_page: Option<(u32, u32)>,
+    last_page: (Range<u32>, u32),
     period: Period,
     window: Window,
 }
@@ -76,14 +81,29 @@ struct Window {
 
 impl Clocks {
     pub fn clear(&mut self) {
+        self.all.clear();
         self.pages.clear();
         self.positions.clear();
         self.short.clear();
         (self.times, self.last_page, self.period, self.window) = Default::default();
     }
 
-    /// That of one of the vectors of the block at hand. The segment and the time stay the same until it is cleared.
+    /// Adds that of one of the vectors of the block at hand, and gives its position. The segment and the time stay
+    /// the same until it is cleared.
     pub fn open(
+        &mut self,
+        block: (&Index, &Source, &Keys),
+        vector: VectorRef,
+        time: TimeRange,
+    ) -> Result<u32> {
+        let clock = self.clock_of(block, vector, time)?;
+        self.all.push(clock);
+        self.times += size_of::<Clock>() / size_of::<i64>();
+        Ok(self.all.len() as u32 - 1)
+    }
+
+    #[inline(always)]
+    fn clock_of(
         &mut self,
         (index, source, keys): (&Index, &Source, &Keys),
         VectorRef { len, place }: VectorRef,
@@ -97,7 +117,10 @@ impl Clocks {
                 (None, self.short.len() - len as usize, None)
             }
             Place::Paged(number) => {
-                let (page, at) = self.page_with(number, index, source)?;
+                if !self.last_page.0.contains(&number) {
+                    self.turn_to(number, index, source)?;
+                }
+                let (page, at) = (self.last_page.1, (number - self.last_page.0.start) as usize);
                 let own = &self.pages[page as usize];
                 let start =
                     own.start_of(at, len as usize).ok_or_else(|| malformed(&source.path))?;
@@ -119,6 +142,12 @@ impl Clocks {
         let first_row = first_tick.wrapping_sub(earliest).rem_euclid(MAX_FIRST_ROW);
         clock.axis = Axis { step, origin: start.wrapping_sub(first_row.wrapping_mul(step)) };
         (clock.first_row, clock.phases, clock.jumps) = (first_row as u32, phases, jumps);
+        let last = self.jumps_of(&clock).last().copied().unwrap_or(Jump { position: 0, tick: 0 });
+        (clock.steady_from, clock.ahead) =
+            (last.position, clock.first_row + last.tick - last.position);
+        if time.first <= index.time.first && index.time.last <= time.last {
+            return Ok(Clock { end: len, ..clock });
+        }
         if self.window.step != step {
             let ends =
                 [time.first, time.last].map(|end| (end.div_euclid(step), end.rem_euclid(step)));
@@ -136,7 +165,7 @@ impl Clocks {
         Ok(clock)
     }
 
-    #[inline]
+    #[inline(always)]
     fn period_of(&mut self, time: i64, step: i64, index: &Index) -> &Period {
         if self.period.step != step || !self.period.time.contains(&time) {
             let TimeRange { first, last } =
@@ -150,20 +179,23 @@ impl Clocks {
         &self.period
     }
 
-    fn page_with(&mut self, number: u32, index: &Index, source: &Source) -> Result<(u32, usize)> {
+    /// Makes the page that should have a vector the last page.
+    fn turn_to(&mut self, number: u32, index: &Index, source: &Source) -> Result<()> {
         let page = super::vectors::page_with(source.pages(), number);
         let page = page.ok_or_else(|| malformed(&source.path))?;
-        let at = (number - page.first) as usize;
-        let last = self.last_page.filter(|last| last.0 == page.first).map(|last| last.1);
-        if let Some(held) = last.or_else(|| self.positions.get(&page.first).copied()) {
-            self.last_page = Some((page.first, held));
-            return Ok((held, at));
-        }
-        let own = index.cached.get(&source.path, page.extent, |it| Page::decode(it, false))?;
-        self.times += own.times.len();
-        self.positions.insert(page.first, self.pages.len() as u32);
-        self.pages.push(own);
-        Ok((self.pages.len() as u32 - 1, at))
+        let held = match self.positions.entry(page.first) {
+            Entry::Occupied(held) => *held.get(),
+            Entry::Vacant(vacant) => {
+                let own =
+                    index.cached.get(&source.path, page.extent, |it| Page::decode(it, false))?;
+                self.times += own.times.len();
+                self.pages.push(own);
+                *vacant.insert(self.pages.len() as u32 - 1)
+            }
+        };
+        let vectors = self.pages[held as usize].beats.len() as u32;
+        self.last_page = (page.first..page.first.saturating_add(vectors), held);
+        Ok(())
     }
 
     #[inline]
@@ -186,80 +218,73 @@ impl Clocks {
                 .wrapping_add(step.wrapping_mul(row.into()))
                 .wrapping_add(clock.phases[0]);
         }
-        self.times_of(clock)[times_before(self.jumps_of(clock), row - clock.first_row) as usize]
+        let position = match row >= clock.ahead + clock.steady_from {
+            true => row - clock.ahead,
+            false => times_before(self.jumps_of(clock), row - clock.first_row),
+        };
+        self.times_of(clock)[position as usize]
     }
 
-    /// Marks the rows of a run's readings in a lane that is blank, as far as its clock is wanted. Returns
-    /// a range around them and their number, unless there is none.
-    #[inline]
+    /// Gives a lane the rows of a run's readings, as far as its clock is wanted, and says how many they are.
+    #[inline(always)]
     pub fn place(
         &self,
         clock: &Clock,
         mut gaps: &[Gap],
-        (places, lane): (&mut Vec<Places>, usize),
-    ) -> Option<(Range<u32>, usize)> {
-        let (jumps, end, lane) = (self.jumps_of(clock), clock.end, lane % LANES);
-        let leading = gaps.first().filter(|gap| gap.kept == 0).map(|gap| gap.skipped);
-        gaps = &gaps[usize::from(leading.is_some())..];
-        let start = Some(leading.unwrap_or(0)).filter(|&start| start < end)?;
-        let gaps = (gaps, start..end);
-        let (first_row, places) = (clock.first_row, (places, lane));
-        // Nearly always the run begins after the last jump.
-        Some(match jumps.last() {
-            Some(last) if last.position > start => {
-                let later = &jumps[jumps.partition_point(|it| it.position <= start)..];
-                mark(gaps, later, places, |position| first_row + tick_at(jumps, position))
-            }
-            last => {
-                let ahead = first_row + last.map_or(0, |it| it.tick - it.position);
-                mark(gaps, &[], places, |position| ahead + position)
-            }
-        })
+        (places, lane): (&mut Places, usize),
+    ) -> u32 {
+        let (mut start, end, lane) = (0, clock.end, lane % LANES);
+        if let [Gap { kept: 0, skipped }, later @ ..] = gaps {
+            (start, gaps) = (*skipped, later);
+        }
+        if start >= end {
+            return 0;
+        }
+        if start >= clock.steady_from {
+            let ahead = clock.ahead;
+            return mark((gaps, start..end), (places, lane), |position| ahead + position);
+        }
+        // Of the many jumps that corrections give a vector, only the last few matter to most runs.
+        let jumps = self.jumps_of(clock);
+        let later = jumps.iter().rposition(|it| it.position <= start).map_or(0, |at| at + 1);
+        let own = &jumps[later.saturating_sub(1)..];
+        let row_at = |position| clock.first_row + tick_at(own, position);
+        let count = mark((gaps, start..end), (places, lane), row_at);
+        let mut ahead = row_at(start) - start;
+        for jump in jumps[later..].iter().take_while(|jump| jump.position < end) {
+            let row = clock.first_row + jump.tick;
+            places.leave_out(lane, ahead + jump.position..row);
+            ahead = row - jump.position;
+        }
+        count
     }
 }
 
-/// Marks the rows of some positions but for their gaps, which are counted from the first, and for the rows
-/// that some jumps pass over.
+/// Gives a lane the rows of some positions but for their gaps, which are counted from the first. Says how many
+/// positions that leaves.
 #[inline(always)]
 fn mark(
     (gaps, Range { start, end }): (&[Gap], Range<u32>),
-    jumps: &[Jump],
-    (places, lane): (&mut Vec<Places>, usize),
+    (places, lane): (&mut Places, usize),
     row_at: impl Fn(u32) -> u32,
-) -> (Range<u32>, usize) {
-    let rows = row_at(start)..row_at(end - 1) + 1;
-    let (first, last) = (rows.start as usize / LANES, (rows.end as usize - 1) / LANES);
-    if places.len() <= last {
-        places.resize(last + 1, Places::default());
-    }
-    places[first..=last].iter_mut().for_each(|chunk| chunk[lane] = 0xffff);
-    places[first][lane] &= 0xffff << (rows.start as usize % LANES);
-    places[last][lane] &= 0xffff >> (LANES - 1 - (rows.end as usize - 1) % LANES);
-
-    let places = &mut places[..];
-    let mut clear = |mut rows: Range<u32>| loop {
-        let (chunk, bit) = (rows.start as usize / LANES, rows.start % LANES as u32);
-        let len = (rows.end - rows.start).min(LANES as u32 - bit);
-        places[chunk][lane] &= !(((1 << len) - 1) << bit);
-        rows.start += len;
-        if rows.is_empty() {
-            break;
-        }
-    };
-    for jump in jumps.iter().take_while(|jump| jump.position < end) {
-        clear(row_at(jump.position - 1) + 1..row_at(jump.position));
-    }
+) -> u32 {
+    places.set(lane, row_at(start)..row_at(end - 1) + 1);
     let (mut at, mut count) = (start, end - start);
     for gap in gaps {
         at += gap.kept;
         if at >= end {
             break;
         }
-        let next = end.min(at + gap.skipped);
-        clear(row_at(at)..row_at(next - 1) + 1);
-        (at, count) = (next, count - (next - at));
+        let mut skipped = 1;
+        if gap.skipped == 1 {
+            places.leave_out_one(lane, row_at(at));
+        } else {
+            skipped = gap.skipped.min(end - at);
+            places.leave_out(lane, row_at(at)..row_at(at + skipped - 1) + 1);
+        }
+        (at, count) = (at + skipped, count - skipped);
     }
-    (rows, count as usize)
+    count
 }
 
 /// Those of the first `rows` of ticks that may have a time in a range, with such phases.

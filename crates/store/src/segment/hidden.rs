@@ -26,11 +26,16 @@ impl Hidden {
         Self { keys, series }
     }
 
+    /// Whether a series has any.
+    #[inline]
+    pub fn has(&self, series: u32) -> bool {
+        self.series.contains(series)
+    }
+
     /// The times of a series' hidden rows.
     #[inline]
     pub fn times_of(&self, series: u32) -> impl Iterator<Item = i64> {
-        let keys = if self.series.contains(series) { &self.keys[..] } else { &[] };
-        let from = &keys[keys.partition_point(|key| key.0 < series)..];
+        let from = &self.keys[self.keys.partition_point(|key| key.0 < series)..];
         from.iter().take_while(move |key| key.0 == series).map(|key| key.1)
     }
 

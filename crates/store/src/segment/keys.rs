@@ -14,8 +14,9 @@
 
 use std::ops::Range;
 
+use trefoil_kernels::lanes::SmallIntegers;
 use trefoil_kernels::rice::{Packer, Unpacker};
-use trefoil_kernels::varint::{Cursor, put_section, put_unsigned, zigzag};
+use trefoil_kernels::varint::{Cursor, put_section, put_unsigned};
 
 use super::vectors::{MAX_TIMES, MIN_PAGED, common_unit};
 
@@ -39,7 +40,7 @@ impl Run {
 }
 
 /// After the gap before it, a run has `kept` of its vector's times, and then lacks `skipped` of them.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Gap {
     pub kept: u32,
     pub skipped: u32,
@@ -86,7 +87,11 @@ pub struct Keys {
     pub restamped: Vec<(u32, i64)>,
     /// When each row of the replaced runs was replaced.
     pub untils: Vec<i64>,
-    scratch: [Vec<i64>; 5],
+    scratch: [Vec<i64>; 2],
+    series: SmallIntegers,
+    small: [SmallIntegers; 4],
+    /// The rows that are kept and skipped before each gap, both in one word.
+    totals: Vec<u64>,
 }
 
 impl Keys {
@@ -185,23 +190,22 @@ impl Keys {
         let fits = (1..=rows as usize).contains(&runs) && vectors <= runs && replaced <= runs;
         let mut pack = Unpacker::new(bytes.0).filter(|_| fits)?;
 
-        let [.., all] = &mut self.scratch;
-        all.resize(runs, 0);
-        all[0] = 0;
-        pack.read_start(runs - 1, &mut all[1..])?;
-        let mut greatest = 0;
-        for step in &mut *all {
+        // The series of all runs but the first.
+        let (first, later) = (series, self.series.read(&mut pack, runs - 1)?);
+        let mut greatest = first;
+        for step in &mut *later {
             series = series.wrapping_add(*step as u32);
-            (*step, greatest) = (series.into(), greatest.max(series));
+            (*step, greatest) = (series as i32, greatest.max(series));
         }
         (greatest < series_bound).then_some(())?;
-        if !all.iter().any(|&series| is_wanted(series as u32)) {
+        if !(is_wanted(first) || later.iter().any(|&series| is_wanted(series as u32))) {
             return Some(());
         }
+        self.runs.push(Run { series: first, ..Run::default() });
+        self.runs.extend(later.iter().map(|&it| Run { series: it as u32, ..Run::default() }));
         self.decode_vectors(&mut pack, vectors, origin, unit)?;
         self.decode_runs(&mut pack, rows)?;
-        pack.read(replaced, &mut self.scratch[0])?;
-        for &run in &self.scratch[0] {
+        for &run in &*self.series.read(&mut pack, replaced)? {
             self.runs.get_mut(run as usize)?.is_replaced = true;
         }
         Some(())
@@ -214,98 +218,85 @@ impl Keys {
         origin: i64,
         unit: i64,
     ) -> Option<()> {
-        let [lens, firsts, steps, ..] = &mut self.scratch;
-        pack.read(count, lens)?;
-        lens.iter().all(|len| (1..=MAX_TIMES as i64).contains(len)).then_some(())?;
-        let inline = || lens.iter().map(|&len| len as usize).filter(|&len| len < MIN_PAGED);
-        pack.read(count - inline().count(), firsts)?;
-        let (mut numbers, mut regular) = (firsts.iter(), 0);
-        for &len in &*lens {
-            let place = match len < MIN_PAGED as i64 {
-                true => Place::Inline(0),
-                false => match u32::try_from(*numbers.next()?).ok()? {
-                    code if code % 2 == 0 => Place::Paged(code / 2),
-                    code => Place::Regular { number: code / 2, first: 0, step: 0 },
-                },
-            };
-            regular += usize::from(matches!(place, Place::Regular { .. }));
-            self.vectors.push(VectorRef { len: len as u32, place });
+        let ([lens, codes, ..], [firsts, steps]) = (&mut self.small, &mut self.scratch);
+        let lens = &*lens.read(pack, count)?;
+        let (mut inline, mut inline_times, mut fits) = (0u32, 0u32, true);
+        for &len in lens {
+            let is_inline = (len as u32) < MIN_PAGED as u32;
+            inline += u32::from(is_inline);
+            inline_times += if is_inline { len as u32 } else { 0 };
+            fits &= (1..=MAX_TIMES as i32).contains(&len);
         }
+        let codes = &*codes.read(pack, count - inline as usize).filter(|_| fits)?;
+        let regular = codes.iter().map(|&code| code as u32 % 2).sum::<u32>();
+        pack.read((regular + inline) as usize, firsts)?;
+        pack.read((regular + inline_times - inline) as usize, steps)?;
 
-        pack.read(regular + inline().count(), firsts)?;
-        pack.read(regular + inline().map(|len| len - 1).sum::<usize>(), steps)?;
+        let mut codes = codes.iter().map(|&code| code as u32);
         let mut firsts = firsts.iter().map(|it| origin.wrapping_add(it.wrapping_mul(unit)));
         let mut steps = steps.iter().map(|it| it.checked_mul(unit).filter(|&step| step > 0));
-        for VectorRef { len, place } in &mut self.vectors {
-            match place {
-                Place::Inline(start) => {
-                    let mut time = firsts.next()?;
-                    *start = self.times.len();
+        for &len in lens {
+            let place = if len < MIN_PAGED as i32 {
+                let (start, mut time) = (self.times.len(), firsts.next()?);
+                self.times.push(time);
+                for _ in 1..len {
+                    time = time.checked_add(steps.next()??)?;
                     self.times.push(time);
-                    for _ in 1..*len {
-                        time = time.checked_add(steps.next()??)?;
-                        self.times.push(time);
-                    }
                 }
-                Place::Regular { first, step, .. } => {
-                    (*first, *step) = (firsts.next()?, steps.next()??);
-                    first.checked_add(step.checked_mul((*len).into())?)?;
+                Place::Inline(start)
+            } else {
+                let code = codes.next()?;
+                if code % 2 == 0 {
+                    Place::Paged(code / 2)
+                } else {
+                    let (first, step) = (firsts.next()?, steps.next()??);
+                    first.checked_add(step.checked_mul(len.into())?)?;
+                    Place::Regular { number: code / 2, first, step }
                 }
-                Place::Paged(_) => {}
-            }
+            };
+            self.vectors.push(VectorRef { len: len as u32, place });
         }
         Some(())
     }
 
-    /// The last of its scratch has their series.
+    /// Fills in runs that have only their series.
     fn decode_runs(&mut self, pack: &mut Unpacker, rows: u32) -> Option<()> {
         /// No vector is as long as this, and the gaps of a block cannot add up to 32 bits with it.
-        const MAX_COUNT: u64 = 2 * MAX_TIMES as u64 - 1;
-        let [vectors, counts, kept, skipped, series] = &mut self.scratch;
+        const MAX_COUNT: u32 = 2 * MAX_TIMES as u32 - 1;
+        let (runs, [vectors, counts, kept, skipped]) = (&mut self.runs[..], &mut self.small);
         if self.vectors.len() > 1 {
-            pack.read(series.len(), vectors)?;
-        } else {
-            vectors.clear();
-            vectors.resize(series.len(), 0);
+            for (&vector, run) in vectors.read(pack, runs.len())?.iter().zip(&mut *runs) {
+                run.vector = vector as u32;
+            }
         }
-        pack.read(series.len(), counts)?;
-        let count = |coded: i64| (zigzag(coded) & MAX_COUNT) as u32;
+        let (counts, count) =
+            (&*counts.read_counts(pack, runs.len())?, |it: i32| it as u32 & MAX_COUNT);
         let gaps = counts.iter().map(|&it| count(it)).sum::<u32>() as usize;
         // A row lies between any two gaps of a run.
         (gaps / 2 <= rows as usize).then_some(())?;
-        // The totals before each gap, both in one word, so that no run needs a loop of its own.
-        let (totals, mut total) = (kept, 0);
-        totals.resize(gaps + 1, 0);
-        totals[0] = 0;
-        pack.read_start(gaps, &mut totals[1..])?;
-        pack.read(gaps, skipped)?;
-        self.gaps.extend(totals[1..].iter_mut().zip(&*skipped).map(|(kept, &skipped)| {
-            let gap = Gap { kept: count(*kept), skipped: count(skipped) + 1 };
-            total += u64::from(gap.kept) << 32 | u64::from(gap.skipped);
-            *kept = total as i64;
-            gap
-        }));
+        let all = kept.read_counts(pack, gaps)?.iter().zip(&*skipped.read_counts(pack, gaps)?);
+        self.gaps.extend(
+            all.map(|(&kept, &skipped)| Gap { kept: count(kept), skipped: count(skipped) + 1 }),
+        );
+        // With these, no run needs a loop of its own.
+        self.totals.resize(self.totals.len().max(gaps + 1), 0);
+        let (totals, mut total) = (&mut self.totals[..], 0);
+        for (own, gap) in totals[1..].iter_mut().zip(&self.gaps) {
+            total += u64::from(gap.kept) | u64::from(gap.skipped) << 32;
+            *own = total;
+        }
 
-        let (mut row, mut end, mut before, mut fits) = (0u32, 0, 0i64, true);
-        let all = series.iter().zip(&*vectors).zip(&*counts);
-        self.runs.extend(all.map(|((&series, &vector), &gaps)| {
-            let gaps = end..end + count(gaps);
-            let own = totals[gaps.end as usize].wrapping_sub(before) as u64;
-            (end, before) = (gaps.end, totals[gaps.end as usize]);
-            let times = self.vectors.get(vector as usize).map_or(0, |it| it.len);
-            let len = times.saturating_sub(own as u32);
-            fits &= len >= ((own >> 32) as u32).max(1);
+        let (vectors, mut row, mut end, mut before) = (&self.vectors[..], 0u32, 0, 0);
+        for (run, &gaps) in runs.iter_mut().zip(counts) {
+            run.gaps = end..end + count(gaps);
+            end = run.gaps.end;
+            let own = totals[end as usize] - std::mem::replace(&mut before, totals[end as usize]);
+            let len = vectors.get(run.vector as usize)?.len.checked_sub((own >> 32) as u32)?;
+            (len > 0 && len >= own as u32).then_some(())?;
+            (run.row, run.len) = (row, len);
             row += len;
-            Run {
-                series: series as u32,
-                vector: vector as u32,
-                gaps,
-                row: row - len,
-                len,
-                is_replaced: false,
-            }
-        }));
-        (fits && row == rows).then_some(())
+        }
+        (row == rows).then_some(())
     }
 
     /// Fills in the visibilities, after the keys.
@@ -316,7 +307,7 @@ impl Keys {
             return (replaced + self.times.len() == 0).then_some(());
         }
         let restamped = bytes.size().filter(|&count| count <= self.rows())?;
-        let (mut pack, [rows, stamps, ..]) = (Unpacker::new(bytes.0)?, &mut self.scratch);
+        let (mut pack, [rows, stamps]) = (Unpacker::new(bytes.0)?, &mut self.scratch);
         pack.read(self.times.len(), &mut self.stamps)?;
         pack.read(restamped, rows)?;
         pack.read(restamped, stamps)?;

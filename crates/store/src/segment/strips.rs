@@ -6,18 +6,19 @@
 
 use std::ops::Range;
 
-use trefoil_kernels::lanes::{Isa, LANES, Places, Sequences, lanes_in, number};
+use trefoil_kernels::lanes::{
+    Isa, LANES, Places, Sequences, SmallIntegers, Take, lanes_in, number,
+};
 use trefoil_kernels::rice::Unpacker;
-use trefoil_kernels::scale::ladder;
 use trefoil_kernels::varint::Cursor;
 use trefoil_model::{Result, TimeRange};
 
-use super::clocks::{Axis, Clock, Clocks, rows_within};
+use super::clocks::{Axis, Clocks, rows_within};
 use super::column::{Decoder, Pick};
 use super::hidden::Hidden;
-use super::keys::Keys;
+use super::keys::{Keys, Run};
 use super::read::Source;
-use super::{Segment, malformed};
+use super::{Index, Segment, malformed};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::range_of;
@@ -27,14 +28,17 @@ use crate::value_column::ValueColumn;
 /// So many strips gather at once, for as many periods, and their vectors have about so many times.
 const MAX_GATHERING: usize = 16;
 const MAX_HELD_TIMES: usize = 1 << 20;
+const NO_CLOCK: u32 = u32::MAX;
 
 /// Reads some blocks of one segment after another, in the same memory.
 #[derive(Default)]
 pub struct StripReader {
     source: Option<Source>,
     keys: Keys,
-    /// For each of the block's vectors, once a run has wanted it.
-    own_clocks: Vec<Option<Clock>>,
+    /// The position of the clock of each of the block's vectors, once a run has wanted it.
+    own_clocks: Vec<u32>,
+    /// For each of the block's runs so far, and then some more.
+    takes: Vec<Take>,
     columns: Vec<Column>,
     decoder: Decoder,
     strips: Strips,
@@ -44,8 +48,8 @@ pub struct StripReader {
 struct Column {
     /// Where it is in the source, unless it was added to the table after the segment was written.
     bytes: Option<(usize, Range<usize>)>,
-    scales: Vec<i64>,
-    /// All the runs of wanted series, if one of them had to be decoded by itself.
+    scales: SmallIntegers,
+    /// The runs that were last decoded by themselves.
     cells: ValueColumn,
 }
 
@@ -61,10 +65,13 @@ struct Strips {
 #[derive(Default)]
 struct Gathering {
     axis: Axis,
-    lanes: Vec<(u32, Clock)>,
-    places: Vec<Places>,
-    /// Around those of all its readings.
-    rows: Range<u32>,
+    /// How many lanes it has, and the series and the clock of each.
+    len: usize,
+    series: [u32; LANES],
+    clocks: [u32; LANES],
+    /// Around those of all its clocks.
+    phases: [i64; 2],
+    places: Places,
     columns: Vec<Gathered>,
 }
 
@@ -88,7 +95,7 @@ impl StripReader {
         self.source = Some(Source::open(&segment.index, &segment.file.path, blocks, like)?);
         let mut old = std::mem::take(&mut self.columns).into_iter();
         self.columns.extend(like.iter().map(|cells| {
-            let scales = old.next().map_or_else(Vec::new, |it| it.scales);
+            let scales = old.next().map(|it| it.scales).unwrap_or_default();
             Column { bytes: None, scales, cells: cells.emptied() }
         }));
         self.strips.strip.set_values(like);
@@ -103,7 +110,8 @@ impl StripReader {
         predicate: &Predicate,
         visit: Visit,
     ) -> Result<bool> {
-        let Self { source: Some(source), keys, own_clocks, columns, decoder, strips } = self else {
+        let Self { source: Some(source), keys, own_clocks, takes, columns, decoder, strips } = self
+        else {
             return Ok(false);
         };
         let index = &*of.data.index;
@@ -120,78 +128,34 @@ impl StripReader {
         }
         for column in &mut *columns {
             column.bytes = source.fetch_value(index, column.cells.value, &after_keys)?;
-            column.cells.clear();
         }
-        let source = &*source;
-        let packs = columns.iter_mut().map(|column| column.pack(source, keys.runs.len()));
-        let packs: Option<Vec<_>> = packs.collect();
-        let mut packs = packs.ok_or_else(|| malformed(&source.path))?;
+        let (source, keys) = (&*source, &*keys);
+        let mut packs = Vec::with_capacity(columns.len());
+        for column in columns {
+            packs
+                .push(column.open(source, keys.runs.len()).ok_or_else(|| malformed(&source.path))?);
+        }
         own_clocks.clear();
-        own_clocks.resize(keys.vectors.len(), None);
+        own_clocks.resize(keys.vectors.len(), NO_CLOCK);
+        takes.resize(takes.len().max(keys.runs.len()), Take { len: 0, count: 0 });
+        let mut block = Block { index, source, keys, predicate, own_clocks, takes, next: 0 };
 
-        // The runs that the packs have passed, and the rows of those that are of wanted series.
-        let (isa, mut passed, mut wanted_rows) = (Isa::chosen(), 0, 0);
-        for (at, run) in keys.runs.iter().enumerate().filter(|it| predicate.wants(it.1.series)) {
-            let first_row = wanted_rows;
-            wanted_rows += run.len as usize;
-            let clock = match &mut own_clocks[run.vector as usize] {
-                Some(clock) => clock,
-                none => {
-                    let vector = keys.vectors[run.vector as usize];
-                    none.insert(strips.clocks.open(
-                        (index, source, keys),
-                        vector,
-                        predicate.time,
-                    )?)
-                }
-            };
-            if clock.end == 0 || run.is_replaced {
-                continue;
-            }
-            let chosen = strips.gathering_for(clock.axis, (of, predicate), visit)?;
+        // The runs that the packs have passed.
+        let mut passed = 0;
+        while let Some(clock) = block.next_wanted(&mut strips.clocks)? {
+            let axis = strips.clocks.all[clock as usize].axis;
+            let chosen = strips.gathering_for(axis, (of, predicate), visit)?;
             let gathering = &mut strips.gathering[chosen];
-            let lane = gathering.lanes.len();
-            let gaps = keys.gaps_of(run);
-            let Some((rows, count)) =
-                strips.clocks.place(clock, gaps, (&mut gathering.places, lane))
-            else {
-                continue;
-            };
-            let so_far = if lane == 0 { &rows } else { &gathering.rows };
-            gathering.rows = so_far.start.min(rows.start)..so_far.end.max(rows.end);
-            gathering.lanes.push((run.series, clock.clone()));
-
-            let skipped = &keys.runs[std::mem::replace(&mut passed, at + 1)..at];
-            let all = columns.iter_mut().zip(&mut packs).zip(&mut gathering.columns);
-            for ((column, pack), gathered) in all {
-                let Some((part, bytes)) = column.bytes.clone() else { continue };
-                let take = || {
-                    if let Some(pack) = pack {
-                        skipped.iter().for_each(|run| pack.skip(run.len as usize));
-                        let ty = column.cells.ty;
-                        let scale = *ladder(ty).get(column.scales[at] as usize)?;
-                        let sequence = (pack, run.len as usize, count);
-                        if gathered.sequences.take(isa, sequence, lane, (scale, ty))? {
-                            return Some(());
-                        }
-                    }
-                    let cells = &mut column.cells;
-                    if cells.bits.is_empty() {
-                        let runs = keys.runs.iter().enumerate();
-                        let runs = runs.filter(|(_, run)| predicate.wants(run.series));
-                        let picks = runs.map(|(run, it)| Pick { run, rows: 0..it.len as usize });
-                        let bytes = source.bytes(part, bytes);
-                        decoder.decode(bytes, &keys.runs, &Vec::from_iter(picks), cells)?;
-                    }
-                    gathered.others |= 1 << lane;
-                    gathered
-                        .cells
-                        .extend((first_row..first_row + count).map(|it| cells.number(it)));
-                    Some(())
-                };
-                take().ok_or_else(|| malformed(&source.path))?;
+            let lane = gathering.len;
+            block.fill(gathering, &mut strips.clocks)?;
+            let some = std::mem::replace(&mut passed, block.next)..block.next;
+            for (pack, gathered) in packs.iter_mut().zip(&mut gathering.columns) {
+                let Some(pack) = pack else { continue };
+                let runs = (&keys.runs[..], some.start, &block.takes[some.clone()]);
+                pack.take(runs, (gathered, lane), decoder)
+                    .ok_or_else(|| malformed(&source.path))?;
             }
-            if lane + 1 == LANES {
+            if gathering.len == LANES {
                 strips.emit(chosen, (of, predicate), visit)?;
             }
         }
@@ -199,17 +163,114 @@ impl StripReader {
     }
 }
 
-impl Column {
-    /// Its pack, past the scales of so many runs, unless it has oddities. There is nothing if it is malformed.
-    fn pack<'a>(&mut self, source: &'a Source, runs: usize) -> Option<Option<Unpacker<'a>>> {
-        let Some((part, bytes)) = self.bytes.clone() else { return Some(None) };
-        let mut bytes = Cursor(source.bytes(part, bytes));
-        if !bytes.section()?.is_empty() {
-            return Some(None);
+/// The runs of the block at hand, as they are given their lanes.
+struct Block<'a> {
+    index: &'a Index,
+    source: &'a Source,
+    keys: &'a Keys,
+    predicate: &'a Predicate,
+    own_clocks: &'a mut [u32],
+    takes: &'a mut [Take],
+    /// The first run that has no take.
+    next: usize,
+}
+
+impl Block<'_> {
+    /// Passes over runs until one may have wanted rows, and gives the position of its clock.
+    #[inline(always)]
+    fn next_wanted(&mut self, clocks: &mut Clocks) -> Result<Option<u32>> {
+        let Self { index, source, keys, predicate, .. } = *self;
+        while let Some(run) = keys.runs.get(self.next) {
+            if predicate.wants(run.series) && !run.is_replaced {
+                let own = &mut self.own_clocks[run.vector as usize];
+                if *own == NO_CLOCK {
+                    let vector = keys.vectors[run.vector as usize];
+                    *own = clocks.open((index, source, keys), vector, predicate.time)?;
+                }
+                if clocks.all[*own as usize].end > 0 {
+                    return Ok(Some(*own));
+                }
+            }
+            self.takes[self.next] = Take { len: run.len, count: 0 };
+            self.next += 1;
         }
-        let mut pack = Unpacker::new(bytes.0)?;
-        pack.read(runs, &mut self.scales)?;
-        Some(Some(pack))
+        Ok(None)
+    }
+
+    /// Gives runs the lanes of a strip, until it is full or one of them is on another axis.
+    #[inline]
+    fn fill(&mut self, strip: &mut Gathering, clocks: &mut Clocks) -> Result<()> {
+        while strip.len < LANES
+            && let Some(at) = self.next_wanted(clocks)?
+            && let clock = &clocks.all[at as usize]
+            && clock.axis == strip.axis
+        {
+            let (run, lane) = (&self.keys.runs[self.next], strip.len % LANES);
+            let count = clocks.place(clock, self.keys.gaps_of(run), (&mut strip.places, lane));
+            self.takes[self.next] = Take { len: run.len, count };
+            self.next += 1;
+            if count > 0 {
+                (strip.series[lane], strip.clocks[lane], strip.len) = (run.series, at, lane + 1);
+                let [early, late] = strip.phases;
+                strip.phases = [early.min(clock.phases[0]), late.max(clock.phases[1])];
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One value of the block at hand, as its runs are taken.
+struct Pack<'a> {
+    bytes: &'a [u8],
+    /// With the scale of each run, unless it has oddities.
+    unpacker: Option<(Unpacker<'a>, &'a [i32])>,
+    cells: &'a mut ValueColumn,
+}
+
+impl Column {
+    /// There is nothing if it is malformed.
+    #[inline]
+    fn open<'a>(&'a mut self, source: &'a Source, runs: usize) -> Option<Option<Pack<'a>>> {
+        let Some((part, bytes)) = self.bytes.clone() else { return Some(None) };
+        let (bytes, mut unpacker) = (source.bytes(part, bytes), None);
+        let mut rest = Cursor(bytes);
+        if rest.section()?.is_empty() {
+            let mut pack = Unpacker::new(rest.0)?;
+            let scales = &*self.scales.read(&mut pack, runs)?;
+            unpacker = Some((pack, scales));
+        }
+        Some(Some(Pack { bytes, unpacker, cells: &mut self.cells }))
+    }
+}
+
+impl Pack<'_> {
+    /// Puts those that are wanted of its next runs, which begin with the `first`, into the lanes from one on.
+    #[inline]
+    fn take(
+        &mut self,
+        (runs, first, takes): (&[Run], usize, &[Take]),
+        (gathered, lane): (&mut Gathered, usize),
+        decoder: &mut Decoder,
+    ) -> Option<()> {
+        let mut refused = u16::MAX;
+        if let Some((pack, scales)) = &mut self.unpacker {
+            let scales = (&scales[first..], self.cells.ty);
+            refused = Isa::chosen().take(pack, takes, scales, lane, &mut gathered.sequences)?;
+        }
+        if refused == 0 {
+            return Some(());
+        }
+        let (taken, mut picks) = ((first..).zip(takes).filter(|it| it.1.count > 0), Vec::new());
+        for (lane, (run, take)) in (lane..).zip(taken).filter(|it| refused >> it.0 & 1 == 1) {
+            gathered.others |= 1 << lane;
+            picks.push(Pick { run, rows: 0..take.count as usize });
+        }
+        if !picks.is_empty() {
+            self.cells.clear();
+            decoder.decode(self.bytes, runs, &picks, self.cells)?;
+            gathered.cells.extend((0..self.cells.bits.len()).map(|it| self.cells.number(it)));
+        }
+        Some(())
     }
 }
 
@@ -219,24 +280,24 @@ impl Strips {
     /// The position of the one that takes runs on an axis.
     #[inline]
     fn gathering_for(&mut self, axis: Axis, wanted: Wanted, visit: Visit) -> Result<usize> {
-        let is_ours = |it: &Gathering| it.axis == axis && !it.lanes.is_empty();
+        let is_ours = |it: &Gathering| it.axis == axis && it.len > 0;
         if let Some(at) = self.gathering.iter().position(is_ours) {
             return Ok(at);
         }
         let all = self.gathering.iter().enumerate();
-        let at = match all.clone().find(|(_, it)| it.lanes.is_empty()) {
+        let at = match all.clone().find(|(_, it)| it.len == 0) {
             Some((at, _)) => at,
             None if all.len() < MAX_GATHERING => {
                 self.gathering.push(Gathering::default());
                 self.gathering.len() - 1
             }
             None => {
-                let fullest = all.max_by_key(|(_, it)| it.lanes.len()).map_or(0, |it| it.0);
+                let fullest = all.max_by_key(|(_, it)| it.len).map_or(0, |it| it.0);
                 self.emit(fullest, wanted, visit)?;
                 fullest
             }
         };
-        self.gathering[at].axis = axis;
+        (self.gathering[at].axis, self.gathering[at].phases) = (axis, [i64::MAX, i64::MIN]);
         self.gathering[at].columns.resize_with(self.strip.columns.len(), Gathered::default);
         Ok(at)
     }
@@ -248,7 +309,7 @@ impl Strips {
         visit: Visit,
     ) -> Result<()> {
         for at in 0..self.gathering.len() {
-            if !self.gathering[at].lanes.is_empty() {
+            if self.gathering[at].len > 0 {
                 self.emit(at, (of, predicate), visit)?;
             }
         }
@@ -259,47 +320,41 @@ impl Strips {
     /// Decodes one that has been gathering, hands it over, and leaves it empty.
     fn emit(&mut self, at: usize, (of, predicate): Wanted, visit: Visit) -> Result<()> {
         let Self { clocks, gathering, hidden, strip } = self;
-        let Gathering { axis, lanes, places, rows, columns } = &mut gathering[at];
-        let (isa, ends) = (Isa::chosen(), range_of(lanes.iter().flat_map(|it| it.1.phases)));
+        let Gathering { axis, len: lanes, series, clocks: own, phases, places, columns } =
+            &mut gathering[at];
+        let (isa, rows, series) = (Isa::chosen(), places.rows(), &series[..std::mem::take(lanes)]);
         let first = match axis.step {
-            0 => rows.start,
-            _ => rows_within(*axis, [ends.first, ends.last], predicate.time, rows.end).start,
+            0 => 0,
+            _ => rows_within(*axis, *phases, predicate.time, rows.end as u32).start,
         };
-        let first = first.max(rows.start) as usize;
-        let (wanted, len) = (first..rows.end as usize, rows.end as usize - first);
-        isa.present(places, wanted.clone(), &mut strip.present);
+        let first = rows.start.max(first as usize);
+        let len = rows.end - first;
+        isa.present(places, rows.clone(), first, &mut strip.present);
         strip.series.clear();
-        strip.series.extend(lanes.iter().map(|it| it.0));
+        strip.series.extend_from_slice(series);
 
-        let time_of = &|row, lane: usize| clocks.time(&lanes[lane].1, (first + row) as u32);
-        strip.spans.clear();
+        let own = own.map(|at| clocks.all.get(at as usize).unwrap_or(&clocks.all[0]));
+        let time_of = &|row, lane: usize| clocks.time(own[lane], (first + row) as u32);
         if axis.step == 0 {
             let span = |(row, &mask)| range_of(lanes_in(mask).map(|lane| time_of(row, lane)));
+            strip.spans.clear();
             strip.spans.extend(strip.present.iter().enumerate().map(span));
+            strip.step = 0;
         } else {
-            let mut tick = axis.origin.wrapping_add(axis.step.wrapping_mul(first as i64 - 1));
-            strip.spans.extend((0..len).map(|_| {
-                tick = tick.wrapping_add(axis.step);
-                TimeRange {
-                    first: tick.wrapping_add(ends.first),
-                    last: tick.wrapping_add(ends.last),
-                }
-            }));
+            set_spans(strip, *axis, *phases, first..rows.end);
         }
 
-        let blank = rows.start as usize / LANES;
         for (numbers, gathered) in strip.columns.iter_mut().zip(&mut *columns) {
             numbers.reset(len);
-            let rows = wanted.start - blank * LANES..wanted.end - blank * LANES;
-            isa.decode(&gathered.sequences, &places[blank..], rows, &mut numbers.rows);
+            let are_decimals =
+                isa.decode(&gathered.sequences, places, first..rows.end, &mut numbers.rows);
+            numbers.are_decimals = are_decimals && gathered.others == 0;
             if numbers.value >= of.data.index.values {
                 numbers.nulls.resize(len, u16::MAX);
             }
             let mut cells = gathered.cells.drain(..);
             for lane in lanes_in(std::mem::take(&mut gathered.others)) {
-                let own = (blank * LANES..wanted.end).step_by(LANES).flat_map(|row| {
-                    lanes_in(places[row / LANES][lane] as u16).map(move |at| row + at)
-                });
+                let own = places.of_lane(lane, rows.end);
                 for (row, cell) in own.zip(&mut cells).filter(|it| it.0 >= first) {
                     match cell {
                         Some(cell) => numbers.rows[row - first].0[lane] = number(numbers.ty, cell),
@@ -311,18 +366,34 @@ impl Strips {
         }
 
         let hidden = hidden.get_or_insert_with(|| Hidden::new(&of.replacements, predicate));
-        for (lane, &(series, _)) in lanes.iter().enumerate() {
+        for (lane, &series) in series.iter().enumerate().filter(|it| hidden.has(*it.1)) {
             for time in hidden.times_of(series) {
                 strip.hide(1 << lane, TimeRange { first: time, last: time }, time_of);
             }
         }
         for tombstone in of.replacements.tombstones.as_of(predicate.stamp) {
-            let own = lanes.iter().enumerate().filter(|(_, it)| tombstone.has(it.0));
+            let own = series.iter().enumerate().filter(|(_, it)| tombstone.has(**it));
             strip.hide(own.fold(0, |all, (lane, _)| all | 1 << lane), tombstone.time, time_of);
         }
-        let outcome = visit(strip, time_of);
-        lanes.clear();
-        places[blank..wanted.end.div_ceil(LANES)].fill(Places::default());
-        outcome
+        places.clear(rows);
+        visit(strip, time_of)
+    }
+}
+
+/// Gives a strip the spans of some ticks, unless it has them still.
+#[inline]
+fn set_spans(strip: &mut Strip, Axis { step, origin }: Axis, phases: [i64; 2], rows: Range<usize>) {
+    // Strips whose times are all over their ticks then have the same spans.
+    let [early, late] = if phases[1] - phases[0] > step / 2 { [0, step - 1] } else { phases };
+    let span = |row: usize| {
+        let tick = origin.wrapping_add(step.wrapping_mul(row as i64));
+        TimeRange { first: tick.wrapping_add(early), last: tick.wrapping_add(late) }
+    };
+    if (strip.step, strip.spans.len(), strip.spans.first())
+        != (step, rows.len(), Some(&span(rows.start)))
+    {
+        strip.spans.clear();
+        strip.spans.extend(rows.map(span));
+        strip.step = step;
     }
 }

@@ -1,0 +1,175 @@
+//! Exact sums of doubles, or of their squares, for each lane of some bands.
+//!
+//! A double is summed exactly by adding it to a large constant, which rounds it to a fixed grid. What was
+//! rounded off is added to a smaller constant in the same way. If nothing is left of any value after the
+//! last, then each total less its constant is exact, and so is the sum of that over the lanes.
+
+use super::simd::Simd;
+use super::{Isa, LANES, Portions, Row};
+
+/// The doubles that make up a sum of values, and a sum of their squares.
+pub const SUM_PARTS: usize = 2;
+#[allow(missing_docs)]
+pub const SQUARE_PARTS: usize = 4;
+/// Magnitudes are taken to lie within this factor of one, so that squares and grids are ordinary doubles.
+const RANGE: f64 = 1e90;
+/// The grids to try: for values so many times larger than those at hand, and so many times more rows.
+const MARGINS: [(f64, usize); 2] = [(4.0, 16), (1.0, 1)];
+
+/// Totals to which any number of calls may add, as long as their bands correspond.
+#[derive(Default)]
+pub struct Sums {
+    are_of_squares: bool,
+    /// The grids are for so many rows of each band, with magnitudes below a ceiling. Both are powers of two.
+    most_rows: usize,
+    ceiling: f64,
+    rows: usize,
+    totals: Vec<Row>,
+    /// The next totals, until they are known to be exact.
+    next: Vec<Row>,
+}
+
+impl Sums {
+    /// Forgets its grids, and keeps its memory. It must have no totals.
+    #[inline]
+    pub fn reset(&mut self, are_of_squares: bool) {
+        (self.are_of_squares, self.most_rows) = (are_of_squares, 0);
+    }
+
+    /// Adds some portions and says so, unless its grids do not suit them.
+    #[inline]
+    pub fn add(&mut self, isa: Isa, rows: &[Row], portions: Portions) -> bool {
+        let is_added = self.rows + portions.longest <= self.most_rows
+            && match self.are_of_squares {
+                false => isa.sum(self, rows, portions),
+                true => isa.sum_squares(self, rows, portions),
+            };
+        if is_added {
+            std::mem::swap(&mut self.totals, &mut self.next);
+            self.rows += portions.longest;
+        }
+        is_added
+    }
+
+    /// The same on new grids, for one that has no totals. It is false if the values are not all finite, or their
+    /// magnitudes are too far apart. Squares are only exact if the values themselves can be summed.
+    pub fn begin(&mut self, isa: Isa, rows: &[Row], portions: Portions) -> bool {
+        let largest = isa.largest(rows, portions.masks);
+        let mut with = |(larger, more): (f64, usize)| {
+            self.ceiling = 2.0 * larger * f64::from_bits(largest & f64::INFINITY.to_bits());
+            self.most_rows = more * portions.longest.next_power_of_two();
+            self.add(isa, rows, portions)
+        };
+        largest <= RANGE.to_bits() && MARGINS.into_iter().any(&mut with)
+    }
+
+    /// Gives `take` any totals, and leaves none. Each band has so many rows of doubles, which add up to exactly its sums.
+    #[inline]
+    pub fn drain(&mut self, isa: Isa, take: impl FnOnce(&mut [Row], usize)) {
+        if !self.totals.is_empty() {
+            let parts = if self.are_of_squares { SQUARE_PARTS } else { SUM_PARTS };
+            isa.take_off(&self.constants::<SQUARE_PARTS>()[..parts], &mut self.totals);
+            take(&mut self.totals, parts);
+            self.totals.clear();
+        }
+        self.rows = 0;
+    }
+
+    #[inline(always)]
+    fn constants<const PARTS: usize>(&self) -> [f64; PARTS] {
+        let (mut ceiling, terms) = match self.are_of_squares {
+            false => (self.ceiling, self.most_rows),
+            true => (self.ceiling * self.ceiling, 2 * self.most_rows),
+        };
+        let (room, mut constants) = ((2 * LANES * terms) as f64, [0.0; PARTS]);
+        for constant in &mut constants {
+            *constant = 1.5 * room * ceiling;
+            ceiling *= room * f64::EPSILON / 2.0;
+        }
+        constants
+    }
+}
+
+kernel!(
+    /// The bits of the largest magnitude, or of the smallest that is in range.
+    fn largest(rows: &[Row], masks: &[u16]) -> u64 = largest
+);
+
+#[inline(always)]
+fn largest<S: Simd>(simd: S, rows: &[Row], masks: &[u16]) -> u64 {
+    let (magnitude, mut largest) =
+        (simd.splat(i64::MAX as u64), simd.splat((1.0 / RANGE).to_bits()));
+    for (row, &mask) in rows.iter().zip(masks) {
+        largest =
+            simd.select(mask, simd.max(largest, simd.and(simd.load(row), magnitude)), largest);
+    }
+    simd.greatest(largest) as u64
+}
+
+kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS>);
+kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS>);
+
+/// Works out the next totals, and says whether they are exact.
+#[inline(always)]
+fn sum<S: Simd, const PARTS: usize>(
+    simd: S,
+    sums: &mut Sums,
+    rows: &[Row],
+    portions: Portions,
+) -> bool {
+    let (zero, magnitude) = (simd.splat(0), simd.splat(i64::MAX as u64));
+    let mut blank = [Row::default(); PARTS];
+    for (row, constant) in blank.iter_mut().zip(&sums.constants::<PARTS>()) {
+        *row = Row([constant.to_bits(); LANES]);
+    }
+    let mut before = sums.totals.as_chunks::<PARTS>().0.iter();
+    let (mut left, mut largest) = (zero, zero);
+    sums.next.truncate(PARTS * portions.bands.len());
+    super::fold::begin(&mut sums.next, PARTS * portions.bands.len(), 0);
+    for (band, next) in portions.bands.iter().zip(sums.next.as_chunks_mut::<PARTS>().0) {
+        let mut totals = [zero; PARTS];
+        for (total, row) in totals.iter_mut().zip(before.next().unwrap_or(&blank)) {
+            *total = simd.load(row);
+        }
+        for (row, mask) in band.of(rows, portions.masks) {
+            let terms = simd.select(mask, simd.load(row), zero);
+            largest = simd.larger(simd.and(terms, magnitude), largest);
+            if PARTS == SQUARE_PARTS {
+                let squares = simd.mul(terms, terms);
+                let errors = simd.mul_add(terms, terms, simd.xor(squares, simd.splat(1 << 63)));
+                left = simd.or(left, add(simd, errors, &mut totals[1..]));
+                left = simd.or(left, add(simd, squares, &mut totals[..PARTS - 1]));
+            } else {
+                left = simd.or(left, add(simd, terms, &mut totals));
+            }
+        }
+        for (next, &total) in next.iter_mut().zip(&totals) {
+            *next = simd.store(total);
+        }
+    }
+    // A NaN is not the largest, but it is left over.
+    simd.above(simd.and(left, magnitude), zero) == 0
+        && simd.above(simd.splat(sums.ceiling.to_bits()), largest) == u16::MAX
+}
+
+/// Adds as much of each term to each total in turn as its grid takes, and gives what is left.
+#[inline(always)]
+fn add<S: Simd>(simd: S, mut terms: S::Wide, totals: &mut [S::Wide]) -> S::Wide {
+    for total in totals {
+        let next = simd.add(*total, terms);
+        (*total, terms) = (next, simd.sub(terms, simd.sub(next, *total)));
+    }
+    terms
+}
+
+kernel!(
+    /// Subtracts some constants from rows in turn.
+    fn take_off(constants: &[f64], rows: &mut [Row]) = take_off
+);
+
+#[inline(always)]
+fn take_off<S: Simd>(simd: S, constants: &[f64], rows: &mut [Row]) {
+    for (row, constant) in rows.iter_mut().zip(constants.iter().cycle()) {
+        *row = simd.store(simd.sub(simd.load(row), simd.splat(constant.to_bits())));
+    }
+}
