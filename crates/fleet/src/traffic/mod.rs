@@ -6,7 +6,7 @@ mod mix;
 pub(crate) mod mixed;
 mod popularity;
 mod query;
-pub(crate) mod varied;
+pub mod varied;
 
 pub use self::analysts::{Analysts, Kind, Question, STUDY_TARGET, Study, WORST_TURBINES};
 pub use self::dashboards::{

@@ -1,150 +1,175 @@
-//! Dashboards that refresh while the partition is written to, as they do in the benchmark.
+//! The benchmark's varied dashboards of a whole fleet, as they reach one of its partitions while that is written to.
+//!
+//! Each layout gets the panels that favour it. Costs are of the second half of the time, when all are warm.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use trefoil_fleet::data::{Fleet, MODELS, REGIONS};
-use trefoil_fleet::traffic::{self, Class, Key, Query, REFRESH};
-use trefoil_model::{Filter, Function, Grid, Grouping, Measure, Stamp, TagSet, TimeRange};
-use trefoil_store::{Aggregate, Cache, Replica};
+use anyhow::{Context, Result};
+use trefoil_fleet::data::{Fleet, Outbox};
+use trefoil_fleet::traffic::varied::{Function, Grammar, Key, Panel, Tag, Top};
+use trefoil_fleet::traffic::{Class, Dashboard, Layout, REFRESH};
+use trefoil_model::{Filter, LogIndex, LogPosition, Stamp, Term, TimeRange, WriteId};
+use trefoil_store::{Aggregate, Cache, Known, Options, Replica, Write};
 
-use crate::timed;
-use crate::workload::{SECOND, position};
+use crate::workload::{SECOND, START, rows, table};
+use crate::{Arguments, panels, timed};
 
-const CACHE_BYTES: u64 = 1 << 30;
+const CACHE_BYTES: u64 = 4 << 30;
+/// The time whose buckets an asker wants again at each refresh, once it has met corrections.
+const MARGIN: i64 = 375 * SECOND;
+const STEP: i64 = SECOND / 50;
 
-/// The panels that reach one partition, and what they have cost it.
-pub struct Live {
-    /// In order of their phases.
-    panels: Vec<Panel>,
+struct Live<'a> {
+    arguments: &'a Arguments,
+    fleet: &'a Fleet,
+    grammar: &'a Grammar,
+    turbines: Range<usize>,
+    layout: Layout,
+    replica: Replica,
     cache: Cache,
-    /// The last refresh was at this time, and the first at that.
-    now: i64,
-    began: i64,
-    /// For the first refresh of each and for the later ones: how many, their blocks, and their time.
-    costs: BTreeMap<Class, [(u32, u64, Duration); 2]>,
+    /// For each kind of panel: how many were asked, their blocks, and their time.
+    costs: BTreeMap<String, (u32, u64, Duration)>,
 }
 
-struct Panel {
-    class: Class,
-    phase: i64,
-    window: Option<i64>,
-    filter: Filter,
-    grouping: Aggregate,
+/// Has dashboards refresh during so many of the last `seconds`.
+pub fn measure(arguments: &Arguments, seconds: i64) -> Result<()> {
+    let &Arguments { seed, turbines, sites, shards, .. } = arguments;
+    let fleet = Fleet::new(seed, turbines * shards, sites * shards)?;
+    let fleet = Arc::new(if arguments.uneven_clocks { fleet.with_uneven_clocks(seed) } else { fleet });
+    let of = |first: usize| {
+        fleet.sites[first].turbines.start..fleet.sites[first + sites - 1].turbines.end
+    };
+    let first = (0..=fleet.sites.len() - sites).min_by_key(|&it| of(it).len().abs_diff(turbines));
+    let (first, table) = (first.context("there is no site")?, Arc::new(table()?));
+    let grammar = &Grammar::new(fleet.clone(), seed, START * SECOND);
+    for (own, layout) in table.layouts.iter().zip(Layout::ALL) {
+        if arguments.layout.as_ref().is_none_or(|name| *name == own.name) {
+            let (dir, cache) = (tempfile::tempdir()?, Cache::new(CACHE_BYTES));
+            let replica = Replica::open(dir.path(), table.clone(), own.clone(), Options::default())?;
+            let (fleet, turbines, costs) = (&*fleet, of(first), BTreeMap::new());
+            println!("{}: {} turbines", own.name, turbines.len());
+            Live { arguments, fleet, grammar, turbines, layout, replica, cache, costs }
+                .run(first..first + sites, seconds)?;
+        }
+    }
+    Ok(())
 }
 
-impl Live {
-    /// `fleet` is one of so many `shards`, which together get `rate` panels a second. Only those of
-    /// classes whose names begin with `only` are run.
-    pub fn new(fleet: &Fleet, seed: u64, rate: f64, shards: usize, began: i64, only: &str) -> Self {
-        let mut panels = Vec::new();
-        for dashboard in traffic::dashboards(fleet, seed, rate) {
-            for (class, query) in &dashboard.panels {
-                // A region and model, or a turbine, has its rows in few partitions; a model in many.
-                let share = match class {
-                    Class::FleetSensor | Class::Reporting => 1,
-                    Class::TopTen => 2,
-                    Class::RegionModel => shards.div_ceil(8),
-                    _ => shards,
-                };
-                if dashboard.number % share == 0 && class.name().starts_with(only) {
-                    let (filter, grouping) = (filter(fleet, query), grouping(query).into());
-                    let window = query.window.map(|window| window.seconds * SECOND);
-                    panels.push(Panel {
-                        class: *class,
-                        phase: dashboard.phase,
-                        window,
-                        filter,
-                        grouping,
-                    });
+impl Live<'_> {
+    fn run(mut self, sites: Range<usize>, seconds: i64) -> Result<()> {
+        let end = (START + self.arguments.seconds) * SECOND;
+        let dashboards = self.grammar.dashboards(self.arguments.panel_rate);
+        let mut outboxes = Vec::from_iter(sites.map(|site| (site, Outbox::new(START))));
+        for now in (START * SECOND..end).step_by(STEP as usize) {
+            for (offset, (site, outbox)) in (-STEP + 1..).zip(&mut outboxes) {
+                if outbox.peek(&self.fleet.sites[*site]).due <= now - STEP {
+                    let sequence = self.replica.applied().index.0 + 1;
+                    let id = WriteId { writer: 1, sequence, settled_below: sequence };
+                    let rows = rows(self.fleet, *site, outbox, now - STEP);
+                    let position = LogPosition { index: LogIndex(sequence), term: Term(1) };
+                    let write = Write { id, stamp: Stamp(now + offset), rows };
+                    self.replica.apply(position, Some(&write))?;
                 }
             }
+            // Flushes keep no step with the clock.
+            if (now + 13 * SECOND) % (self.arguments.flush_seconds as i64 * SECOND) == 0 {
+                self.replica.flush()?;
+                while self.replica.merge()? {}
+            }
+            if now == end - seconds / 2 * SECOND {
+                self.costs.clear();
+            }
+            let from = |phase| dashboards.partition_point(|it| it.phase < phase);
+            let due = &dashboards[from(now % REFRESH)..from(now % REFRESH + STEP)];
+            for dashboard in due.iter().filter(|_| now >= end - seconds * SECOND) {
+                self.refresh(dashboard, now + dashboard.phase % STEP, end - seconds * SECOND)?;
+            }
         }
-        Self { panels, cache: Cache::new(CACHE_BYTES), now: began, began, costs: BTreeMap::new() }
+        self.print((seconds / 2) as f64);
+        Ok(())
     }
 
-    /// Runs the panels that are due before `until`.
-    pub fn refresh(&mut self, replica: &Replica, until: Stamp) -> Result<()> {
-        let since = self.now;
-        self.now = until.0.max(since);
-        for Panel { class, phase, window, filter, grouping } in &self.panels {
-            let due = since + (phase - since).rem_euclid(REFRESH);
-            if due >= until.0 {
+    fn refresh(&mut self, dashboard: &Dashboard, due: i64, opened: i64) -> Result<()> {
+        let Self { fleet, grammar, turbines, replica, cache, .. } = &*self;
+        let page = grammar.page(dashboard.number, due);
+        // Only somebody who is browsing has pages of changing lengths.
+        let is_new = grammar.page(dashboard.number, due - REFRESH).len() != page.len();
+        for panel in page.iter().filter(|it| !matches!(it.top, Top::Raw)) {
+            let of_turbines = || panel.selections.iter().filter(|it| it.tag != Tag::Sensor);
+            let has = |turbine| of_turbines().all(|it| it.members.contains(&it.tag.of(fleet, turbine, 0)));
+            let kind = if is_new { "first sight".into() } else { kind(panel) };
+            if panel.favours() != self.layout
+                || !turbines.clone().any(has)
+                || !kind.starts_with(&self.arguments.query)
+            {
                 continue;
             }
-            let first = window.map_or(i64::MIN, |window| due - window);
-            let filter = Filter { time: TimeRange { first, last: i64::MAX }, ..filter.clone() };
-            let is_warm = due >= self.began + REFRESH;
-            let (count, blocks, time) =
-                &mut self.costs.entry(*class).or_default()[usize::from(is_warm)];
+            let window = |due| {
+                let bounds = panel.window.map(|window| window.literal_bounds(due));
+                bounds.map(|(first, last)| TimeRange { first, last }).unwrap_or_default()
+            };
+            let filter = Filter { time: window(due), ..panels::filter(fleet, panel) };
+            let aggregate = panels::aggregate(fleet, panel);
+            let grid = aggregate.answer().grouping.grid.filter(|_| !is_new && due >= opened + REFRESH);
+            let settled = TimeRange { last: window(due - REFRESH).last - MARGIN, ..filter.time };
+            let known = grid.map(|grid| grid.whole_buckets(settled)).filter(|it| !it.is_empty());
+            let known = known.map(|time| Known { stamp: Stamp(due - REFRESH), time });
+            let aggregate = Aggregate { known, ..aggregate };
+            let (count, blocks, time) = self.costs.entry(kind).or_default();
             *count += 1;
-            *blocks += timed(time, || -> Result<u64> {
-                let mut aggregation =
-                    replica.view().aggregate(Stamp(due), &filter, grouping, Some(&self.cache))?;
-                while aggregation.step()?.is_none() {}
-                Ok(aggregation.blocks_read())
-            })?;
+            *blocks += timed(time, || answer(replica, Stamp(due), (&filter, &aggregate), cache))?;
         }
         Ok(())
     }
 
-    pub fn print(&self, shards: usize) {
-        println!("  {:<16}{:>22}{:>32}", "", "first refresh", "later ones");
-        let titles =
-            ["CPU-s", "blocks", "us", "cores", "blocks", "us"].map(|title| format!("{title:>9}"));
-        println!("  {:<16}{}", "all shards", titles.concat());
-        let later_seconds = (self.now - self.began - REFRESH) as f64 / SECOND as f64;
-        for (class, costs) in &self.costs {
-            print!("  {:<16}", class.name());
-            for (&(count, blocks, time), seconds) in costs.iter().zip([1.0, later_seconds]) {
-                let (count, time) = (f64::from(count), time.as_secs_f64());
-                let all = time * shards as f64 / seconds;
-                print!("{all:>9.2}{:>9.1}{:>9.0}", blocks as f64 / count, time * 1e6 / count);
-            }
-            println!();
+    fn print(&self, seconds: f64) {
+        let shards = self.arguments.shards as f64;
+        let titles = ["a second", "blocks", "us", "cores"].map(|title| format!("{title:>10}"));
+        println!("  {:<34}{}", "in all shards", titles.concat());
+        let add = |a: (u32, u64, Duration), b: &(u32, u64, Duration)| (a.0 + b.0, a.1 + b.1, a.2 + b.2);
+        let all = ("all".to_owned(), self.costs.values().fold(Default::default(), add));
+        for (kind, &(count, blocks, time)) in self.costs.iter().chain([(&all.0, &all.1)]) {
+            let (count, time) = (f64::from(count), time.as_secs_f64());
+            print!("  {kind:<34}{:>10.0}{:>10.1}", count * shards / seconds, blocks as f64 / count);
+            println!("{:>10.0}{:>10.2}", time * 1e6 / count, time * shards / seconds);
         }
-        println!("  cached in all shards: {} MiB", (self.cache.bytes() * shards as u64) >> 20);
+        for it in trefoil_resources::cache_reports().iter().filter(|it| it.bytes > 0) {
+            println!("  {}: {:.0} MiB", it.name, it.bytes as f64 * shards / f64::from(1 << 20));
+        }
     }
 }
 
-fn filter(fleet: &Fleet, Query { scope, .. }: &Query) -> Filter {
-    let sensors = scope.sensors.iter().flatten().map(|&at| fleet.sensors[at].name.as_str());
-    let tags: [(&str, Vec<&str>); 5] = [
-        ("region", scope.region.iter().map(|&at| REGIONS[at]).collect()),
-        ("site", scope.site.iter().map(|&at| fleet.sites[at].name.as_str()).collect()),
-        ("model", scope.model.iter().map(|&at| MODELS[at]).collect()),
-        ("turbine", scope.turbine.iter().map(|&at| fleet.turbines[at].name.as_str()).collect()),
-        ("sensor", sensors.collect()),
-    ];
-    let named = tags.into_iter().filter(|(_, values)| !values.is_empty());
-    let tags =
-        named.map(|(tag, values)| (position(tag), TagSet::of(values.into_iter().map(Into::into))));
-    Filter { tags: tags.collect(), ..Filter::default() }
+/// Returns the blocks that it read. It has a frame of its own, for profiles.
+#[inline(never)]
+fn answer(
+    replica: &Replica,
+    stamp: Stamp,
+    (filter, aggregate): (&Filter, &Aggregate),
+    cache: &Cache,
+) -> Result<u64> {
+    let mut aggregation = replica.view().aggregate(stamp, filter, aggregate, Some(cache))?;
+    while aggregation.step()?.is_none() {}
+    Ok(aggregation.blocks_read())
 }
 
-fn grouping(query: &Query) -> Grouping {
-    let (mut grouping, value) = (Grouping::default(), position("value"));
-    for key in &query.keys {
-        match key {
-            Key::Time(seconds, _) => {
-                grouping.grid = Some(Grid { width: seconds * SECOND, origin: 0 })
-            }
-            Key::Site => grouping.tags.push(position("site")),
-            Key::Turbine => grouping.tags.push(position("turbine")),
-            Key::Sensor => grouping.tags.push(position("sensor")),
-        }
-    }
-    for measure in &query.measures {
-        match measure {
-            traffic::Measure::Count => grouping.measures.push(Measure::ROWS),
-            traffic::Measure::Sum => grouping.measures.push(Measure::of(Function::Sum, value)),
-            traffic::Measure::Avg => grouping.measures.push(Measure::of(Function::Mean, value)),
-            traffic::Measure::Min => grouping.measures.push(Measure::of(Function::Min, value)),
-            traffic::Measure::Max => grouping.measures.push(Measure::of(Function::Max, value)),
-            traffic::Measure::Last => grouping.measures.push(Measure::of(Function::Last, value)),
-            traffic::Measure::DistinctTurbines => grouping.tags.push(position("turbine")),
-        }
-    }
-    grouping
+fn kind(panel: &Panel) -> String {
+    use Function::{ApproximatePercentile, Deviation, DistinctValues};
+    let has = |is: fn(Function) -> bool| panel.measures.iter().any(|it| is(it.function));
+    let shape = match (panel.top, panel.keys.first()) {
+        _ if matches!(panel.class, Class::OfTurbine | Class::OfSite) => return "refresh: narrow".into(),
+        (Top::Aggregate(_), Some(Key::Bucket(..))) => "chart of turbines' means",
+        (Top::Aggregate(_), _) => "table of buckets' means",
+        (_, Some(Key::Bucket(..))) => "chart",
+        (_, Some(Key::Tag(Tag::Turbine))) => "ranking",
+        _ => "table",
+    };
+    let states = match () {
+        () if has(|it| matches!(it, ApproximatePercentile(_) | DistinctValues)) => ", sketch",
+        () if has(|it| it == Deviation) => ", deviation",
+        () => "",
+    };
+    format!("refresh: {shape}{states}")
 }

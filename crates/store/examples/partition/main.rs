@@ -4,7 +4,9 @@
 //! cargo run --release -p trefoil-store --example partition -- --help
 //! ```
 
+mod formulas;
 mod live;
+mod panels;
 mod rebuild;
 mod workload;
 
@@ -21,7 +23,6 @@ use trefoil_model::{
 };
 use trefoil_store::{Cache, Options, Replica, View, Write};
 
-use crate::live::Live;
 use crate::workload::{Query, SECOND, Workload};
 
 const RESENT_WRITES: usize = 24;
@@ -63,7 +64,7 @@ struct Arguments {
     /// Run each query this many times, and show the quickest
     #[arg(long, default_value_t = 5)]
     repeats: usize,
-    /// Instead of scanning, have dashboards refresh during so many of the last seconds
+    /// Instead of scanning, have varied dashboards refresh during so many of the last seconds
     #[arg(long)]
     live: Option<i64>,
     /// The panels a second of the whole fleet, and the partitions like this one that it has
@@ -84,6 +85,9 @@ struct Arguments {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    if let Some(seconds) = arguments.live {
+        return live::measure(&arguments, seconds);
+    }
     let workload = Workload::new(&arguments)?;
     let mut digests = Vec::new();
     for layout in &workload.table.layouts {
@@ -94,26 +98,12 @@ fn main() -> Result<()> {
         let options = Options { block_rows: arguments.block_rows, ..Options::default() };
         let replica =
             Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
-        let end = workload.writes[workload.writes.len() - 1].stamp.0;
-        let Arguments { seed, panel_rate, shards, .. } = arguments;
-        let live = |seconds| {
-            Live::new(
-                &workload.fleet,
-                seed,
-                panel_rate,
-                shards,
-                end - seconds * SECOND,
-                &arguments.query,
-            )
-        };
-        let (mut live, age) =
-            (arguments.live.map(live), Duration::from_secs(arguments.flush_seconds));
-        load(&replica, layout, &workload.writes, age, live.as_mut())?;
+        let age = Duration::from_secs(arguments.flush_seconds);
+        load(&replica, layout, &workload.writes, age)?;
         if arguments.correct {
-            load(&replica, layout, &corrections(&workload), age, None)?;
+            load(&replica, layout, &corrections(&workload), age)?;
         }
-        live.iter().for_each(|live| live.print(shards));
-        if arguments.load_only || arguments.correct || live.is_some() {
+        if arguments.load_only || arguments.correct {
             continue;
         }
         if arguments.rebuild {
@@ -169,13 +159,11 @@ fn load(
     layout: &Layout,
     writes: &[Write],
     age: Duration,
-    mut live: Option<&mut Live>,
 ) -> Result<()> {
     let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
     let mut flushed = writes[0].stamp;
     for (index, write) in (replica.applied().index.0 + 1..).zip(writes) {
         let position = LogPosition { index: LogIndex(index), term: Term(1) };
-        live.iter_mut().try_for_each(|live| live.refresh(replica, write.stamp))?;
         let encoded = timed(&mut encoding, || write.rows.encode())?;
         let decoded = Write { rows: timed(&mut decoding, || encoded.decode())?, ..*write };
         timed(&mut applying, || replica.apply(position, Some(&decoded)))?;

@@ -15,7 +15,7 @@ use crate::Arguments;
 
 pub const SECOND: i64 = 1_000_000;
 /// A midnight.
-const START: i64 = 20_833 * 86_400;
+pub const START: i64 = 20_833 * 86_400;
 const COLUMNS: [&str; 7] = ["time", "region", "site", "model", "turbine", "sensor", "value"];
 
 pub struct Query {
@@ -63,7 +63,7 @@ pub fn position(name: &str) -> usize {
     COLUMNS.iter().position(|&other| other == name).expect("a column")
 }
 
-fn table() -> Result<Table> {
+pub fn table() -> Result<Table> {
     let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
     let ty = |name| match name {
         "time" => ColumnType::Timestamp,
@@ -85,7 +85,7 @@ fn table() -> Result<Table> {
 }
 
 /// All that a site has to send by `now`.
-fn rows(fleet: &Fleet, at: usize, outbox: &mut Outbox, now: i64) -> Rows {
+pub fn rows(fleet: &Fleet, at: usize, outbox: &mut Outbox, now: i64) -> Rows {
     fn column<'a>(names: impl IntoIterator<Item = &'a str>, codes: Vec<u32>) -> TagColumn {
         TagColumn { dictionary: names.into_iter().map(Tag::from).collect(), codes }
     }

@@ -83,7 +83,7 @@ impl Grammar {
 
 impl Panel {
     /// The layout whose order suits it, judged by what it selects.
-    fn favours(&self) -> Layout {
+    pub fn favours(&self) -> Layout {
         let names_sensors = self.selections.iter().any(|selection| selection.tag == Tag::Sensor);
         match self.class {
             Class::OfTurbine => Layout::ByRegion,
