@@ -167,6 +167,9 @@ macro_rules! for_each_form {
     };
 }
 
+mod narrowed;
+pub use narrowed::Narrowed;
+
 /// Replaces `integers` by those of some cells, on the first scale that fits them all, and gives that
 /// scale's position on the ladder. There is at least one cell, and none is a NaN.
 #[multiversion(targets(

@@ -148,14 +148,22 @@ impl Changes {
     /// Boxes outside which these series have the same rows at both stamps, if that is known. Neither
     /// stamp is beyond the last write that was applied.
     pub fn between(&self, a: Stamp, b: Stamp, series: Option<&Selection>) -> Option<Vec<Touch>> {
-        let (earlier, later) = (a.min(b), a.max(b));
-        let recent = self.recent.read();
-        if earlier < later && recent.since.is_none_or(|since| earlier < since) {
-            return None;
+        let mut ours = Vec::new();
+        let is_ours = |touch: &&Touch| series.is_none_or(|series| series.any_in(touch.series));
+        self.visit([a.min(b), a.max(b)], |_, it| ours.extend(Some(it).filter(is_ours).cloned())).then_some(ours)
+    }
+
+    /// Gives `visit` the touches of all series after one stamp and up to another, and says whether they are known.
+    pub fn visit(&self, [earlier, later]: [Stamp; 2], mut visit: impl FnMut(Stamp, &Touch)) -> bool {
+        if earlier >= later {
+            return true;
         }
-        let after = |stamp: Stamp| recent.touches.partition_point(|(at, _)| *at <= stamp);
-        let touches = recent.touches.range(after(earlier)..after(later)).map(|(_, touch)| touch);
-        let ours = |touch: &&Touch| series.is_none_or(|series| series.any_in(touch.series));
-        Some(touches.filter(ours).cloned().collect())
+        let recent = self.recent.read();
+        if recent.since.is_none_or(|since| earlier < since) {
+            return false;
+        }
+        let touches = recent.touches.range(recent.touches.partition_point(|it| it.0 <= earlier)..);
+        touches.take_while(|it| it.0 <= later).for_each(|(stamp, touch)| visit(*stamp, touch));
+        true
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use trefoil_fleet::data::{Fleet, Outbox};
 use trefoil_fleet::traffic::varied::{Function, Grammar, Key, Panel, Tag, Top};
 use trefoil_fleet::traffic::{Class, Dashboard, Layout, REFRESH};
 use trefoil_model::{Filter, LogIndex, LogPosition, Stamp, Term, TimeRange, WriteId};
+use trefoil_resources::cache_reports;
 use trefoil_store::{Aggregate, Cache, Known, Options, Replica, Write};
 
 use crate::workload::{SECOND, START, rows, table};
@@ -30,8 +32,8 @@ struct Live<'a> {
     layout: Layout,
     replica: Replica,
     cache: Cache,
-    /// For each kind of panel: how many were asked, their blocks, and their time.
-    costs: BTreeMap<String, (u32, u64, Duration)>,
+    /// For each kind of panel: how many were asked, their blocks, their seconds, and the bytes of their tiles.
+    costs: BTreeMap<String, [f64; 4]>,
 }
 
 /// Has dashboards refresh during so many of the last `seconds`.
@@ -47,23 +49,39 @@ pub fn measure(arguments: &Arguments, seconds: i64) -> Result<()> {
     let grammar = &Grammar::new(fleet.clone(), seed, START * SECOND);
     for (own, layout) in table.layouts.iter().zip(Layout::ALL) {
         if arguments.layout.as_ref().is_none_or(|name| *name == own.name) {
-            let (dir, cache) = (tempfile::tempdir()?, Cache::new(CACHE_BYTES));
-            let replica = Replica::open(dir.path(), table.clone(), own.clone(), Options::default())?;
-            let (fleet, turbines, costs) = (&*fleet, of(first), BTreeMap::new());
-            println!("{}: {} turbines", own.name, turbines.len());
-            Live { arguments, fleet, grammar, turbines, layout, replica, cache, costs }
-                .run(first..first + sites, seconds)?;
+            let (dirs, sites) = ([tempfile::tempdir()?, tempfile::tempdir()?], first..first + sites);
+            let history = arguments.history.as_deref().unwrap_or(dirs[0].path()).join(&own.name);
+            let open = |path: &Path| -> Result<Live> {
+                let replica = Replica::open(path, table.clone(), own.clone(), Options::default())?;
+                let (fleet, turbines, cache) = (&*fleet, of(first), Cache::new(CACHE_BYTES));
+                Ok(Live { arguments, fleet, grammar, turbines, layout, replica, cache, costs: BTreeMap::new() })
+            };
+            let end = START + arguments.seconds;
+            if !history.exists() {
+                std::fs::create_dir_all(&history)?;
+                open(&history)?.run(sites.clone(), START..end - seconds, false)?.replica.flush()?;
+            }
+            for file in std::fs::read_dir(&history)? {
+                let name = file?.file_name();
+                std::fs::copy(history.join(&name), dirs[1].path().join(name))?;
+            }
+            println!("{}: {} turbines", own.name, of(first).len());
+            open(dirs[1].path())?.run(sites, end - seconds..end, true)?.print((seconds / 2) as f64);
         }
     }
     Ok(())
 }
 
 impl Live<'_> {
-    fn run(mut self, sites: Range<usize>, seconds: i64) -> Result<()> {
-        let end = (START + self.arguments.seconds) * SECOND;
+    fn run(mut self, sites: Range<usize>, seconds: Range<i64>, is_watched: bool) -> Result<Self> {
+        let (start, end) = (seconds.start * SECOND, seconds.end * SECOND);
+        let mut writing = Duration::ZERO;
         let dashboards = self.grammar.dashboards(self.arguments.panel_rate);
         let mut outboxes = Vec::from_iter(sites.map(|site| (site, Outbox::new(START))));
-        for now in (START * SECOND..end).step_by(STEP as usize) {
+        for (site, outbox) in &mut outboxes {
+            outbox.take(&self.fleet.sites[*site], start - 2 * STEP);
+        }
+        for now in (start..end).step_by(STEP as usize) {
             for (offset, (site, outbox)) in (-STEP + 1..).zip(&mut outboxes) {
                 if outbox.peek(&self.fleet.sites[*site]).due <= now - STEP {
                     let sequence = self.replica.applied().index.0 + 1;
@@ -71,29 +89,31 @@ impl Live<'_> {
                     let rows = rows(self.fleet, *site, outbox, now - STEP);
                     let position = LogPosition { index: LogIndex(sequence), term: Term(1) };
                     let write = Write { id, stamp: Stamp(now + offset), rows };
-                    self.replica.apply(position, Some(&write))?;
+                    timed(&mut writing, || self.replica.apply(position, Some(&write)))?;
                 }
             }
             // Flushes keep no step with the clock.
             if (now + 13 * SECOND) % (self.arguments.flush_seconds as i64 * SECOND) == 0 {
-                self.replica.flush()?;
+                timed(&mut writing, || self.replica.flush())?;
                 while self.replica.merge()? {}
             }
-            if now == end - seconds / 2 * SECOND {
-                self.costs.clear();
+            if now == start.midpoint(end) {
+                self.costs.values_mut().for_each(|costs| costs[..3].fill(0.0));
             }
             let from = |phase| dashboards.partition_point(|it| it.phase < phase);
             let due = &dashboards[from(now % REFRESH)..from(now % REFRESH + STEP)];
-            for dashboard in due.iter().filter(|_| now >= end - seconds * SECOND) {
-                self.refresh(dashboard, now + dashboard.phase % STEP, end - seconds * SECOND)?;
+            for dashboard in due.iter().filter(|_| is_watched) {
+                self.refresh(dashboard, now + dashboard.phase % STEP, start)?;
             }
         }
-        self.print((seconds / 2) as f64);
-        Ok(())
+        // This shows how quick the machine was meanwhile.
+        let cores = writing.as_secs_f64() * self.arguments.shards as f64 / (seconds.end - seconds.start) as f64;
+        println!("  applying and flushing: {cores:.2} cores");
+        Ok(self)
     }
 
     fn refresh(&mut self, dashboard: &Dashboard, due: i64, opened: i64) -> Result<()> {
-        let Self { fleet, grammar, turbines, replica, cache, .. } = &*self;
+        let Self { fleet, grammar, ref turbines, ref replica, ref cache, .. } = *self;
         let page = grammar.page(dashboard.number, due);
         // Only somebody who is browsing has pages of changing lengths.
         let is_new = grammar.page(dashboard.number, due - REFRESH).len() != page.len();
@@ -118,28 +138,33 @@ impl Live<'_> {
             let known = grid.map(|grid| grid.whole_buckets(settled)).filter(|it| !it.is_empty());
             let known = known.map(|time| Known { stamp: Stamp(due - REFRESH), time });
             let aggregate = Aggregate { known, ..aggregate };
-            let (count, blocks, time) = self.costs.entry(kind).or_default();
-            *count += 1;
-            *blocks += timed(time, || answer(replica, Stamp(due), (&filter, &aggregate), cache))?;
+            let (mut time, before) = (Duration::ZERO, bytes_of_tiles());
+            let blocks = timed(&mut time, || answer(replica, Stamp(due), (&filter, &aggregate), cache))?;
+            let costs = [1.0, blocks as f64, time.as_secs_f64(), bytes_of_tiles() - before];
+            for kind in [kind, "all".into()] {
+                self.costs.entry(kind).or_default().iter_mut().zip(costs).for_each(|(sum, it)| *sum += it);
+            }
         }
         Ok(())
     }
 
     fn print(&self, seconds: f64) {
         let shards = self.arguments.shards as f64;
-        let titles = ["a second", "blocks", "us", "cores"].map(|title| format!("{title:>10}"));
-        println!("  {:<34}{}", "in all shards", titles.concat());
-        let add = |a: (u32, u64, Duration), b: &(u32, u64, Duration)| (a.0 + b.0, a.1 + b.1, a.2 + b.2);
-        let all = ("all".to_owned(), self.costs.values().fold(Default::default(), add));
-        for (kind, &(count, blocks, time)) in self.costs.iter().chain([(&all.0, &all.1)]) {
-            let (count, time) = (f64::from(count), time.as_secs_f64());
-            print!("  {kind:<34}{:>10.0}{:>10.1}", count * shards / seconds, blocks as f64 / count);
-            println!("{:>10.0}{:>10.2}", time * 1e6 / count, time * shards / seconds);
+        let titles = ["a second", "blocks", "us", "cores", "MiB"].map(|title| format!("{title:>10}"));
+        println!("  {:<36}{}", "in all shards", titles.concat());
+        for (kind, [count, blocks, time, bytes]) in &self.costs {
+            print!("  {kind:<36}{:>10.0}{:>10.1}", count * shards / seconds, blocks / count);
+            print!("{:>10.0}{:>10.2}", time * 1e6 / count, time * shards / seconds);
+            println!("{:>10.0}", bytes * shards / f64::from(1 << 20));
         }
-        for it in trefoil_resources::cache_reports().iter().filter(|it| it.bytes > 0) {
+        for it in cache_reports().iter().filter(|it| it.bytes > 0) {
             println!("  {}: {:.0} MiB", it.name, it.bytes as f64 * shards / f64::from(1 << 20));
         }
     }
+}
+
+fn bytes_of_tiles() -> f64 {
+    cache_reports().iter().filter(|it| it.name == "tiles").map(|it| it.bytes as f64).sum()
 }
 
 /// Returns the blocks that it read. It has a frame of its own, for profiles.

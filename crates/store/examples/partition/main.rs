@@ -10,6 +10,7 @@ mod panels;
 mod rebuild;
 mod workload;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use trefoil_model::{
 };
 use trefoil_store::{Cache, Options, Replica, View, Write};
 
-use crate::workload::{Query, SECOND, Workload};
+use crate::workload::{Query, Workload};
 
 const RESENT_WRITES: usize = 24;
 const REFRESH: i64 = 10_000_000;
@@ -72,6 +73,9 @@ struct Arguments {
     panel_rate: f64,
     #[arg(long, default_value_t = 12)]
     shards: usize,
+    /// Keep what has been written before the dashboards begin in this folder, or take it from there
+    #[arg(long)]
+    history: Option<PathBuf>,
     /// Only apply, flush and merge
     #[arg(long)]
     load_only: bool,

@@ -27,7 +27,6 @@ pub struct Query {
 }
 
 pub struct Workload {
-    pub fleet: Fleet,
     pub table: Arc<Table>,
     pub writes: Vec<Write>,
     pub queries: Vec<Query>,
@@ -55,7 +54,7 @@ impl Workload {
             }
         }
         let queries = queries(&fleet, (START + arguments.seconds) * SECOND);
-        Ok(Self { fleet, table: Arc::new(table()?), writes, queries })
+        Ok(Self { table: Arc::new(table()?), writes, queries })
     }
 }
 

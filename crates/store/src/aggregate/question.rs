@@ -81,6 +81,11 @@ impl Question {
         self.values.iter().map(|&at| ValueColumn::new(&self.version.table, at)).collect()
     }
 
+    /// About the time of its stamp.
+    pub fn now(&self) -> i64 {
+        self.version.time_of(self.stamp)
+    }
+
     /// No write of the replica is stamped between the two, so the answer is the same at either.
     pub fn effective_stamp(&self) -> Stamp {
         self.stamp.min(self.version.applied.stamp)

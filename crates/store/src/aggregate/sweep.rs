@@ -10,6 +10,7 @@ use super::deleted::Deleted;
 
 use super::groups::Resolved;
 use super::partial::Partial;
+use super::plates::{Edges, Progress};
 use super::question::{Question, Shortcuts};
 use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
@@ -52,6 +53,8 @@ enum Work {
     Blocks(usize, Vec<u32>),
     /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
     Skim(Skim, u64),
+    /// They have times of their own.
+    Edges(Edges),
 }
 
 /// What is being read. Segments are named by their positions.
@@ -68,6 +71,7 @@ impl Task {
             Work::Frames(frames) => frames.len() as u64,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
+            Work::Edges(_) => 0,
         }
     }
 }
@@ -86,6 +90,8 @@ pub struct Sweep {
     pub question: Arc<Question>,
     pub resolved: Arc<Resolved>,
     pub partial: Partial,
+    /// Whether its question has been asked before, so that short ranges are likely to be the [`Edges`] of a sliding window.
+    pub is_refresh: bool,
     /// Its time is that of the task in hand.
     predicate: Predicate,
     /// What takes its place for a task that has series of its own.
@@ -117,6 +123,7 @@ impl Sweep {
             resolved: Arc::clone(resolved),
             partial: Partial::new(parts, resolved.groups.len(), has_row_keys),
             predicate: Predicate { stamp: *stamp, time: filter.time, series, ..Predicate::ALL },
+            is_refresh: false,
             narrower: None,
             shortcuts: question.shortcuts(),
             adder: Adder::new(question, resolved),
@@ -168,6 +175,7 @@ impl Sweep {
                 file.cost_of_summaries(*tier, rosters, periods.clone(), share)
                     + of_rows(file.cost_of_blocks(*feared, share, time))
             }
+            Work::Edges(edges) => edges.cost(),
         };
         self.tasks.iter().map(cost).sum()
     }
@@ -196,6 +204,20 @@ impl Sweep {
 
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
+        let (mut ranges, series) = (ranges.to_vec(), self.predicate.series.as_ref());
+        if self.is_refresh
+            && self.strips.is_some()
+            && !self.shortcuts.stems
+            && let Some(edges) = Edges::take(&self.question, series, &mut ranges)
+        {
+            let work = Work::Edges(edges);
+            self.tasks.push_back(Task { time: TimeRange::default(), series: None, work });
+            self.unnamed += 1;
+        }
+        self.cover_from_sources(&ranges);
+    }
+
+    fn cover_from_sources(&mut self, ranges: &[TimeRange]) {
         self.predicate.time = TimeRange::default();
         let (version, predicate) = (&*self.question.version, &self.predicate);
         let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::new());
@@ -452,6 +474,27 @@ impl Sweep {
                 self.blocks_read += skim.pages();
                 self.skim(skim)?;
             }
+            Work::Edges(edges) => self.read_edges(edges)?,
+        }
+        Ok(())
+    }
+
+    fn read_edges(&mut self, mut edges: Edges) -> Result<()> {
+        let Self { question, partial, adder, strips: Some(strips), workspace, .. } = self else {
+            unreachable!("they were taken for strips")
+        };
+        let workspace = workspace.get_or_insert_with(Workspace::take);
+        let progress = edges.step(question, workspace, |strip, time, room| {
+            strips.add(strip, (time, false), (partial, adder), room)
+        });
+        match progress? {
+            Progress::Going(read) => {
+                (self.blocks, self.blocks_read) = (self.blocks + read, self.blocks_read + read);
+                let (time, work) = (TimeRange::default(), Work::Edges(edges));
+                self.tasks.push_front(Task { time, series: None, work });
+            }
+            Progress::Done => {}
+            Progress::GivenUp(times) => self.cover_from_sources(&times),
         }
         Ok(())
     }
@@ -482,7 +525,7 @@ impl Sweep {
             (Reading::Rows(at, reader), ..) => {
                 reader.read(&version.segments[*at], predicate, &mut self.rows)?
             }
-            (reading, Some(strips), Some(Workspace { blocks, frames, room })) => {
+            (reading, Some(strips), Some(Workspace { blocks, frames, room, .. })) => {
                 let add = &mut |strip: &mut Strip, time_of: TimeOf| {
                     strips.add(
                         (strip, time_of),

@@ -281,6 +281,30 @@ impl Series {
         self.stems.code(id, usize::MAX)
     }
 
+    /// How many tags each has.
+    pub fn tag_count(&self) -> usize {
+        self.tags.len()
+    }
+
+    /// Those whose last tag has this code, or all.
+    pub fn with_last_code(&self, code: Option<u32>) -> Vec<u32> {
+        match code {
+            Some(code) => self.postings(self.tags.len() - 1)[code as usize].runs().flatten().collect(),
+            None => (0..self.len() as u32).collect(),
+        }
+    }
+
+    /// How many those are.
+    pub fn count_with_last_code(&self, code: Option<u32>) -> usize {
+        code.zip(self.tags.last()).map_or(self.len(), |(code, tag)| tag.counts[code as usize] as usize)
+    }
+
+    /// Whether any from one to another may be among them. That is only looked into if they are few.
+    pub fn may_have_last_code(&self, [first, last]: [u32; 2], code: u32) -> bool {
+        let mut ids = (first..=last).take_while(|&id| (id as usize) < self.len());
+        last.saturating_sub(first) > TILE as u32 || ids.any(|id| self.last_code(id) == code)
+    }
+
     /// The first series of the set that has this one.
     #[inline]
     pub fn leader(&self, series_grouping: SeriesGrouping, id: u32) -> u32 {

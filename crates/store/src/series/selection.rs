@@ -8,7 +8,7 @@ use trefoil_kernels::bitset::{BitSet, IndexedBitSet};
 use trefoil_model::{ColumnRole, Filter, TagSet};
 
 use super::verdicts::Failures;
-use super::{Dictionary, Ranking, TagValues};
+use super::{Dictionary, Ranking, Series, TagValues};
 
 /// So many runs of a posting are read in the time that finding one series' code takes.
 const RUNS_PER_LOOKUP: usize = 8;
@@ -166,6 +166,15 @@ impl Selection {
         let allowed =
             |(tag, set): &(usize, BitSet)| codes[*tag].is_none_or(|code| set.contains(code));
         !self.ids.is_empty() && self.allowed.iter().all(allowed)
+    }
+
+    /// The codes that members may have as their last tag's, if their filter names those or they are only a `few`.
+    pub fn last_codes(&self, all: &Series, few: usize) -> Option<Vec<u32>> {
+        if let Some((_, codes)) = self.allowed.iter().find(|it| it.0 + 1 == all.tag_count()) {
+            return Some(codes.iter().collect());
+        }
+        let codes = self.ids.iter().map(|&id| all.last_code(id));
+        (self.len() <= few).then(|| BitSet::of(all.codes_of(all.tag_count() - 1), codes).iter().collect())
     }
 
     /// The ranks of those members that `ranking` knows.

@@ -13,6 +13,7 @@ mod kept_text;
 mod layouts;
 mod model;
 mod parts;
+mod plates;
 mod random;
 mod rollups;
 mod runs;

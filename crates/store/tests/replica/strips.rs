@@ -16,7 +16,7 @@ const SENSORS: i64 = 14;
 const SECONDS: i64 = 90;
 
 /// When a machine takes its readings of a second, if it does.
-fn time_of(clock: u64, machine: i64, second: i64, rng: &mut StdRng) -> Option<i64> {
+pub fn time_of(clock: u64, machine: i64, second: i64, rng: &mut StdRng) -> Option<i64> {
     let offset = match if clock == 5 { machine as u64 % 5 } else { clock } {
         0 => 0,
         1 => machine * 1_000,
@@ -28,7 +28,7 @@ fn time_of(clock: u64, machine: i64, second: i64, rng: &mut StdRng) -> Option<i6
     ((second / 9 + machine) % 11 != 0).then_some(EPOCH + second * SECOND + offset)
 }
 
-fn reading(time: i64, machine: i64, sensor: i64, is_odd: bool, rng: &mut StdRng) -> Row {
+pub fn reading(time: i64, machine: i64, sensor: i64, is_odd: bool, rng: &mut StdRng) -> Row {
     let level = f64::from(rng.random_range(-40..200)) + (sensor * 100) as f64;
     let double = match sensor % 5 {
         0 => level,

@@ -1,0 +1,144 @@
+//! Reading the rows of some seconds, wherever they lie, into [plates](super::plate).
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashMapExt};
+use trefoil_kernels::lanes::{LANES, lanes_in, number};
+use trefoil_model::{Result, TimeRange};
+
+use super::plate::{ABSENT, Draft, Plate};
+use super::rack::Rack;
+use crate::aggregate::question::Question;
+use crate::aggregate::tiles::SECOND;
+use crate::aggregate::workspace::Workspace;
+use crate::memtable::take_frames;
+use crate::predicate::Predicate;
+use crate::rowset::RowSet;
+use crate::segment::Reader;
+use crate::series::Selection;
+use crate::strip::{Strip, TimeOf};
+use crate::value_column::{ValueColumn, is_float};
+
+/// The most cells that the plates which are made together may have.
+pub const MAX_CELLS: usize = 1 << 20;
+
+/// A draft for each of some racks.
+struct Drafts {
+    all: Vec<Draft>,
+    /// The draft and the lane of each series.
+    seats: HashMap<u32, [u16; 2]>,
+    /// Whether there were too many readings in a second.
+    have_overflowed: bool,
+}
+
+/// The plates that some racks of one value have for some whole seconds, unless their rows do not suit that, and the blocks
+/// that were read for them.
+pub fn make(
+    question: &Question,
+    racks: &[&Arc<Rack>],
+    time: TimeRange,
+    Workspace { blocks: strips, frames, .. }: &mut Workspace,
+) -> Result<(Option<Vec<Plate>>, u64)> {
+    let (version, mut drafts, mut read) = (&*question.version, Drafts::new(racks, time), 0);
+    let ids = racks.iter().flat_map(|rack| &rack.lanes.series).copied().collect();
+    let series = Some(Selection::of(version.dictionary.len(), ids));
+    let predicate = &Predicate { stamp: question.stamp, time, series, ..Predicate::ALL };
+    let value = racks[0].label.value.map(|value| ValueColumn::new(&version.table, value));
+    let (mut rows, mut pruner) = (RowSet::of(Vec::from_iter(value)), predicate.pruner(version));
+    for segment in version.segments.iter().filter(|it| it.time.overlaps(time)) {
+        let (file, blocks) = (&*segment.data, pruner.blocks_of(&segment.data));
+        if blocks.is_empty() || drafts.have_overflowed {
+            continue;
+        }
+        file.note_demand();
+        read += blocks.len() as u64;
+        if file.is_summarised_at(predicate.stamp) {
+            strips.open(file, blocks, &rows.values)?;
+            while strips.read(segment, predicate, &mut |it, time_of| drafts.add_strip(it, time_of))? {}
+        } else {
+            let mut reader = Reader::open(&file.index, &file.file.path, blocks, &rows)?;
+            while reader.read(segment, predicate, &mut rows)? {
+                drafts.take_rows(&mut rows);
+            }
+        }
+    }
+    let all = &version.memtable[..];
+    let mut chunks = Vec::from_iter((0..all.len()).filter(|&at| all[at].time.overlaps(time)));
+    read += chunks.len() as u64;
+    for some in take_frames(all, &mut chunks, predicate) {
+        frames.open(all, some, predicate, &rows.values);
+        while frames.read(all, &mut |strip, time_of| drafts.add_strip(strip, time_of))? {}
+    }
+    for at in chunks {
+        all[at].read(predicate, &mut rows);
+        drafts.take_rows(&mut rows);
+    }
+    let are_doubles = rows.values.iter().any(|it| is_float(it.ty));
+    let plates = drafts.all.into_iter().map(|draft| Plate::new(draft, are_doubles));
+    Ok(((!drafts.have_overflowed).then(|| plates.collect()).flatten(), read))
+}
+
+impl Drafts {
+    fn new(racks: &[&Arc<Rack>], time: TimeRange) -> Self {
+        let mut seats = HashMap::with_capacity(racks.iter().map(|it| it.lanes.len()).sum());
+        for (rack, at) in racks.iter().zip(0..) {
+            seats.extend(rack.lanes.series.iter().zip(0..).map(|(&id, lane)| (id, [at, lane])));
+        }
+        let seconds = (time.last - time.first) as usize / SECOND as usize + 1;
+        let draft = |rack: &&Arc<Rack>| Draft::new(time.first, [rack.lanes.blocks.len(), seconds, 1]);
+        Self { all: racks.iter().map(draft).collect(), seats, have_overflowed: false }
+    }
+
+    fn add_strip(&mut self, strip: &Strip, time_of: TimeOf) -> Result<()> {
+        let (mut seats, numbers) = ([[0; 2]; LANES], strip.columns.first());
+        seats.iter_mut().zip(&strip.series).for_each(|(seat, series)| *seat = self.seats[series]);
+        for (row, (&present, span)) in strip.present.iter().zip(&strip.spans).enumerate() {
+            let values = numbers.map_or(&[0; LANES], |it| &it.rows[row].0);
+            let nulls = numbers.and_then(|it| it.nulls.get(row)).copied().unwrap_or(0);
+            for lane in lanes_in(present) {
+                let time = if span.first == span.last { span.first } else { time_of(row, lane) };
+                self.add(seats[lane], time, (nulls >> lane & 1 == 0).then_some(values[lane]));
+            }
+        }
+        Ok(())
+    }
+
+    fn take_rows(&mut self, rows: &mut RowSet) {
+        for (row, (series, &time)) in rows.series.iter().zip(&rows.times).enumerate() {
+            let value = |it: &ValueColumn| it.number(row).map(|cell| number(it.ty, cell));
+            self.add(self.seats[series], time, rows.values.first().map_or(Some(0), value));
+        }
+        rows.clear();
+    }
+
+    /// Adds a reading, unless it is of another time.
+    #[inline(always)]
+    fn add(&mut self, [at, lane]: [u16; 2], time: i64, value: Option<u64>) {
+        let draft = &mut self.all[usize::from(at)];
+        let since = time.wrapping_sub(draft.first) as u64;
+        if since >= draft.seconds as u64 * SECOND as u64 {
+            return;
+        }
+        let (second, offset) = (since as u32 / SECOND as u32, since as u32 % SECOND as u32);
+        let cell = draft.cell(lane.into(), second as usize);
+        match value {
+            Some(number) if draft.offsets[cell] == ABSENT => {
+                (draft.offsets[cell], draft.numbers[cell / LANES].0[cell % LANES]) = (offset, number);
+            }
+            _ => self.add_awkward([at, lane], second as usize, (offset, value)),
+        }
+    }
+
+    /// For a null, or a reading that is not its lane's first in that second.
+    #[cold]
+    fn add_awkward(&mut self, [at, lane]: [u16; 2], second: usize, reading: (u32, Option<u64>)) {
+        let most = MAX_CELLS / self.all.len();
+        let draft = &mut self.all[usize::from(at)];
+        while !self.have_overflowed && !draft.insert(lane.into(), second, reading) {
+            self.have_overflowed = 2 * draft.offsets.len() > most;
+            if !self.have_overflowed {
+                *draft = draft.deepened();
+            }
+        }
+    }
+}

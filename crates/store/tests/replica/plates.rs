@@ -1,0 +1,131 @@
+//! Sliding windows whose edges are read from plates, held against the same aggregates without any shortcut.
+
+use rand::prelude::*;
+use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
+use trefoil_model::{Deletion, Filter, Function, Grid, Measure, Tag, TagSet, TimeRange};
+use trefoil_store::{Cache, Options};
+
+use crate::aggregates::{aggregate, rows};
+use crate::groupings::{by, panel};
+use crate::histories::seeds;
+use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, table};
+use crate::random::Random;
+use crate::strips::{reading, time_of};
+
+const MACHINES: i64 = 70;
+const SENSORS: i64 = 5;
+/// So many viewers of a panel make plates worth while.
+const VIEWERS: usize = 5;
+
+fn only(values: impl IntoIterator<Item = i64>) -> TagSet {
+    TagSet::of(values.into_iter().map(Tag::Integer))
+}
+
+/// One second's rows, with a site before the machine, and one of the three values.
+fn batch(second: i64, (clock, value, is_odd): (u64, usize, bool), rng: &mut StdRng) -> Vec<Row> {
+    let mut batch = Vec::new();
+    // The last few machines begin later.
+    for machine in 0..MACHINES - 3 + (second / 20).min(3) {
+        let Some(time) = time_of(clock, machine, second, rng) else { continue };
+        for sensor in 0..SENSORS {
+            let row = reading(time, machine, sensor, is_odd, rng);
+            let site = [Cell::Integer(machine / 40)];
+            let row = [&row[..1], &site, &row[1..3], &row[3 + value..][..1]].concat();
+            batch.extend((second == 0 || rng.random_bool(0.97)).then_some(row));
+        }
+    }
+    batch
+}
+
+fn model(value: usize) -> Model {
+    let keys = [("time", Timestamp), ("site", Int32), ("machine", Int32), ("sensor", Int32)];
+    let value = [("value", [Float64, Float32, Int64][value])];
+    let layouts: [(_, &[_]); 3] =
+        [("x", &["time"]), ("y", &["sensor", "time"]), ("z", &["machine", "time"])];
+    Model::new(&table(&[&keys[..], &value].concat(), 4, &layouts))
+}
+
+#[test]
+fn edges_give_the_bits_of_a_scan_with_any_clocks_whatever_has_happened() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        let (mut random, value) = (Random::new(seed), [0, 0, 1, 0, 2][seed as usize % 5]);
+        let (mut model, dir) = (model(value), tempfile::tempdir().unwrap());
+        let (table, cache) = (model.table.clone(), Cache::new(256 << 20));
+        let replica = open(dir.path(), &table, seed as usize / 4, &Options::default()).unwrap();
+        let panels = [(); 6].map(|()| {
+            let (mut filter, mut grouping) = (Filter::default(), panel(&mut random, &table).1);
+            let rng = &mut random.rng;
+            grouping.grid = grouping.grid.map(|it| Grid { width: rng.random_range(1..8) * SECOND, ..it });
+            filter.tags.extend(rng.random_bool(0.3).then(|| (2, only((3..MACHINES).filter(|it| it % 19 > 1)))));
+            filter.tags.extend(rng.random_bool(0.6).then(|| (3, only((0..SENSORS).choose_multiple(rng, 2)))));
+            (filter, grouping, rng.random_range(5..40) * SECOND)
+        });
+        let (shape, mut sent, mut late) = ((seed % 6, value, seed % 4 == 3), Vec::<Row>::new(), Vec::new());
+        for second in 0..90 {
+            let rng = &mut random.rng;
+            let mut fresh = batch(second, shape, rng);
+            sent.extend(fresh.iter().step_by(31).cloned());
+            if rng.random_bool(0.1) {
+                std::mem::swap(&mut fresh, &mut late);
+            }
+            model.write(SECOND, &fresh);
+            for pair in Vec::from_iter(sent.choose_multiple(rng, 6)).chunks_exact(2) {
+                model.write(1, &[[&pair[0][..4], &pair[1][4..]].concat()]);
+            }
+            if rng.random_bool(0.05) {
+                let (first, tags) = (EPOCH + rng.random_range(0..=second) * SECOND, [(2, only([second % MACHINES]))]);
+                let time = TimeRange { first, last: first + 7 * SECOND };
+                model.delete(1, Deletion { time, tags: tags.into(), ..Deletion::default() }, 0);
+            }
+            model.catch_up(&replica);
+            match rng.random_range(0..20) {
+                0 | 1 => drop(replica.flush().unwrap()),
+                2 => drop(replica.merge().unwrap()),
+                _ => {}
+            }
+            for (filter, grouping, length) in panels.choose_multiple(rng, 2) {
+                let ago = *[0, 0, 0, 1, 2, 30].choose(rng).unwrap();
+                let (view, stamp) = (replica.view(), model.stamp_at(model.log.len().saturating_sub(ago)));
+                let last = EPOCH + second * SECOND - rng.random_range(-SECOND..4 * SECOND);
+                let filter = Filter { time: TimeRange { first: last - length, last }, ..filter.clone() };
+                let ask = |cache| rows(aggregate(&view, stamp, &filter, grouping, cache).unwrap().0, &table, grouping);
+                let expected = ask(None);
+                for _ in 0..VIEWERS {
+                    assert_eq!(ask(Some(&cache)), expected, "{stamp} {filter:?} {grouping:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_edge_that_many_want_is_read_once_whatever_is_corrected_flushed_or_merged() {
+    let (mut model, dir, rng) = (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+    let replica = open(dir.path(), &model.table, 1, &Options::default()).unwrap();
+    let batches = Vec::from_iter((0..200).map(|second| batch(second, (2, 0, false), rng)));
+    batches.iter().for_each(|batch| model.write(SECOND, batch));
+    let (cache, start) = (Cache::new(256 << 20), (EPOCH / (30 * SECOND) + 3) * 30 * SECOND);
+    let blocks = |model: &Model, function, second: i64| {
+        model.catch_up(&replica);
+        replica.flush().unwrap();
+        while replica.merge().unwrap() {}
+        let time = TimeRange { first: start + second * SECOND + 400_000, last: start + 60 * SECOND - 1 };
+        let filter = Filter { time, tags: [(3, only([0]))].into(), ..Filter::default() };
+        let grouping = by(vec![1], None, vec![Measure::of(function, 4)]);
+        let ask = |cache| aggregate(&replica.view(), model.stamp(), &filter, &grouping, cache).unwrap();
+        let (totals, blocks) = ask(Some(&cache));
+        assert_eq!(rows(totals, &model.table, &grouping), rows(ask(None).0, &model.table, &grouping));
+        blocks
+    };
+    assert!(blocks(&model, Function::Max, 1) > 0);
+    for _ in 0..4 * VIEWERS {
+        blocks(&model, Function::Sum, 1);
+    }
+    assert_eq!([3, 14].map(|second| blocks(&model, Function::Max, second)), [0; 2]);
+    let mut of_sensor = batches[((start - EPOCH) / SECOND) as usize + 27].iter().filter(|it| it[3] == Cell::Integer(0));
+    let (one, other) = (of_sensor.next().unwrap(), of_sensor.next().unwrap());
+    assert_ne!(one[4], other[4]);
+    model.write(1, &[[&one[..4], &other[4..]].concat()]);
+    assert_eq!(blocks(&model, Function::Sum, 25), 0);
+}
