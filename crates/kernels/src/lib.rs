@@ -6,6 +6,7 @@ pub mod bits;
 pub mod bitset;
 pub mod lanes;
 pub mod mixing;
+pub mod prefetch;
 pub mod rice;
 pub mod scale;
 pub mod varint;

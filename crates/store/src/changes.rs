@@ -150,11 +150,16 @@ impl Changes {
     pub fn between(&self, a: Stamp, b: Stamp, series: Option<&Selection>) -> Option<Vec<Touch>> {
         let mut ours = Vec::new();
         let is_ours = |touch: &&Touch| series.is_none_or(|series| series.any_in(touch.series));
-        self.visit([a.min(b), a.max(b)], |_, it| ours.extend(Some(it).filter(is_ours).cloned())).then_some(ours)
+        self.visit([a.min(b), a.max(b)], |_, it| ours.extend(Some(it).filter(is_ours).cloned()))
+            .then_some(ours)
     }
 
     /// Gives `visit` the touches of all series after one stamp and up to another, and says whether they are known.
-    pub fn visit(&self, [earlier, later]: [Stamp; 2], mut visit: impl FnMut(Stamp, &Touch)) -> bool {
+    pub fn visit(
+        &self,
+        [earlier, later]: [Stamp; 2],
+        mut visit: impl FnMut(Stamp, &Touch),
+    ) -> bool {
         if earlier >= later {
             return true;
         }

@@ -40,7 +40,8 @@ struct Live<'a> {
 pub fn measure(arguments: &Arguments, seconds: i64) -> Result<()> {
     let &Arguments { seed, turbines, sites, shards, .. } = arguments;
     let fleet = Fleet::new(seed, turbines * shards, sites * shards)?;
-    let fleet = Arc::new(if arguments.uneven_clocks { fleet.with_uneven_clocks(seed) } else { fleet });
+    let fleet =
+        Arc::new(if arguments.uneven_clocks { fleet.with_uneven_clocks(seed) } else { fleet });
     let of = |first: usize| {
         fleet.sites[first].turbines.start..fleet.sites[first + sites - 1].turbines.end
     };
@@ -49,12 +50,22 @@ pub fn measure(arguments: &Arguments, seconds: i64) -> Result<()> {
     let grammar = &Grammar::new(fleet.clone(), seed, START * SECOND);
     for (own, layout) in table.layouts.iter().zip(Layout::ALL) {
         if arguments.layout.as_ref().is_none_or(|name| *name == own.name) {
-            let (dirs, sites) = ([tempfile::tempdir()?, tempfile::tempdir()?], first..first + sites);
+            let (dirs, sites) =
+                ([tempfile::tempdir()?, tempfile::tempdir()?], first..first + sites);
             let history = arguments.history.as_deref().unwrap_or(dirs[0].path()).join(&own.name);
             let open = |path: &Path| -> Result<Live> {
                 let replica = Replica::open(path, table.clone(), own.clone(), Options::default())?;
                 let (fleet, turbines, cache) = (&*fleet, of(first), Cache::new(CACHE_BYTES));
-                Ok(Live { arguments, fleet, grammar, turbines, layout, replica, cache, costs: BTreeMap::new() })
+                Ok(Live {
+                    arguments,
+                    fleet,
+                    grammar,
+                    turbines,
+                    layout,
+                    replica,
+                    cache,
+                    costs: BTreeMap::new(),
+                })
             };
             let end = START + arguments.seconds;
             if !history.exists() {
@@ -107,7 +118,8 @@ impl Live<'_> {
             }
         }
         // This shows how quick the machine was meanwhile.
-        let cores = writing.as_secs_f64() * self.arguments.shards as f64 / (seconds.end - seconds.start) as f64;
+        let cores = writing.as_secs_f64() * self.arguments.shards as f64
+            / (seconds.end - seconds.start) as f64;
         println!("  applying and flushing: {cores:.2} cores");
         Ok(self)
     }
@@ -119,7 +131,9 @@ impl Live<'_> {
         let is_new = grammar.page(dashboard.number, due - REFRESH).len() != page.len();
         for panel in page.iter().filter(|it| !matches!(it.top, Top::Raw)) {
             let of_turbines = || panel.selections.iter().filter(|it| it.tag != Tag::Sensor);
-            let has = |turbine| of_turbines().all(|it| it.members.contains(&it.tag.of(fleet, turbine, 0)));
+            let has = |turbine| {
+                of_turbines().all(|it| it.members.contains(&it.tag.of(fleet, turbine, 0)))
+            };
             let kind = if is_new { "first sight".into() } else { kind(panel) };
             if panel.favours() != self.layout
                 || !turbines.clone().any(has)
@@ -133,16 +147,23 @@ impl Live<'_> {
             };
             let filter = Filter { time: window(due), ..panels::filter(fleet, panel) };
             let aggregate = panels::aggregate(fleet, panel);
-            let grid = aggregate.answer().grouping.grid.filter(|_| !is_new && due >= opened + REFRESH);
+            let grid =
+                aggregate.answer().grouping.grid.filter(|_| !is_new && due >= opened + REFRESH);
             let settled = TimeRange { last: window(due - REFRESH).last - MARGIN, ..filter.time };
             let known = grid.map(|grid| grid.whole_buckets(settled)).filter(|it| !it.is_empty());
             let known = known.map(|time| Known { stamp: Stamp(due - REFRESH), time });
             let aggregate = Aggregate { known, ..aggregate };
             let (mut time, before) = (Duration::ZERO, bytes_of_tiles());
-            let blocks = timed(&mut time, || answer(replica, Stamp(due), (&filter, &aggregate), cache))?;
+            let blocks =
+                timed(&mut time, || answer(replica, Stamp(due), (&filter, &aggregate), cache))?;
             let costs = [1.0, blocks as f64, time.as_secs_f64(), bytes_of_tiles() - before];
             for kind in [kind, "all".into()] {
-                self.costs.entry(kind).or_default().iter_mut().zip(costs).for_each(|(sum, it)| *sum += it);
+                self.costs
+                    .entry(kind)
+                    .or_default()
+                    .iter_mut()
+                    .zip(costs)
+                    .for_each(|(sum, it)| *sum += it);
             }
         }
         Ok(())
@@ -150,7 +171,8 @@ impl Live<'_> {
 
     fn print(&self, seconds: f64) {
         let shards = self.arguments.shards as f64;
-        let titles = ["a second", "blocks", "us", "cores", "MiB"].map(|title| format!("{title:>10}"));
+        let titles =
+            ["a second", "blocks", "us", "cores", "MiB"].map(|title| format!("{title:>10}"));
         println!("  {:<36}{}", "in all shards", titles.concat());
         for (kind, [count, blocks, time, bytes]) in &self.costs {
             print!("  {kind:<36}{:>10.0}{:>10.1}", count * shards / seconds, blocks / count);
@@ -184,7 +206,9 @@ fn kind(panel: &Panel) -> String {
     use Function::{ApproximatePercentile, Deviation, DistinctValues};
     let has = |is: fn(Function) -> bool| panel.measures.iter().any(|it| is(it.function));
     let shape = match (panel.top, panel.keys.first()) {
-        _ if matches!(panel.class, Class::OfTurbine | Class::OfSite) => return "refresh: narrow".into(),
+        _ if matches!(panel.class, Class::OfTurbine | Class::OfSite) => {
+            return "refresh: narrow".into();
+        }
         (Top::Aggregate(_), Some(Key::Bucket(..))) => "chart of turbines' means",
         (Top::Aggregate(_), _) => "table of buckets' means",
         (_, Some(Key::Bucket(..))) => "chart",

@@ -158,12 +158,7 @@ fn quickest<T>(repeats: usize, work: impl Fn() -> Result<T>) -> Result<(Duration
     Ok((least, outcome))
 }
 
-fn load(
-    replica: &Replica,
-    layout: &Layout,
-    writes: &[Write],
-    age: Duration,
-) -> Result<()> {
+fn load(replica: &Replica, layout: &Layout, writes: &[Write], age: Duration) -> Result<()> {
     let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
     let mut flushed = writes[0].stamp;
     for (index, write) in (replica.applied().index.0 + 1..).zip(writes) {

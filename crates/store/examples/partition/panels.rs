@@ -74,7 +74,12 @@ struct Builder<'a> {
 impl Builder<'_> {
     fn formula(&mut self, column: &str, text: String, compiled: impl Compiled + 'static) -> usize {
         let (columns, code) = (vec![position(column)], format!("{text:300}").into());
-        self.grouping.formulas.push(Formula { columns, code, zone: "UTC".into(), text: text.into() });
+        self.grouping.formulas.push(Formula {
+            columns,
+            code,
+            zone: "UTC".into(),
+            text: text.into(),
+        });
         self.formulas.push(Box::new(compiled));
         self.formulas.len() - 1
     }

@@ -59,7 +59,8 @@ pub type Entry = Arc<[Arc<Window>]>;
 impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
-        let [scopes, wholes, plates] = [SCOPES_SHARE, WHOLES_SHARE, PLATES_SHARE].map(|share| bytes / share);
+        let [scopes, wholes, plates] =
+            [SCOPES_SHARE, WHOLES_SHARE, PLATES_SHARE].map(|share| bytes / share);
         let tiles = bytes - scopes - wholes - plates;
         Self {
             tiles: Named::new("tiles", Share::Tiles, tiles, USUAL_BYTES),

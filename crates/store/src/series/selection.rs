@@ -174,7 +174,8 @@ impl Selection {
             return Some(codes.iter().collect());
         }
         let codes = self.ids.iter().map(|&id| all.last_code(id));
-        (self.len() <= few).then(|| BitSet::of(all.codes_of(all.tag_count() - 1), codes).iter().collect())
+        (self.len() <= few)
+            .then(|| BitSet::of(all.codes_of(all.tag_count() - 1), codes).iter().collect())
     }
 
     /// The ranks of those members that `ranking` knows.

@@ -56,12 +56,18 @@ fn edges_give_the_bits_of_a_scan_with_any_clocks_whatever_has_happened() {
         let panels = [(); 6].map(|()| {
             let (mut filter, mut grouping) = (Filter::default(), panel(&mut random, &table).1);
             let rng = &mut random.rng;
-            grouping.grid = grouping.grid.map(|it| Grid { width: rng.random_range(1..8) * SECOND, ..it });
-            filter.tags.extend(rng.random_bool(0.3).then(|| (2, only((3..MACHINES).filter(|it| it % 19 > 1)))));
-            filter.tags.extend(rng.random_bool(0.6).then(|| (3, only((0..SENSORS).choose_multiple(rng, 2)))));
+            grouping.grid =
+                grouping.grid.map(|it| Grid { width: rng.random_range(1..8) * SECOND, ..it });
+            filter.tags.extend(
+                rng.random_bool(0.3).then(|| (2, only((3..MACHINES).filter(|it| it % 19 > 1)))),
+            );
+            filter.tags.extend(
+                rng.random_bool(0.6).then(|| (3, only((0..SENSORS).choose_multiple(rng, 2)))),
+            );
             (filter, grouping, rng.random_range(5..40) * SECOND)
         });
-        let (shape, mut sent, mut late) = ((seed % 6, value, seed % 4 == 3), Vec::<Row>::new(), Vec::new());
+        let (shape, mut sent, mut late) =
+            ((seed % 6, value, seed % 4 == 3), Vec::<Row>::new(), Vec::new());
         for second in 0..90 {
             let rng = &mut random.rng;
             let mut fresh = batch(second, shape, rng);
@@ -74,7 +80,10 @@ fn edges_give_the_bits_of_a_scan_with_any_clocks_whatever_has_happened() {
                 model.write(1, &[[&pair[0][..4], &pair[1][4..]].concat()]);
             }
             if rng.random_bool(0.05) {
-                let (first, tags) = (EPOCH + rng.random_range(0..=second) * SECOND, [(2, only([second % MACHINES]))]);
+                let (first, tags) = (
+                    EPOCH + rng.random_range(0..=second) * SECOND,
+                    [(2, only([second % MACHINES]))],
+                );
                 let time = TimeRange { first, last: first + 7 * SECOND };
                 model.delete(1, Deletion { time, tags: tags.into(), ..Deletion::default() }, 0);
             }
@@ -86,10 +95,18 @@ fn edges_give_the_bits_of_a_scan_with_any_clocks_whatever_has_happened() {
             }
             for (filter, grouping, length) in panels.choose_multiple(rng, 2) {
                 let ago = *[0, 0, 0, 1, 2, 30].choose(rng).unwrap();
-                let (view, stamp) = (replica.view(), model.stamp_at(model.log.len().saturating_sub(ago)));
+                let (view, stamp) =
+                    (replica.view(), model.stamp_at(model.log.len().saturating_sub(ago)));
                 let last = EPOCH + second * SECOND - rng.random_range(-SECOND..4 * SECOND);
-                let filter = Filter { time: TimeRange { first: last - length, last }, ..filter.clone() };
-                let ask = |cache| rows(aggregate(&view, stamp, &filter, grouping, cache).unwrap().0, &table, grouping);
+                let filter =
+                    Filter { time: TimeRange { first: last - length, last }, ..filter.clone() };
+                let ask = |cache| {
+                    rows(
+                        aggregate(&view, stamp, &filter, grouping, cache).unwrap().0,
+                        &table,
+                        grouping,
+                    )
+                };
                 let expected = ask(None);
                 for _ in 0..VIEWERS {
                     assert_eq!(ask(Some(&cache)), expected, "{stamp} {filter:?} {grouping:?}");
@@ -101,7 +118,8 @@ fn edges_give_the_bits_of_a_scan_with_any_clocks_whatever_has_happened() {
 
 #[test]
 fn an_edge_that_many_want_is_read_once_whatever_is_corrected_flushed_or_merged() {
-    let (mut model, dir, rng) = (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+    let (mut model, dir, rng) =
+        (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
     let replica = open(dir.path(), &model.table, 1, &Options::default()).unwrap();
     let batches = Vec::from_iter((0..200).map(|second| batch(second, (2, 0, false), rng)));
     batches.iter().for_each(|batch| model.write(SECOND, batch));
@@ -110,12 +128,17 @@ fn an_edge_that_many_want_is_read_once_whatever_is_corrected_flushed_or_merged()
         model.catch_up(&replica);
         replica.flush().unwrap();
         while replica.merge().unwrap() {}
-        let time = TimeRange { first: start + second * SECOND + 400_000, last: start + 60 * SECOND - 1 };
+        let time =
+            TimeRange { first: start + second * SECOND + 400_000, last: start + 60 * SECOND - 1 };
         let filter = Filter { time, tags: [(3, only([0]))].into(), ..Filter::default() };
         let grouping = by(vec![1], None, vec![Measure::of(function, 4)]);
-        let ask = |cache| aggregate(&replica.view(), model.stamp(), &filter, &grouping, cache).unwrap();
+        let ask =
+            |cache| aggregate(&replica.view(), model.stamp(), &filter, &grouping, cache).unwrap();
         let (totals, blocks) = ask(Some(&cache));
-        assert_eq!(rows(totals, &model.table, &grouping), rows(ask(None).0, &model.table, &grouping));
+        assert_eq!(
+            rows(totals, &model.table, &grouping),
+            rows(ask(None).0, &model.table, &grouping)
+        );
         blocks
     };
     assert!(blocks(&model, Function::Max, 1) > 0);
@@ -123,7 +146,9 @@ fn an_edge_that_many_want_is_read_once_whatever_is_corrected_flushed_or_merged()
         blocks(&model, Function::Sum, 1);
     }
     assert_eq!([3, 14].map(|second| blocks(&model, Function::Max, second)), [0; 2]);
-    let mut of_sensor = batches[((start - EPOCH) / SECOND) as usize + 27].iter().filter(|it| it[3] == Cell::Integer(0));
+    let mut of_sensor = batches[((start - EPOCH) / SECOND) as usize + 27]
+        .iter()
+        .filter(|it| it[3] == Cell::Integer(0));
     let (one, other) = (of_sensor.next().unwrap(), of_sensor.next().unwrap());
     assert_ne!(one[4], other[4]);
     model.write(1, &[[&one[..4], &other[4..]].concat()]);

@@ -55,7 +55,9 @@ impl Lanes {
     /// For each block, the lanes whose series are wanted.
     pub fn masks(&self, wanted: Option<&Selection>) -> Vec<u16> {
         let mask = |block: &[u32]| match wanted {
-            Some(some) => block.iter().rfold(0, |mask, &id| mask << 1 | u16::from(some.contains(id))),
+            Some(some) => {
+                block.iter().rfold(0, |mask, &id| mask << 1 | u16::from(some.contains(id)))
+            }
             None => u16::MAX >> (LANES - block.len()),
         };
         self.series.chunks(LANES).map(mask).collect()

@@ -54,7 +54,10 @@ pub fn make(
         read += blocks.len() as u64;
         if file.is_summarised_at(predicate.stamp) {
             strips.open(file, blocks, &rows.values)?;
-            while strips.read(segment, predicate, &mut |it, time_of| drafts.add_strip(it, time_of))? {}
+            while strips
+                .read(segment, predicate, &mut |it, time_of| drafts.add_strip(it, time_of))?
+            {
+            }
         } else {
             let mut reader = Reader::open(&file.index, &file.file.path, blocks, &rows)?;
             while reader.read(segment, predicate, &mut rows)? {
@@ -85,7 +88,8 @@ impl Drafts {
             seats.extend(rack.lanes.series.iter().zip(0..).map(|(&id, lane)| (id, [at, lane])));
         }
         let seconds = (time.last - time.first) as usize / SECOND as usize + 1;
-        let draft = |rack: &&Arc<Rack>| Draft::new(time.first, [rack.lanes.blocks.len(), seconds, 1]);
+        let draft =
+            |rack: &&Arc<Rack>| Draft::new(time.first, [rack.lanes.blocks.len(), seconds, 1]);
         Self { all: racks.iter().map(draft).collect(), seats, have_overflowed: false }
     }
 
@@ -123,7 +127,8 @@ impl Drafts {
         let cell = draft.cell(lane.into(), second as usize);
         match value {
             Some(number) if draft.offsets[cell] == ABSENT => {
-                (draft.offsets[cell], draft.numbers[cell / LANES].0[cell % LANES]) = (offset, number);
+                (draft.offsets[cell], draft.numbers[cell / LANES].0[cell % LANES]) =
+                    (offset, number);
             }
             _ => self.add_awkward([at, lane], second as usize, (offset, value)),
         }

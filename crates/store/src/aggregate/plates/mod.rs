@@ -24,8 +24,8 @@ use trefoil_model::{ColumnType, Cost, Result, TimeRange};
 
 use super::parts::tags_read;
 use super::question::Question;
-use super::tiles::SECOND;
 use super::strips::Room;
+use super::tiles::SECOND;
 use super::workspace::Workspace;
 use crate::series::Selection;
 use crate::strip::{Strip, TimeOf};
@@ -73,8 +73,13 @@ pub enum Progress {
 
 impl Edges {
     /// Takes out of `ranges` the times in which some series are better read from plates, if there are any.
-    pub fn take(question: &Question, series: Option<&Selection>, ranges: &mut Vec<TimeRange>) -> Option<Self> {
-        let settled = SECONDS.bucket(question.now().saturating_sub(SETTLING)).first.saturating_sub(1);
+    pub fn take(
+        question: &Question,
+        series: Option<&Selection>,
+        ranges: &mut Vec<TimeRange>,
+    ) -> Option<Self> {
+        let settled =
+            SECONDS.bucket(question.now().saturating_sub(SETTLING)).first.saturating_sub(1);
         let usual = TimeRange { first: i64::MIN / 2, last: settled.min(i64::MAX / 2) };
         let is_edge = |time: &TimeRange| {
             usual.contains(time.first) && time.last.min(usual.last).abs_diff(time.first) <= MAX_EDGE
@@ -87,7 +92,8 @@ impl Edges {
             for (at, (rack, masks)) in racks.iter().enumerate() {
                 let (mut pieces, mut missing) = Default::default();
                 let lanes = masks.iter().map(|mask| mask.count_ones() as usize).sum();
-                is_worth_it &= rack.find((question, lanes), (time, settled), (&mut pieces, &mut missing));
+                is_worth_it &=
+                    rack.find((question, lanes), (time, settled), (&mut pieces, &mut missing));
                 edges.push(Edge { time, rack: at, pieces, missing });
             }
             match is_worth_it {
@@ -104,15 +110,25 @@ impl Edges {
         let cost = |Edge { time, rack, missing, .. }: &Edge| {
             let (rack, masks) = &self.racks[*rack];
             let wanted: u64 = masks.iter().map(|mask| u64::from(mask.count_ones())).sum();
-            let made = missing.iter().copied().map(seconds_in).sum::<u64>() * rack.lanes.len() as u64;
-            Cost { values: made, rows: made + wanted * seconds_in(*time) / READINGS_PER_ROW, ..Cost::default() }
+            let made =
+                missing.iter().copied().map(seconds_in).sum::<u64>() * rack.lanes.len() as u64;
+            Cost {
+                values: made,
+                rows: made + wanted * seconds_in(*time) / READINGS_PER_ROW,
+                ..Cost::default()
+            }
         };
         self.edges.iter().map(cost).sum()
     }
 
     /// Makes the plates that the edge at a position lacks first. Those of other racks are made with them, since
     /// a layout may have their series in the same blocks.
-    fn make_plates(&mut self, question: &Question, first: usize, workspace: &mut Workspace) -> Result<Progress> {
+    fn make_plates(
+        &mut self,
+        question: &Question,
+        first: usize,
+        workspace: &mut Workspace,
+    ) -> Result<Progress> {
         let (time, mut cells) = (self.edges[first].missing[0], 0);
         let fits = |edge: &&mut Edge| {
             let more = self.racks[edge.rack].0.lanes.len() * seconds_in(time) as usize;
@@ -135,7 +151,12 @@ impl Edges {
         let plates = Vec::from_iter(plates.into_iter().map(Arc::new));
         for edge in lacking {
             let at = racks.partition_point(|&rack| rack < edge.rack);
-            edge.pieces.push(own[at].keep(question, &plates[at], edge.missing.remove(0), edge.time.last));
+            edge.pieces.push(own[at].keep(
+                question,
+                &plates[at],
+                edge.missing.remove(0),
+                edge.time.last,
+            ));
             question.cache.iter().for_each(|cache| cache.weigh(own[at]));
         }
         Ok(Progress::Going(blocks))
@@ -156,11 +177,13 @@ impl Edges {
             return Ok(Progress::Done);
         };
         pieces.sort_by_key(|it| it.time.first);
-        let (table, grouping, (rack, masks)) = (&*question.version.table, question.grouping(), &self.racks[rack]);
+        let (table, grouping, (rack, masks)) =
+            (&*question.version.table, question.grouping(), &self.racks[rack]);
         let mut lines = Vec::with_capacity(seconds_in(time) as usize + 1);
         for Piece { plate, time: own, .. } in &pieces {
             let (rows, mut end) = (plate.rows_in(own.intersect(time)), 0);
-            for alike in masks.chunk_by(|a, b| (*a == 0) == (*b == 0)).filter(|_| !rows.is_empty()) {
+            for alike in masks.chunk_by(|a, b| (*a == 0) == (*b == 0)).filter(|_| !rows.is_empty())
+            {
                 end += alike.len();
                 if alike[0] != 0 {
                     plate.warm(end - alike.len()..end, rows.clone());
@@ -168,11 +191,14 @@ impl Edges {
             }
             lines.extend(rows.map(|row| (&**plate, row)));
         }
-        let tags = tags_read(table, grouping).filter_map(|it| table.tags.iter().position(|&tag| tag == it));
+        let tags = tags_read(table, grouping)
+            .filter_map(|it| table.tags.iter().position(|&tag| tag == it));
         // A first or last value is looked for only at one end of each lane.
         let telling = (!grouping.has_ends()).then(|| tags.fold(0, |all, tag| all | bit_of(tag)));
         reader.strip.set_values(&question.blank_values());
-        reader.read(&lines, (&rack.lanes, masks), telling, &mut |strip, time_of| add((strip, time_of), time, room))?;
+        reader.read(&lines, (&rack.lanes, masks), telling, &mut |strip, time_of| {
+            add((strip, time_of), time, room)
+        })?;
         Ok(Progress::Going(0))
     }
 }
@@ -182,7 +208,10 @@ fn seconds_in(time: TimeRange) -> u64 {
 }
 
 /// The racks that have a question's series, each with the lanes of those, unless it wants too little of them.
-fn racks_for(question: &Question, wanted: Option<&Selection>) -> Option<Vec<(Arc<Rack>, Vec<u16>)>> {
+fn racks_for(
+    question: &Question,
+    wanted: Option<&Selection>,
+) -> Option<Vec<(Arc<Rack>, Vec<u16>)>> {
     let (version, cache) = (&*question.version, question.cache.as_ref()?);
     let (table, replica) = (&*version.table, version.changes.id);
     let value = match question.values[..] {
@@ -200,7 +229,12 @@ fn racks_for(question: &Question, wanted: Option<&Selection>) -> Option<Vec<(Arc
             some.unwrap_or_else(|| (0..count as u32).collect()).into_iter().map(Some).collect()
         }
     };
-    let label = |&code: &Option<u32>| Label { replica, code, series: all.count_with_last_code(code), value };
+    let label = |&code: &Option<u32>| Label {
+        replica,
+        code,
+        series: all.count_with_last_code(code),
+        value,
+    };
     let sizes = codes.iter().map(|code| label(code).series);
     let wants_enough = wanted.is_none_or(|it| it.len() * WANTED_SHARE >= sizes.clone().sum());
     (codes.len() <= MAX_RACKS && wants_enough && sizes.max()? <= MAX_LANES).then_some(())?;
@@ -211,4 +245,3 @@ fn racks_for(question: &Question, wanted: Option<&Selection>) -> Option<Vec<(Arc
     };
     Some(codes.iter().map(label).filter(|it| it.series > 0).filter_map(with_masks).collect())
 }
-

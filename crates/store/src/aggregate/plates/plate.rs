@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use trefoil_kernels::lanes::{LANES, Row};
+use trefoil_kernels::prefetch::{prefetch, prefetch_each};
 use trefoil_kernels::scale::Narrowed;
 use trefoil_model::{Result, TimeRange};
 
@@ -62,7 +63,14 @@ pub struct Draft {
 impl Draft {
     pub fn new(first: i64, [blocks, seconds, depth]: [usize; 3]) -> Self {
         let len = blocks * seconds * depth * LANES;
-        Self { first, seconds, depth, offsets: vec![ABSENT; len], numbers: vec![Row::default(); len / LANES], nulls: Vec::new() }
+        Self {
+            first,
+            seconds,
+            depth,
+            offsets: vec![ABSENT; len],
+            numbers: vec![Row::default(); len / LANES],
+            nulls: Vec::new(),
+        }
     }
 
     /// That of a lane's first reading in a second.
@@ -72,9 +80,16 @@ impl Draft {
     }
 
     /// Puts a reading among those that a lane has in a second, in order, and says whether there was room.
-    pub fn insert(&mut self, lane: usize, second: usize, (offset, value): (u32, Option<u64>)) -> bool {
+    pub fn insert(
+        &mut self,
+        lane: usize,
+        second: usize,
+        (offset, value): (u32, Option<u64>),
+    ) -> bool {
         let cells = (self.cell(lane, second)..).step_by(LANES).take(self.depth);
-        let Some(mut free) = cells.clone().find(|&cell| self.offsets[cell] == ABSENT) else { return false };
+        let Some(mut free) = cells.clone().find(|&cell| self.offsets[cell] == ABSENT) else {
+            return false;
+        };
         self.nulls.resize(self.offsets.len(), false);
         let Self { offsets, numbers, nulls, .. } = self;
         let own = cells.clone().find(|&cell| offsets[cell] > offset).unwrap_or(free);
@@ -96,14 +111,22 @@ impl Draft {
             cells.chunks(len).flat_map(|own| own.iter().copied().chain(blanks.clone())).collect()
         }
         let len = self.depth * LANES;
-        let (offsets, numbers) = (spread(&self.offsets, len, ABSENT), spread(&self.numbers, self.depth, Row::default()));
-        Self { depth: 2 * self.depth, offsets, numbers, nulls: spread(&self.nulls, len, false), ..*self }
+        let (offsets, numbers) =
+            (spread(&self.offsets, len, ABSENT), spread(&self.numbers, self.depth, Row::default()));
+        Self {
+            depth: 2 * self.depth,
+            offsets,
+            numbers,
+            nulls: spread(&self.nulls, len, false),
+            ..*self
+        }
     }
 }
 
 /// For each row, the lanes of which something is true.
 fn masks<T: Copy>(cells: &[T], is_set: impl Fn(T) -> bool) -> Box<[u16]> {
-    let mask = |row: &[T; LANES]| (0..LANES).fold(0, |mask, at| mask | u16::from(is_set(row[at])) << at);
+    let mask =
+        |row: &[T; LANES]| (0..LANES).fold(0, |mask, at| mask | u16::from(is_set(row[at])) << at);
     cells.as_chunks().0.iter().map(mask).collect()
 }
 
@@ -113,16 +136,22 @@ impl Plate {
         let Draft { first, seconds, depth, offsets, numbers, nulls } = draft;
         let (present, height) = (masks(&offsets, |it| it != ABSENT), seconds * depth);
         let readings: usize = present.iter().map(|mask| mask.count_ones() as usize).sum();
-        let (offsets, numbers) = if readings == 0 { Default::default() } else { (offsets, numbers) };
+        let (offsets, numbers) =
+            if readings == 0 { Default::default() } else { (offsets, numbers) };
         (offsets.len() <= SPARSENESS * readings + SPARE_CELLS).then_some(())?;
 
         let (mut milliseconds, mut microseconds) = (Vec::with_capacity(offsets.len()), Vec::new());
         let clock = |own: &[u32]| {
-            let (most, start) = (own.iter().fold(0, |most, &it| most.max(it as i32)) as u32, milliseconds.len());
+            let (most, start) =
+                (own.iter().fold(0, |most, &it| most.max(it as i32)) as u32, milliseconds.len());
             let least = own.iter().copied().fold(most, u32::min);
-            let own = own[..if least < most { own.len() } else { 0 }].iter().map(|&it| (it as i32).max(0) as u32);
+            let own = own[..if least < most { own.len() } else { 0 }]
+                .iter()
+                .map(|&it| (it as i32).max(0) as u32);
             milliseconds.extend(own.clone().map(|it| (it / MILLISECOND) as u16));
-            let rest = own.zip(&milliseconds[start..]).map(|(it, &whole)| (it - u32::from(whole) * MILLISECOND) as u16);
+            let rest = own
+                .zip(&milliseconds[start..])
+                .map(|(it, &whole)| (it - u32::from(whole) * MILLISECOND) as u16);
             if rest.clone().fold(0, |any, it| any | it) != 0 {
                 microseconds.resize(start, 0);
                 microseconds.extend(rest);
@@ -146,7 +175,8 @@ impl Plate {
     pub fn amended(&self, lane: usize, time: i64, number: u64) -> Option<Self> {
         let (block, lane) = (lane / LANES, lane % LANES);
         let has_it = |&row: &usize| {
-            self.present[block * self.height + row] >> lane & 1 == 1 && self.time_of(block, row, lane) == time
+            self.present[block * self.height + row] >> lane & 1 == 1
+                && self.time_of(block, row, lane) == time
         };
         let row = self.rows_in(range_of([time])).find(has_it).filter(|_| self.nulls.is_empty())?;
         let mut plate = self.clone();
@@ -161,15 +191,19 @@ impl Plate {
 
     /// Its rows that may have readings in some of its time.
     pub fn rows_in(&self, time: TimeRange) -> Range<usize> {
-        let rows_before = |time: i64| (((time - self.first) / SECOND) as usize * self.depth).min(self.height);
-        if time.is_empty() { 0..0 } else { rows_before(time.first)..rows_before(time.last + SECOND) }
+        let rows_before =
+            |time: i64| (((time - self.first) / SECOND) as usize * self.depth).min(self.height);
+        if time.is_empty() {
+            0..0
+        } else {
+            rows_before(time.first)..rows_before(time.last + SECOND)
+        }
     }
 
-    /// Begins to load some rows of some blocks into the processor's cache. In a loop of their own the misses overlap.
+    /// Begins to load some rows of some blocks into the processor's cache.
     pub fn warm(&self, blocks: Range<usize>, rows: Range<usize>) {
-        for block in blocks.clone() {
-            std::hint::black_box((self.present[block * self.height + rows.start], self.clocks[block].start));
-        }
+        prefetch(&self.clocks[blocks.clone()]);
+        prefetch_each(&self.present, self.height, blocks.clone(), rows.clone());
         self.values.warm(blocks, rows);
     }
 
@@ -247,17 +281,24 @@ impl PlateReader {
 
     /// Gives its strip the rows that some lines have in the blocks from the `first` on.
     fn fill(&mut self, lines: &[Line], first: usize, wanted: &[u16]) {
-        let (strip, blocks, len) = (&mut self.strip, first..first + wanted.len(), lines.len() * wanted.len());
+        let (strip, blocks, len) =
+            (&mut self.strip, first..first + wanted.len(), lines.len() * wanted.len());
         strip.present.resize(len, 0);
         strip.spans.resize(len, TimeRange::default());
         strip.columns.iter_mut().for_each(|numbers| numbers.reset(len));
-        let all = strip.present.chunks_exact_mut(wanted.len()).zip(strip.spans.chunks_exact_mut(wanted.len()));
+        let all = strip
+            .present
+            .chunks_exact_mut(wanted.len())
+            .zip(strip.spans.chunks_exact_mut(wanted.len()));
         for (&(plate, row), (present, spans)) in lines.iter().zip(all) {
             let second = plate.second_of(row);
-            for (((block, wanted), present), span) in blocks.clone().zip(wanted).zip(present).zip(spans) {
+            for (((block, wanted), present), span) in
+                blocks.clone().zip(wanted).zip(present).zip(spans)
+            {
                 let [least, most] = plate.clocks[block].ends;
                 *present = plate.present[block * plate.height + row] & wanted;
-                *span = TimeRange { first: second + i64::from(least), last: second + i64::from(most) };
+                *span =
+                    TimeRange { first: second + i64::from(least), last: second + i64::from(most) };
             }
         }
         let (Some(numbers), mut start) = (strip.columns.first_mut(), 0) else { return };
@@ -265,8 +306,11 @@ impl PlateReader {
             let (plate, rows) = (lines[0].0, lines[0].1..lines[0].1 + lines.len());
             plate.values.widen(blocks.clone(), rows.clone(), &mut numbers.rows[start..]);
             if !plate.nulls.is_empty() {
-                let own = rows.flat_map(|row| blocks.clone().map(move |block| block * plate.height + row));
-                (start..).zip(own).for_each(|(row, own)| numbers.set_nulls(row, plate.nulls[own], len));
+                let own = rows
+                    .flat_map(|row| blocks.clone().map(move |block| block * plate.height + row));
+                (start..)
+                    .zip(own)
+                    .for_each(|(row, own)| numbers.set_nulls(row, plate.nulls[own], len));
             }
             start += lines.len() * wanted.len();
         }

@@ -20,7 +20,7 @@ pub const SECONDS: Grid = Grid { width: SECOND, origin: 0 };
 /// What has not been wanted for so long is dropped.
 const IDLE: i64 = 12 * SECOND;
 /// A plate is made once each of its lanes is likely to be wanted so many times, on average.
-static USES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("USES").map_or(4, |it| it.parse().unwrap()));
+const USES: usize = 4;
 const MAX_DEMANDS: usize = 128;
 /// After rows that made no plate, none is tried for so long.
 const PAUSE: i64 = 300 * SECOND;
@@ -127,20 +127,31 @@ impl Rack {
             let last = next.map_or(i64::MAX, |it| it.time.first - 1).min(span.last).min(settled);
             missing.push(TimeRange { last: last.max(gap.last), ..gap });
             // The edges that were in the span before will come to this one.
-            let near = state.demands.iter().filter(|it| (0..=SPANS.width).contains(&(span.first - it.span)));
-            are_worth_it &= near.map(|it| it.lanes).sum::<usize>() >= *USES * self.lanes.len();
+            let near = state
+                .demands
+                .iter()
+                .filter(|it| (0..=SPANS.width).contains(&(span.first - it.span)));
+            are_worth_it &= near.map(|it| it.lanes).sum::<usize>() >= USES * self.lanes.len();
         }
         are_worth_it
     }
 
     /// Keeps a plate of `time` that was made for a question, which wanted it up to `wanted`.
-    pub fn keep(&self, question: &Question, plate: &Arc<Plate>, time: TimeRange, wanted: i64) -> Piece {
+    pub fn keep(
+        &self,
+        question: &Question,
+        plate: &Arc<Plate>,
+        time: TimeRange,
+        wanted: i64,
+    ) -> Piece {
         let (since, now) = (question.effective_stamp(), question.now());
         let expires = now.saturating_add(IDLE + (time.last - wanted).max(0));
         let piece = Piece { time, plate: Arc::clone(plate), since, expires };
         let (state, mut own) = (&mut *self.state.lock(), vec![piece.clone()]);
         self.bring_up(&question.version, [since, state.checked], &mut own);
-        state.pieces.retain(|it| it.expires >= now && !own.iter().any(|own| own.time.overlaps(it.time)));
+        state
+            .pieces
+            .retain(|it| it.expires >= now && !own.iter().any(|own| own.time.overlaps(it.time)));
         state.pieces.append(&mut own);
         state.pieces.sort_by_key(|it| it.time.first);
         piece
@@ -176,7 +187,8 @@ impl Rack {
         pieces.retain(|_| is_known);
         for (stamp, touch @ Touch { time, series, .. }) in touches {
             let is_ours = |code| version.dictionary.read().may_have_last_code(series, code);
-            let Some(at) = first_in(pieces, time).filter(|_| self.label.code.is_none_or(is_ours)) else {
+            let Some(at) = first_in(pieces, time).filter(|_| self.label.code.is_none_or(is_ours))
+            else {
                 continue;
             };
             if let Some(plate) = self.amended(&version.table, &pieces[at].plate, &touch) {
@@ -186,7 +198,9 @@ impl Rack {
             let time = whole_seconds(time);
             let before = TimeRange { first: i64::MIN, last: time.first.saturating_sub(1) };
             let after = TimeRange { first: time.last.saturating_add(1), last: i64::MAX };
-            let sides = |it: &Piece| [before, after].map(|side| Piece { time: side.intersect(it.time), ..it.clone() });
+            let sides = |it: &Piece| {
+                [before, after].map(|side| Piece { time: side.intersect(it.time), ..it.clone() })
+            };
             let touched = at..pieces.partition_point(|it| it.time.first <= time.last);
             let rest = pieces[touched.clone()].iter().flat_map(sides);
             let rest = Vec::from_iter(rest.filter(|it| !it.time.is_empty()));

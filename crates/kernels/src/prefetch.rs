@@ -1,0 +1,30 @@
+//! Asking for memory before it is needed, so that many misses of the processor's cache overlap.
+
+use std::ops::Range;
+
+const LINE_BYTES: usize = 64;
+
+/// Begins to load some items.
+#[inline]
+pub fn prefetch<T>(items: &[T]) {
+    let Range { start, end } = items.as_ptr_range();
+    for address in (start.addr() & !(LINE_BYTES - 1)..end.addr()).step_by(LINE_BYTES) {
+        let _line = start.with_addr(address).cast::<i8>();
+        // SAFETY: every x86-64 processor has the instruction, which neither reads nor faults.
+        #[cfg(target_arch = "x86_64")]
+        #[allow(unsafe_code)]
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_line);
+        }
+    }
+}
+
+/// The same for some `rows` of each of some `blocks`, which have so many rows each.
+#[inline]
+pub fn prefetch_each<T>(all: &[T], height: usize, blocks: Range<usize>, rows: Range<usize>) {
+    let all = &all[blocks.start * height..blocks.end * height];
+    match (height - rows.len()) * size_of::<T>() < LINE_BYTES {
+        true => prefetch(all),
+        false => all.chunks(height).for_each(|block| prefetch(&block[rows.clone()])),
+    }
+}
