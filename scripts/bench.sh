@@ -7,6 +7,8 @@
 # TREFOIL_BIN     the server, which may be an older version (default: the driver)
 # TREFOIL_DRIVER  the driver (default: target/release/trefoil)
 # NODES           how many (default: 6)
+# ZONES           how many zones they are dealt to (default: none)
+# PIN             gives each node so many cores of its own, which are lost with it (default: all share all)
 # BASE_PORT       the first of four free ports for each (default: 5432)
 # GRACE           how long a lost node is waited for (default: 10s, where a node's own is 5m)
 # TMPDIR          the disk to use
@@ -24,12 +26,12 @@ url() { echo "postgres://trefoil@127.0.0.1:$((port + 4 * ($1 - 1)))/trefoil"; }
 dir=$(mktemp -d)
 : >"$dir/up.out"
 "$server" up --nodes "$nodes" --dir "$dir/cluster" --base-port "$port" --grace "${GRACE:-10s}" \
-    >"$dir/up.out" 2>&1 &
+    ${ZONES:+--zones "$ZONES"} ${PIN:+--threads "$PIN"} >"$dir/up.out" 2>&1 &
 cluster=$!
 clean_up() {
     kill "$cluster" 2>/dev/null || true
     wait "$cluster" || true
-    # Nodes that `cold` has started again are not the children of `up`.
+    # Nodes that were started again are not the children of `up`.
     [[ ! -e $dir/cluster/restarted ]] || "$scripts/cold.sh" "$dir/cluster" stop || true
     rm -rf "$dir"
 }
@@ -43,6 +45,15 @@ until grep -q '^ready' "$dir/up.out"; do
     fi
     sleep 0.2
 done
+
+if [[ ${PIN:-} ]]; then
+    for ((node = 1; node <= nodes; node++)); do
+        pid=$(cat "$dir/cluster/node-$node/pid")
+        for process in "$pid" $(pgrep -P "$pid"); do
+            taskset -apc "$((PIN * (node - 1)))-$((PIN * node - 1))" "$process" >/dev/null
+        done
+    done
+fi
 
 status=0
 faults=$(printf '%q ' "$scripts/fault.sh" "$dir/cluster")

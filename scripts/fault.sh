@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Does harm to one node of a cluster that `trefoil up` runs, for `trefoil bench --fault-command`.
 #
-#     scripts/fault.sh DIR lose|lag|slow NODE
+#     scripts/fault.sh DIR lose|restart|lag|slow NODE
 #     scripts/fault.sh DIR restart-cold|reads|cpu all
 #
 # `lag` and `slow` last until standard input ends.
@@ -18,6 +18,20 @@ lasts() { read -r -t "$1" || (($? > 128)); }
 case $2 in
 lose)
     kill -KILL "$pid"
+    ;;
+restart)
+    server=$(readlink "/proc/$pid/exe")
+    cores=$(sed -n 's/^Cpus_allowed_list:\s*//p' "/proc/$pid/status")
+    port=$(sed -n 's/^base_port = //p' "$node/config.toml")
+    kill "$pid"
+    while [[ -e /proc/$pid/exe ]]; do sleep 0.02; done
+    touch "$1/restarted"
+    taskset -c "$cores" "$server" node --config "$node/config.toml" </dev/null >>"$node/log" 2>&1 &
+    until curl -fs -o /dev/null "http://127.0.0.1:$((port + 1))/ready"; do
+        kill -0 $!
+        ((SECONDS < 300))
+        sleep 0.2
+    done
     ;;
 lag)
     trap 'rm -f "$node/data/apply-delay"' EXIT

@@ -20,8 +20,8 @@ def test_dashboards_slow_queries_are_refused_while_their_panels_and_an_analyst_g
     readings.copy(cluster, rows)
     node = cluster.node(1)
 
-    with ThreadPoolExecutor(16) as threads, ExitStack() as stack:
-        analyst, viewer, *pool = [stack.enter_context(node.connect()) for _ in range(16)]
+    with ThreadPoolExecutor(8) as threads, ExitStack() as stack:
+        analyst, viewer, *pool = [stack.enter_context(node.connect()) for _ in range(7)]
 
         def refresh(connection):
             assert connection.execute(PANEL).fetchone() == (len(rows),)
@@ -32,12 +32,12 @@ def test_dashboards_slow_queries_are_refused_while_their_panels_and_an_analyst_g
         for connection in [analyst, *pool]:
             stack.callback(connection.cancel_safe)
 
-        def are_all_but_eight_refused():
+        def are_all_but_two_refused():
             refresh(viewer)
             assert viewer.execute("SELECT count(cpu_seconds) FROM system.nodes").fetchone()[0] > 0
-            return sum(query.done() for query in slow) >= len(slow) - 8
+            return sum(query.done() for query in slow) >= len(slow) - 2
 
-        wait_until(are_all_but_eight_refused, "the node keeps only eight of its dashboards' slow queries")
+        wait_until(are_all_but_two_refused, "the node keeps only two of its dashboards' slow queries")
         for query in [query for query in slow if query.done()]:
             with pytest.raises(psycopg.errors.InsufficientResources, match="dearest of its queries"):
                 query.result()

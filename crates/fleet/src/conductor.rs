@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -20,7 +20,7 @@ use crate::pace::{Outage, Pace};
 use crate::report::{StageReport, Write};
 use crate::routing::{self, Choice};
 use crate::scenario::{self, Event, FLAT_OUT, Role, Scenario, Stage};
-use crate::traffic::varied::{self, Grammar};
+use crate::traffic::varied::{self, Grammar, Source};
 use crate::traffic::{Dashboard, Mix, dashboards_of, look_back};
 
 const ANALYST_CONNECTIONS: usize = 300;
@@ -201,7 +201,7 @@ impl Conductor<'_> {
 
         let mut start = clock::now() + LEAD;
         let plays = stages.iter().zip(audiences).map(|(&stage, dashboards)| {
-            let is_open = stage.event == Some(Event::Fault(Fault::Lose));
+            let is_open = matches!(stage.event, Some(Event::Fault(Fault::Lose | Fault::Restart)));
             let period = Period::new(start, (!is_open).then_some(start + stage.length));
             start += stage.length;
             self.play(clients, stage, dashboards, Arc::new(period))
@@ -215,9 +215,15 @@ impl Conductor<'_> {
         &self,
         clients: &Clients,
         stage: Stage,
-        dashboards: Arc<[Dashboard]>,
+        mut dashboards: Arc<[Dashboard]>,
         period: Arc<Period>,
     ) -> Result<Played> {
+        if stage.event == Some(Event::Shift) {
+            let each = stage.length / dashboards.len().max(1) as Micros;
+            for dashboard in Arc::make_mut(&mut dashboards) {
+                dashboard.source = Source::TurningAt(period.start + each * dashboard.number as Micros);
+            }
+        }
         let timeout = clock::micros(self.setup.timeout);
         let is_probe = stage.role == Role::Probe;
         let outcomes =
@@ -286,7 +292,7 @@ impl Conductor<'_> {
     async fn stage_event(&self, stage: Stage, period: &Period) -> Result<Aftermath> {
         let mut aftermath = Aftermath::default();
         match stage.event {
-            None | Some(Event::Merged) => {}
+            None | Some(Event::Merged | Event::Shift) => {}
             Some(Event::Outage(speed)) => {
                 self.pace.interrupt(Outage { from: period.start, until: period.end(), speed });
             }
@@ -296,11 +302,27 @@ impl Conductor<'_> {
                     load::backfill(&self.desk.fleet, self.ingester, self.ledger, period);
                 aftermath.resent = resending.await?;
             }
+            Some(Event::Fault(Fault::Restart)) => {
+                let command = self.setup.fault_command.as_deref().context("no --fault-command")?;
+                let nodes = system::node_usage(self.pool).await?;
+                sleep(clock::until(period.start)).await;
+                for node in nodes {
+                    eprintln!("  node {} restarts at {}", node.node, clock::iso(clock::now()));
+                    load::inflict(command, Fault::Restart, &node.node, async {}).await?;
+                }
+                period.close(period.start + stage.length);
+            }
             Some(Event::Fault(fault)) => {
                 let command = self.setup.fault_command.as_deref().context("no --fault-command")?;
                 let replicas = system::replicas(self.pool).await?;
                 let victim = load::victim(&replicas).context("the table has no replicas")?;
-                eprintln!("  the fault falls on node {victim} at {}", clock::iso(period.start));
+                let victims = match fault {
+                    Fault::LoseZone => system::zone_of(self.pool, &victim).await?,
+                    _ => vec![victim.clone()],
+                };
+                ensure!(!victims.is_empty(), "node {victim} is in no zone");
+                let (names, time) = (victims.join(" and "), clock::iso(period.start));
+                eprintln!("  the fault falls on node {names} at {time}");
                 sleep(clock::until(period.start)).await;
                 let rebuilding = async {
                     if fault == Fault::Lose {
@@ -309,7 +331,8 @@ impl Conductor<'_> {
                     }
                     Ok(())
                 };
-                tokio::try_join!(load::inflict(command, fault, &victim, period), rebuilding)?;
+                let harms = victims.iter().map(|it| load::inflict(command, fault, it, period.ended()));
+                tokio::try_join!(try_join_all(harms), rebuilding)?;
                 aftermath.victim = Some(victim);
             }
         }

@@ -30,6 +30,10 @@ pub enum Scenario {
     Burst,
     /// Twice the varied panels for a minute, the extra ones all of newly opened pages
     Opening,
+    /// Every dashboard turns to a new page of varied panels, as at a change of shifts
+    Shift,
+    /// Half of the dashboards show varied panels of one site
+    Hot,
     /// The capacity when 80% of panels favour one layout, and that of an even mix
     Skew,
     /// One node's replicas apply their logs seconds late
@@ -38,6 +42,10 @@ pub enum Scenario {
     Slow,
     /// A node is lost for good, and its replicas are rebuilt
     Loss,
+    /// All the nodes of one zone are lost
+    Zone,
+    /// Every node is restarted in turn
+    Restart,
     /// The largest site sends its history again
     Backfill,
     /// Analysts ask at ten times their rate
@@ -60,7 +68,7 @@ pub enum Scenario {
 pub struct Stage {
     pub name: &'static str,
     pub role: Role,
-    /// A stage in which a node is lost goes on until its replicas are rebuilt.
+    /// A stage goes on beyond this until a lost node's replicas are rebuilt, or all nodes have restarted.
     pub length: Micros,
     pub mix: Mix,
     pub panel_rate: f64,
@@ -84,6 +92,8 @@ pub enum Role {
 pub enum Event {
     Fault(Fault),
     Backfill,
+    /// The dashboards turn to new pages, one after another.
+    Shift,
     /// No site writes. Afterwards they catch up at this multiple of their rate.
     Outage(i64),
     /// All merging that is due is finished before its CPU time is read, at either end.
@@ -111,7 +121,7 @@ impl Stage {
 /// The act that tries one rate.
 pub fn probe(setup: &Setup, mix: Mix, panel_rate: f64) -> Vec<Stage> {
     let name = match mix {
-        Mix::Usual | Mix::Opening => "probe",
+        Mix::Usual | Mix::Opening | Mix::HotSite => "probe",
         Mix::Even => "probe even",
         Mix::Favouring(_) => "probe skewed",
     };
@@ -126,7 +136,7 @@ impl Scenario {
     }
 
     pub(crate) fn needs_faults(self) -> bool {
-        matches!(self, Self::Lag | Self::Slow | Self::Loss | Self::Cold)
+        matches!(self, Self::Lag | Self::Slow | Self::Loss | Self::Zone | Self::Restart | Self::Cold)
     }
 
     /// Its acts, apart from any search. `capacity` is in panels a second.
@@ -135,7 +145,7 @@ impl Scenario {
         let at =
             |share| Stage { panel_rate: capacity.map_or(peak.panel_rate, |c| c * share), ..peak };
         let steady =
-            if matches!(self, Self::Loss | Self::Overload) { at(WORKING_LOAD) } else { peak };
+            if matches!(self, Self::Loss | Self::Zone | Self::Restart | Self::Overload) { at(WORKING_LOAD) } else { peak };
         let warm_up = steady.warm_up(setup);
         let main = |name| Stage { name, role: Role::Headline, ..steady };
         let during = |name, event| Stage { event: Some(event), ..main(name) };
@@ -166,6 +176,13 @@ impl Scenario {
             Self::Lag => beside_steady(&[during("lag", Event::Fault(Fault::Lag))]),
             Self::Slow => beside_steady(&[during("slow", Event::Fault(Fault::Slow))]),
             Self::Loss => beside_steady(&[during("loss", Event::Fault(Fault::Lose))]),
+            Self::Zone => beside_steady(&[during("zone", Event::Fault(Fault::LoseZone))]),
+            Self::Restart => beside_steady(&[during("restart", Event::Fault(Fault::Restart))]),
+            Self::Shift => beside_steady(&[during("shift", Event::Shift)]),
+            Self::Hot => {
+                let hot = Stage { mix: Mix::HotSite, ..main("hot") };
+                beside_steady(&[hot.warm_up(setup), hot])
+            }
             Self::Backfill => beside_steady(&[during("backfill", Event::Backfill)]),
             Self::Analysts => {
                 let usual =

@@ -58,17 +58,27 @@ impl Class {
 
 /// A statement without its constants. Two that collide are only admitted alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct QueryFingerprint(u64);
+pub struct QueryFingerprint {
+    hash: u64,
+    names_system: bool,
+}
 
 impl QueryFingerprint {
     /// The fingerprint of a statement, under those `settings` that change its plan.
     pub fn of(sql: &str, settings: impl Hash) -> Self {
         let mut hasher = DefaultHasher::new();
         settings.hash(&mut hasher);
+        let mut names_system = false;
         for unquoted in sql.as_bytes().split(|&byte| byte == b'\'').step_by(2) {
             unquoted.split(|byte| b"0123456789.-".contains(byte)).for_each(|run| hasher.write(run));
+            names_system |= unquoted.windows(7).any(|it| it[6] == b'.' && it.eq_ignore_ascii_case(b"system."));
         }
-        Self(hasher.finish())
+        Self { hash: hasher.finish(), names_system }
+    }
+
+    /// Whether it seems to read a `system` table. Only its plan shows whether it reads others too.
+    pub fn may_be_monitoring(self) -> bool {
+        self.names_system
     }
 }
 
@@ -82,6 +92,13 @@ mod tests {
             |site, above| QueryFingerprint::of(&format!("SELECT s = '{site}' AND v > {above}"), ());
         assert_eq!(fingerprint("north", "1"), fingerprint("the south", "-31.5"));
         assert_ne!(fingerprint("north", "1"), fingerprint("north", "w"));
+    }
+
+    #[test]
+    fn monitoring_is_known_before_it_is_planned() {
+        let statements = ["TABLE SYSTEM.queries", "SELECT 'system.nodes'", "SELECT system FROM t"];
+        let found = statements.map(|sql| QueryFingerprint::of(sql, ()).may_be_monitoring());
+        assert_eq!(found, [true, false, false]);
     }
 
     #[test]

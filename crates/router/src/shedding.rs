@@ -10,6 +10,8 @@
 //! are taken by queries that cost no more than it does.** The processors stay busy, since the places are full.
 //! The cheap queries that make up under half of the work are never refused, since that would not help.
 //!
+//! A price can be wrong, and a query can be *stuck*. A node keeps only a few of those for its dashboards, overloaded or not.
+//!
 //! Costs are only compared with one another, and the rest is measured. So nothing here depends on how fast scans
 //! are, on the number of threads, or on what else the machine runs.
 
@@ -93,6 +95,8 @@ struct Recent {
 
 /// The queries on one node that have yet to begin their answers.
 pub struct Shedder {
+    /// How many stuck queries it keeps, however few it answers.
+    fewest_stuck: usize,
     last_id: u64,
     /// With the time at which each came.
     queries: BTreeMap<QueryId, (Demand, Instant)>,
@@ -112,9 +116,10 @@ pub struct Shedder {
 }
 
 impl Shedder {
-    /// For a node that has had no query yet.
-    pub fn new(now: Instant) -> Self {
+    /// For a node with so many threads, which has had no query yet.
+    pub fn new(threads: usize, now: Instant) -> Self {
         Self {
+            fewest_stuck: threads.clamp(2, FEWEST_PLACES as usize),
             last_id: 0,
             queries: BTreeMap::new(),
             by_cost: [0; Magnitude::COUNT],
@@ -176,42 +181,50 @@ impl Shedder {
 
     /// Whether [`Self::tick`] is needed, some tens of times a second.
     pub fn needs_ticks(&self) -> bool {
-        self.queries.len() as f64 > FEWEST_PLACES || self.overloaded_since.is_some()
+        self.queries.len() > self.fewest_stuck || self.overloaded_since.is_some()
     }
 
-    /// Time has passed, and the node `is_busy` if work is waiting for processors. Returns the slow queries that
+    /// Time has passed, and the node `is_busy` if work is waiting for processors. Returns the stuck queries that
     /// are refused, which have then left.
     pub fn tick(&mut self, is_busy: bool, now: Instant) -> Vec<QueryId> {
         self.advance(now);
-        let older = |age| self.queries.iter().take_while(move |(_, (_, came))| now - *came > age);
-        let holding = older(SLOW).filter(|(_, (demand, _))| demand.is_dashboards).count();
-        let mut refused = Vec::new();
-        // Their work so far would be lost, so they are refused only once they are long past use.
-        for (id, (demand, came)) in Vec::from_iter(older(BURST).map(|(&id, &query)| (id, query))) {
+        self.last_busy = self.last_busy.max(is_busy.then_some(now));
+        let old = self.queries.iter().take_while(|(_, (_, came))| now - *came > BURST);
+        let mut stuck = Vec::new();
+        for (id, (demand, came)) in Vec::from_iter(old.map(|(&id, &query)| (id, query))) {
             let cost = demand.cost.max(Magnitude::of((now - came) / WAIT_PER_COST));
-            let demand = Demand { cost, ..demand };
             self.remove(id);
-            match !demand.is_dashboards || self.admits(demand) {
-                true => self.add(id, demand, came),
-                false => refused.push(id),
-            }
+            self.add(id, Demand { cost, ..demand }, came);
+            stuck.extend(demand.is_dashboards.then_some((demand.user, id)));
         }
-        // Whatever these wait for, they hold their connections.
-        if is_busy || holding as f64 > FEWEST_PLACES {
-            self.last_busy = Some(now);
+        if self.overloaded_since.is_none() && (self.is_stalled() || now < self.excused_until) {
+            return Vec::new();
         }
+        // Each user keeps the oldest, which have the most work to lose.
+        stuck.sort_unstable();
+        let users = stuck.chunk_by(|one, other| one.0 == other.0);
+        let kept = self.fewest_stuck.max(self.usually_under_way() as usize);
+        let each = kept.div_ceil(users.clone().count().max(1));
+        let refused = Vec::from_iter(users.flat_map(|own| own.iter().skip(each).map(|it| it.1)));
+        refused.iter().for_each(|&id| _ = self.remove(id));
         refused
     }
 
-    /// How many queries are under way if they wait so many `times` as long as they should.
-    fn places(&self, times: f64) -> f64 {
+    /// How many queries are under way if they wait as long as they should.
+    fn usually_under_way(&self) -> f64 {
         let wait =
             (Magnitude::UNIT * self.typical_cost().work() as u32).clamp(MEAN_WAIT.0, MEAN_WAIT.1);
-        FEWEST_PLACES.max(times * self.recent.answered * wait.div_duration_f64(SLOW))
+        self.recent.answered * wait.div_duration_f64(SLOW)
+    }
+
+    /// The same, if they wait so many `times` as long.
+    fn places(&self, times: f64) -> f64 {
+        FEWEST_PLACES.max(times * self.usually_under_way())
     }
 
     fn has_place_for(&self, Demand { user, cost, .. }: Demand) -> bool {
-        let places = self.places(1.0) as usize;
+        // A slight overload ends as it began. If all had as few places as a great one, they would keep themselves going.
+        let places = self.places((BEHIND * (1.0 - self.refused_share())).max(1.0)) as usize;
         let ahead: usize = self.by_cost[..=usize::from(cost.0)].iter().sum();
         let own = self.by_user.get(&user).copied().unwrap_or(0);
         let users = self.by_user.len() + usize::from(own == 0);
@@ -258,6 +271,15 @@ impl Shedder {
         Some(query)
     }
 
+    fn refused_share(&self) -> f64 {
+        let Recent { answered_work, refused_work, .. } = &self.recent;
+        refused_work / (refused_work + answered_work.iter().sum::<f64>()).max(f64::MIN_POSITIVE)
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.now.saturating_duration_since(self.waiting_since) > SLOW / 2
+    }
+
     fn was_busy_within(&self, time: Duration) -> bool {
         self.last_busy.is_some_and(|last| self.now.saturating_duration_since(last) < time)
     }
@@ -277,18 +299,16 @@ impl Shedder {
         let Recent { answered, answered_work, refused_work } = &mut self.recent;
         answered_work.iter_mut().chain([answered, refused_work]).for_each(|sum| *sum *= kept);
 
-        let is_stalled = now.saturating_duration_since(self.waiting_since) > SLOW / 2;
         let may_refuse = self.was_busy_within(2 * SLOW) && now >= self.excused_until;
         if let Some(since) = self.overloaded_since {
-            let is_calm = self.recent.refused_work
-                < CALM_SHARE * self.recent.answered_work.iter().sum::<f64>();
+            let is_calm = self.refused_share() < CALM_SHARE;
             if !may_refuse || is_calm && now.saturating_duration_since(since) > SLOW {
                 (self.overloaded_since, self.arrears) = (None, BURST / 2);
             }
             return;
         }
         let excess = self.queries.len() as f64 / self.places(BEHIND) - 1.0;
-        self.arrears = match may_refuse && !is_stalled {
+        self.arrears = match may_refuse && !self.is_stalled() {
             true if excess > 0.0 => self.arrears + elapsed.mul_f64(excess.min(2.0)),
             _ => self.arrears.saturating_sub(elapsed),
         };

@@ -58,6 +58,8 @@ pub struct Plan {
     pub dir: PathBuf,
     /// How many nodes.
     pub nodes: Option<NonZeroUsize>,
+    /// How many zones new nodes are dealt to.
+    pub zones: Option<NonZeroUsize>,
     /// The first node's PostgreSQL port.
     pub base_port: Option<u16>,
     /// Whether a new cluster is to need TLS and passwords. One that is there stays as it is.
@@ -326,6 +328,7 @@ impl Plan {
             tls_dir: self
                 .secure
                 .then(|| Certificates::at(&Path::new("..").join(CERTS)).host_dir(HOST)),
+            zone: self.zones.map(|zones| format!("zone-{}", (number - 1) % zones + 1)),
             pid_file: Some("pid".into()),
             log_file: Some("log".into()),
             tuning: Tuning { threads, memory, wal_size, ..self.tuning.clone() },

@@ -16,6 +16,10 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     nodes: Option<NonZeroUsize>,
 
+    /// Deal new nodes to this many zones, to rehearse the loss of one
+    #[arg(long, value_name = "N")]
+    zones: Option<NonZeroUsize>,
+
     /// Where the nodes live, as node-1, node-2 and so on. A cluster that is there is resumed.
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
@@ -34,10 +38,10 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let Options { nodes, dir, base_port, secure, tuning } = options;
+    let Options { nodes, zones, dir, base_port, secure, tuning } = options;
     let mut stop = StopRequests::listen()?;
     let mut cluster =
-        LocalCluster::start(Plan { dir: dir.clone(), nodes, base_port, secure, tuning }).await?;
+        LocalCluster::start(Plan { dir: dir.clone(), nodes, zones, base_port, secure, tuning }).await?;
 
     let outcome = tokio::select! {
         // Ctrl-C reaches the nodes too. Their end is then no news.

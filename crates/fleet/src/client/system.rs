@@ -75,6 +75,15 @@ pub async fn node_usage(pool: &Pool) -> Result<Vec<NodeUsage>> {
     Ok(pool.ask(sql).await?.records().filter_map(usage).collect())
 }
 
+/// The nodes that are in the same zone as this one, and itself. There are none if it is in no zone.
+pub async fn zone_of(pool: &Pool, node: &str) -> Result<Vec<String>> {
+    let sql = format!(
+        "SELECT other.node FROM system.nodes own, system.nodes other WHERE own.node = {node} \
+         AND split_part(own.zone, '/', 1) = split_part(other.zone, '/', 1)"
+    );
+    Ok(pool.ask(&sql).await?.records().filter_map(|row| row.get("node")).collect())
+}
+
 /// One replica of the table. One that cannot be reached has only zeros.
 #[derive(Clone, Debug, Default)]
 pub struct Replica {

@@ -9,7 +9,6 @@ use std::process::Stdio;
 use anyhow::{Context, Result, ensure};
 use tokio::process::Command;
 
-use super::Period;
 use crate::client::system::Replica;
 use crate::traffic::Layout;
 
@@ -17,6 +16,10 @@ use crate::traffic::Layout;
 pub enum Fault {
     /// The node is killed, and never comes back.
     Lose,
+    /// So are all the nodes of its zone.
+    LoseZone,
+    /// Every node is stopped and started again, each once the cluster can spare it.
+    Restart,
     /// Its replicas apply their logs seconds late.
     Lag,
     /// It runs for only a part of the time.
@@ -30,10 +33,11 @@ pub fn fault_command(command: &str, fault: &str, node: &str) -> Command {
     shell
 }
 
-/// Returns once the period has ended and the command has.
-pub async fn inflict(command: &str, fault: Fault, node: &str, period: &Period) -> Result<()> {
+/// Returns once `until` has ended and the command has.
+pub async fn inflict(command: &str, fault: Fault, node: &str, until: impl Future<Output = ()>) -> Result<()> {
     let fault = match fault {
-        Fault::Lose => "lose",
+        Fault::Lose | Fault::LoseZone => "lose",
+        Fault::Restart => "restart",
         Fault::Lag => "lag",
         Fault::Slow => "slow",
     };
@@ -42,7 +46,7 @@ pub async fn inflict(command: &str, fault: Fault, node: &str, period: &Period) -
     let mut child = child.context("starting --fault-command")?;
     let input = child.stdin.take();
     let lasting = async {
-        period.ended().await;
+        until.await;
         drop(input);
         Ok(())
     };

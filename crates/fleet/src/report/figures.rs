@@ -88,15 +88,8 @@ pub fn figures(
         Scenario::Steady => vec![],
         Scenario::Cold => super::cold::figures(&run.cold),
         Scenario::Burst => vec![slowdown(), recovery(named("after").0)],
-        Scenario::Opening => {
-            let over = main.classes.iter().map(|it| it.queries.waits.p99_ms / it.target_ms);
-            vec![
-                Figure::new("worst class's p99 over its target", over.reduce(f64::max))
-                    .at_most(1.0),
-                Figure::new("missed", main.panels.misses as f64).at_most(0.0),
-                recovery(named("after").0),
-            ]
-        }
+        Scenario::Opening => [targets(main), vec![recovery(named("after").0)]].concat(),
+        Scenario::Shift | Scenario::Hot => targets(main),
         Scenario::Slow => vec![victim, slowdown()],
         Scenario::Lag => {
             let behind = samples.map(|sample| sample.entries_behind as f64).reduce(f64::max);
@@ -117,7 +110,7 @@ pub fn figures(
             Figure::new("write p99, ms", main.writes.p99_ms).at_most(100.0),
             slowdown(),
         ],
-        Scenario::Loss => {
+        Scenario::Loss | Scenario::Zone | Scenario::Restart => {
             [vec![victim], loss(named("steady").0, played, &run.writes, steady_p99())].concat()
         }
         Scenario::Capacity => vec![Figure::new("capacity, panels/s", capacity(Mix::Usual))],
@@ -178,6 +171,14 @@ pub fn figures(
             ]
         }
     }
+}
+
+fn targets(stage: &StageReport) -> Vec<Figure> {
+    let over = stage.classes.iter().map(|it| it.queries.waits.p99_ms / it.target_ms);
+    vec![
+        Figure::new("worst class's p99 over its target", over.reduce(f64::max)).at_most(1.0),
+        Figure::new("missed", stage.panels.misses as f64).at_most(0.0),
+    ]
 }
 
 /// What was under way when the node was lost had fallen due in the steady stage, and counts here too.

@@ -124,6 +124,7 @@ impl From<Class> for &'static str {
     }
 }
 
+#[derive(Clone)]
 pub struct Dashboard {
     /// Which client it is: the same at any rate.
     pub number: usize,

@@ -43,6 +43,8 @@ pub enum Mix {
     Favouring(Layout),
     /// Half of the panels are the usual varied ones, and half are of pages that are being opened.
     Opening,
+    /// Half of the panels are the usual varied ones, and half are of the most popular site.
+    HotSite,
 }
 
 impl Mix {
@@ -59,7 +61,7 @@ impl Mix {
 
     pub(super) fn share(self, layout: Layout) -> f64 {
         match self {
-            Self::Usual | Self::Opening => usual_percent(layout) / 100.0,
+            Self::Usual | Self::Opening | Self::HotSite => usual_percent(layout) / 100.0,
             Self::Even => 1.0 / 3.0,
             Self::Favouring(favourite) if favourite == layout => 0.8,
             Self::Favouring(_) => 0.1,

@@ -27,8 +27,9 @@ use crate::Running;
 
 /// About what a query that scans takes besides its scans.
 const SMALL_QUERY: Duration = Duration::from_micros(500);
-/// About what it takes to describe and plan a new statement in workers, and to build its template.
-const PLANNING: Duration = Duration::from_millis(16);
+/// What a new statement costs until it has a price. Planning takes several times this, but its refreshes share that.
+/// At its full cost, a new panel of one series would be refused before a refresh of all of them.
+const PLANNING: Duration = Duration::from_millis(3);
 /// So many queries may hold a worker each while they wait at the analysts' gate.
 const MAX_WAITING_PLANNED: usize = 16;
 /// While so many queries wait for a worker, there may be panels among them that analysts are holding up.
@@ -81,7 +82,7 @@ impl Admission {
     pub fn new(threads: usize, dispatcher: &Arc<Dispatcher>) -> Self {
         let bytes = MAX_FINGERPRINTS * FINGERPRINT_BYTES;
         Self {
-            shedding: Shedding::new(dispatcher.clone()),
+            shedding: Shedding::new(threads, dispatcher.clone()),
             analysts: Analysts::new(threads, dispatcher.clone()),
             dashboards: Dashboards::new(),
             expectations: Cache::new("expected_costs", Share::Plans, bytes, FINGERPRINT_BYTES),
@@ -181,7 +182,8 @@ impl Permit {
 
     /// Notes that it needs a worker, and fails if it is then refused.
     pub fn turn_to_worker(&self) -> Result<()> {
-        let reads_no_table = self.expected.is_some_and(|it| it.cost == Magnitude::default());
+        let reads_no_table = (self.expected)
+            .map_or(self.fingerprint.may_be_monitoring(), |it| it.cost == Magnitude::default());
         let mut state = self.state.lock();
         state.needs_worker = true;
         if reads_no_table { Ok(()) } else { self.revise(&state, false) }

@@ -27,9 +27,9 @@ struct State {
 }
 
 impl Shedding {
-    pub fn new(dispatcher: Arc<Dispatcher>) -> Arc<Self> {
+    pub fn new(threads: usize, dispatcher: Arc<Dispatcher>) -> Arc<Self> {
         let state = State {
-            shedder: Shedder::new(Instant::now()),
+            shedder: Shedder::new(threads, Instant::now()),
             refusals: HashMap::new(),
             is_ticking: false,
         };

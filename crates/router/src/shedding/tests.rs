@@ -36,7 +36,7 @@ fn query(work: u32) -> Query {
 /// each kind come at random, once in its period on average, during its times. Each has a task for each thread.
 fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
     let start = Instant::now();
-    let (mut queue, mut shedder) = (Queue::new(THREADS), Shedder::new(start));
+    let (mut queue, mut shedder) = (Queue::new(THREADS), Shedder::new(THREADS, start));
     let (mut queries, mut unsent) = (Vec::<Query>::new(), [const { Vec::new() }; 2]);
     let mut open = BTreeMap::<QueryId, (usize, RequestId, u32)>::new();
     let mut random = 1_u64;
@@ -222,4 +222,12 @@ fn a_few_slow_panels_are_no_overload() {
     let slow = (0..58_000).step_by(600).map(|ms| (query(1_900), 1, ms..ms + 1));
     let queries = run(&Vec::from_iter(slow.chain([(query(4), 10, ALWAYS)])), 0..0);
     assert_eq!(share(&queries, 1_900, ALWAYS, true, 1_000), 1.0);
+}
+
+#[test]
+fn stuck_queries_do_not_take_the_pool_although_the_processors_are_idle() {
+    let stuck = Query { delay: 90_000, ..query(2) };
+    let queries = run(&[(query(4), 50, ALWAYS), (stuck, 300, ALWAYS)], 0..0);
+    assert_eq!(share(&queries, 4, ALWAYS, true, 100), 1.0);
+    assert_eq!(share(&queries, 2, 12_000..50_000, false, 4_100), 1.0);
 }

@@ -13,6 +13,8 @@ use crate::traffic::{Class, Dashboard, Layout, Mix, REFRESH};
 
 /// A newly opened page has five panels and two drop-downs.
 const OPENING_QUERIES: f64 = 7.0;
+/// The next shift's pages are so many further on.
+const NEXT_SHIFT: usize = 1_000_000 * BROWSING_ONE_IN;
 
 /// Where a dashboard's varied panels come from.
 #[derive(Clone, Default)]
@@ -22,6 +24,8 @@ pub enum Source {
     Own,
     /// A page that nobody has seen, at every refresh.
     New,
+    /// Its own page until this time, and then another.
+    TurningAt(Micros),
     /// Always these, which were picked from many pages.
     Picked(Vec<Panel>),
 }
@@ -40,6 +44,7 @@ impl Grammar {
                     .for_each(|it| it.source = Source::New);
                 all
             }
+            Mix::HotSite => self.with_hot_site(panel_rate),
             Mix::Even | Mix::Favouring(_) => self.picked(mix, panel_rate),
         }
     }
@@ -47,7 +52,10 @@ impl Grammar {
     /// What a dashboard asks in the refresh that is due then.
     pub fn panels_of(&self, dashboard: &Dashboard, due: Micros) -> Vec<Panel> {
         match &dashboard.source {
-            Source::Own => self.page(dashboard.number, due),
+            Source::TurningAt(time) if due >= *time => {
+                self.page(NEXT_SHIFT + dashboard.number, due)
+            }
+            Source::Own | Source::TurningAt(_) => self.page(dashboard.number, due),
             Source::Picked(panels) => panels.clone(),
             // Browsing viewers open a page and zoom in by turns, so of two neighbours one is opening.
             Source::New => {
@@ -57,11 +65,30 @@ impl Grammar {
         }
     }
 
+    /// The pages that nobody browses.
+    fn lasting_pages(&self) -> impl Iterator<Item = Vec<Panel>> {
+        let numbers = (0..).filter(|number| number % BROWSING_ONE_IN != BROWSING_ONE_IN - 1);
+        numbers.map(|number| self.page(number, 0))
+    }
+
+    fn with_hot_site(&self, panel_rate: f64) -> Vec<Dashboard> {
+        let site = |page: &Vec<Panel>| {
+            Some(page[0].selections.iter().find(|it| it.tag == Tag::Site)?.members[0])
+        };
+        let sites = Vec::from_iter(self.lasting_pages().filter_map(|page| site(&page)).take(500));
+        let hot = sites.iter().copied().max_by_key(|one| sites.iter().filter(|&it| it == one).count());
+        let mut dashboards = self.dashboards(panel_rate);
+        let pages = self.lasting_pages().filter(|page| site(page) == hot);
+        for (dashboard, page) in dashboards.iter_mut().step_by(2).zip(pages) {
+            dashboard.source = Source::Picked(page);
+        }
+        dashboards
+    }
+
     /// Dashboards whose panels favour the layouts in the mix's shares, and that nobody browses.
     fn picked(&self, mix: Mix, panel_rate: f64) -> Vec<Dashboard> {
         let favouring = |layout| {
-            let pages = (0..).filter(|number| number % BROWSING_ONE_IN != BROWSING_ONE_IN - 1);
-            let panels = pages.flat_map(|number| self.page(number, 0));
+            let panels = self.lasting_pages().flatten();
             (layout, (0.0, panels.filter(move |panel| panel.favours() == layout)))
         };
         let mut supplies = BTreeMap::from(Layout::ALL.map(favouring));
@@ -129,6 +156,16 @@ mod tests {
                 all.into_iter().filter(|it| !usual.contains(it) && !it.contains("DISTINCT"));
             assert!(extra.filter(|sql| seen.insert(sql.clone())).count() > 350);
         }
+    }
+
+    #[test]
+    fn a_hot_site_has_over_half_of_the_panels() {
+        let (_, panels) = asked(Mix::HotSite, 30.0, NOW);
+        let mut counts = BTreeMap::<usize, usize>::new();
+        for selection in panels.iter().flat_map(|it| &it.selections).filter(|it| it.tag == Tag::Site) {
+            *counts.entry(selection.members[0]).or_default() += 1;
+        }
+        assert!((150..200).contains(counts.values().max().unwrap()), "{counts:?}");
     }
 
     #[test]
