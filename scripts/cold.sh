@@ -16,7 +16,7 @@ mapfile -t pids < <(awk 1 "$dir"/node-*/pid)
 is_running() { [[ -e /proc/$1/exe ]]; }
 
 stop() {
-    kill "${pids[@]}" || true
+    kill "${pids[@]}" 2>/dev/null || true
     for pid in "${pids[@]}"; do
         while is_running "$pid"; do sleep 0.02; done
     done

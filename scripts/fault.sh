@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Does harm to one node of a cluster that `trefoil up` runs, for `trefoil bench --fault-command`.
 #
-#     scripts/fault.sh DIR lose|restart|lag|slow NODE
+#     scripts/fault.sh DIR lose|restart|outage|lag|slow NODE
 #     scripts/fault.sh DIR restart-cold|reads|cpu all
 #
-# `lag` and `slow` last until standard input ends.
+# All but `lose` last until standard input ends.
 set -euo pipefail
 
 [[ $3 != all ]] || exec "$(dirname "$0")/cold.sh" "$1" "$2"
@@ -15,23 +15,33 @@ pid=$(cat "$node/pid")
 # Waits that many seconds, and fails if the input ends first.
 lasts() { read -r -t "$1" || (($? > 128)); }
 
+# Ends the node with that signal, starts it once the input ends, and waits until the cluster can spare another.
+restart() {
+    server=$(readlink "/proc/$pid/exe")
+    cores=$(sed -n 's/^Cpus_allowed_list:\s*//p' "/proc/$pid/status")
+    port=$(sed -n 's/^base_port = //p' "$node/config.toml")
+    kill "-$1" "$pid"
+    while [[ -e /proc/$pid/exe ]]; do sleep 0.02; done
+    cat >/dev/null
+    touch "$node/../restarted"
+    taskset -c "$cores" "$server" node --config "$node/config.toml" </dev/null >>"$node/log" 2>&1 &
+    SECONDS=0
+    until curl -fs -o /dev/null "http://127.0.0.1:$((port + 1))/ready"; do
+        kill -0 $!
+        ((SECONDS < 900))
+        sleep 0.2
+    done
+}
+
 case $2 in
 lose)
     kill -KILL "$pid"
     ;;
 restart)
-    server=$(readlink "/proc/$pid/exe")
-    cores=$(sed -n 's/^Cpus_allowed_list:\s*//p' "/proc/$pid/status")
-    port=$(sed -n 's/^base_port = //p' "$node/config.toml")
-    kill "$pid"
-    while [[ -e /proc/$pid/exe ]]; do sleep 0.02; done
-    touch "$1/restarted"
-    taskset -c "$cores" "$server" node --config "$node/config.toml" </dev/null >>"$node/log" 2>&1 &
-    until curl -fs -o /dev/null "http://127.0.0.1:$((port + 1))/ready"; do
-        kill -0 $!
-        ((SECONDS < 300))
-        sleep 0.2
-    done
+    restart TERM
+    ;;
+outage)
+    restart KILL
     ;;
 lag)
     trap 'rm -f "$node/data/apply-delay"' EXIT

@@ -16,7 +16,7 @@ use crate::traffic::Layout;
 pub enum Fault {
     /// The node is killed, and never comes back.
     Lose,
-    /// So are all the nodes of its zone.
+    /// All the nodes of its zone are killed, and come back once the stage has ended.
     LoseZone,
     /// Every node is stopped and started again, each once the cluster can spare it.
     Restart,
@@ -36,7 +36,8 @@ pub fn fault_command(command: &str, fault: &str, node: &str) -> Command {
 /// Returns once `until` has ended and the command has.
 pub async fn inflict(command: &str, fault: Fault, node: &str, until: impl Future<Output = ()>) -> Result<()> {
     let fault = match fault {
-        Fault::Lose | Fault::LoseZone => "lose",
+        Fault::Lose => "lose",
+        Fault::LoseZone => "outage",
         Fault::Restart => "restart",
         Fault::Lag => "lag",
         Fault::Slow => "slow",

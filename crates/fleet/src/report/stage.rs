@@ -116,6 +116,8 @@ pub struct Phase {
     pub unknown_attempts: u64,
     /// Of the nodes that were up at the end. None unless all of those said, both before and after.
     pub node_cpu_seconds: Option<f64>,
+    /// The same for each of those that said.
+    pub cpu_seconds_by_node: Vec<f64>,
     pub driver_cpu_seconds: f64,
 }
 
@@ -281,6 +283,7 @@ impl Phase {
             statements: sum(|saved| (saved.rows > 0).into()),
             refused_attempts: sum(|saved| saved.refused),
             unknown_attempts: sum(|saved| saved.unknown),
+            cpu_seconds_by_node: up.clone().filter_map(used).collect(),
             node_cpu_seconds: up.map(used).sum::<Option<f64>>().filter(|&used| used > 0.0),
             driver_cpu_seconds: (after.driver_cpu - before.driver_cpu).as_secs_f64(),
         }
