@@ -221,7 +221,8 @@ impl Conductor<'_> {
         if stage.event == Some(Event::Shift) {
             let each = stage.length / dashboards.len().max(1) as Micros;
             for dashboard in Arc::make_mut(&mut dashboards) {
-                dashboard.source = Source::TurningAt(period.start + each * dashboard.number as Micros);
+                dashboard.source =
+                    Source::TurningAt(period.start + each * dashboard.number as Micros);
             }
         }
         let timeout = clock::micros(self.setup.timeout);
@@ -331,7 +332,8 @@ impl Conductor<'_> {
                     }
                     Ok(())
                 };
-                let harms = victims.iter().map(|it| load::inflict(command, fault, it, period.ended()));
+                let harms =
+                    victims.iter().map(|it| load::inflict(command, fault, it, period.ended()));
                 tokio::try_join!(try_join_all(harms), rebuilding)?;
                 aftermath.victim = Some(victim);
             }

@@ -255,15 +255,21 @@ impl Setup {
             self.pools.is_none_or(|pools| (1..=10_000).contains(&pools)),
             "--pools is from 1 to 10000"
         );
-        let has_pages = |it: &&Scenario| matches!(it, Scenario::Opening | Scenario::Shift | Scenario::Hot);
+        let has_pages =
+            |it: &&Scenario| matches!(it, Scenario::Opening | Scenario::Shift | Scenario::Hot);
         if let Some(name) = self.scenarios.iter().find(has_pages).map(|it| it.name()) {
-            ensure!(self.panels != Panels::Fixed, "{name} is played only with --panels varied or mixed");
+            ensure!(
+                self.panels != Panels::Fixed,
+                "{name} is played only with --panels varied or mixed"
+            );
         }
         ensure!(self.duration.min(self.step).as_secs() > 0, "--duration and --step are 1s or more");
         if let Some(scenario) = self.scenarios.iter().find(|scenario| scenario.needs_faults()) {
             ensure!(self.fault_command.is_some(), "{} needs --fault-command", scenario.name());
         }
-        if let Some(loss) = self.scenarios.iter().position(|it| matches!(it, Scenario::Loss | Scenario::Zone)) {
+        if let Some(loss) =
+            self.scenarios.iter().position(|it| matches!(it, Scenario::Loss | Scenario::Zone))
+        {
             ensure!(
                 loss + 1 == self.scenarios.len() && self.versus.is_empty(),
                 "a node is lost for good, so loss or zone comes last, and only once: without --versus"

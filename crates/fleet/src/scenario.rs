@@ -136,7 +136,10 @@ impl Scenario {
     }
 
     pub(crate) fn needs_faults(self) -> bool {
-        matches!(self, Self::Lag | Self::Slow | Self::Loss | Self::Zone | Self::Restart | Self::Cold)
+        matches!(
+            self,
+            Self::Lag | Self::Slow | Self::Loss | Self::Zone | Self::Restart | Self::Cold
+        )
     }
 
     /// Its acts, apart from any search. `capacity` is in panels a second.
@@ -144,8 +147,11 @@ impl Scenario {
         let peak = Stage::steady(setup);
         let at =
             |share| Stage { panel_rate: capacity.map_or(peak.panel_rate, |c| c * share), ..peak };
-        let steady =
-            if matches!(self, Self::Loss | Self::Zone | Self::Restart | Self::Overload) { at(WORKING_LOAD) } else { peak };
+        let steady = if matches!(self, Self::Loss | Self::Zone | Self::Restart | Self::Overload) {
+            at(WORKING_LOAD)
+        } else {
+            peak
+        };
         let warm_up = steady.warm_up(setup);
         let main = |name| Stage { name, role: Role::Headline, ..steady };
         let during = |name, event| Stage { event: Some(event), ..main(name) };

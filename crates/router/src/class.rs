@@ -71,7 +71,8 @@ impl QueryFingerprint {
         let mut names_system = false;
         for unquoted in sql.as_bytes().split(|&byte| byte == b'\'').step_by(2) {
             unquoted.split(|byte| b"0123456789.-".contains(byte)).for_each(|run| hasher.write(run));
-            names_system |= unquoted.windows(7).any(|it| it[6] == b'.' && it.eq_ignore_ascii_case(b"system."));
+            names_system |=
+                unquoted.windows(7).any(|it| it[6] == b'.' && it.eq_ignore_ascii_case(b"system."));
         }
         Self { hash: hasher.finish(), names_system }
     }

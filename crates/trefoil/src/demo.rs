@@ -58,8 +58,14 @@ pub async fn run(options: Options) -> Result<()> {
     let is_new = !dir.join("node-1").try_exists()?;
     let base_port = options.base_port.or_else(|| is_new.then(|| free_ports(options.nodes))?);
     let nodes = Some(options.nodes);
-    let plan =
-        Plan { dir: dir.clone(), nodes, zones: None, base_port, secure: false, tuning: Tuning::default() };
+    let plan = Plan {
+        dir: dir.clone(),
+        nodes,
+        zones: None,
+        base_port,
+        secure: false,
+        tuning: Tuning::default(),
+    };
     let mut cluster = LocalCluster::start(plan).await?;
 
     let outcome = tokio::select! {

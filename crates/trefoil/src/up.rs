@@ -41,7 +41,8 @@ pub async fn run(options: Options) -> Result<()> {
     let Options { nodes, zones, dir, base_port, secure, tuning } = options;
     let mut stop = StopRequests::listen()?;
     let mut cluster =
-        LocalCluster::start(Plan { dir: dir.clone(), nodes, zones, base_port, secure, tuning }).await?;
+        LocalCluster::start(Plan { dir: dir.clone(), nodes, zones, base_port, secure, tuning })
+            .await?;
 
     let outcome = tokio::select! {
         // Ctrl-C reaches the nodes too. Their end is then no news.

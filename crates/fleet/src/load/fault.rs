@@ -34,7 +34,12 @@ pub fn fault_command(command: &str, fault: &str, node: &str) -> Command {
 }
 
 /// Returns once `until` has ended and the command has.
-pub async fn inflict(command: &str, fault: Fault, node: &str, until: impl Future<Output = ()>) -> Result<()> {
+pub async fn inflict(
+    command: &str,
+    fault: Fault,
+    node: &str,
+    until: impl Future<Output = ()>,
+) -> Result<()> {
     let fault = match fault {
         Fault::Lose => "lose",
         Fault::LoseZone => "outage",

@@ -116,6 +116,11 @@ impl Display for Phase {
         )?;
         let nodes = self.node_cpu_seconds.map_or("unknown".to_owned(), |cpu| format!("{cpu:.1}"));
         let each = Vec::from_iter(self.cpu_seconds_by_node.iter().map(|cpu| format!("{cpu:.0}")));
-        write!(f, "CPU-seconds: nodes {nodes} ({}), driver {:.1}", each.join(" "), self.driver_cpu_seconds)
+        write!(
+            f,
+            "CPU-seconds: nodes {nodes} ({}), driver {:.1}",
+            each.join(" "),
+            self.driver_cpu_seconds
+        )
     }
 }

@@ -76,7 +76,8 @@ impl Grammar {
             Some(page[0].selections.iter().find(|it| it.tag == Tag::Site)?.members[0])
         };
         let sites = Vec::from_iter(self.lasting_pages().filter_map(|page| site(&page)).take(500));
-        let hot = sites.iter().copied().max_by_key(|one| sites.iter().filter(|&it| it == one).count());
+        let hot =
+            sites.iter().copied().max_by_key(|one| sites.iter().filter(|&it| it == one).count());
         let mut dashboards = self.dashboards(panel_rate);
         let pages = self.lasting_pages().filter(|page| site(page) == hot);
         for (dashboard, page) in dashboards.iter_mut().step_by(2).zip(pages) {
@@ -162,7 +163,9 @@ mod tests {
     fn a_hot_site_has_over_half_of_the_panels() {
         let (_, panels) = asked(Mix::HotSite, 30.0, NOW);
         let mut counts = BTreeMap::<usize, usize>::new();
-        for selection in panels.iter().flat_map(|it| &it.selections).filter(|it| it.tag == Tag::Site) {
+        for selection in
+            panels.iter().flat_map(|it| &it.selections).filter(|it| it.tag == Tag::Site)
+        {
             *counts.entry(selection.members[0]).or_default() += 1;
         }
         assert!((150..200).contains(counts.values().max().unwrap()), "{counts:?}");
