@@ -11,8 +11,8 @@ use crate::monitor::Sample;
 use crate::options::{Clocks, Panels};
 use crate::scenario::Role;
 
-/// A summary that would be longer leaves out the stages that are only there to compare with, and
-/// then all of them.
+/// A summary that would be longer leaves out the stages that are only there to compare with,
+/// then all of them, and then the figures that have no bar.
 const MOST_CHARACTERS: usize = 1_900;
 
 const HEADS: &str =
@@ -20,17 +20,18 @@ const HEADS: &str =
 
 impl Report {
     pub(super) fn summary(&self) -> String {
-        let with = |roles: &[Role]| {
-            let trials = self.trials.iter().flat_map(|trial| trial.summary(roles));
+        let with = |roles: &[Role], only_bars| {
+            let trials = self.trials.iter().flat_map(|trial| trial.summary(roles, only_bars));
             let heads = (!roles.is_empty()).then(|| HEADS.to_owned());
             let lines = [self.describe_setup()].into_iter().chain(heads).chain(trials);
             lines.chain(self.costs()).chain(self.verdict()).collect::<Vec<_>>().join("\n")
         };
-        let summaries = [with(&[Role::Measured, Role::Headline]), with(&[Role::Headline])];
+        let summaries = [&[Role::Measured, Role::Headline][..], &[Role::Headline], &[]]
+            .map(|roles| with(roles, false));
         summaries
             .into_iter()
             .find(|text| text.len() <= MOST_CHARACTERS)
-            .unwrap_or_else(|| with(&[]))
+            .unwrap_or_else(|| with(&[], true))
     }
 
     fn describe_setup(&self) -> String {
@@ -121,11 +122,12 @@ impl Report {
 }
 
 impl TrialReport {
-    fn summary(&self, roles: &[Role]) -> Vec<String> {
+    fn summary(&self, roles: &[Role], only_bars: bool) -> Vec<String> {
         let stages = self.stages.iter().filter(|stage| roles.contains(&stage.role));
         let mut lines: Vec<String> = stages.map(StageReport::summary).collect();
-        if !self.figures.is_empty() || self.versus.is_some() {
-            let figures: Vec<String> = self.figures.iter().map(Figure::summary).collect();
+        let shown = self.figures.iter().filter(|figure| !only_bars || figure.bar.is_some());
+        let figures: Vec<String> = shown.map(Figure::summary).collect();
+        if !figures.is_empty() || self.versus.is_some() {
             lines.push(format!("> {}: {}", self.name(), figures.join("; ")));
         }
         lines
