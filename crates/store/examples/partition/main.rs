@@ -4,11 +4,14 @@
 //! cargo run --release -p trefoil-store --example partition -- --help
 //! ```
 
+mod formulas;
 mod live;
+mod panels;
 mod rebuild;
 mod sights;
 mod workload;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,8 +25,7 @@ use trefoil_model::{
 };
 use trefoil_store::{Cache, Options, Replica, View, Write};
 
-use crate::live::Live;
-use crate::workload::{Query, SECOND, Workload};
+use crate::workload::{Query, Workload};
 
 const RESENT_WRITES: usize = 24;
 const REFRESH: i64 = 10_000_000;
@@ -64,7 +66,7 @@ struct Arguments {
     /// Run each query this many times, and show the quickest
     #[arg(long, default_value_t = 5)]
     repeats: usize,
-    /// Instead of scanning, have dashboards refresh during so many of the last seconds
+    /// Instead of scanning, have varied dashboards refresh during so many of the last seconds
     #[arg(long)]
     live: Option<i64>,
     /// The panels a second of the whole fleet, and the partitions like this one that it has
@@ -72,6 +74,9 @@ struct Arguments {
     panel_rate: f64,
     #[arg(long, default_value_t = 12)]
     shards: usize,
+    /// Keep what has been written before the dashboards begin in this folder, or take it from there
+    #[arg(long)]
+    history: Option<PathBuf>,
     /// Only apply, flush and merge
     #[arg(long)]
     load_only: bool,
@@ -88,6 +93,9 @@ struct Arguments {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    if let Some(seconds) = arguments.live {
+        return live::measure(&arguments, seconds);
+    }
     let workload = Workload::new(&arguments)?;
     let mut digests = Vec::new();
     for layout in &workload.table.layouts {
@@ -98,30 +106,16 @@ fn main() -> Result<()> {
         let options = Options { block_rows: arguments.block_rows, ..Options::default() };
         let replica =
             Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
-        let end = workload.writes[workload.writes.len() - 1].stamp.0;
-        let Arguments { seed, panel_rate, shards, .. } = arguments;
-        let live = |seconds| {
-            Live::new(
-                &workload.fleet,
-                seed,
-                panel_rate,
-                shards,
-                end - seconds * SECOND,
-                &arguments.query,
-            )
-        };
-        let (mut live, age) =
-            (arguments.live.map(live), Duration::from_secs(arguments.flush_seconds));
-        load(&replica, layout, &workload.writes, age, live.as_mut(), !arguments.sights)?;
+        let age = Duration::from_secs(arguments.flush_seconds);
+        load(&replica, layout, &workload.writes, age, !arguments.sights)?;
         if arguments.sights {
             sights::measure(&replica.view(), &workload.fleet, &arguments)?;
             continue;
         }
         if arguments.correct {
-            load(&replica, layout, &corrections(&workload), age, None, true)?;
+            load(&replica, layout, &corrections(&workload), age, true)?;
         }
-        live.iter().for_each(|live| live.print(shards));
-        if arguments.load_only || arguments.correct || live.is_some() {
+        if arguments.load_only || arguments.correct {
             continue;
         }
         if arguments.rebuild {
@@ -177,14 +171,12 @@ fn load(
     layout: &Layout,
     writes: &[Write],
     age: Duration,
-    mut live: Option<&mut Live>,
     comes_to_rest: bool,
 ) -> Result<()> {
     let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
     let mut flushed = writes[0].stamp;
     for (index, write) in (replica.applied().index.0 + 1..).zip(writes) {
         let position = LogPosition { index: LogIndex(index), term: Term(1) };
-        live.iter_mut().try_for_each(|live| live.refresh(replica, write.stamp))?;
         let encoded = timed(&mut encoding, || write.rows.encode())?;
         let decoded = Write { rows: timed(&mut decoding, || encoded.decode())?, ..*write };
         timed(&mut applying, || replica.apply(position, Some(&decoded)))?;
