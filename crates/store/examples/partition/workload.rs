@@ -27,6 +27,7 @@ pub struct Query {
 }
 
 pub struct Workload {
+    pub fleet: Fleet,
     pub table: Arc<Table>,
     pub writes: Vec<Write>,
     pub queries: Vec<Query>,
@@ -54,7 +55,7 @@ impl Workload {
             }
         }
         let queries = queries(&fleet, (START + arguments.seconds) * SECOND);
-        Ok(Self { table: Arc::new(table()?), writes, queries })
+        Ok(Self { fleet, table: Arc::new(table()?), writes, queries })
     }
 }
 
