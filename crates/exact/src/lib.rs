@@ -7,21 +7,25 @@
 //! A NaN that comes out is always [`f64::NAN`], whichever NaNs went in.
 
 mod block;
+mod decimals;
 mod digest;
 mod dyadic;
 mod moments;
 mod order;
 mod scaled;
 mod sketch;
+mod step;
 mod sum;
 mod tally;
 mod wide;
 
 pub use block::Splitter;
+pub use decimals::Decimals;
 pub use digest::Digest;
 pub use moments::{Comoments, Divisor, Moments, Value};
 pub use order::{canonical, greatest_rank, interpolate, least_rank, rank, unrank};
 pub use sketch::Sketch;
+pub use step::Step;
 pub use sum::{Sum, quotient};
 pub use tally::tally;
 pub use wide::Number;

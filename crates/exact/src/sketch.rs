@@ -9,9 +9,8 @@
 //! Up to [`Sketch::BUCKETS`] different values are kept exactly. Beyond that, precision follows the
 //! range of the data: readings between 49.9 and 50.1 get buckets a ten-thousandth wide.
 //!
-//! A refresh of a panel decodes and merges dozens of sketches for each that it adds a value to. So the
-//! buckets are kept in order, which makes a merge one pass, and new values wait until there are
-//! enough to be sorted together.
+//! Putting values into buckets, and merging buckets, is slow. So as long as they are not very many different
+//! [decimals](crate::decimals), a sketch only counts them, and makes their buckets when it is asked for a percentile.
 
 use std::borrow::Cow;
 use std::hint::select_unpredictable;
@@ -21,9 +20,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::order::{canonical, interpolate, rank, unrank};
 use crate::tally::tally;
+use crate::{Decimals, Step};
 
 /// So many values wait at most.
 const WAITING: usize = 2048;
+/// So many values are worth counting at once.
+const MANY: usize = 256;
+/// So many different decimals are counted at most.
+const MAX_COUNTED: usize = 8192;
 
 /// A summary of a set of doubles, of bounded size, that gives its percentiles nearly.
 #[derive(Clone, Debug, Default)]
@@ -31,8 +35,16 @@ pub struct Sketch {
     shift: u8,
     /// In order.
     buckets: Vec<Bucket>,
-    /// The ranks of the values that are in no bucket yet.
-    waiting: Vec<i64>,
+    /// These two have the values that are in no bucket yet.
+    counted: Option<Box<Counted>>,
+    waiting: Vec<f64>,
+}
+
+/// What some steps make of some decimals.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Counted {
+    steps: Vec<Step>,
+    decimals: Decimals,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,28 +68,47 @@ impl Sketch {
     /// Adds some values.
     #[inline]
     pub fn add_all(&mut self, values: &[f64]) {
-        self.waiting.extend(values.iter().map(|&value| rank(canonical(value))));
-        if self.waiting.len() >= WAITING {
-            self.settle();
+        match values.len() < MANY {
+            true => self.wait(values.iter().copied()),
+            false => self.add_after(&[], values),
+        }
+    }
+
+    /// Adds what some steps make of each of some values.
+    pub fn add_after(&mut self, steps: &[Step], values: &[f64]) {
+        match Decimals::of(values) {
+            Some(decimals) => self.count(Cow::Owned(Counted { steps: steps.into(), decimals })),
+            None if steps.is_empty() && values.len() >= WAITING => self.take_in_values(values),
+            None => self.wait(values.iter().map(|&value| Step::apply_all(steps, value))),
         }
     }
 
     /// Adds all that was added to `other`.
     pub fn merge(&mut self, other: &Self) {
-        let other = other.settled();
+        self.wait(other.waiting.iter().copied());
+        other.counted.iter().for_each(|counted| self.count(Cow::Borrowed(counted)));
         self.shift = self.shift.max(other.shift);
         self.take_in(&other.buckets);
     }
 
-    /// The sketch of all but `some` of its values, if it has kept each value exactly.
-    pub fn without(self, some: &Self) -> Option<Self> {
-        let mut rest = Some(self.settled().into_owned()).filter(|it| it.shift == 0)?;
-        for gone in &some.settled().buckets {
-            let at = rest.buckets.binary_search_by_key(&gone.least, |it| it.least).ok()?;
-            rest.buckets[at].count = rest.buckets[at].count.checked_sub(gone.count)?;
+    /// The sketch of all but `some` of its values, if it has kept those exactly.
+    pub fn without(mut self, some: &Self) -> Option<Self> {
+        let some = Some(some.settled()).filter(|it| it.shift == 0)?;
+        self.tidy();
+        for gone in &some.buckets {
+            let mut count = gone.count;
+            if let Some(Counted { steps, decimals }) = self.counted.as_deref_mut() {
+                count =
+                    decimals.take_out(count, |it| key(Step::apply_all(steps, it)) == gone.least);
+            }
+            if count > 0 {
+                let at = self.buckets.binary_search_by_key(&gone.least, |it| it.least).ok();
+                let own = &mut self.buckets[at.filter(|_| self.shift == 0)?];
+                own.count = own.count.checked_sub(count)?;
+            }
         }
-        rest.buckets.retain(|bucket| bucket.count > 0);
-        Some(rest)
+        self.buckets.retain(|bucket| bucket.count > 0);
+        Some(self)
     }
 
     /// An estimate of the value that `fraction` of the others precede, as `percentile_cont`
@@ -95,30 +126,101 @@ impl Sketch {
     /// The memory that it holds besides its own size.
     #[inline]
     pub fn heap_bytes(&self) -> usize {
-        self.buckets.capacity() * size_of::<Bucket>() + self.waiting.capacity() * size_of::<i64>()
+        let counted =
+            self.counted.as_ref().map_or(0, |it| size_of::<Counted>() + it.decimals.heap_bytes());
+        self.buckets.capacity() * size_of::<Bucket>()
+            + self.waiting.capacity() * size_of::<f64>()
+            + counted
     }
 
+    /// The same, with all its values in buckets.
     fn settled(&self) -> Cow<'_, Self> {
-        let mut settled = Cow::Borrowed(self);
-        if !self.waiting.is_empty() {
-            settled.to_mut().settle();
+        let mut settled = self.tidied();
+        if settled.counted.is_some() {
+            settled.to_mut().take_in_counted();
         }
         settled
     }
 
-    /// Puts the waiting values into buckets.
-    fn settle(&mut self) {
-        let each =
-            |(rank, count): (i64, u32)| Bucket { count: count.into(), least: rank, greatest: rank };
-        let binned = (self.shift > 0).then(|| binned(&self.waiting, self.shift)).flatten();
-        self.take_in(
-            &binned.unwrap_or_else(|| tally(&self.waiting).into_iter().map(each).collect()),
-        );
-        self.waiting = Vec::new();
+    /// The same, as small as it can be without that.
+    fn tidied(&self) -> Cow<'_, Self> {
+        let mut tidied = Cow::Borrowed(self);
+        if !self.waiting.is_empty()
+            || self.counted.as_ref().is_some_and(|it| it.decimals.untidy() > 0)
+        {
+            tidied.to_mut().tidy();
+        }
+        tidied
+    }
+
+    fn tidy(&mut self) {
+        self.end_waiting();
+        self.tidy_counted();
+    }
+
+    #[inline]
+    fn wait(&mut self, values: impl Iterator<Item = f64>) {
+        self.waiting.extend(values);
+        if self.waiting.len() >= WAITING {
+            self.end_waiting();
+        }
+    }
+
+    fn end_waiting(&mut self) {
+        let values = std::mem::take(&mut self.waiting);
+        match Decimals::of(&values) {
+            Some(decimals) => self.count(Cow::Owned(Counted { steps: Vec::new(), decimals })),
+            None => self.take_in_values(&values),
+        }
+    }
+
+    /// If they cannot be counted with its own, the fewer go into buckets.
+    fn count(&mut self, new: Cow<Counted>) {
+        if let Some(own) = &mut self.counted {
+            if own.steps == new.steps && own.decimals.merge(&new.decimals) {
+                if own.decimals.untidy() >= MAX_COUNTED {
+                    self.tidy_counted();
+                }
+                return;
+            } else if new.decimals.len() <= own.decimals.len() {
+                return self.take_in(&new.buckets());
+            }
+            self.take_in_counted();
+        }
+        self.counted = Some(Box::new(new.into_owned()));
+        self.tidy_counted();
+    }
+
+    fn tidy_counted(&mut self) {
+        if let Some(own) = &mut self.counted {
+            own.decimals.tidy();
+            if own.decimals.len() > MAX_COUNTED {
+                self.take_in_counted();
+            }
+        }
+    }
+
+    fn take_in_counted(&mut self) {
+        if let Some(counted) = self.counted.take() {
+            self.take_in(&counted.buckets());
+        }
+    }
+
+    fn take_in_values(&mut self, values: &[f64]) {
+        if !values.is_empty() {
+            let keys = Vec::from_iter(values.iter().map(|&value| key(value)));
+            let binned = (self.shift > 0).then(|| binned(&keys, self.shift)).flatten();
+            self.take_in(
+                &binned.unwrap_or_else(|| tally(&keys).into_iter().map(Bucket::of).collect()),
+            );
+        }
     }
 
     /// Adds buckets that are in order, and no wider than its own.
     fn take_in(&mut self, others: &[Bucket]) {
+        if others.is_empty() {
+            return;
+        }
         let mut all = Vec::with_capacity(self.buckets.len() + others.len());
         let (mut own, mut others) = (&self.buckets[..], others);
         while let ([a, ..], [b, ..]) = (own, others) {
@@ -143,6 +245,34 @@ impl Sketch {
         all.shrink_to_fit();
         self.buckets = all;
     }
+}
+
+impl Bucket {
+    #[inline]
+    fn of((key, count): (i64, u32)) -> Self {
+        Self { count: count.into(), least: key, greatest: key }
+    }
+}
+
+impl Counted {
+    /// One for each different value, in order.
+    fn buckets(&self) -> Vec<Bucket> {
+        let each = |(value, count)| Bucket::of((key(Step::apply_all(&self.steps, value)), count));
+        let mut all = Vec::from_iter(self.decimals.iter().map(each));
+        // Rounding to a float may have put a decimal before its twin. Mostly nothing else is out of order.
+        for at in 1..all.len() {
+            let (a, b) = (all[at - 1], all[at]);
+            (all[at - 1], all[at]) = select_unpredictable(a.least > b.least, (b, a), (a, b));
+        }
+        all.sort_by_key(|it| it.least);
+        join(&mut all, 0);
+        all
+    }
+}
+
+#[inline]
+fn key(value: f64) -> i64 {
+    rank(canonical(value))
 }
 
 /// The buckets of some ranks at a shift, in order, if they are finite and lie in few enough to need no sort.
@@ -205,10 +335,10 @@ fn join(buckets: &mut Vec<Bucket>, shift: u8) {
 }
 
 /// As bytes: the shift, the width of a count, and then for each bucket its least value, its greatest
-/// unless the shift is zero, and its count.
+/// unless the shift is zero, and its count. What it has only counted follows those.
 impl Serialize for Sketch {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { shift, buckets, .. } = &*self.settled();
+        let Self { shift, buckets, counted, .. } = &*self.tidied();
         let most = buckets.iter().fold(1, |most, bucket| most | bucket.count);
         let width = most.ilog2() as usize / 8 + 1;
         let (greatest, mut bytes) = (if *shift > 0 { 8 } else { 0 }, vec![*shift, width as u8]);
@@ -221,13 +351,22 @@ impl Serialize for Sketch {
             own[greatest + 8..].copy_from_slice(&bucket.count.to_le_bytes());
         }
         bytes.truncate(bytes.len() - 8);
-        to.serialize_bytes(&bytes)
+        (Bytes(&bytes), counted).serialize(to)
+    }
+}
+
+struct Bytes<'a>(&'a [u8]);
+
+impl Serialize for Bytes<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(self.0)
     }
 }
 
 impl<'de> Deserialize<'de> for Sketch {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let &[shift @ ..64, width @ 1..=8, ref bytes @ ..] = <&[u8]>::deserialize(from)? else {
+        let (bytes, counted) = <(&[u8], _)>::deserialize(from)?;
+        let &[shift @ ..64, width @ 1..=8, ref bytes @ ..] = bytes else {
             return Err(D::Error::custom("not a sketch"));
         };
         let (greatest, width) = (if shift > 0 { 8 } else { 0 }, usize::from(width));
@@ -237,7 +376,7 @@ impl<'de> Deserialize<'de> for Sketch {
             Bucket { count, least: word(0) as i64, greatest: word(greatest) as i64 }
         };
         let buckets = bytes.chunks_exact(8 + greatest + width).map(bucket).collect();
-        Ok(Self { shift, buckets, waiting: Vec::new() })
+        Ok(Self { shift, buckets, counted, waiting: Vec::new() })
     }
 }
 

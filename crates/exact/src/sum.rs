@@ -146,7 +146,13 @@ impl Sum {
     }
 
     /// The double nearest to the exact sum divided by `count`, which is not zero.
+    #[inline]
     pub fn mean(&self, count: u64) -> f64 {
+        let quick = self.pair().and_then(|(high, low)| divide_in_doubles(high, low, count));
+        quick.unwrap_or_else(|| self.mean_in_integers(count))
+    }
+
+    fn mean_in_integers(&self, count: u64) -> f64 {
         let (high, low) = two_sum(self.high, self.low);
         match (&self.rest, Number::finite(high), Number::finite(low)) {
             (Some(rest), ..) if rest.special != 0.0 => canonical(rest.special),
@@ -168,7 +174,25 @@ impl Sum {
     }
 }
 
-/// `(high + low) / count` without allocating, where `low` is at most half of `high`'s last bit.
+/// `(high + low) / count`, where `low` is at most half of `high`'s last bit, unless that is too near a tie to tell.
+#[inline]
+fn divide_in_doubles(high: f64, low: f64, count: u64) -> Option<f64> {
+    const DOUBT: f64 = 1e-12;
+    if high == 0.0 {
+        return Some(0.0);
+    }
+    (count < 1 << 26 && (1e-200..1e200).contains(&high.abs())).then_some(())?;
+    let count = f64::from(count as u32);
+    let quotient = high / count;
+    // Each half of the quotient has an exact product with the count, so this is exactly what is left of `high`.
+    let upper = f64::from_bits(quotient.to_bits() & u64::MAX << 26);
+    let left = high - upper * count - (quotient - upper) * count;
+    let correction = (left + low) / count;
+    let [less, more] = [1.0 - DOUBT, 1.0 + DOUBT].map(|it| quotient + correction * it);
+    (less == more).then_some(less)
+}
+
+/// The same in any case, without allocating.
 fn divide_pair(high: Number, low: Number, count: u64) -> f64 {
     const ROOM: i32 = 73;
     let exponent = high.exponent - ROOM;

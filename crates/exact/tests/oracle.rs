@@ -5,7 +5,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trefoil_exact::{Comoments, Divisor, Moments, Sketch, Sum, canonical, quotient, rank, unrank};
+use trefoil_exact::{
+    Comoments, Divisor, Moments, Sketch, Step, Sum, canonical, quotient, rank, unrank,
+};
 
 fn exact(value: f64) -> BigRational {
     BigRational::from_float(value).unwrap()
@@ -204,6 +206,41 @@ proptest! {
         for fraction in [0.0, 0.01, 0.333, 0.5, 0.99, 1.0] {
             let bits = |sketch: &Sketch| sketch.percentile(fraction).map(f64::to_bits);
             prop_assert_eq!(bits(&straight), bits(&merged));
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// A value that is no decimal keeps a whole batch from being counted, so that it goes straight into buckets.
+    #[test]
+    fn counted_decimals_give_the_percentiles_of_their_buckets(
+        digits in prop::collection::vec((any::<i32>(), any::<bool>()), 1..20_000),
+        (shift, piece, steps) in (2..32, 1..5000usize, 0..4usize),
+    ) {
+        let steps = &[Step::Add(-12.3), Step::Absolute, Step::AtMost(50.0)][..steps];
+        let reading = |(at, (digits, is_single)): (usize, (i32, bool))| {
+            let decimal = f64::from(digits >> shift) / [1.0, 10.0, 100.0][at / piece % 3];
+            if is_single { f64::from(decimal as f32) } else { decimal }
+        };
+        let values = Vec::from_iter(digits.into_iter().enumerate().map(reading));
+        let mut merged = sketch_of(&[f64::EPSILON]);
+        for some in values.chunks(piece) {
+            let mut own = Sketch::default();
+            own.add_after(steps, some);
+            merged.merge(&shipped(&own));
+        }
+        let results = Vec::from_iter(values.iter().map(|&it| Step::apply_all(steps, it)).chain([f64::EPSILON]));
+        let rest = merged.clone().without(&sketch_of(&results[..1]));
+        prop_assert!(rest.is_some() || results.len() > Sketch::BUCKETS);
+        for (sketch, results) in [(Some(shipped(&merged)), &results[..]), (rest, &results[1..])] {
+            let mut plain = Sketch::default();
+            plain.add_all(results);
+            for (sketch, fraction) in sketch.iter().cycle().zip([0.0, 0.01, 0.333, 0.5, 0.99, 1.0]) {
+                let bits = |sketch: &Sketch| sketch.percentile(fraction).map(f64::to_bits);
+                prop_assert_eq!(bits(sketch), bits(&plain));
+            }
         }
     }
 }

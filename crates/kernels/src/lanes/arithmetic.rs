@@ -1,27 +1,13 @@
 //! Arithmetic of a double with constants, such as a change of units.
 
-use super::Row;
 use super::simd::Simd;
+use super::{Row, Step};
 
 /// Constants and values other than zero lie within these factors of one, and there are at most so many
 /// steps. So no result overflows, and none becomes zero by underflow.
 const CONSTANTS: f64 = 1e20;
 const VALUES: f64 = 1e100;
 const MAX_STEPS: usize = 8;
-
-/// What to do to a value.
-#[derive(Clone, Copy, Debug, PartialEq)]
-#[allow(missing_docs)]
-pub enum Step {
-    Add(f64),
-    Multiply(f64),
-    Divide(f64),
-    Absolute,
-    /// Takes the constant instead, if that is larger.
-    AtLeast(f64),
-    /// Takes the constant instead, if that is smaller.
-    AtMost(f64),
-}
 
 /// Steps that cannot fail.
 #[derive(Clone, Debug, Default)]
@@ -38,6 +24,11 @@ impl Arithmetic {
         };
         self.0.push(step);
         (is_safe && self.0.len() <= MAX_STEPS).then_some(self)
+    }
+
+    #[allow(missing_docs)]
+    pub fn steps(&self) -> &[Step] {
+        &self.0
     }
 
     /// Whether a result can be -0 although the value is not.

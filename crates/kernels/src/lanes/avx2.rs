@@ -36,6 +36,17 @@ static MASKS: [[i64; 4]; 16] = {
     table
 };
 
+/// For each mask of four lanes, the two halves of each of those in turn.
+static PICKS: [[u64; 4]; 16] = {
+    let (mut table, mut mask) = ([[0; 4]; 16], 1);
+    while mask < 16 {
+        let ([a, b, c, _], lane) = (table[mask & (mask - 1)], mask.trailing_zeros() as u64);
+        table[mask] = [2 * lane + ((2 * lane + 1) << 32), a, b, c];
+        mask += 1;
+    }
+    table
+};
+
 /// For each mask of eight lanes, how many of them lie before each.
 static BEFORE: [[u8; 8]; 256] = {
     let (mut table, mut at) = ([[0; 8]; 256], 0);
@@ -95,6 +106,18 @@ impl Simd for Avx2 {
     #[inline(always)]
     fn through_single(self, a: Self::Wide) -> Self::Wide {
         unsafe { each!(at in 0 1 2 3 => _mm256_cvtps_pd(_mm256_cvtpd_ps(transmute(a[at])))) }
+    }
+
+    #[inline(always)]
+    fn compress(self, mask: u16, a: Self::Wide, out: &mut [f64; LANES]) {
+        let mut len = 0;
+        for (at, &some) in a.iter().enumerate() {
+            let own = usize::from(mask) >> (4 * at) & 15;
+            let some: [f64; 4] =
+                unsafe { transmute(_mm256_permutevar8x32_epi32(some, transmute(PICKS[own]))) };
+            out[len..][..4].copy_from_slice(&some);
+            len += own.count_ones() as usize;
+        }
     }
 
     #[inline(always)]

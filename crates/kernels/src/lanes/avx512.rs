@@ -83,6 +83,19 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn compress(self, mask: u16, a: Self::Wide, out: &mut [f64; LANES]) {
+        let [low, high] = mask.to_le_bytes();
+        let halves: [[f64; 8]; 2] = unsafe {
+            transmute([
+                _mm512_maskz_compress_epi64(low, a[0]),
+                _mm512_maskz_compress_epi64(high, a[1]),
+            ])
+        };
+        out[..8].copy_from_slice(&halves[0]);
+        out[low.count_ones() as usize..][..8].copy_from_slice(&halves[1]);
+    }
+
+    #[inline(always)]
     fn total(self, a: Self::Wide) -> f64 {
         unsafe { _mm512_reduce_add_pd(_mm512_add_pd(transmute(a[0]), transmute(a[1]))) }
     }

@@ -43,6 +43,7 @@ mod avx2;
 mod avx512;
 mod decode;
 mod fold;
+mod gather;
 mod places;
 mod portable;
 mod simd;
@@ -54,12 +55,13 @@ mod unpack;
 
 use std::sync::OnceLock;
 
-pub use arithmetic::{Arithmetic, Step};
+pub use arithmetic::Arithmetic;
 pub use decode::{Sequences, Take, number};
 pub use fold::{Band, INTEGER_PARTS, Order, Portions, Reduction};
 pub use places::Places;
 pub use stretch::Stretch;
 pub use sums::{SQUARE_PARTS, SUM_PARTS, Sums};
+pub use trefoil_exact::Step;
 pub use unpack::SmallIntegers;
 pub(crate) use unpack::read_start;
 

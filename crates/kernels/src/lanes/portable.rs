@@ -122,6 +122,15 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn compress(self, mask: u16, a: Self::Wide, out: &mut [f64; LANES]) {
+        let mut len = 0;
+        for (lane, &bits) in a.iter().enumerate() {
+            out[len % LANES] = f64::from_bits(bits);
+            len += usize::from(mask >> lane & 1);
+        }
+    }
+
+    #[inline(always)]
     fn total(self, a: Self::Wide) -> f64 {
         a.into_iter().map(f64::from_bits).sum()
     }

@@ -36,6 +36,8 @@ pub trait Simd: Copy {
     fn smaller(self, a: Self::Wide, b: Self::Wide) -> Self::Wide;
     /// Rounded to the nearest float.
     fn through_single(self, a: Self::Wide) -> Self::Wide;
+    /// Puts the lanes of the mask at the start of `out`, whose rest has anything.
+    fn compress(self, mask: u16, a: Self::Wide, out: &mut [f64; LANES]);
     /// The sum of the lanes, in any order.
     fn total(self, a: Self::Wide) -> f64;
 

@@ -20,12 +20,18 @@ pub(super) fn of(
     call: Option<&AggregateFunctionExpr>,
     expressions: &[PhysicalExprRef],
 ) -> Option<Outline> {
-    let [only] = expressions else { return None };
+    let (only, others) = expressions.split_first()?;
+    // A percentile has its fraction, and is ordered by its argument.
+    others.iter().all(|it| it == only || it.downcast_ref::<Literal>().is_some()).then_some(())?;
     match call {
         None => arithmetic(only).map(Outline::Value),
         Some(call) if OF_MOMENTS.contains(&call.fun().name()) && !call.is_distinct() => {
             arithmetic(only).map(Outline::Moments)
         }
+        Some(call) if OF_SKETCHES.contains(&call.fun().name()) && !call.is_distinct() => {
+            arithmetic(only).map(Outline::Sketch)
+        }
+        Some(call) if call.fun().name() == "trefoil_count_distinct" => Some(Outline::OfDifferent),
         Some(_) => None,
     }
 }

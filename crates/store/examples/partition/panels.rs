@@ -128,9 +128,11 @@ impl Builder<'_> {
                 let call = OfValue::<Moments>::new(&steps, Some(Outline::Moments));
                 Operand::Formula(self.formula("value", text, call))
             }
-            (_, Function::Call { .. }) => {
-                Operand::Formula(self.formula("value", text, OfValue::<Sketch>::new(&steps, None)))
-            }
+            (_, Function::Call { .. }) => Operand::Formula(self.formula(
+                "value",
+                text,
+                OfValue::<Sketch>::new(&steps, Some(Outline::Sketch)),
+            )),
             _ if steps.is_empty() => Operand::Column(position("value")),
             _ => {
                 let expression = OfValue::<Moments>::new(&steps, Some(Outline::Value));

@@ -1,87 +1,97 @@
-//! Values that wait for a formula of which the store knows nothing, such as a sketch.
+//! Values that wait until there are many of each cell, for a sketch or a formula of which the store knows nothing.
 //!
 //! A strip has only a few values for each cell. A formula costs much for each batch, and a sketch for each
 //! time that it is added to. So values wait until there are many, and then go cell by cell.
 
-use trefoil_kernels::lanes::{LANES, Row, lanes_in};
+use parking_lot::Mutex;
+use trefoil_kernels::lanes::{Isa, LANES, Row};
 use trefoil_model::Result;
 
 use super::bands::Bands;
-use super::stretches::Stretches;
-use crate::rowset::RowSet;
 
-/// So many wait at most, and so many of them are one batch.
+/// So many wait at most, or so many once the strips have moved on to later intervals.
 const MAX_VALUES: usize = 256 << 10;
-const BATCH_VALUES: usize = 16 << 10;
-/// A set of no more lanes than this is read lane by lane.
-const FEW_LANES: u32 = 4;
+const MANY_VALUES: usize = 16 << 10;
+/// Fresh memory costs more than the values that fill it, so a process keeps that of so many.
+const MAX_SPARE: usize = 8;
+
+static SPARE: Mutex<Vec<Vec<f64>>> = Mutex::new(Vec::new());
 
 #[derive(Default)]
 pub struct Backlog {
     /// Longer than `len`, since a value is stored before it is known to count.
-    values: Vec<u64>,
+    values: Vec<f64>,
     len: usize,
     /// A cell, and where some of its values begin and end.
     pieces: Vec<[u32; 3]>,
+    ends: Vec<u32>,
+    /// The first cell of the latest interval that has any.
+    latest: usize,
 }
 
 impl Backlog {
     /// Takes the readings that `masks` has.
     pub fn push(&mut self, bands: &Bands, rows: &[Row], masks: &[u16]) {
-        let most = self.len + LANES * (rows.len() + 1);
-        self.values.resize(self.values.len().max(most), 0);
-        let (values, mut len) = (&mut self.values[..], self.len);
-        for (band, first) in bands.iter() {
-            let own = band.rows.start as usize..band.rows.end as usize;
-            for (set, group) in bands.sets.iter().zip(&bands.set_groups) {
-                let (start, lanes) = (len, set & band.lanes);
-                let are_few = lanes.count_ones() <= FEW_LANES;
-                for (row, mask) in rows[own.clone()].iter().zip(&masks[own.clone()]) {
-                    let (out, mut taken) = (&mut values[len..][..LANES], 0);
-                    let mut take = |lane: usize| {
-                        out[taken % LANES] = row.0[lane];
-                        taken += usize::from((mask & lanes) >> lane & 1);
-                    };
-                    if are_few {
-                        lanes_in(lanes).for_each(take)
-                    } else {
-                        (0..LANES).for_each(&mut take)
-                    }
-                    len += taken;
-                }
-                let piece = [first as u32 + group, start as u32, len as u32];
-                self.pieces.extend((len > start).then_some(piece));
-            }
+        if self.values.is_empty() {
+            self.values = SPARE.lock().pop().unwrap_or_default();
         }
-        self.len = len;
+        let most = self.len + LANES * (rows.len() + 1);
+        self.values.resize(self.values.len().max(most), 0.0);
+        let out = (&mut self.values[self.len..], &mut self.ends);
+        Isa::chosen().gather(rows, bands.portions(masks), &bands.sets, out);
+        let before = self.len as u32;
+        for ((_, first), ends) in bands.iter().zip(self.ends.chunks_exact(bands.sets.len())) {
+            for (group, end) in bands.set_groups.iter().zip(ends) {
+                if before + end > self.len as u32 {
+                    self.pieces.push([first as u32 + group, self.len as u32, before + end]);
+                    self.len = (before + end) as usize;
+                }
+            }
+            self.latest = self.latest.max(first);
+        }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.len >= MAX_VALUES
+    /// Whether it should be drained before it takes a strip with these bands.
+    pub fn is_due(&self, bands: &Bands) -> bool {
+        let has_moved_on = || {
+            let mut firsts = bands.iter().map(|it| it.1);
+            firsts.next() >= Some(self.latest) && firsts.last() > Some(self.latest)
+        };
+        self.len >= MAX_VALUES || self.len >= MANY_VALUES && has_moved_on()
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.values[..]) + size_of_val(&self.pieces[..])
+        size_of::<f64>() * self.len + size_of_val(&self.pieces[..])
     }
 
-    /// Gives `add` them all, in batches that have nothing but the value at one position of `rows`.
-    pub fn drain(
-        &mut self,
-        (mut rows, value): (RowSet, usize),
-        mut add: impl FnMut(&RowSet, Stretches) -> Result<()>,
-    ) -> Result<()> {
-        self.pieces.sort_unstable_by_key(|piece| piece[0]);
-        let (mut stretches, mut pieces) = (Stretches::default(), self.pieces.drain(..).peekable());
+    /// Gives `add` each cell and its values, in order of cells. Very many come in several calls.
+    pub fn drain(&mut self, mut add: impl FnMut(u32, &[f64]) -> Result<()>) -> Result<()> {
+        // A strip's pieces are in order already, which this sort makes use of.
+        self.pieces.sort_by_key(|piece| piece[0]);
+        let (mut own, mut pieces) =
+            (Vec::with_capacity(self.len.min(MANY_VALUES)), self.pieces.drain(..).peekable());
         while let Some([cell, start, end]) = pieces.next() {
-            let bits = &mut rows.values[value].bits;
-            bits.extend_from_slice(&self.values[start as usize..end as usize]);
-            stretches.extend(cell, bits.len());
-            if bits.len() >= BATCH_VALUES || pieces.peek().is_none() {
-                add(&rows, std::mem::take(&mut stretches))?;
-                rows.clear();
+            own.extend_from_slice(&self.values[start as usize..end as usize]);
+            let joins = |&[next, start, end]: &[u32; 3]| {
+                next == cell && own.len() + (end - start) as usize <= MANY_VALUES
+            };
+            if !pieces.peek().is_some_and(joins) {
+                add(cell, &own)?;
+                own.clear();
             }
         }
-        self.len = 0;
+        (self.len, self.latest) = (0, 0);
         Ok(())
+    }
+}
+
+impl Drop for Backlog {
+    fn drop(&mut self) {
+        if !self.values.is_empty()
+            && let mut spare = SPARE.lock()
+            && spare.len() < MAX_SPARE
+        {
+            spare.push(std::mem::take(&mut self.values));
+        }
     }
 }

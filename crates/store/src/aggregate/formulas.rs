@@ -62,6 +62,10 @@ pub enum Outline {
     Value(Arithmetic),
     /// A call whose state is the [`Moments`](trefoil_exact::Moments) of its argument, in postcard's encoding.
     Moments(Arithmetic),
+    /// The same for a [`Sketch`](trefoil_exact::Sketch).
+    Sketch(Arithmetic),
+    /// A call to which a value that it has had already makes no difference.
+    OfDifferent,
 }
 
 /// One formula. It is given the [columns that it reads](trefoil_model::Formula::columns), in order.

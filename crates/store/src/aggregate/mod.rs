@@ -31,6 +31,7 @@ mod calls;
 mod cost;
 mod deleted;
 mod differences;
+mod feed;
 mod finish;
 mod fold;
 mod formulas;

@@ -13,8 +13,8 @@ use trefoil_exact::Moments;
 use trefoil_kernels::lanes::{Arithmetic, Isa, LANES, Order, Reduction, Row, lanes_in};
 use trefoil_model::{ColumnType, Condition, Operand, Result, TimeRange};
 
-use super::backlog::Backlog;
 use super::bands::Bands;
+use super::feed::Feed;
 use super::formulas::Outline;
 use super::groups::{Groups, Resolved};
 use super::members::Members;
@@ -47,7 +47,7 @@ enum Input {
     /// One of the values that are read, after some arithmetic.
     Value(usize, Arithmetic),
     /// One of the values that are read, which is all that some other formula reads.
-    Formula(usize, Backlog),
+    Formula(usize, Box<Feed>),
     /// What only [`Adder`] can work out.
     Rows,
 }
@@ -136,7 +136,7 @@ impl StripAdder {
                     None if parts.iter().any(|it| matches!(it.kind, Kind::First | Kind::Last)) => {
                         Input::Rows
                     }
-                    None => Input::Formula(value, Backlog::default()),
+                    outline => Input::Formula(value, Box::new(Feed::new(outline.cloned(), value))),
                 }
             }
         };
@@ -162,7 +162,7 @@ impl StripAdder {
     /// About the memory that its own states take.
     pub fn bytes(&self) -> usize {
         let waiting = self.jobs.iter().map(|job| match &job.input {
-            Input::Formula(_, backlog) => backlog.bytes(),
+            Input::Formula(_, feed) => feed.bytes(),
             _ => 0,
         });
         waiting.chain(self.moments.iter().map(|all| 4 * size_of_val(&all[..]))).sum()
@@ -219,7 +219,7 @@ impl StripAdder {
         room: &mut Room,
     ) -> Result<()> {
         self.hold(strip.columns.iter().all(|it| it.nulls.is_empty()), partial);
-        let Self { question, resolved, jobs, moments, held: Some(held), .. } = self else {
+        let Self { question, resolved, jobs, moments, held: Some(held), slow_rows } = self else {
             unreachable!("it holds some")
         };
         let (isa, grouping) = (Isa::chosen(), question.grouping());
@@ -232,7 +232,7 @@ impl StripAdder {
         let mut present = std::mem::take(&mut strip.present);
         keep_passing(question, &grouping.condition, strip, &mut present);
         strip.present = present;
-        let (strip, sheet, len) = (&*strip, &mut partial.sheet, strip.present.len());
+        let (strip, len) = (&*strip, strip.present.len());
         if strip.present.iter().all(|&mask| mask == 0) {
             return Ok(());
         }
@@ -241,9 +241,9 @@ impl StripAdder {
         }
 
         left.clear();
-        for Job { parts, only, input } in &mut *jobs {
+        for Job { parts: all_parts, only, input } in &mut *jobs {
             let is_wanted = |&at: &usize| !are_counted || question.parts[at].kind.ignores_repeats();
-            let parts = parts.clone().filter(is_wanted);
+            let parts = all_parts.clone().filter(is_wanted);
             if matches!(input, Input::Rows) || parts.clone().next().is_none() {
                 left.extend(parts);
                 continue;
@@ -262,10 +262,16 @@ impl StripAdder {
                 keep_passing(question, &grouping.conditions[at], strip, masks);
                 passing = masks;
             }
-            if let Input::Formula(at, backlog) = input {
+            if let Input::Formula(at, feed) = input {
                 let numbers = &strip.columns[*at];
-                match numbers.nulls.is_empty() && !are_counted {
-                    true => backlog.push(bands, &numbers.rows[..len], passing),
+                let rows = &numbers.rows[..len];
+                let suits =
+                    !feed.computes() || numbers.are_decimals || isa.are_usual(rows, passing);
+                match suits && numbers.nulls.is_empty() && !are_counted {
+                    true => {
+                        *slow_rows +=
+                            feed.add(bands, (rows, passing), (question, all_parts, partial, adder))?
+                    }
                     false => left.extend(parts),
                 }
                 continue;
@@ -297,7 +303,7 @@ impl StripAdder {
             for at in parts {
                 let own = &mut subtotals.parts[at];
                 let flip = -i64::from(matches!(question.parts[at].kind, Kind::Least | Kind::First));
-                match &mut sheet.columns[at] {
+                match &mut partial.sheet.columns[at] {
                     Column::Counts(_) if subtotals.counting_rows.contains(&at) => {}
                     Column::Counts(_) => isa.count(portions, &mut own.integers),
                     Column::Sums(all) => {
@@ -338,26 +344,6 @@ impl StripAdder {
         }
         if !left.is_empty() {
             self.add_by_rows((strip, time_of), left, (partial, adder))?;
-        }
-        self.drain_backlogs(Backlog::is_full, partial, adder)
-    }
-
-    fn drain_backlogs(
-        &mut self,
-        is_due: fn(&Backlog) -> bool,
-        partial: &mut Partial,
-        adder: &mut Adder,
-    ) -> Result<()> {
-        for Job { parts, input, .. } in &mut self.jobs {
-            if let Input::Formula(at, backlog) = input
-                && is_due(backlog)
-            {
-                let blank = RowSet::of(self.question.blank_values());
-                backlog.drain((blank, *at), |rows, stretches| {
-                    self.slow_rows += stretches.rows();
-                    adder.add_passed(rows, stretches, partial, parts.clone())
-                })?;
-            }
         }
         Ok(())
     }
@@ -420,7 +406,12 @@ impl StripAdder {
                 states.push(&bytes);
             }
         }
-        self.drain_backlogs(|_| true, partial, adder)
+        for Job { parts, input, .. } in &mut self.jobs {
+            if let Input::Formula(_, feed) = input {
+                feed.finish((&self.question, parts, partial, adder))?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,277 @@
+//! How often each of some short decimals occurs.
+//!
+//! Most readings are decimals with few places, perhaps rounded to a float on their way. Each then has a
+//! small integer as its *code*, so they are counted in an array, with no hashing or sorting, and take two or
+//! three bytes each in a state.
+
+use std::cell::RefCell;
+
+use multiversion::multiversion;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+const POWERS: [f64; 5] = [1e0, 1e1, 1e2, 1e3, 1e4];
+/// Adding 1.5 * 2^52 rounds a double to an integer, and leaves that in its low bits.
+const ROUNDER: f64 = 6_755_399_441_055_744.0;
+const MAX_WHOLE: f64 = 5e8;
+/// Codes are counted in an array if they span no more than this, in all and for each.
+const MAX_SPAN: usize = 1 << 17;
+const MAX_SPARSENESS: usize = 64;
+/// That array is searched so many counts at a time.
+const STRIDE: usize = 64;
+
+/// Some decimals, each with its count.
+#[derive(Clone, Debug, Default)]
+pub struct Decimals {
+    places: u8,
+    /// The sum of the counts.
+    total: u32,
+    /// Twice a decimal's digits, plus one if it was changed by rounding to a float; and its count. The first so
+    /// many are in order, and differ.
+    codes: Vec<(i32, u32)>,
+    tidy: usize,
+}
+
+thread_local! {
+    static CODES: RefCell<Vec<i32>> = const { RefCell::new(Vec::new()) };
+    /// All zeros, between calls.
+    static COUNTS: RefCell<Vec<u32>> = const { RefCell::new(Vec::new()) };
+}
+
+impl Decimals {
+    /// Counts some values, unless there are none or one is no short decimal. Nor is -0.
+    pub fn of(values: &[f64]) -> Option<Self> {
+        let (total, mut places, mut telling) =
+            (values.len().try_into().ok()?, 0, &values[..values.len().min(8)]);
+        values.first()?;
+        CODES.with_borrow_mut(|codes| {
+            codes.resize(codes.len().max(values.len()), 0);
+            let ends = loop {
+                let fit = |places: &usize| telling.iter().all(|&it| code_of(it, POWERS[*places]).1);
+                places = (places..POWERS.len()).find(fit)?;
+                if let Some(ends) = to_codes(values, POWERS[places], codes) {
+                    break ends;
+                }
+                telling = std::slice::from_ref(
+                    values.iter().find(|&&it| !code_of(it, POWERS[places]).1)?,
+                );
+            };
+            let codes = codes[..values.len()].iter();
+            let codes =
+                count_densely(codes.clone().map(|&code| (code, 1)), ends).unwrap_or_else(|| {
+                    let all = crate::tally(&Vec::from_iter(codes.map(|&code| code.into())));
+                    all.into_iter().map(|(code, count)| (code as i32, count)).collect()
+                });
+            Some(Self { places: places as u8, total, tidy: codes.len(), codes })
+        })
+    }
+
+    /// How many it lists. Unless it is tidy, some may be the same.
+    #[inline]
+    pub(crate) fn len(&self) -> usize {
+        self.codes.len()
+    }
+
+    /// How many of those may be.
+    #[inline]
+    pub(crate) fn untidy(&self) -> usize {
+        self.codes.len() - self.tidy
+    }
+
+    /// Each with its count, nearly in order.
+    #[inline]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (f64, u32)> {
+        let power = POWERS[usize::from(self.places)];
+        self.codes.iter().map(move |&(code, count)| (value_of(code, power), count))
+    }
+
+    /// Takes in others and says so, unless its codes or counts would grow too large.
+    pub(crate) fn merge(&mut self, other: &Self) -> bool {
+        let places = self.places.max(other.places);
+        let recoded = |of: &Self| {
+            let power = POWERS[usize::from(places - of.places)];
+            let recode = |&(code, count): &(i32, u32)| {
+                let whole = f64::from(code >> 1) * power;
+                (whole.abs() < MAX_WHOLE).then_some(((whole as i32) << 1 | code & 1, count))
+            };
+            of.codes.iter().map(recode).collect::<Option<Vec<_>>>()
+        };
+        let mut merge = || {
+            let total = self.total.checked_add(other.total)?;
+            if self.places < places {
+                self.codes = recoded(self)?;
+            }
+            match other.places < places {
+                true => self.codes.extend(recoded(other)?),
+                false => self.codes.extend_from_slice(&other.codes),
+            }
+            (self.places, self.total) = (places, total);
+            Some(())
+        };
+        merge().is_some()
+    }
+
+    /// Puts all in order, and lists each once.
+    pub(crate) fn tidy(&mut self) {
+        if self.untidy() == 0 {
+            return;
+        }
+        let ends = |[least, most]: [i32; 2], it: &(i32, u32)| [least.min(it.0), most.max(it.0)];
+        let ends = self.codes.iter().fold([i32::MAX, i32::MIN], ends);
+        if let Some(codes) = count_densely(self.codes.iter().copied(), ends) {
+            self.codes = codes;
+        } else {
+            // This sort finds the stretches that are in order already.
+            self.codes.sort_by_key(|it| it.0);
+            self.codes.dedup_by(|next, kept| {
+                kept.1 += if next.0 == kept.0 { next.1 } else { 0 };
+                next.0 == kept.0
+            });
+        }
+        self.tidy = self.codes.len();
+    }
+
+    /// Takes out up to `count` of those that pass a test, and says how many more there should have been.
+    pub(crate) fn take_out(&mut self, mut count: u64, is_it: impl Fn(f64) -> bool) -> u64 {
+        let power = POWERS[usize::from(self.places)];
+        self.tidy();
+        self.codes.retain_mut(|(code, own)| {
+            if count > 0 && is_it(value_of(*code, power)) {
+                let gone = count.min((*own).into());
+                (count, *own, self.total) =
+                    (count - gone, *own - gone as u32, self.total - gone as u32);
+            }
+            *own > 0
+        });
+        self.tidy = self.codes.len();
+        count
+    }
+
+    #[inline]
+    pub(crate) fn heap_bytes(&self) -> usize {
+        self.codes.capacity() * size_of::<(i32, u32)>()
+    }
+}
+
+#[inline(always)]
+fn value_of(code: i32, power: f64) -> f64 {
+    let decimal = f64::from(code >> 1) / power;
+    let [double, single] = [decimal, (decimal as f32).into()].map(f64::to_bits);
+    f64::from_bits(std::hint::select_unpredictable(code & 1 == 0, double, single))
+}
+
+/// The only code that might stand for a value, and whether it does.
+#[inline(always)]
+fn code_of(value: f64, power: f64) -> (i32, bool) {
+    let rounded = value * power + ROUNDER;
+    let (whole, bits) = (rounded - ROUNDER, value.to_bits());
+    let decimal = whole / power;
+    let (is_double, is_single) =
+        (decimal.to_bits() == bits, f64::from(decimal as f32).to_bits() == bits);
+    let code = (rounded.to_bits() as i32) << 1 | i32::from(!is_double);
+    (code, (is_double | is_single) & (whole.abs() < MAX_WHOLE))
+}
+
+/// Gives the least and the greatest code, if all the values have one.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn to_codes(values: &[f64], power: f64, codes: &mut [i32]) -> Option<[i32; 2]> {
+    let (mut least, mut most, mut all_fit) = (i32::MAX, i32::MIN, true);
+    for (own, &value) in codes.iter_mut().zip(values) {
+        let (code, fits) = code_of(value, power);
+        (*own, least, most, all_fit) = (code, least.min(code), most.max(code), all_fit & fits);
+    }
+    all_fit.then_some([least, most])
+}
+
+/// Each of some codes once and in order, with the sum of its counts, unless their two `ends` are too far apart.
+#[inline]
+fn count_densely(
+    all: impl ExactSizeIterator<Item = (i32, u32)>,
+    [least, most]: [i32; 2],
+) -> Option<Vec<(i32, u32)>> {
+    let span = most.abs_diff(least) as usize + 1;
+    if span == 1 {
+        return Some(vec![(least, all.map(|it| it.1).sum())]);
+    }
+    (span <= MAX_SPAN.min(MAX_SPARSENESS * all.len())).then_some(())?;
+    COUNTS.with_borrow_mut(|counts| {
+        counts.resize(counts.len().max(span.next_multiple_of(STRIDE)), 0);
+        let counts = &mut counts[..span.next_multiple_of(STRIDE)];
+        for (code, count) in all {
+            counts[code.wrapping_sub(least) as u32 as usize] += count;
+        }
+        Some(take_counted(counts.as_chunks_mut().0, least))
+    })
+}
+
+/// Lists the counts that are not zero, which are of the codes from the `first` on, and leaves zeros.
+#[multiversion(targets("x86_64+avx512f+avx512bw+bmi1+popcnt", "x86_64+avx2+bmi1+popcnt"))]
+fn take_counted(counts: &mut [[u32; STRIDE]], first: i32) -> Vec<(i32, u32)> {
+    let (mut len, mut code) = (0u32, first);
+    for &count in counts.as_flattened() {
+        len += u32::from(count != 0);
+    }
+    let mut all = vec![(0, 0); len as usize];
+    let mut rest = &mut all[..];
+    for some in counts {
+        let mut found = 0u64;
+        for (at, &count) in some.iter().enumerate() {
+            found |= u64::from(count != 0) << at;
+        }
+        let own;
+        (own, rest) = rest.split_at_mut(found.count_ones() as usize);
+        for own in own {
+            let at = found.trailing_zeros() as usize % STRIDE;
+            (*own, found) = ((code + at as i32, some[at]), found & (found - 1));
+        }
+        (*some, code) = ([0; STRIDE], code.wrapping_add(STRIDE as i32));
+    }
+    all
+}
+
+/// As bytes: the places, the bits of a step, the bytes of a code, the first code, and then for each code the step
+/// to it and its count.
+impl Serialize for Decimals {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let first = self.codes.first().map_or(0, |it| it.0);
+        let steps =
+            self.codes.array_windows().fold(1, |any, [a, b]| any | b.0.wrapping_sub(a.0) as u32);
+        let counts = self.codes.iter().fold(1, |any, it| any | it.1);
+        let (step_bits, bits) = (steps.ilog2() + 1, steps.ilog2() + counts.ilog2() + 2);
+        let (each, mut before) = (bits.div_ceil(8) as usize, first);
+        let mut bytes = vec![0; HEAD_BYTES + each * self.codes.len() + 8];
+        bytes[..3].copy_from_slice(&[self.places, step_bits as u8, each as u8]);
+        bytes[3..HEAD_BYTES].copy_from_slice(&first.to_le_bytes());
+        for (at, &(code, count)) in self.codes.iter().enumerate() {
+            let step = code.wrapping_sub(std::mem::replace(&mut before, code)) as u32;
+            let word = u64::from(step) | u64::from(count) << step_bits;
+            bytes[HEAD_BYTES + at * each..][..8].copy_from_slice(&word.to_le_bytes());
+        }
+        to.serialize_bytes(&bytes[..bytes.len() - 8])
+    }
+}
+
+const HEAD_BYTES: usize = 7;
+
+impl<'de> Deserialize<'de> for Decimals {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (bytes, malformed) = (<&[u8]>::deserialize(from)?, || D::Error::custom("not decimals"));
+        let &[places @ ..5, step_bits @ ..=32, each @ 1..=8, a, b, c, d, ref rest @ ..] = bytes
+        else {
+            return Err(malformed());
+        };
+        let (each, mut code, mut total) = (usize::from(each), i32::from_le_bytes([a, b, c, d]), 0);
+        let mut codes = vec![(0, 0); rest.len() / each];
+        for (at, own) in codes.iter_mut().enumerate() {
+            // The eight bytes that end with its own.
+            let word =
+                bytes[HEAD_BYTES + (at + 1) * each - 8..].first_chunk().ok_or_else(malformed)?;
+            let word = u64::from_le_bytes(*word) >> (64 - 8 * each);
+            code = code.wrapping_add((word & ((1 << step_bits) - 1)) as i32);
+            *own = (code, (word >> step_bits) as u32);
+            total += u64::from(own.1);
+        }
+        let total = total.try_into().map_err(|_| malformed())?;
+        Ok(Self { places, total, tidy: codes.len(), codes })
+    }
+}
