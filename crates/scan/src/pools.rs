@@ -106,10 +106,7 @@ impl ScanPools {
 
 fn serve(tier: Tier) {
     CLASS.set(if tier == Tier::Lowest { Class::Analyst } else { Class::Panel });
-    // Only Linux has a priority for each thread; elsewhere this would lower the whole process.
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(NICENESS[tier as usize]);
-    }
+    trefoil_resources::step_aside(NICENESS[tier as usize]);
 }
 
 impl Drop for ScanPools {

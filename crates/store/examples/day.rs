@@ -25,7 +25,7 @@ const FLUSHES: i64 = 288;
 const REPORTS: i64 = 60;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn main() -> Result<()> {
     let turbines: u32 = std::env::args().nth(1).map_or(Ok(125), |count| count.parse())?;

@@ -1,7 +1,9 @@
 //! The setting `--memory`, and the thread that holds a node to it.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
-use trefoil_resources::{Budget, Governor, Share, available_memory, resident_memory};
+use trefoil_resources::{Budget, Governor, Share, available_memory, metrics, resident_memory};
 
 use crate::allocator;
 use crate::settings::{Size, Tuning};
@@ -27,18 +29,27 @@ pub fn budget(tuning: &Tuning) -> Result<Budget> {
     Ok(budget)
 }
 
-/// For how long free memory is kept while there is room. The allocator's own second is just how often sites write, so
-/// their buffers would be unmapped, and faulted in again, each time.
-const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+/// For how long free memory is kept while there is room. Sites write once a second, and their buffers should not be
+/// unmapped, and faulted in again, each time.
+const KEEP_FREE_MS: isize = 10_000;
+/// How often the heap is measured, and relieved of what it has kept for that long.
+const TENDING: Duration = Duration::from_millis(500);
 
 /// Starts the thread that keeps the process within the budget that it has installed.
 pub fn start_governor() -> std::io::Result<()> {
-    let mut governor = Governor::new(Budget::current());
+    trefoil_resources::before_stepping_aside(allocator::set_apart);
+    let (mut governor, mut tended) = (Governor::new(Budget::current()), Instant::now());
     let govern = move || {
         loop {
             let pause = governor.step(|| resident_memory().unwrap_or(0), allocator::purge);
-            allocator::set_purge_delay(if governor.is_tight() { 0 } else { PURGE_DELAY_MS });
-            allocator::recent::set_tight(governor.is_tight());
+            allocator::keep_free_memory(if governor.is_tight() { 0 } else { KEEP_FREE_MS });
+            if tended.elapsed() > TENDING {
+                tended = Instant::now();
+                allocator::decay();
+                for (state, bytes) in allocator::heap() {
+                    metrics::HEAP.with([state]).set(bytes as f64);
+                }
+            }
             std::thread::sleep(pause);
         }
     };

@@ -84,11 +84,9 @@ impl Drop for Threads {
 }
 
 /// A rebuild keeps these threads busy just when panels are dearest, so they get a tenth of a core that
-/// a panel wants. Only Linux has a priority for each thread; elsewhere this would lower the whole process.
+/// a panel wants.
 fn step_aside() {
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(10);
-    }
+    trefoil_resources::step_aside(10);
 }
 
 /// Runs blocking jobs of one kind, a few at a time. That bounds their memory as well.

@@ -94,6 +94,7 @@ metrics! {
     UPTIME: Gauge = "uptime_seconds", "The time since the node started";
     CERTIFICATE_LEFT: Gauge[certificate] = "certificate_left_seconds", "The time until the node's certificate expires, if it has one";
     MEMORY: Gauge = "memory_bytes", "Resident memory";
+    HEAP: Gauge[state] = "heap_bytes", "The node's heap, without buffers of 32 MiB or more: live, holes between those, free, or metadata";
     MEMORY_BUDGET: Gauge = "memory_budget_bytes", "The setting --memory";
     MEMORY_SHORT: Seconds = "memory_short_seconds", "The time for which the node has been close to its budget";
     SHARE_SIZE: Gauge[share] = "memory_share_bytes", "The size of each share of the budget";

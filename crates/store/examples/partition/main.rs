@@ -30,7 +30,7 @@ const REFRESHES: i64 = 30;
 const CACHE_BYTES: u64 = 64 << 20;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// The defaults are one of twelve shards of a thousand turbines, for an hour.
 #[derive(Parser)]
