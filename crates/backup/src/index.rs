@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::User;
-use trefoil_model::{Content, ErrorKind, NodeId, Result, ShardMap, SnapshotId, Table, format};
+use trefoil_model::{
+    Content, ErrorKind, NodeId, Result, ShardMap, SnapshotId, Table, TimeRange, format,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::names::{BackupName, leaf};
@@ -49,6 +51,9 @@ pub struct TableBackup {
 pub struct WindowBackup {
     /// Its first microsecond.
     pub first: i64,
+    /// Its last. In format 12 a window is as long as its table says.
+    #[serde(default)]
+    pub last: Option<i64>,
     /// The rows of each shard, unless it had none.
     pub shards: Vec<Option<Part>>,
     /// Which of those its large keys are in.
@@ -77,6 +82,13 @@ pub struct PartFile {
     pub object: String,
     /// Its length.
     pub bytes: u64,
+}
+
+impl WindowBackup {
+    /// The times that it covers.
+    pub fn time(&self, table: &Table) -> TimeRange {
+        TimeRange { first: self.first, last: self.last.unwrap_or(table.window_of(self.first).last) }
+    }
 }
 
 impl TableBackup {

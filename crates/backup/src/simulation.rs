@@ -128,8 +128,12 @@ impl World {
         }
         let list = shelf.put_list(&files).await?;
         let part = Part { content: Content::default(), bytes: 0, list, source: NodeId(1) };
-        let windows =
-            vec![WindowBackup { first: 0, shards: vec![Some(part)], map: Arc::default() }];
+        let windows = vec![WindowBackup {
+            first: 0,
+            last: None,
+            shards: vec![Some(part)],
+            map: Arc::default(),
+        }];
         let tables = vec![TableBackup { table: table(), windows }];
         let name = repository.commit(&start, &record(stamp, tables), "0Z", cluster).await?;
         self.confirmed.lock().unwrap().insert(name, stamp);

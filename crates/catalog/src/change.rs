@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
     Client, Error, ErrorKind, MemberId, NodeId, PartitionId, Result, ShardMap, Stamp, Table,
-    TableChanges, TableId,
+    TableChanges, TableId, TimeRange,
 };
 
 use crate::retention::{has_expired, window_has_expired};
@@ -43,6 +43,9 @@ pub enum Change {
         shards: Vec<ShardPlan>,
         /// Which shards its large keys go to.
         map: ShardMap,
+        /// The most that it covers, if not one `time_window`. It ends where another window begins.
+        #[serde(default, deserialize_with = "trefoil_model::format::since_15")]
+        within: Option<TimeRange>,
     },
     /// Starts moving everything off a node, or calls that off.
     Drain {
@@ -209,8 +212,8 @@ impl Catalog {
             }
             Change::SetFormat { .. } => {}
             Change::RemoveNode(node) => self.remove_node(*node)?,
-            Change::OpenWindow { table, time, shards, map } => {
-                self.open_window(stamp, *table, *time, shards, map)?;
+            Change::OpenWindow { table, time, shards, map, within } => {
+                self.open_window(stamp, *table, (*time, *within), shards, map)?;
             }
         }
         Ok(())
@@ -363,7 +366,7 @@ impl Catalog {
         &mut self,
         stamp: Stamp,
         table: TableId,
-        time: i64,
+        (time, within): (i64, Option<TimeRange>),
         shards: &[ShardPlan],
         map: &ShardMap,
     ) -> Result<()> {
@@ -372,11 +375,13 @@ impl Catalog {
         if entry.dropped.is_some() {
             return Err(table_was_dropped());
         }
-        let time = entry.table.window_of(time);
-        if entry.windows.contains_key(&time.first) {
+        if entry.window_at(time).is_some() {
             return Ok(());
         }
-        if entry.restoring.is_none() && has_expired(&entry.table, time, now) {
+        let within = within.filter(|it| it.contains(time)).unwrap_or(entry.table.window_of(time));
+        let (time, layouts) = (entry.window_within(time, within), entry.table.layouts.clone());
+        let is_in_trash = entry.trash.windows.contains_key(&time.first);
+        if is_in_trash || entry.restoring.is_none() && has_expired(&entry.table, time, now) {
             return Err(window_has_expired());
         }
         if !map.fits(&entry.table, shards.len() as u32) {
@@ -393,7 +398,7 @@ impl Catalog {
         }
         let first_id = self.last_id + 1;
         let partition = |(shard, plan): (usize, &ShardPlan)| {
-            Arc::new(Partition {
+            let mut partition = Partition {
                 id: PartitionId(first_id + shard as u64),
                 table,
                 time,
@@ -407,7 +412,10 @@ impl Catalog {
                 revision: 0,
                 phase: Phase::Open { since: stamp },
                 reopenings: 0,
-            })
+            };
+            // The table may have had more or fewer when the window was planned.
+            partition.deal_layouts(&layouts, &layouts);
+            Arc::new(partition)
         };
         let partitions = shards.iter().enumerate().map(partition).collect();
         let window = Arc::new(Window { time, partitions, map: map.clone().into() });

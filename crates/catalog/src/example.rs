@@ -48,7 +48,13 @@ pub fn open_window_of(table: TableId, second: i64) -> Change {
     let member = NodeEntry::numbered(1, None).member;
     let replicas = vec![Placement { member, layout: 0, newcomer: false }];
     let shards = vec![ShardPlan { replicas, leader: member.node }];
-    Change::OpenWindow { table, time: second * SECOND, shards, map: Default::default() }
+    Change::OpenWindow {
+        table,
+        time: second * SECOND,
+        shards,
+        map: Default::default(),
+        within: None,
+    }
 }
 
 /// The second at which each window that a snapshot sees begins.

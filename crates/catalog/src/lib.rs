@@ -14,6 +14,7 @@ mod epoch;
 #[cfg(test)]
 mod example;
 mod fork;
+mod layouts;
 mod placement;
 mod proxies;
 mod redefinition;
@@ -32,6 +33,7 @@ mod time;
 mod trash;
 mod users;
 mod watermarks;
+mod windows;
 
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};

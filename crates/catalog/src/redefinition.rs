@@ -224,6 +224,9 @@ impl TableEntry {
     pub(crate) fn redefine(&mut self, stamp: Stamp, table: Table) {
         let before = std::mem::replace(&mut self.table, table.into());
         self.columns_added.extend(self.table.columns[before.columns.len()..].iter().map(|_| stamp));
+        if before.layouts != self.table.layouts {
+            self.deal_layouts(&before.layouts);
+        }
         if before.name != self.table.name {
             self.trash.note_former_name(stamp, &before.name);
         }

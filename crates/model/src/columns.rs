@@ -124,7 +124,7 @@ impl Table {
     /// Whether a replica of this table can use files that were written for one of `other`.
     pub fn reads_files_of(&self, other: &Self) -> bool {
         self.columns.starts_with(&other.columns)
-            && (&self.tags, &self.layouts, &self.shard_by)
-                == (&other.tags, &other.layouts, &other.shard_by)
+            && (&self.tags, self.first_cohort_tags(), &self.shard_by)
+                == (&other.tags, other.first_cohort_tags(), &other.shard_by)
     }
 }

@@ -15,6 +15,7 @@ pub mod format;
 mod grouping;
 mod id;
 mod inventory;
+mod layout;
 mod name;
 mod problem;
 mod report;
@@ -44,6 +45,7 @@ pub use id::{
     WriteId,
 };
 pub use inventory::{InventoryItem, InventoryKind};
+pub use layout::{ColumnSet, Layout, NamedLayout};
 pub use name::{MAX_NAME_BYTES, NAME_BYTES, check_name, cut_name, find_named};
 pub use problem::{Problem, Severity};
 pub use report::{
@@ -58,7 +60,7 @@ pub use rows::{
 pub use sharding::{ShardKey, ShardMap};
 pub use stamp::{SnapshotId, Stamp};
 pub use table::{
-    Column, ColumnRole, ColumnType, Layout, MAX_COLUMNS, Table, TableChanges, TableDefinition,
+    Column, ColumnRole, ColumnType, MAX_COLUMNS, Table, TableChanges, TableDefinition,
 };
 pub use tag_test::{Evaluator, TagTest};
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};

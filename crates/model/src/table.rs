@@ -7,17 +7,17 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 use crate::format::since_15;
+use crate::layout::{layouts, with_grains};
 use crate::stamp::micros;
 use crate::{
-    Declaration, Error, ErrorKind, Result, ShardKey, TableKind, Tag, TimeRange, check_name,
-    find_named,
+    ColumnSet, Declaration, Error, ErrorKind, Layout, NamedLayout, Result, ShardKey, TableKind,
+    Tag, TimeRange, check_name, find_named,
 };
 
 /// The most columns that a table has.
 pub const MAX_COLUMNS: usize = 256;
 const MAX_SHARDS: u32 = 1024;
-const MAX_LAYOUTS: usize = 3;
-const MIN_GRAIN: Duration = Duration::from_millis(1);
+const DEFAULT_WINDOW: Duration = Duration::from_secs(86_400);
 const MIN_WINDOW: Duration = Duration::from_secs(1);
 pub(crate) const MAX_WINDOW: Duration = Duration::from_secs(3660 * 86_400);
 /// How far ahead of the present a row may be, unless its table says otherwise.
@@ -102,18 +102,6 @@ pub enum ColumnRole {
     Value(usize),
 }
 
-/// One physical order of a table's rows.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Layout {
-    /// The name that `EXPLAIN` and `trefoil.layout` use.
-    pub name: String,
-    /// Every key column, most significant first: those that were named, then the rest of the key.
-    pub order: Vec<usize>,
-    /// The length of the periods by which it sorts time, if one was declared. Within a period, rows are
-    /// sorted by the rest of `order` before their exact time, so that each series lies together.
-    pub grain: Option<Duration>,
-}
-
 /// A `CREATE TABLE` as it was written, with columns by name and nothing checked.
 #[derive(Clone, Debug, Default)]
 pub struct TableDefinition {
@@ -124,7 +112,7 @@ pub struct TableDefinition {
     /// The time column and the tags.
     pub primary_key: Vec<String>,
     /// Each layout's name and leading columns. If empty, three are derived from the key.
-    pub layouts: Vec<(String, Vec<String>)>,
+    pub layouts: Vec<NamedLayout>,
     /// The grains of some layouts, by name. The others' follow from how often the series report.
     pub grains: Vec<(String, Duration)>,
     /// The tags whose hash picks the shard. If empty, all of them.
@@ -133,7 +121,7 @@ pub struct TableDefinition {
     pub split_by: Vec<String>,
     /// Shards in each window; one by default.
     pub shards: Option<u32>,
-    /// The time that one partition covers; a day by default.
+    /// The time that one partition covers; by default a day, or more for sparse history.
     pub time_window: Option<Duration>,
     /// How long rows are kept; for ever by default.
     pub retention: Option<Duration>,
@@ -161,6 +149,15 @@ pub struct TableChanges {
     /// How far ahead of the present a row may be, or that this is the default.
     #[serde(default, deserialize_with = "since_15")]
     pub max_ahead: Option<Option<Duration>>,
+    /// Its layouts. If empty, three are derived from the key.
+    #[serde(default, deserialize_with = "since_15")]
+    pub layouts: Option<Vec<NamedLayout>>,
+    /// The grains of some layouts, by name. The others then have none.
+    #[serde(default, deserialize_with = "since_15")]
+    pub grains: Option<Vec<(String, Duration)>>,
+    /// The time that each new window covers, or that this is the default.
+    #[serde(default, deserialize_with = "since_15")]
+    pub time_window: Option<Option<Duration>>,
 }
 
 /// A checked table definition. Columns are referred to by their position in `columns`.
@@ -184,7 +181,7 @@ pub struct Table {
     pub split_by: Vec<usize>,
     /// Shards in each new window.
     pub shards: u32,
-    /// The time that one partition covers.
+    /// The time that a new window covers. Each that exists has its own bounds.
     #[serde(deserialize_with = "checked_window")]
     pub time_window: Duration,
     /// How long rows are kept, if not for ever.
@@ -197,6 +194,15 @@ pub struct Table {
     /// What SQL says of it besides. Replicas take no notice of that.
     #[serde(default, deserialize_with = "since_15")]
     pub declaration: Arc<Declaration>,
+    /// Whether no `time_window` was declared, so that sparse history may get longer windows.
+    #[serde(default, deserialize_with = "since_15")]
+    pub adapts_windows: bool,
+    /// Where the time is in the primary key.
+    #[serde(default, deserialize_with = "since_15")]
+    pub tags_before_time: usize,
+    /// Once its layouts have been changed, the [tags of its cohorts](Self::cohort_tags) before the first change.
+    #[serde(default, deserialize_with = "since_15")]
+    pub replaced_cohort_tags: Option<ColumnSet>,
 }
 
 /// Times are divided by it, so it is checked even when it comes from a peer or a file.
@@ -212,7 +218,6 @@ impl Table {
         let TableDefinition { name, columns, .. } = &definition;
         check_name(name)?;
         columns.iter().try_for_each(|column| check_name(&column.name))?;
-        definition.layouts.iter().try_for_each(|layout| check_name(&layout.0))?;
         if columns.len() > MAX_COLUMNS {
             return Err(invalid(format!("a table has at most {MAX_COLUMNS} columns")));
         }
@@ -239,16 +244,15 @@ impl Table {
         }
 
         let shards = checked_shards(definition.shards.unwrap_or(1))?;
-        let time_window = definition.time_window.unwrap_or(Duration::from_secs(86_400));
-        if !(MIN_WINDOW..=MAX_WINDOW).contains(&time_window) {
-            let message = "time_window must be from a second to ten years";
-            return Err(ErrorKind::InvalidParameter.error(message));
-        }
+        let time_window = window_or_default(definition.time_window)?;
 
         let table = Self {
             name: name.clone(),
             values: (0..columns.len()).filter(|column| !key.contains(column)).collect(),
-            layouts: with_grains(layouts(&definition, &key, time, &tags)?, &definition.grains)?,
+            layouts: with_grains(
+                layouts(&definition.layouts, columns, &key, time, &tags)?,
+                &definition.grains,
+            )?,
             columns: columns.clone(),
             time,
             tags,
@@ -260,6 +264,9 @@ impl Table {
             trash_retention: definition.trash_retention,
             max_ahead: checked_lead(definition.max_ahead)?,
             declaration: definition.declaration.clone().into(),
+            adapts_windows: definition.time_window.is_none(),
+            tags_before_time: key.iter().take_while(|&&column| column != time).count(),
+            replaced_cohort_tags: None,
         };
         table.check_declared_names()?;
         Ok(Self { split_by: table.split_columns(&definition.split_by)?, ..table })
@@ -271,11 +278,18 @@ impl Table {
         let mut wider = self.clone();
         changes.added_columns.iter().try_for_each(|column| wider.add_column(column))?;
         wider.check_declared_names()?;
-        let is_of_time = changes.retention.or(changes.max_ahead).flatten().is_some();
+        let is_of_time = changes.retention.or(changes.max_ahead).flatten().is_some()
+            || changes.time_window.is_some();
         if is_of_time && self.declaration.kind != TableKind::Readings {
             return Err(crate::declaration::needs_a_time());
         }
+        let layouts = self.layouts_after(changes)?;
+        let has_changed_layouts = self.has_changed_layouts() || layouts != self.layouts;
         Ok(Self {
+            layouts,
+            replaced_cohort_tags: has_changed_layouts.then(|| self.first_cohort_tags()),
+            time_window: changes.time_window.map_or(Ok(self.time_window), window_or_default)?,
+            adapts_windows: changes.time_window.map_or(self.adapts_windows, |it| it.is_none()),
             split_by: split_by.transpose()?.unwrap_or_else(|| self.split_by.clone()),
             shards: checked_shards(changes.shards.unwrap_or(self.shards))?,
             retention: checked_retention(changes.retention.unwrap_or(self.retention))?,
@@ -328,7 +342,8 @@ impl Table {
         }
     }
 
-    /// The window that holds `time`, which must be one that the table accepts.
+    /// The span of its present `time_window` that holds `time`, which must be one that the table accepts.
+    /// Only the catalog knows the bounds of the windows that exist.
     pub fn window_of(&self, time: i64) -> TimeRange {
         let length = micros(self.time_window);
         let first = time.saturating_sub(time.rem_euclid(length));
@@ -363,6 +378,15 @@ impl Table {
     }
 }
 
+fn window_or_default(window: Option<Duration>) -> Result<Duration> {
+    let window = window.unwrap_or(DEFAULT_WINDOW);
+    if !(MIN_WINDOW..=MAX_WINDOW).contains(&window) {
+        let message = "time_window must be from a second to ten years";
+        return Err(ErrorKind::InvalidParameter.error(message));
+    }
+    Ok(window)
+}
+
 fn checked_shards(shards: u32) -> Result<u32> {
     if !(1..=MAX_SHARDS).contains(&shards) {
         let message = format!("shards must be from 1 to {MAX_SHARDS}");
@@ -385,7 +409,7 @@ fn checked_lead(lead: Option<Duration>) -> Result<Option<Duration>> {
     Ok(lead)
 }
 
-fn invalid(message: String) -> Error {
+pub(crate) fn invalid(message: String) -> Error {
     ErrorKind::InvalidTableDefinition.error(message)
 }
 
@@ -401,7 +425,7 @@ pub(crate) fn first_repeat<T: PartialEq>(items: impl IntoIterator<Item = T>) -> 
 }
 
 /// The positions of the columns that `place` names.
-fn resolve(columns: &[Column], names: &[String], place: &str) -> Result<Vec<usize>> {
+pub(crate) fn resolve(columns: &[Column], names: &[String], place: &str) -> Result<Vec<usize>> {
     if let Some(twice) = first_repeat(names) {
         return Err(invalid(format!("{place} names \"{twice}\" twice")));
     }
@@ -423,68 +447,4 @@ fn time_column(columns: &[Column], key: &[usize]) -> Result<usize> {
                 .with_hint("Write PRIMARY KEY (time, ...) with the tags that tell series apart."))
         }
     }
-}
-
-fn with_grains(mut layouts: Vec<Layout>, grains: &[(String, Duration)]) -> Result<Vec<Layout>> {
-    if let Some(twice) = first_repeat(grains.iter().map(|(name, _)| name)) {
-        return Err(invalid(format!("grains names \"{twice}\" twice")));
-    }
-    for (name, grain) in grains {
-        let Some(layout) = layouts.iter_mut().find(|layout| layout.name == *name) else {
-            return Err(invalid(format!("grains names \"{name}\", which is not a layout")));
-        };
-        if !(MIN_GRAIN..=MAX_WINDOW).contains(grain) {
-            let message = "a grain must be from a millisecond to ten years";
-            return Err(ErrorKind::InvalidParameter.error(message));
-        }
-        layout.grain = Some(*grain);
-    }
-    Ok(layouts)
-}
-
-fn layouts(
-    definition: &TableDefinition,
-    key: &[usize],
-    time: usize,
-    tags: &[usize],
-) -> Result<Vec<Layout>> {
-    let columns = &definition.columns;
-    let layout = |name: String, mut order: Vec<usize>| {
-        let rest: Vec<usize> = key.iter().copied().filter(|at| !order.contains(at)).collect();
-        order.extend(rest);
-        Layout { name, order, grain: None }
-    };
-
-    if definition.layouts.is_empty() {
-        // Keys tend to run from the broadest tag to the finest, and queries to name either end.
-        let mut leading = vec![time];
-        leading.extend(tags.first().into_iter().chain(tags.last()));
-        leading.dedup();
-        let led_by = |first: usize| {
-            let order = if first == time { vec![time] } else { vec![first, time] };
-            layout(format!("by_{}", columns[first].name), order)
-        };
-        return Ok(leading.into_iter().map(led_by).collect());
-    }
-
-    if definition.layouts.len() > MAX_LAYOUTS {
-        return Err(invalid(format!("a table has at most {MAX_LAYOUTS} layouts, one a replica")));
-    }
-    if let Some(twice) = first_repeat(definition.layouts.iter().map(|(name, _)| name)) {
-        return Err(invalid(format!("layout \"{twice}\" is declared twice")));
-    }
-    let declared = |(name, named): &(String, Vec<String>)| {
-        if name == "auto" {
-            return Err(invalid("a layout cannot be called \"auto\"".into()));
-        }
-        let order = resolve(columns, named, &format!("layout \"{name}\""))?;
-        match order.iter().find(|column| !key.contains(column)) {
-            Some(&value) => Err(invalid(format!(
-                "layout \"{name}\" names \"{}\", which is not in the primary key",
-                columns[value].name
-            ))),
-            None => Ok(layout(name.clone(), order)),
-        }
-    };
-    definition.layouts.iter().map(declared).collect()
 }

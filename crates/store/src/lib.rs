@@ -55,7 +55,7 @@ pub use files::salvage::Damage;
 pub use inspect::{BlockDescription, SegmentDescription, StoredRow, inspect};
 pub use options::{Options, Owner};
 pub use read::scan::{Morsel, View};
-pub use replica::Replica;
+pub use replica::{Arrangement, Replica};
 pub use segment::ahead::{Fetch, unless_it_must_read};
 pub use segment::{Price, Reads, Waits};
 pub use series::{ListedValues, written_series_bytes};

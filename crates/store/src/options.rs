@@ -1,7 +1,7 @@
 //! The sizes that shape a replica, and whose it is.
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::PartitionId;
+use trefoil_model::{PartitionId, TimeRange};
 
 /// The partition that a replica is a copy of. Its manifest names it, since a folder that has been put in
 /// the wrong place is well formed in every other way. An export has none.
@@ -31,6 +31,8 @@ pub struct Options {
     pub segment_bytes: usize,
     /// Files that name another owner are refused as damaged.
     pub owner: Owner,
+    /// The times that its partition covers, unless those are one `time_window` of the table.
+    pub window: Option<TimeRange>,
 }
 
 impl Default for Options {
@@ -40,6 +42,7 @@ impl Default for Options {
             buffer_bytes: 32 << 20,
             segment_bytes: 1536 << 20,
             owner: Owner::NONE,
+            window: None,
         }
     }
 }

@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 use trefoil_model::{
-    Assignment, ColumnType, Content, EncodedRows, Error, Layout, LogPosition, OnConflict,
-    ReplicaStats, Result, Rows, Stamp, Table, WriteId,
+    Assignment, ColumnSet, ColumnType, Content, EncodedRows, Error, Layout, LogPosition,
+    OnConflict, ReplicaStats, Result, Rows, Stamp, Table, WriteId,
 };
 
 use crate::audit::{check_all_bytes, check_rows};
@@ -42,10 +42,18 @@ use crate::{Options, View, Write};
 /// The folder in which a replica is put together without an unfinished write.
 const TAKING_BACK: &str = "taking-back";
 
+/// How a replica writes its new files.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Arrangement {
+    /// The order of their rows.
+    pub layout: Layout,
+    /// See [`Table::cohort_tags`].
+    pub cohort_tags: ColumnSet,
+}
+
 /// One copy of a partition, in one layout. All methods may be called concurrently.
 pub struct Replica {
     directory: Directory,
-    layout: Layout,
     options: Options,
     /// Shared only by those who sort a segment each.
     merging: RwLock<()>,
@@ -57,6 +65,9 @@ pub struct Replica {
     /// Held by whoever changes the current version.
     applier: Mutex<Applier>,
     current: RwLock<Arc<Version>>,
+    arrangement: RwLock<Arc<Arrangement>>,
+    /// Whether segments in another order are left to [`sort`](Self::sort), unless they are merged anyway.
+    defers_sorting: AtomicBool,
     /// Whether rows have stopped coming since the last flush.
     is_at_rest: AtomicBool,
     /// Whether every row of its files has been read and digested since it was opened.
@@ -189,7 +200,8 @@ impl Replica {
         if !saved.is_wreck {
             return Ok(false);
         }
-        let (old, layout, options) = (self.version(), self.layout.clone(), self.options.clone());
+        let (old, layout, options) =
+            (self.version(), self.arrangement().layout.clone(), self.options.clone());
         let new = Self::open_damaged(self.dir(), Arc::clone(&old.table), layout, options)?;
         let version =
             Version { time_offset: old.time_offset.clone(), ..Version::clone(&new.version()) };
@@ -208,12 +220,19 @@ impl Replica {
         version: Version,
         saved: Saved,
     ) -> Self {
-        let version = Version { owner: options.owner, order: layout.order[..].into(), ..version };
+        let version = Version {
+            owner: options.owner,
+            order: layout.order[..].into(),
+            window: options.window,
+            ..version
+        };
+        let arrangement = Arrangement { layout, cohort_tags: version.table.cohort_tags() };
         let has_read_all = AtomicBool::new(!saved.has_manifest);
         let replica = Self {
             has_read_all,
             directory,
-            layout,
+            arrangement: RwLock::new(arrangement.into()),
+            defers_sorting: AtomicBool::default(),
             options,
             merging: RwLock::default(),
             sorting: Mutex::default(),
@@ -231,6 +250,35 @@ impl Replica {
         replica.replacement_bytes.set(replica.version().replacement_bytes());
         replica.reconsider_merging();
         replica
+    }
+
+    /// How it writes its new files.
+    pub fn arrangement(&self) -> Arc<Arrangement> {
+        Arc::clone(&self.arrangement.read())
+    }
+
+    /// Changes that. The files that it has stay as they are until they are sorted, like those of a copy.
+    pub fn rearrange(&self, arrangement: Arrangement) {
+        let _no_commit = self.saved.lock();
+        {
+            let _no_other_change = self.applier.lock();
+            Arc::make_mut(&mut self.current.write()).order = arrangement.layout.order[..].into();
+        }
+        *self.arrangement.write() = arrangement.into();
+        self.reconsider_merging();
+    }
+
+    /// Says whether [`merge`](Self::merge) is to leave segments in another order to [`sort`](Self::sort).
+    pub fn defer_sorting(&self, defers: bool) {
+        if self.defers_sorting.swap(defers, Ordering::Relaxed) != defers {
+            let _no_commit = self.saved.lock();
+            self.reconsider_merging();
+        }
+    }
+
+    /// Whether it does.
+    pub fn defers_sorting(&self) -> bool {
+        self.defers_sorting.load(Ordering::Relaxed)
     }
 
     /// Says what must be added to a new stamp to give its time. Only speed depends on it.
@@ -645,7 +693,8 @@ impl Replica {
         let (_merging, mut taken) = (self.merging.read(), self.sorting.lock());
         let before = Arc::new(Version { memtable: Vec::new(), ..Version::clone(&self.version()) });
         let number = |at: usize| before.segments[at].data.file.number;
-        let Some(at) = self.situation(&before).next_to_sort(|at| !taken.contains(&number(at)))
+        let Some(at) =
+            self.situation_for(&before, true).next_to_sort(|at| !taken.contains(&number(at)))
         else {
             return Ok(false);
         };
@@ -736,7 +785,7 @@ impl Replica {
     }
 
     fn roll_up(&self, version: &Version, plan: &Plan) -> Result<()> {
-        let data = Arc::new(roll_up(&self.directory, version, &self.layout, plan)?);
+        let data = Arc::new(roll_up(&self.directory, version, &self.arrangement(), plan)?);
         let new = Rollup { data, level: plan.level, segments: Arc::clone(&plan.segments) };
         self.commit(None, |version, _| {
             let rollups = Arc::make_mut(&mut version.rollups);
@@ -769,19 +818,18 @@ impl Replica {
         self.ensure_manifest(&mut self.saved.lock())?;
         let (new, writers) =
             checkpoint::adopt(&self.directory, staging, self.options.owner, &self.version().table)?;
-        let old = self.version();
-        let new = Version { order: old.order.clone(), time_offset: old.time_offset.clone(), ..new };
-        drop(old);
 
         let (_merging, _flushing) = (self.merging.write(), self.flushing.lock());
         let old_alarm = Arc::clone(&self.version().alarm);
         self.commit(Some(writers.clone()), |version, applier| {
-            version.clone_from(&new);
+            let (order, time_offset) = (version.order.clone(), version.time_offset.clone());
+            *version = Version { order, time_offset, window: version.window, ..new.clone() };
             if let Some(applier) = applier {
                 *applier = Applier::new(writers.clone());
             }
         })?;
         old_alarm.set(None);
+        self.defer_sorting(false);
         self.has_read_all.store(true, Ordering::Relaxed);
         // What cannot be removed now is an orphan for the next open.
         self.saved.lock().wreckage.drain(..).for_each(|file| _ = fs::remove_file(file));
@@ -840,8 +888,8 @@ impl Replica {
     }
 
     fn rewriter<'a>(&'a self, version: &'a Version, stamp: Stamp) -> Rewriter<'a> {
-        let Self { directory, layout, options, .. } = self;
-        Rewriter { directory, layout, options, version, stamp }
+        let Self { directory, options, .. } = self;
+        Rewriter { directory, arrangement: self.arrangement(), options, version, stamp }
     }
 
     /// A manifest comes before any other file, so that files without one mean damage.
@@ -901,8 +949,7 @@ impl Replica {
     }
 
     fn is_foreign(&self, segment: &Segment) -> bool {
-        let Layout { order, grain, .. } = &segment.index.layout;
-        (order, grain) != (&self.layout.order, &self.layout.grain)
+        !segment.index.layout.sorts_like(&self.arrangement.read().layout)
     }
 
     /// The answer does not depend on the memtable, so applying never changes it.
@@ -917,7 +964,12 @@ impl Replica {
     }
 
     fn situation(&self, version: &Version) -> Situation {
-        let (stamp, slice) = (version.flushed.stamp, policy::slice_micros(&version.table));
+        self.situation_for(version, !self.defers_sorting())
+    }
+
+    fn situation_for(&self, version: &Version, sorting: bool) -> Situation {
+        let (stamp, slice) =
+            (version.flushed.stamp, policy::slice_micros(&version.table, self.options.window));
         let candidate = |segment: &WithReplacements<Segment>| {
             let index = &segment.data.index;
             let all_expired = index.last_replaced <= stamp.horizon();
@@ -933,7 +985,7 @@ impl Replica {
                 rows: index.rows,
                 is_in_slivers: policy::is_in_slivers(segment.data.index_extent.end(), index.groups),
                 summaries: index.cohort_summaries(),
-                foreign: self.is_foreign(&segment.data),
+                foreign: sorting && self.is_foreign(&segment.data),
                 demand: segment.data.demand.load(Ordering::Relaxed),
                 replacements,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::{ErrorKind, LogPosition, Result, Stamp, Table};
+use trefoil_model::{ErrorKind, LogPosition, Result, Stamp, Table, TimeRange};
 
 use crate::Owner;
 use crate::alarm::Alarm;
@@ -68,6 +68,8 @@ pub struct Version {
     pub table: Arc<Table>,
     /// That of the replica's layout. A segment in any other is foreign.
     pub order: Arc<[usize]>,
+    /// See [`Options::window`](crate::Options::window).
+    pub window: Option<TimeRange>,
     /// Not to be used before the version is [awake](Self::awake).
     pub dictionary: Handle,
     /// Covers every series in `segments`.
@@ -99,6 +101,7 @@ impl Version {
             table,
             owner: Owner::NONE,
             order: Arc::default(),
+            window: None,
             series_file: None,
             segments: Arc::default(),
             rollups: Arc::default(),

@@ -34,6 +34,8 @@ pub struct Listed {
     trash_retention_seconds: Option<u64>,
     max_ahead_seconds: Option<u64>,
     grains: Option<String>,
+    #[serde(default)]
+    adapts_windows: bool,
 }
 
 impl Definition {
@@ -93,7 +95,7 @@ impl Definition {
             ("shard_by", unless_empty(&listed.shard_by)?),
             ("split_by", unless_empty(listed.split_by.as_deref().unwrap_or_default())?),
             ("shards", Some(listed.shards.to_string())),
-            ("time_window", Some(seconds(listed.time_window_seconds))),
+            ("time_window", (!listed.adapts_windows).then(|| seconds(listed.time_window_seconds))),
             ("retention", listed.retention_seconds.map(seconds)),
             ("trash_retention", listed.trash_retention_seconds.map(seconds)),
             ("max_ahead", listed.max_ahead_seconds.map(seconds)),

@@ -77,10 +77,11 @@ impl Partition {
         let lost =
             self.replicas.iter().filter(|it| is_lost(it.member) && !voters.contains(&it.member));
         let pairs = lost.flat_map(|new| self.leaving.iter().map(move |old| (old, new)));
-        let mut pairs = pairs.filter(|(old, new)| old.layout == new.layout);
-        let (old, new) = pairs.find(|(Placement { member: old, .. }, _)| {
+        let pairs = pairs.filter(|(Placement { member: old, .. }, _)| {
             voters.contains(old) && !is_lost(*old) && self.nodes().all(|node| node != old.node)
-        })?;
+        });
+        // A change of the table's layouts may have hidden which replaced which.
+        let (old, new) = pairs.min_by_key(|(old, new)| old.layout != new.layout)?;
         Some(Action::TakeBack { old: old.member, new: new.member })
     }
 
@@ -108,7 +109,10 @@ impl Partition {
             Action::TakeBack { old, new } => {
                 let new = self.replicas.iter_mut().find(|replica| replica.member == *new);
                 let old = self.leaving.iter_mut().find(|replica| replica.member == *old);
-                new.zip(old).into_iter().for_each(|(new, old)| std::mem::swap(new, old));
+                if let Some((new, old)) = new.zip(old) {
+                    old.layout = new.layout;
+                    std::mem::swap(new, old);
+                }
             }
             Action::Prefer(node) => self.preferred_leader = *node,
             Action::WriteOff(lost) => {

@@ -168,6 +168,7 @@ impl Story {
             time,
             shards,
             map: Default::default(),
+            within: None,
         });
     }
 

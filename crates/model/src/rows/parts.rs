@@ -3,12 +3,10 @@
 //! A write must be all or nothing, so it is one log entry however much memory its rows would take. Nobody
 //! decodes more than one of its parts at a time: neither the node that splits it, nor a replica.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::{EncodedRows, Rows};
-use crate::{Attempt, Error, ErrorKind, Result, Table, TimeRange};
+use crate::{Attempt, Error, ErrorKind, Result, TimeRange};
 
 /// The most that a write's parts may take as they are encoded. A `COPY` of 64 MiB comes to less.
 pub const MAX_ENCODED_BYTES: usize = 128 << 20;
@@ -97,28 +95,37 @@ pub struct Gathered {
     pub attempt: Option<Attempt>,
     /// Their room in the node's memory. A write goes on when its statement is cancelled.
     pub room: Option<Box<dyn Send + Sync>>,
-    /// The number of rows, the bytes of text and the windows of `earlier`.
+    /// The number of rows, the bytes of text and the span of time of each part of `earlier`.
     rows: usize,
     text_bytes: usize,
-    windows: BTreeMap<i64, TimeRange>,
+    spans: Vec<TimeRange>,
 }
 
 impl Gathered {
-    /// Adds rows to the earlier ones, in as many parts as they need. The table must accept their times.
-    pub fn push(&mut self, table: &Table, rows: &Rows) -> Result<()> {
+    /// Adds rows to the earlier ones, in as many parts as they need.
+    pub fn push(&mut self, rows: &Rows) -> Result<()> {
         self.text_bytes += rows.text_bytes();
         if self.text_bytes > MAX_TEXT_BYTES {
             return Err(too_large(format!("have over {} GiB of text", MAX_TEXT_BYTES >> 30)));
         }
         if rows.is_one_part() || rows.len() == 1 {
-            self.earlier.push(rows.encode()?)?;
+            self.push_part(rows)?;
         } else {
             for cut in rows.cuts()? {
-                self.earlier.push(rows.slice(cut).encode()?)?;
+                self.push_part(&rows.slice(cut))?;
             }
         }
         self.rows += rows.len();
-        self.windows.extend(rows.windows(table).into_iter().map(|window| (window.first, window)));
+        Ok(())
+    }
+
+    fn push_part(&mut self, rows: &Rows) -> Result<()> {
+        self.earlier.push(rows.encode()?)?;
+        let times = || rows.keys.times.iter().copied();
+        self.spans.push(TimeRange {
+            first: times().min().unwrap_or(0),
+            last: times().max().unwrap_or(-1),
+        });
         Ok(())
     }
 
@@ -132,12 +139,19 @@ impl Gathered {
         self.rows + self.last.as_ref().map_or(0, Rows::len)
     }
 
-    /// The windows that the rows fall in, oldest first.
-    pub fn windows(&self, table: &Table) -> Vec<TimeRange> {
-        let mut windows = self.windows.clone();
-        let of_last = self.last.iter().flat_map(|rows| rows.windows(table));
-        windows.extend(of_last.map(|window| (window.first, window)));
-        windows.into_values().collect()
+    /// The windows that the rows fall in, oldest first, given the window of each time. It decodes the earlier
+    /// parts that span several.
+    pub fn windows(&self, window_of: impl Fn(i64) -> TimeRange) -> Result<Vec<TimeRange>> {
+        let mut windows = self.last.as_ref().map_or(Vec::new(), |rows| rows.windows(&window_of));
+        for (part, span) in self.earlier.iter().zip(&self.spans) {
+            match window_of(span.first) {
+                only if !span.is_empty() && only.contains(span.last) => windows.push(only),
+                _ => windows.extend(part.decode()?.windows(&window_of)),
+            }
+            windows.sort_by_key(|window| window.first);
+            windows.dedup();
+        }
+        Ok(windows)
     }
 }
 

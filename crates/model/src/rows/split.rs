@@ -10,13 +10,13 @@ use super::{Nulls, Rows, is_all_null};
 use crate::{ColumnRole, ShardKey, ShardMap, Table, TimeRange};
 
 impl Rows {
-    /// The windows that the rows fall in, oldest first. The table must accept their times.
-    pub fn windows(&self, table: &Table) -> Vec<TimeRange> {
+    /// The windows that the rows fall in, oldest first, given the window of each time.
+    pub fn windows(&self, window_of: impl Fn(i64) -> TimeRange) -> Vec<TimeRange> {
         let mut windows = BTreeMap::new();
         let mut current: Option<TimeRange> = None;
         for &time in &self.keys.times {
             if !current.is_some_and(|window| window.contains(time)) {
-                let window = *current.insert(table.window_of(time));
+                let window = *current.insert(window_of(time));
                 windows.insert(window.first, window);
             }
         }
@@ -24,11 +24,11 @@ impl Rows {
     }
 
     /// The rows of each partition, by its window's first microsecond and its shard.
-    /// `shards_of` gives the number of shards and the map of the window that starts at a given time.
+    /// `window_of` gives the bounds, the number of shards and the map of the window that holds a time.
     pub fn split<'a>(
         self,
         table: &Table,
-        shards_of: impl Fn(i64) -> (u32, &'a ShardMap),
+        window_of: impl Fn(i64) -> (TimeRange, u32, &'a ShardMap),
     ) -> Vec<((i64, u32), Self)> {
         let (keys, mut partitions) = (&self.keys, BTreeMap::<_, Vec<Range<u32>>>::new());
         let tag = |column: &usize| match table.role(*column) {
@@ -41,8 +41,8 @@ impl Rows {
         // The tags that picked the last row's partition, each with its code there.
         let (mut picked_by, mut place) = (Vec::new(), (0, 0));
         while place.1 < self.len() {
-            let window = table.window_of(keys.times[place.0]);
-            let ((shards, map), key) = (shards_of(window.first), key_at(&table.shard_by, place));
+            let (window, shards, map) = window_of(keys.times[place.0]);
+            let key = key_at(&table.shard_by, place);
             let shard = map.shard(key, || key_at(&map.split_by, place), shards);
             let split_by = if map.is_split(key) { &map.split_by[..] } else { &[] };
             picked_by.clear();

@@ -75,14 +75,14 @@ proptest! {
         let rows = Rows::from_batches(&table, &batches).unwrap();
         prop_assert_eq!(listed(&rows), sent.clone());
 
-        let windows = rows.windows(&table);
+        let windows = rows.windows(|time| table.window_of(time));
         let mut arrived = 0;
         // In every other window, one site is moved and another is split by meter.
         let key = |site| ShardKey::of([&Tag::from(site)]);
         let keys = [(key("a"), vec![(key("a").among(4) + 1) % 4]), (key(""), vec![3, 0, 1])];
         let maps = [ShardMap::default(), ShardMap { keys: keys.into(), split_by: vec![2] }];
         let map = |window: i64| &maps[(window / 1_000_000).rem_euclid(2) as usize];
-        for ((window, shard), part) in rows.split(&table, |window| (4, map(window))) {
+        for ((window, shard), part) in rows.split(&table, |time| (table.window_of(time), 4, map(table.window_of(time).first))) {
             let belongs = |row: &&Row| {
                 let site = TagSet::of([Tag::from(row.1.as_str())]);
                 let mut filter = Filter { tags: [(1, site)].into(), ..Filter::default() };

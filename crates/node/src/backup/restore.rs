@@ -181,8 +181,11 @@ impl Job<'_> {
         let entry = TableEntry { table: table_then, windows, ..TableEntry::clone(entry) };
         let (peers, time) = (&self.cluster.leaders.peers, window.first);
         let (shards, _) = windows::plan(peers, &catalog, &entry, time).await?;
-        let map = (*window.map).clone();
-        self.cluster.catalog.change(Change::OpenWindow { table, time, shards, map }).await?;
+        let (map, within) = ((*window.map).clone(), Some(window.time(&entry.table)));
+        self.cluster
+            .catalog
+            .change(Change::OpenWindow { table, time, shards, map, within })
+            .await?;
         let catalog = self.cluster.catalog();
         let opened = catalog.tables.get(&table).and_then(|entry| entry.windows.get(&time));
         Ok(opened.ok_or_else(restore_was_dropped)?.partitions.clone())
@@ -326,7 +329,7 @@ fn notes(snapshot: &Snapshot, backup: &Backup) -> Vec<String> {
     }
     for TableBackup { table, windows } in &backup.tables {
         let oldest = table.accepted_times(snapshot.now()).first;
-        if windows.iter().any(|window| table.window_of(window.first).last < oldest) {
+        if windows.iter().any(|window| window.time(table).last < oldest) {
             notes.push(format!(
                     "table \"{}\" has rows that are past its retention: they are restored, and \
                      expire after its trash_retention (a day by default) unless the retention is raised",

@@ -178,7 +178,12 @@ impl Job<'_> {
         let table = |entry: &Arc<TableEntry>| {
             let windows = entry.windows.iter().map(|(&first, window)| {
                 let shards = window.partitions.iter().map(|it| parts.remove(&it.id).flatten());
-                WindowBackup { first, shards: shards.collect(), map: window.map.clone() }
+                WindowBackup {
+                    first,
+                    last: Some(window.time.last),
+                    shards: shards.collect(),
+                    map: window.map.clone(),
+                }
             });
             TableBackup { table: entry.table.clone(), windows: windows.collect() }
         };

@@ -14,7 +14,7 @@ use trefoil_catalog::{
     Applicant, Catalog, Change, Fate, PROXY_TIERS, Partition, Request, Stamped, Subjects,
     Transition, WriteWatermarks, request_is_too_old,
 };
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId, TimeRange};
 
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
@@ -303,9 +303,9 @@ impl CatalogClient {
         self.request(Subjects::TIME, CatalogOp::AcceptClocks).await
     }
 
-    /// Makes sure that the window which holds `time` has its partitions.
-    pub async fn open_window(&self, table: TableId, time: i64) -> Result<()> {
-        let outcome = self.catalog_request(CatalogOp::Window { table, time }).await;
+    /// Makes sure that the window which holds `time` has its partitions. A new one lies `within` those bounds.
+    pub async fn open_window(&self, table: TableId, time: i64, within: TimeRange) -> Result<()> {
+        let outcome = self.catalog_request(CatalogOp::Window { table, time, within }).await;
         outcome.map_err(|unconfirmed| unconfirmed.error)
     }
 

@@ -18,7 +18,7 @@ use trefoil_catalog::{
     WriteWatermarks, request_is_too_old,
 };
 use trefoil_log::{Failure, Group, Roster, Status};
-use trefoil_model::{ErrorKind, Secret, Stamp, TableId, Term};
+use trefoil_model::{ErrorKind, Secret, Stamp, TableId, Term, TimeRange};
 use trefoil_resources::metrics;
 
 use super::copy::Update;
@@ -53,6 +53,7 @@ pub(super) enum CatalogOp {
     Window {
         table: TableId,
         time: i64,
+        within: TimeRange,
     },
     /// An operator's word that the voters' clocks are right.
     AcceptClocks(trefoil_catalog::Request),
@@ -166,7 +167,9 @@ impl Oracle {
         }
         let is_for_stamps = matches!(catalog_request.op, CatalogOp::Stamps(_));
         let response = match catalog_request.op {
-            CatalogOp::Window { table, time } => self.open_window(table, time).await?,
+            CatalogOp::Window { table, time, within } => {
+                self.open_window(table, time, within).await?
+            }
             op => self.submit(op, None).await?,
         };
         let update = self.update_since(catalog_request.version);
@@ -224,7 +227,12 @@ impl Oracle {
         Ok(self.voter.copy.since(version))
     }
 
-    async fn open_window(&self, table: TableId, time: i64) -> Result<CatalogResponse, LeaderError> {
+    async fn open_window(
+        &self,
+        table: TableId,
+        time: i64,
+        within: TimeRange,
+    ) -> Result<CatalogResponse, LeaderError> {
         let turn = self.opening.lock().await;
         let catalog = self.voter.copy.get();
         let (joined, expected) = (catalog.nodes.len(), catalog.expected_nodes);
@@ -234,7 +242,7 @@ impl Oracle {
         }
         // A new leader's copy may lack the table for a moment yet.
         let entry = catalog.tables.get(&table).ok_or(LeaderError::NotLeader(None))?;
-        if entry.windows.contains_key(&entry.table.window_of(time).first) {
+        if entry.window_at(time).is_some() {
             drop(turn);
             return self
                 .submit(
@@ -248,7 +256,7 @@ impl Oracle {
         }
         let plan = windows::plan(&self.voter.peers, &catalog, entry, time).await;
         let (shards, map) = plan.map_err(LeaderError::Refused)?;
-        let change = Change::OpenWindow { table, time, shards, map };
+        let change = Change::OpenWindow { table, time, shards, map, within: Some(within) };
         let request = catalog.request(rand::random(), change.subjects());
         self.submit(CatalogOp::Change(request, change), None).await
     }

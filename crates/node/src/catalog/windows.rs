@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{
-    Catalog, Health, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Weight, assign_keys,
-    balance, place,
+    Catalog, Health, NodeEntry, Partition, REPLICAS, ShardPlan, TableEntry, Weight, Window,
+    assign_keys, balance, place,
 };
 use trefoil_model::{ErrorKind, PartitionId, Result, ShardMap};
 
@@ -44,7 +44,7 @@ pub(crate) async fn plan(
         Ok(tokio::time::timeout(WEIGHING_PATIENCE, answer).await.ok().and_then(Result::ok))
     };
     let answers = join_all(nodes.iter().map(|entry| ask(entry.member.node)));
-    let (answers, weights) = tokio::join!(answers, weigh(peers, entry, time));
+    let (answers, weights) = tokio::join!(answers, weigh(peers, entry.window_near(time)));
     let mut health = Health::default();
     for (entry, answer) in nodes.iter().zip(answers) {
         let node = entry.member.node;
@@ -76,10 +76,9 @@ pub(crate) async fn plan(
     Ok(blocking(plan).await)
 }
 
-/// The shards of the window before, or else of the one after. One that does not say counts as average.
-async fn weigh(peers: &Arc<Peers>, entry: &TableEntry, time: i64) -> Option<Vec<Weight>> {
-    let (_, like) = entry.windows.range(..time).next_back().or(entry.windows.first_key_value())?;
-    let weights = join_all(like.partitions.iter().map(|it| weight_of(peers, it))).await;
+/// The shards of a window. One that does not say counts as average.
+pub(crate) async fn weigh(peers: &Arc<Peers>, window: Option<&Window>) -> Option<Vec<Weight>> {
+    let weights = join_all(window?.partitions.iter().map(|it| weight_of(peers, it))).await;
     let known = weights.iter().flatten().map(|weight| weight.rows);
     let rows = known.clone().sum::<u64>().checked_div(known.count() as u64)?;
     Some(weights.into_iter().map(|it| it.unwrap_or(Weight { rows, largest: Vec::new() })).collect())

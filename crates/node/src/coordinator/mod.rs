@@ -4,4 +4,5 @@ pub(crate) mod delete;
 pub(crate) mod fence;
 pub(crate) mod stale_snapshots;
 pub(crate) mod verify;
+mod windows;
 pub(crate) mod write;

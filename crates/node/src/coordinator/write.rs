@@ -13,15 +13,16 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use trefoil_catalog::{Partition, TableEntry, table_was_dropped, window_has_expired};
+use trefoil_catalog::{Partition, TableEntry};
 use trefoil_model::{
     Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
     MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Stamp, TableId,
-    TimeRange, WriteId, too_large_for_the_log,
+    WriteId, too_large_for_the_log,
 };
 use trefoil_resources::Share;
 use trefoil_store::Verdict;
 
+use super::windows::Opener;
 use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{GroupMembers, Leaders, Unconfirmed, log_is_overloaded};
 use crate::replica::backpressure::stores_are_catching_up;
@@ -34,8 +35,6 @@ use crate::runtime::threads::blocking;
 const WRITES_AT_ONCE: usize = 256;
 /// Fewer rows than this are encoded in about the time that it takes to find a thread for it, and back.
 const ENCODE_IN_PLACE_BELOW: usize = 32 << 10;
-/// How long before a window ends, at most, the next one is opened.
-const OPEN_AHEAD: Duration = Duration::from_secs(600);
 /// For how long a large write is sent again to a leader whose log is overloaded, and after what pauses.
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -48,15 +47,15 @@ pub(crate) struct Writer {
     catalog: Arc<CatalogClient>,
     leaders: Arc<Leaders>,
     in_flight: Mutex<InFlightWrites>,
-    /// One window is opened at a time, so that a crowd of writers asks for it once.
-    opening: tokio::sync::Mutex<()>,
+    opener: Arc<Opener>,
 }
 
 impl Writer {
     pub fn new(catalog: Arc<CatalogClient>, leaders: Arc<Leaders>) -> Arc<Self> {
         let in_flight =
             Mutex::new(InFlightWrites { writer: rand::random(), ..InFlightWrites::default() });
-        Arc::new(Self { catalog, leaders, in_flight, opening: Default::default() })
+        let opener = Opener::new(catalog.clone(), leaders.peers.clone());
+        Arc::new(Self { catalog, leaders, in_flight, opener })
     }
 
     /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, no write is sent,
@@ -69,11 +68,8 @@ impl Writer {
         abandoned: CancellationToken,
     ) -> Result<Saved> {
         let _room = rows.room.take();
-        let entry = self.table(table)?;
-        let windows = rows.windows(&entry.table);
-        let entry = self.open_windows(entry, &windows, stamp).await?;
         let now = self.catalog.copy.get().time.at(stamp);
-        self.open_ahead(&entry, &windows, stamp, now);
+        let (entry, rows) = self.opener.open_for(table, rows, (stamp, now)).await?;
 
         let (total, attempt) = (rows.rows(), rows.attempt);
         let writes = if total < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
@@ -120,59 +116,6 @@ impl Writer {
             false => Err(Unconfirmed { maybe_done: true, error: saved_before_a_recovery() }),
         };
         outcomes.into_iter().map(|outcome| outcome.and_then(still_saved)).collect()
-    }
-
-    fn table(&self, table: TableId) -> Result<Arc<TableEntry>> {
-        let entry = self.catalog.copy.get().tables.get(&table).cloned();
-        entry.ok_or_else(table_was_dropped)
-    }
-
-    /// The table once it has all these windows.
-    async fn open_windows(
-        &self,
-        mut entry: Arc<TableEntry>,
-        windows: &[TimeRange],
-        stamp: Stamp,
-    ) -> Result<Arc<TableEntry>> {
-        let mut missing = windows.to_vec();
-        missing.retain(|window| !entry.windows.contains_key(&window.first));
-        if missing.is_empty() {
-            return Ok(entry);
-        }
-        // Checked as a whole, so that a statement which cannot fit does not use up the room.
-        self.catalog.copy.get().check_room(entry.id, &missing, stamp)?;
-        for window in missing {
-            let _turn = self.opening.lock().await;
-            if !self.table(entry.id)?.windows.contains_key(&window.first) {
-                self.catalog.open_window(entry.id, window.first).await?;
-            }
-            entry = self.table(entry.id)?;
-        }
-        // One that was there at first, or was only just opened, may have expired meanwhile.
-        if !windows.iter().all(|window| entry.windows.contains_key(&window.first)) {
-            return Err(window_has_expired());
-        }
-        Ok(entry)
-    }
-
-    /// Opens the next window while the present one is being written, so that midnight is no event.
-    fn open_ahead(
-        self: &Arc<Self>,
-        entry: &Arc<TableEntry>,
-        written: &[TimeRange],
-        stamp: Stamp,
-        now: i64,
-    ) {
-        let table = &entry.table;
-        let soon = table.window_of(now + OPEN_AHEAD.min(table.time_window / 4).as_micros() as i64);
-        if written.contains(&table.window_of(now))
-            && !entry.windows.contains_key(&soon.first)
-            && self.opening.try_lock().is_ok()
-        {
-            let (writer, entry) = (self.clone(), entry.clone());
-            // If it fails, the first write that needs the window will try again, and hear why.
-            tokio::spawn(async move { writer.open_windows(entry, &[soon], stamp).await });
-        }
     }
 
     /// Returns what was saved, and the stamp of the last forced recovery before that.
@@ -369,7 +312,10 @@ impl Write {
 
 fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
     let partitions = |window: i64| &entry.windows[&window].partitions;
-    let shards = |window| (partitions(window).len() as u32, &*entry.windows[&window].map);
+    let shards = |time| {
+        let window = entry.window_at(time).expect("the rows' windows have been opened");
+        (window.time, window.partitions.len() as u32, &*window.map)
+    };
     let (mut writes, mut bytes) = (BTreeMap::new(), 0);
     let mut deal = |rows: Rows, encoded: Option<&EncodedRows>| {
         let split = rows.split(&entry.table, shards);
@@ -536,7 +482,7 @@ mod tests {
         Arc::new(Partition {
             id: PartitionId(1 + shard as u64),
             table: TableId(1),
-            time: TimeRange { first: 0, last: 0 },
+            time: trefoil_model::TimeRange { first: 0, last: 0 },
             shard: shard as u32,
             replicas: Vec::new(),
             preferred_leader: ME.node,

@@ -277,7 +277,13 @@ mod tests {
         let mut catalog = Catalog::default();
         for change in [
             Change::CreateTable { table: Table::new(definition).unwrap().into(), request: 0 },
-            Change::OpenWindow { table: TableId(1), time: 0, shards, map: Default::default() },
+            Change::OpenWindow {
+                table: TableId(1),
+                time: 0,
+                shards,
+                map: Default::default(),
+                within: None,
+            },
         ] {
             catalog.apply(Stamp(0), &change).unwrap();
         }

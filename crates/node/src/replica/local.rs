@@ -24,6 +24,7 @@ use super::eviction::Eviction;
 use super::lead::{self, Inbox};
 use super::memtables::Memtables;
 use super::pace::{Meter, Throttle};
+use super::relayout::{self, Relayout};
 use super::spares::Spares;
 use super::{
     Progress, Replica, backpressure, checkpoint_source, delay, maintenance, quorum, roster, weigh,
@@ -82,6 +83,7 @@ pub(crate) struct ReplicaContext {
     pub(super) counts: Pool,
     pub(super) apply_delay: Mutex<Duration>,
     pub spares: Spares,
+    pub(super) relayout: Relayout,
 }
 
 impl ReplicaContext {
@@ -114,6 +116,7 @@ impl ReplicaContext {
             sources: Mutex::default(),
             apply_delay: Mutex::default(),
             spares: Spares::default(),
+            relayout: Relayout::default(),
             sending: Throttle::new(copy_rate),
             receiving: Throttle::new(copy_rate),
             installs: Pool::new(&threads.background, slots.min(2)),
@@ -143,8 +146,8 @@ struct Slot {
 }
 
 impl Slot {
-    fn revise(&mut self, partition: Arc<Partition>) {
-        self.revision = partition.revision;
+    fn revise(&mut self, Posting { partition, placement, .. }: Posting) {
+        (self.revision, self.layout) = (partition.revision, placement.layout);
         if let Ok(replica) = &self.replica {
             replica.group.prefer(Some(partition.preferred_leader));
             *replica.partition.lock() = partition;
@@ -154,7 +157,7 @@ impl Slot {
 
 /// A copy that the catalog has placed on this node.
 #[derive(Clone)]
-struct Posting {
+pub(super) struct Posting {
     partition: Arc<Partition>,
     table: Arc<Table>,
     placement: Placement,
@@ -203,6 +206,8 @@ impl LocalReplicas {
         super::spares::serve(&local, handlers);
         backpressure::serve(&local, handlers);
         super::scrub::serve(&local, handlers);
+        relayout::serve(&local, handlers);
+        supervisor.spawn("changing layouts", relayout::keep_sorting(local.clone()));
         supervisor.spawn("reading the delay", delay::keep_reading(local.clone()));
         supervisor.spawn("hosting replicas", local.clone().keep_hosting(saved));
         local
@@ -381,10 +386,6 @@ impl LocalReplicas {
                 |key| self.posting(&catalog, key).or_else(|| self.posting(at_start.as_ref()?, key));
             for posting in keys.filter_map(posting) {
                 let id = posting.partition.id;
-                if self.runs_in_another_layout(&posting) {
-                    stopping.insert(id);
-                    stops.push(self.stop(id, None));
-                }
                 match stopping.contains(&id) {
                     true => _ = awaiting_stop.insert(posting.partition.key()),
                     false => postings.push(posting),
@@ -470,7 +471,7 @@ impl LocalReplicas {
         partition.placements().find(|it| it.member == self.context.peers.me).copied()
     }
 
-    fn posting(&self, catalog: &Catalog, key: PartitionKey) -> Option<Posting> {
+    pub(super) fn posting(&self, catalog: &Catalog, key: PartitionKey) -> Option<Posting> {
         let partition = catalog.partition(key)?.clone();
         let table = catalog.tables[&partition.table].table.clone();
         Some(Posting { placement: self.placement_in(&partition)?, partition, table })
@@ -491,30 +492,22 @@ impl LocalReplicas {
         drop(all_started.await);
     }
 
-    /// Whether it was moved away, and back for another layout, before this node had removed it.
-    ///
-    /// It is then opened again, with its log and its files. They may well be the current ones already: after a
-    /// restart, the placement that this node knew first is that of its saved catalog, however old.
-    fn runs_in_another_layout(&self, posting: &Posting) -> bool {
-        let slots = self.slots.borrow();
-        slots.get(&posting.partition.id).is_some_and(|slot| slot.layout != posting.placement.layout)
-    }
-
     /// Starts a replica, or tells the one that is running what has changed. Returns its key if it failed to start.
     async fn host(self: Arc<Self>, posting: Posting) -> Option<PartitionKey> {
         let Partition { id, revision, .. } = *posting.partition;
         let (key, layout) = (posting.partition.key(), posting.placement.layout);
-        let known = |slot: &Slot| (slot.replica.is_ok(), slot.revision, slot.failures);
+        let known = |slot: &Slot| (slot.replica.clone().ok(), slot.revision, slot.failures);
         let known = self.slots.borrow().get(&id).map(known);
         let failures = match known {
-            Some((true, known, _)) if known == revision => return None,
-            Some((true, ..)) => {
+            Some((Some(_), known, _)) if known == revision => return None,
+            Some((Some(replica), ..)) => {
+                self.context.relayout.arrange(&replica, &posting.table, layout).await;
                 self.slots.send_modify(|slots| {
-                    slots.get_mut(&id).expect("only this task removes it").revise(posting.partition)
+                    slots.get_mut(&id).expect("only this task removes it").revise(posting)
                 });
                 return None;
             }
-            Some((false, _, failures)) => failures,
+            Some((None, _, failures)) => failures,
             None => 0,
         };
         self.context.spares.take(id);
@@ -546,6 +539,7 @@ impl LocalReplicas {
         // There may be thousands of sealed ones, and a restart must not read all their files.
         use trefoil_store::Replica as Store;
         let open = if partition.seal().is_some() { Store::open_on_trust } else { Store::open };
+        let definition = table.clone();
         let open = move || {
             let finding = Finding::load(&dir, last_try)?;
             let open = || open(&dir, table.clone(), layout.clone(), sizes.clone());
@@ -603,9 +597,8 @@ impl LocalReplicas {
             suspicion: Default::default(),
             is_disputed: Default::default(),
         });
-        // The group is running already if the replica was only stopped for another layout.
-        replica.group.prefer(Some(replica.partition.lock().preferred_leader));
         replica.meter_sorting();
+        self.context.relayout.resume(&replica, &definition);
         replica.take_stock(finding, failure);
         self.context.eviction.register(&replica);
 

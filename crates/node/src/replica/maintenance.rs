@@ -141,10 +141,15 @@ impl Replica {
     /// It is [throttled](super::compaction_throttle), unless somebody waits for it, it is cheap,
     /// or it is overdue. Overdue merges do not give way to queries either, since each segment that they
     /// leave makes those dearer.
-    async fn merge(self: &Arc<Self>, context: &ReplicaContext, is_awaited: bool) -> Result<()> {
+    pub(super) async fn merge(
+        self: &Arc<Self>,
+        context: &ReplicaContext,
+        is_awaited: bool,
+    ) -> Result<()> {
         let (mut flushes, deadline) = (self.flushes.subscribe(), Instant::now() + LONGEST_WAIT);
         while self.store.wants_merge() && !self.is_quarantined() {
-            let is_copy = || self.store.stats().foreign_segments > 0;
+            let is_copy =
+                || !self.store.defers_sorting() && self.store.stats().foreign_segments > 0;
             let is_overdue = || match self.store.merge_backlog() {
                 0 => false,
                 backlog => backlog >= HURRY_FROM || Instant::now() >= deadline && !is_copy(),
@@ -163,7 +168,7 @@ impl Replica {
                     true => None,
                     false => context.throttle.turn_to_sort(self.sort_order()).await,
                 };
-                if self.sort(&context.merges).await? {
+                if self.sort(&context.merges, usize::MAX).await? {
                     continue;
                 }
             }
@@ -176,13 +181,13 @@ impl Replica {
         Ok(())
     }
 
-    /// Sorts a segment on each thread that is free, and says whether there was any.
-    async fn sort(self: &Arc<Self>, pool: &Pool) -> Result<bool> {
+    /// Sorts a segment on each thread that is free, up to `most`, and says whether there was any.
+    pub(super) async fn sort(self: &Arc<Self>, pool: &Pool, most: usize) -> Result<bool> {
         let sort = |_| {
             let replica = self.clone();
             pool.run(move || replica.store.sort())
         };
-        let outcomes = join_all((0..pool.free_slots().max(1)).map(sort)).await;
+        let outcomes = join_all((0..pool.free_slots().clamp(1, most)).map(sort)).await;
         outcomes.into_iter().try_fold(false, |any, outcome| Ok(any | outcome?))
     }
 }

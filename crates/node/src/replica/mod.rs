@@ -11,6 +11,7 @@
 //! - [eviction] does some of that sooner, when series or replacements take too much memory;
 //! - [backpressure] holds writers back when that falls behind, or the [backlog] of writes to apply grows;
 //! - [transfer] copies a checkpoint from a peer's [checkpoint_source], at a [pace], when the log is not enough;
+//! - [relayout] sorts the files again, in turn with its peers, when the table gets other layouts;
 //! - [damage] has that replace a store that is damaged, which [scrub] looks out for, or else
 //!   [salvage] repair it from peers that are damaged too;
 //! - [retry] decides what each of these tasks does about a failure, and [unsynced] about a failed fsync;
@@ -47,6 +48,7 @@ pub(crate) mod overdue;
 mod pace;
 mod priority_lock;
 mod quorum;
+mod relayout;
 mod retry;
 pub(crate) mod roster;
 mod salvage;

@@ -35,7 +35,7 @@ pub fn gather(table: &Table, rows: Rows) -> Gathered {
         let mut nonsense = register.clone();
         nonsense.values[0] = Arc::new(Int64Array::from(vec![NONSENSE]));
         for part in std::iter::repeat_n(&nonsense, any(&[0, 1, 4])).chain([&register, &receipt]) {
-            gathered.push(table, part).expect("it is small");
+            gathered.push(part).expect("it is small");
         }
     }
 

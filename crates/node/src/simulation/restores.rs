@@ -56,7 +56,16 @@ pub async fn back_up_and_restore(node: Arc<RunningNode>, source: &str) -> Option
     let (catalog, time) = (cluster.catalog(), original.time.first);
     let entry = catalog.tables_of_restore(job).next()?;
     let (shards, map) = windows::plan(peers, &catalog, entry, time).await.ok()?;
-    cluster.change(Change::OpenWindow { table: entry.id, time, shards, map }).await.ok()?;
+    cluster
+        .change(Change::OpenWindow {
+            table: entry.id,
+            time,
+            shards,
+            map,
+            within: Some(original.time),
+        })
+        .await
+        .ok()?;
     sleep(up_to(ms(400))).await;
 
     let partition = cluster.catalog().tables.get(&entry.id)?.partitions().next()?.clone();

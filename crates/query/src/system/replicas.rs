@@ -190,6 +190,8 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     columns.integer("task_bytes_done", |row| Some(progress(row)?.done_bytes));
     columns.float("task_seconds_left", |row| Some(progress(row)?.time_left?.as_secs_f64()));
     columns.boolean("voter", |row| Some(row.is_voter));
+    columns.time("window_end", |row| Some(row.partition.time.last + 1));
+    columns.integer("unsorted_bytes", |row| Some(stats(row)?.foreign_bytes));
 }
 
 pub(super) struct TableRow {
@@ -258,4 +260,5 @@ pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
     columns.integer("max_ahead_seconds", |TableRow { entry, .. }| {
         Some(entry.table.max_ahead?.as_secs())
     });
+    columns.boolean("adapts_windows", |row| Some(row.entry.table.adapts_windows));
 }

@@ -245,7 +245,9 @@ impl Cluster for Node {
             let (count, rows) = (rows.rows(), rows.last.unwrap());
             let table = self.catalog().tables[&id].table.clone();
             let map = Default::default();
-            for ((time, shard), rows) in rows.split(&table, |_| (table.shards, &map)) {
+            for ((time, shard), rows) in
+                rows.split(&table, |time| (table.window_of(time), table.shards, &map))
+            {
                 let catalog = self.catalog();
                 if !catalog.tables[&id].windows.contains_key(&time) {
                     let (nodes, health) =
@@ -257,6 +259,7 @@ impl Cluster for Node {
                         time,
                         shards,
                         map: Default::default(),
+                        within: None,
                     })?;
                 }
                 let window = self.catalog().tables[&id].windows[&time].clone();

@@ -29,7 +29,7 @@ impl Fetch {
     pub async fn totals(&self, route: &Route, grouping: &Arc<Grouping>) -> Result<Vec<Totals>> {
         // What a formula makes of tags or times cannot be told from a listing.
         let is_plain = grouping.tag_keys.is_empty() && grouping.time_keys.is_empty();
-        let spans_windows = route.entry.table.window_of(route.times.first).last < route.times.last;
+        let spans_windows = route.entry.window_of(route.times.first).last < route.times.last;
         match route.shortcuts && grouping.needs_only_latest() && is_plain && spans_windows {
             true => Box::pin(self.newest_first(route, grouping)).await,
             false => self.run(route.targets.clone()).await,

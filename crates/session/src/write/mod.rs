@@ -465,7 +465,7 @@ impl Load {
         self.admit(&mut rows).await?;
         let number = |(burst, &time)| (time, self.next_row() + rows.keys.rows_of(burst).start);
         self.oldest = rows.keys.times.iter().enumerate().map(number).chain(self.oldest).min();
-        off_the_reactor(usize::MAX, || self.held.push(&self.table, &rows))?;
+        off_the_reactor(usize::MAX, || self.held.push(&rows))?;
         // Nothing else here need wait, and a time-out must be seen.
         tokio::task::yield_now().await;
         Ok(())

@@ -2,7 +2,7 @@
 
 use trefoil_model::{ColumnEdit, Declared, Error, ErrorKind, Result, TableChanges, cut_name};
 
-use super::definition::{self, list_in, shards};
+use super::definition::{self, grains, layouts, list_in, shards};
 use super::objects::{cascade, unsupported};
 use crate::lexer::{Lexer, Token};
 use crate::literal;
@@ -74,6 +74,9 @@ fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
                 let names = |list| list_in(list, |lexer| lexer.name());
                 changes.split_by = Some(value.as_deref().map_or(Ok(Vec::new()), names)?);
             }
+            "layouts" => changes.layouts = Some(value.as_deref().map_or(Ok(Vec::new()), layouts)?),
+            "grains" => changes.grains = Some(value.as_deref().map_or(Ok(Vec::new()), grains)?),
+            "time_window" => changes.time_window = Some(duration()?),
             "retention" => changes.retention = Some(duration()?),
             "trash_retention" => changes.trash_retention = Some(duration()?),
             "max_ahead" => changes.max_ahead = Some(duration()?),
@@ -86,7 +89,7 @@ fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
 
 fn only_these() -> Error {
     ErrorKind::Unsupported.error("this form of ALTER is not supported").with_hint(
-        "It can rename a table, add, rename or drop a column, set a default, and set shards, \
-         split_by, retention, trash_retention and max_ahead.",
+        "It can rename a table, add, rename or drop a column, set a default, and set layouts, \
+         grains, shards, split_by, time_window, retention, trash_retention and max_ahead.",
     )
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use trefoil_model::{Declared, Error, ErrorKind, Result, Table, TableDefinition, cut_name};
+use trefoil_model::{
+    Declared, Error, ErrorKind, NamedLayout, Result, Table, TableDefinition, cut_name,
+};
 
 use super::column_type::column_type;
 use super::objects::unsupported;
@@ -43,11 +45,6 @@ pub(super) fn options(lexer: &mut Lexer, definition: &mut TableDefinition) -> Re
             seen.push(name);
             Ok(())
         })?;
-    }
-    let TableDefinition { layouts, grains, .. } = definition;
-    for name in layouts.iter_mut().map(|it| &mut it.0).chain(grains.iter_mut().map(|it| &mut it.0))
-    {
-        name.truncate(cut_name(name).len());
     }
     lexer.keywords("on commit preserve rows");
     let others = &["on commit", "partition by", "inherits", "using", "tablespace"];
@@ -138,11 +135,8 @@ fn primary_key(key: &mut Vec<String>, names: Vec<String>) -> Result<()> {
 
 fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<()> {
     match name {
-        "layouts" => {
-            let layout = |lexer: &mut Lexer| Ok((lexer.name()?, lexer.group(Lexer::name)?));
-            definition.layouts = list_in(value, layout)?;
-        }
-        "grains" => definition.grains = value.split(',').map(grain).collect::<Result<_>>()?,
+        "layouts" => definition.layouts = layouts(value)?,
+        "grains" => definition.grains = grains(value)?,
         "shard_by" => definition.shard_by = list_in(value, |lexer| lexer.name())?,
         "split_by" => definition.split_by = list_in(value, |lexer| lexer.name())?,
         "shards" => definition.shards = Some(shards(value)?),
@@ -159,6 +153,14 @@ fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<(
     Ok(())
 }
 
+pub(super) fn layouts(text: &str) -> Result<Vec<NamedLayout>> {
+    list_in(text, |lexer| Ok((cut_name(&lexer.name()?).into(), lexer.group(Lexer::name)?)))
+}
+
+pub(super) fn grains(text: &str) -> Result<Vec<(String, Duration)>> {
+    text.split(',').map(grain).collect()
+}
+
 /// A layout's name and its grain, such as `by_time = 10 seconds`.
 fn grain(text: &str) -> Result<(String, Duration)> {
     let (name, length) = text.rsplit_once('=').ok_or_else(|| {
@@ -166,7 +168,10 @@ fn grain(text: &str) -> Result<(String, Duration)> {
             .error("a grain needs a layout's name and a length")
             .with_hint("Write grains = 'by_time = 10 seconds, by_sensor = 1 hour'.")
     })?;
-    Ok((list_in(name, |lexer| lexer.name())?.remove(0), literal::duration(length.trim(), "s")?))
+    Ok((
+        cut_name(&list_in(name, |lexer| lexer.name())?[0]).into(),
+        literal::duration(length.trim(), "s")?,
+    ))
 }
 
 /// A list that is written inside a string.

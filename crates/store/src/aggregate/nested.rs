@@ -69,7 +69,7 @@ impl Nested {
             return Err(declined("an outer aggregate has no inner buckets"));
         };
         let (Outer { grouping, shared, is_census, .. }, grid) = (&**outer, *grid);
-        let window = version.table.window_of(time.first);
+        let window = version.window.unwrap_or_else(|| version.table.window_of(time.first));
         let groups = Arc::new(Groups::new(version, resolved.series.as_ref(), &grouping.tags));
         let mut claims = resolved.groups.hashes(version, window.first);
         let is_alone = |claim: &ShardKey| shared.binary_search(claim).is_err();

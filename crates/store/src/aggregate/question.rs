@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{ColumnType, Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnSet, ColumnType, Filter, Grouping, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
 use super::formulas::{Aggregate, Known};
 use super::parts::{self, Part};
 use super::totals::around;
-use crate::series::{Selection, SeriesGrouping};
+use crate::series::Selection;
 use crate::value_column::ValueColumn;
 use crate::version::Version;
 
@@ -38,6 +38,8 @@ pub struct Shortcuts {
     pub periods_in_interval: u64,
     pub stems: bool,
     pub cohorts: bool,
+    /// The tags that it tells apart, and the [first of the table's cohorts](trefoil_model::Table::first_cohort_tags).
+    pub tags: [ColumnSet; 2],
 }
 
 impl Question {
@@ -128,19 +130,19 @@ impl Question {
         let tests_values = grouping.all_conditions().any(|it| !it.on_values.is_empty());
         // Whatever is asked of the rows that pass, summaries can show that a series has none.
         let summaries = self.cache.is_some() && (fits || !grouping.condition.on_values.is_empty());
-        let keeps = |series_grouping: SeriesGrouping| {
-            let mut tags = self.filter.tag_columns().chain(parts::tags_read(table, grouping));
-            summaries
-                && !tests_values
-                && !grouping.has_ends()
-                && tags.all(|tag| series_grouping.keeps(table, tag))
-        };
+        let tags = ColumnSet::from_iter(
+            self.filter.tag_columns().chain(parts::tags_read(table, grouping)),
+        );
+        let takes_sets = summaries && !tests_values && !grouping.has_ends();
         Shortcuts {
             summaries,
             are_uncertain: tests_values,
             periods_in_interval: if fits && grouping.has_ends() { PERIODS_FOR_ENDS } else { 1 },
-            stems: self.values.is_empty() && keeps(SeriesGrouping::Stem),
-            cohorts: keeps(SeriesGrouping::Cohort),
+            stems: self.values.is_empty()
+                && takes_sets
+                && !table.tags.last().is_some_and(|&last| tags.contains(last)),
+            cohorts: takes_sets,
+            tags: [tags, table.first_cohort_tags()],
         }
     }
 }

@@ -205,9 +205,11 @@ impl Skim {
         let Self { source, is_counted, .. } = self;
         let (periods, is_leader) = (self.tier.periods, self.tier.is_of_cohorts());
         let place = |replacement: &Replacement| {
-            let dictionary = &question.version.dictionary;
-            let leader = is_leader
-                .then(|| dictionary.read().leader(SeriesGrouping::Cohort, replacement.series));
+            let version = &question.version;
+            let cohort =
+                || SeriesGrouping::Cohort(source.file(version).index.cohort_tags(&version.table));
+            let leader =
+                is_leader.then(|| version.dictionary.read().leader(cohort(), replacement.series));
             (leader.unwrap_or(replacement.series), periods.of(replacement.time))
         };
         let mut replacements: Vec<_> =

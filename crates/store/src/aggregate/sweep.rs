@@ -24,7 +24,7 @@ use crate::read::scan::Pruner;
 use crate::rowset::RowSet;
 use crate::segment::ahead::{self, Fetch};
 use crate::segment::{Reader, Segment, Tier, Waits};
-use crate::series::{Selection, SeriesGrouping};
+use crate::series::Selection;
 use crate::strip::{Strip, TimeOf};
 
 /// The blocks that one step reads. A page of summaries is about as large, and counts as one.
@@ -75,7 +75,8 @@ impl Task {
 impl Shortcuts {
     /// The tiers of a file that can be used at `stamp`, the quickest to read first.
     pub(super) fn tiers(self, file: &Segment, stamp: Stamp) -> impl Iterator<Item = Tier> {
-        let cohorts = file.index.cohorts.iter().copied().filter(move |_| self.cohorts);
+        let suit = self.cohorts && file.index.has_cohorts_by(self.tags[0], self.tags[1]);
+        let cohorts = file.index.cohorts.iter().copied().filter(move |_| suit);
         let are_usable = self.summaries && file.is_summarised_at(stamp);
         cohorts.chain([file.index.series]).filter(move |_| are_usable)
     }
@@ -602,9 +603,8 @@ impl Sweep {
         let (mut series, bound): (Vec<u32>, _) = (series.collect(), index.series_bound);
         if is_leader {
             let (leaders, all) = (BitSet::of(bound as usize, series), version.dictionary.read());
-            series = (0..bound)
-                .filter(|&id| leaders.contains(all.leader(SeriesGrouping::Cohort, id)))
-                .collect();
+            let leader = all.cohort_leader(index.cohort_tags(&version.table));
+            series = (0..bound).filter(|&id| leaders.contains(leader(id))).collect();
         }
         let predicate = self.predicate_of(time, Selection::of(bound as usize, series));
         let (segments, has_finer): (Vec<usize>, _) = match source {

@@ -57,9 +57,10 @@ pub fn is_in_slivers(file_bytes: u64, groups: u32) -> bool {
     groups >= MANY_GROUPS && file_bytes < SLIVER_BYTES * u64::from(groups)
 }
 
-/// The time that one slice covers.
-pub fn slice_micros(table: &Table) -> i64 {
-    (table.time_window / SLICES).max(MIN_SLICE).as_micros() as i64
+/// The time that one slice covers, in a replica of this [window](crate::Options::window).
+pub fn slice_micros(table: &Table, window: Option<TimeRange>) -> i64 {
+    let length = |window: TimeRange| Duration::from_micros(window.last.abs_diff(window.first) + 1);
+    (window.map_or(table.time_window, length) / SLICES).max(MIN_SLICE).as_micros() as i64
 }
 
 /// The slice of this length that holds `time`.

@@ -13,11 +13,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
-use trefoil_model::{ErrorKind, Layout, Result, Stamp, TimeRange};
+use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use super::cuts::{Cut, cut};
 use super::policy::{slice_micros, slice_of};
-use crate::Options;
 use crate::files::directory::Directory;
 use crate::files::salvage::Sources;
 use crate::memtable::{self, Chunk};
@@ -29,6 +28,7 @@ use crate::segment::{
 };
 use crate::series::{Ranking, Selection};
 use crate::version::Version;
+use crate::{Arrangement, Options};
 
 /// The share of the largest segment that a plot should be, and the blocks that it always may be.
 const PLOT_SHARE: usize = 128;
@@ -46,7 +46,7 @@ const CODED_GROWTH: f64 = 3.0;
 /// Makes segments for one replica.
 pub struct Rewriter<'a> {
     pub directory: &'a Directory,
-    pub layout: &'a Layout,
+    pub arrangement: Arc<Arrangement>,
     pub options: &'a Options,
     pub version: &'a Version,
     /// The segments hold the rows as they were known at this stamp. It must be flushed by the time
@@ -78,7 +78,7 @@ impl Rewriter<'_> {
         let text: usize = chunks.iter().map(|chunk| chunk.data.text_bytes()).sum();
         let row_bytes = RowSet::new(&self.version.table).fixed_bytes(1) + text / rows.max(1);
 
-        let slice = slice_micros(&self.version.table);
+        let slice = slice_micros(&self.version.table, self.options.window);
         let cuts = cut(&instants, slice, self.options.segment_bytes / row_bytes);
         let inputs = cuts.into_iter().map(|Cut { time, rows, stray }| {
             let chunks = chunks.iter().filter(|chunk| chunk.data.time.overlaps(time)).collect();
@@ -145,7 +145,7 @@ impl Rewriter<'_> {
 
     fn write(&self, inputs: &Inputs) -> Result<(Option<Segment>, Digest)> {
         let (dictionary, layout, block_rows) =
-            (&*self.version.dictionary, self.layout, self.options.block_rows);
+            (&*self.version.dictionary, &self.arrangement.layout, self.options.block_rows);
         let time = range_of(inputs.spread.iter().flat_map(|(time, _)| [time.first, time.last]));
         let ranking = dictionary.ranking(&layout.order, dictionary.len());
         let ranks = inputs.ranks(&ranking, time)?;
@@ -158,7 +158,12 @@ impl Rewriter<'_> {
         let blank = RowSet::new(&self.version.table);
         let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
         let tiers = (&types[..], &COHORT_PERIODS[..]);
-        let muster = Muster::new((dictionary, &ranking), &ranks.series, (time, rows), tiers);
+        let muster = Muster::new(
+            (dictionary, &ranking, self.arrangement.cohort_tags),
+            &ranks.series,
+            (time, rows),
+            tiers,
+        );
         let room = self.options.segment_bytes / CENSUS_SHARE;
         let mut writer =
             Writer::create(self.directory, outline, muster, dictionary, blank.clone(), room)?;

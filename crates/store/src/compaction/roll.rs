@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{ColumnType, ErrorKind, Layout, Result};
+use trefoil_model::{ColumnType, ErrorKind, Result, Table};
 
 use super::rollup::Plan;
+use crate::Arrangement;
 use crate::files::directory::{Directory, Kind};
 use crate::predicate::Predicate;
 use crate::replacements::{Replacements, WithReplacements};
@@ -28,7 +29,7 @@ const STRAYS_SHARE: u64 = 16;
 pub fn roll_up(
     directory: &Directory,
     version: &Version,
-    layout: &Layout,
+    Arrangement { layout, cohort_tags }: &Arrangement,
     Plan { periods, cohort_periods, sources, .. }: &Plan,
 ) -> Result<Segment> {
     let ranking = version.dictionary.ranking(&layout.order, version.dictionary.len());
@@ -95,9 +96,14 @@ pub fn roll_up(
     index.tiers.push(out.put_plain(&tier)?);
 
     let (dictionary, held) = (&*version.dictionary, (index.time, index.rows));
-    let muster = Muster::new((dictionary, &ranking), &ranks.series, held, (&types, cohort_periods));
+    let muster = Muster::new(
+        (dictionary, &ranking, *cohort_tags),
+        &ranks.series,
+        held,
+        (&types, cohort_periods),
+    );
     if let Some(mut muster) = muster
-        && add_cohorts(&mut muster, sources, (&columns, &numbers), index.rows)?
+        && add_cohorts(&mut muster, (&version.table, sources), (&columns, &numbers), index.rows)?
     {
         out.put_cohorts(Some(muster), &mut index)?;
     }
@@ -108,14 +114,15 @@ pub fn roll_up(
 /// gives its coarsest summaries that are fine enough. A few strays may have none, and give their rows.
 fn add_cohorts(
     muster: &mut Muster,
-    sources: &[Arc<Segment>],
+    (table, sources): (&Table, &[Arc<Segment>]),
     (columns, numbers): (&[ValueColumn], &[ValueColumn]),
     rows: u64,
 ) -> Result<bool> {
     let (periods, mut counted) = (muster.periods(), 0);
     for source in sources {
         let index = &source.index;
-        let mut tiers = index.cohorts.iter().chain([&index.series]);
+        let are_alike = index.cohort_tags(table) == muster.tags;
+        let mut tiers = index.cohorts.iter().filter(|_| are_alike).chain([&index.series]);
         if let Some(&tier) = tiers.find(|it| it.periods.nest_in(periods.length(), index.time)) {
             let add = |Skimmed { series, period, rows, summaries }: Skimmed| {
                 let period = periods.of(tier.periods.time(period).first.max(index.time.first));

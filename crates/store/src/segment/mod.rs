@@ -74,7 +74,7 @@ pub(crate) use tiers::Places;
 pub use tiers::{COHORT_PERIODS, MAX_SUMMARIES, Muster, Tier};
 use trefoil_exact::Digest;
 use trefoil_model::format::HEADER_LEN;
-use trefoil_model::{Error, Layout, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnSet, Error, Layout, Result, Stamp, Table, TimeRange};
 pub use write::{Outline, Writer};
 
 use crate::files::directory::{StoredFile, check_header, corrupt, unreadable};
@@ -153,6 +153,8 @@ pub struct Index {
     /// The summaries of the series that have rows here, and any of their cohorts, the coarsest first.
     pub series: Tier,
     pub cohorts: Vec<Tier>,
+    #[serde(deserialize_with = "trefoil_model::format::since_15")]
+    cohort_tags: Option<ColumnSet>,
     /// Where the places of each tier are, by the tiers' numbers.
     pub(crate) tiers: Vec<Extent>,
     #[serde(skip)]
@@ -169,6 +171,17 @@ impl Index {
             tier.periods.cover(self.time) && (1..=places.into()).contains(&pages)
         };
         self.has_sound_stripes() && self.cohorts.iter().chain([&self.series]).all(is_sound)
+    }
+
+    /// The tags in which the series of each of its cohorts agree. A file of format 12 does not say, and has
+    /// those that its table began with.
+    pub fn cohort_tags(&self, table: &Table) -> ColumnSet {
+        self.cohort_tags.unwrap_or_else(|| table.first_cohort_tags())
+    }
+
+    /// Whether its cohorts tell these tags apart, given the `first` tags of its table's.
+    pub fn has_cohorts_by(&self, tags: ColumnSet, first: ColumnSet) -> bool {
+        self.cohort_tags.unwrap_or(first).includes(tags)
     }
 
     /// The summaries in its finest tier of cohorts, in all columns.

@@ -89,6 +89,7 @@ impl Output {
 
     /// Appends the tiers of cohorts, and adds them to `index`.
     pub fn put_cohorts(&mut self, muster: Option<Muster>, index: &mut Index) -> Result<()> {
+        index.cohort_tags = muster.as_ref().map(|it| it.tags);
         let Some((censuses, ranks)) = muster.and_then(Muster::finish) else { return Ok(()) };
         for census in censuses {
             let (number, periods) = (index.tiers.len(), census.periods);

@@ -8,13 +8,13 @@
 //! when a replica is lost, the panels that cover whole sites or fleets hardly notice.
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ColumnType, TimeRange};
+use trefoil_model::{ColumnSet, ColumnType, TimeRange};
 
 use super::cached::Part;
 use super::census::Census;
 use super::page::PAGE_RANKS;
 use super::{Extent, Periods, Ranks};
-use crate::series::{Dictionary, Ranking, SeriesGrouping};
+use crate::series::{Dictionary, Ranking};
 
 /// The lengths of cohorts' periods in a segment, in microseconds. Each divides the next.
 pub const COHORT_PERIODS: [i64; 4] = [10_000_000, 60_000_000, 300_000_000, 3_600_000_000];
@@ -73,6 +73,8 @@ impl Part for Places {
 
 /// The tiers of cohorts that a segment is to have, as its rows come.
 pub struct Muster {
+    /// Those in which the series of a cohort agree.
+    pub tags: ColumnSet,
     /// Its series are the leaders, and every other series has its leader's rank.
     ranks: Ranks,
     /// The finest first. That one takes the rows.
@@ -82,14 +84,13 @@ pub struct Muster {
 impl Muster {
     /// For so many `rows` of some series in `time`, unless no tier of these `lengths` is worth having.
     pub fn new(
-        (dictionary, ranking): (&Dictionary, &Ranking),
+        (dictionary, ranking, tags): (&Dictionary, &Ranking, ColumnSet),
         series: &[u32],
         (time, rows): (TimeRange, u64),
         (types, lengths): (&[ColumnType], &[i64]),
     ) -> Option<Self> {
         let all = dictionary.read();
-        let leaders: Vec<u32> =
-            series.iter().map(|&id| all.leader(SeriesGrouping::Cohort, id)).collect();
+        let leaders = Vec::from_iter(series.iter().copied().map(all.cohort_leader(tags)));
         drop(all);
         let mut leads = vec![false; ranking.len()];
         leaders.iter().for_each(|&leader| leads[leader as usize] = true);
@@ -101,7 +102,7 @@ impl Muster {
         let open = |periods: Periods| Census::new(periods, ranks.series.len(), types);
         let chosen = choose((time, rows), series.len(), ranks.series.len(), (types.len(), lengths));
         let censuses: Vec<Census> = chosen.into_iter().map(open).collect();
-        (!censuses.is_empty()).then_some(Self { ranks, censuses })
+        (!censuses.is_empty()).then_some(Self { tags, ranks, censuses })
     }
 
     /// Those of the finest tier.

@@ -357,6 +357,7 @@ pub(crate) fn empty_index(outline: &Outline, values: usize) -> Index {
         blocks: Blocks::default(),
         series: Tier { number: 0, ranks: series.len() as u32, periods: outline.periods },
         cohorts: Vec::new(),
+        cohort_tags: None,
         tiers: Vec::new(),
         cached: Default::default(),
     }

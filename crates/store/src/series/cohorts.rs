@@ -9,11 +9,12 @@
 //! set for one of the leader's, and need know nothing else about it.
 
 use std::hash::{BuildHasher, Hash, Hasher};
+use std::sync::OnceLock;
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use trefoil_model::Table;
+use trefoil_model::ColumnSet;
 
 use super::stems::Stems;
 
@@ -21,20 +22,31 @@ use super::stems::Stems;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SeriesGrouping {
     Stem,
-    Cohort,
+    /// Those that agree in these tags.
+    Cohort(ColumnSet),
 }
 
-impl SeriesGrouping {
-    /// Whether all the series of a set have the same value in this column, which is a tag.
-    pub fn keeps(self, table: &Table, column: usize) -> bool {
-        let leads = |order: &[usize]| {
-            order.iter().take_while(|&&other| other != table.time).any(|&other| other == column)
-        };
-        match self {
-            Self::Stem => table.tags.last() != Some(&column),
-            Self::Cohort => {
-                table.shard_by.contains(&column) || table.layouts.iter().any(|it| leads(&it.order))
-            }
+/// The cohorts by each set of tags that has been asked about. There is more than one only if the table's layouts
+/// have changed, since each file keeps the cohorts that it was written with.
+#[derive(Default)]
+pub struct AllCohorts(OnceLock<Box<(ColumnSet, Option<Cohorts>, Self)>>);
+
+impl AllCohorts {
+    /// Those by `kept`, which are some of the table's `tags`. None if they are all, and each series is on its own.
+    pub fn by(&self, kept: ColumnSet, tags: &[usize], stems: &Stems) -> Option<&Cohorts> {
+        let (own, cohorts, others) = &**self.0.get_or_init(|| {
+            let some = Vec::from_iter((0..tags.len()).filter(|&tag| kept.contains(tags[tag])));
+            let cohorts = (some.len() < tags.len()).then(|| Cohorts::of(stems, &some));
+            Box::new((kept, cohorts, Self::default()))
+        });
+        if *own == kept { cohorts.as_ref() } else { others.by(kept, tags, stems) }
+    }
+
+    /// Takes in the next series.
+    pub fn add(&mut self, stems: &Stems, id: u32) {
+        if let Some((_, cohorts, others)) = self.0.get_mut().map(|it| &mut **it) {
+            cohorts.iter_mut().for_each(|cohorts| cohorts.add(stems, id));
+            others.add(stems, id);
         }
     }
 }
@@ -54,16 +66,9 @@ pub struct Cohorts {
 }
 
 impl Cohorts {
-    /// The positions of the tags that they keep, unless that is all.
-    pub fn tags_of(table: &Table) -> Option<Vec<usize>> {
-        let is_kept = |&tag: &usize| SeriesGrouping::Cohort.keeps(table, table.tags[tag]);
-        let tags: Vec<usize> = (0..table.tags.len()).filter(is_kept).collect();
-        (tags.len() < table.tags.len()).then_some(tags)
-    }
-
     /// Those of all the series so far.
     #[cold]
-    pub fn of(stems: &Stems, kept: &[usize]) -> Self {
+    fn of(stems: &Stems, kept: &[usize]) -> Self {
         let tags = Vec::from_iter(kept.iter().copied().filter(|&tag| tag < stems.width()));
         let (keeps_last, leaders) = (tags.len() < kept.len(), Vec::with_capacity(stems.len()));
         let (like_stems, by_codes, hasher, by_last) = Default::default();
@@ -74,7 +79,7 @@ impl Cohorts {
 
     /// Takes in the next series.
     #[inline]
-    pub fn add(&mut self, stems: &Stems, id: u32) {
+    fn add(&mut self, stems: &Stems, id: u32) {
         let (stem, last) = stems.series()[id as usize];
         if stem as usize == self.like_stems.len() {
             self.add_stem(stems, id);

@@ -25,7 +25,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, DictionaryArray, Int64Array, StringViewArray, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::error::ArrowError;
-use cohorts::Cohorts;
+use cohorts::AllCohorts;
 pub use cohorts::SeriesGrouping;
 use foldhash::{HashMap, HashSet};
 pub use handle::{Handle, Reading};
@@ -36,7 +36,7 @@ pub use ranking::Ranking;
 pub use selection::{ListedSelection, SelectedRanks, Selection};
 use stems::{Stems, UNKNOWN};
 use trefoil_exact::Digest;
-use trefoil_model::{ColumnType, Result, Rows, Table, Tag, TagColumn};
+use trefoil_model::{ColumnSet, ColumnType, Result, Rows, Table, Tag, TagColumn};
 
 /// The rows whose new series are added at a time. Readers wait for that long.
 const TILE: usize = 1024;
@@ -75,9 +75,9 @@ pub struct Dictionary {
 pub struct Series {
     tags: Vec<TagValues>,
     stems: Stems,
-    /// The positions of the tags that a cohort keeps. None if that is all, and each series is on its own.
-    cohort_tags: Option<Vec<usize>>,
-    cohorts: OnceLock<Cohorts>,
+    /// The position of each tag among the table's columns.
+    columns: Vec<usize>,
+    cohorts: AllCohorts,
     /// A hash of each series' tags, which is the same on every replica.
     hashes: OnceLock<Vec<u128>>,
 }
@@ -98,9 +98,9 @@ struct TagValues {
 impl Dictionary {
     pub fn new(table: Arc<Table>) -> Self {
         let tags = table.tags.iter().map(|_| TagValues::default()).collect();
-        let (stems, cohort_tags) = (Stems::new(table.tags.len()), Cohorts::tags_of(&table));
+        let (stems, columns) = (Stems::new(table.tags.len()), table.tags.clone());
         let (cohorts, hashes) = Default::default();
-        let series = RwLock::new(Series { tags, stems, cohort_tags, cohorts, hashes });
+        let series = RwLock::new(Series { tags, stems, columns, cohorts, hashes });
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (rankings, counted) = Default::default();
         Self { id: NEXT_ID.fetch_add(1, Relaxed), table, series, rankings, counted }
@@ -284,13 +284,16 @@ impl Series {
     /// The first series of the set that has this one.
     #[inline]
     pub fn leader(&self, series_grouping: SeriesGrouping, id: u32) -> u32 {
-        match (series_grouping, &self.cohort_tags) {
-            (SeriesGrouping::Stem, _) => self.stems.leader(id),
-            (SeriesGrouping::Cohort, None) => id,
-            (SeriesGrouping::Cohort, Some(tags)) => {
-                self.cohorts.get_or_init(|| Cohorts::of(&self.stems, tags)).leader(id)
-            }
+        match series_grouping {
+            SeriesGrouping::Stem => self.stems.leader(id),
+            SeriesGrouping::Cohort(tags) => self.cohort_leader(tags)(id),
         }
+    }
+
+    /// Gives the first series that agrees with another in these tags.
+    pub fn cohort_leader(&self, tags: ColumnSet) -> impl Fn(u32) -> u32 {
+        let cohorts = self.cohorts.by(tags, &self.columns, &self.stems);
+        move |id| cohorts.map_or(id, |cohorts| cohorts.leader(id))
     }
 
     /// How many distinct values a tag has.
@@ -373,7 +376,7 @@ impl Series {
             tag.counts[code as usize] += 1;
             tag.postings.get_mut().into_iter().for_each(|all| all[code as usize].push(id..id + 1));
         }
-        self.cohorts.get_mut().into_iter().for_each(|cohorts| cohorts.add(&self.stems, id));
+        self.cohorts.add(&self.stems, id);
         let hash = self.hashes.get().map(|_| self.hash_of_tags(id));
         self.hashes.get_mut().into_iter().for_each(|hashes| hashes.extend(hash));
         id

@@ -142,8 +142,8 @@ mod tests {
         let selections = Vec::from_iter(table.tags.iter().map(having));
         let series = dictionary.read();
         let one = |id| {
-            let leaders =
-                [SeriesGrouping::Stem, SeriesGrouping::Cohort].map(|it| series.leader(it, id));
+            let leaders = [SeriesGrouping::Stem, SeriesGrouping::Cohort(table.cohort_tags())]
+                .map(|it| series.leader(it, id));
             (series.hash(id), leaders)
         };
         (selections, Vec::from_iter((0..len as u32).map(one)))

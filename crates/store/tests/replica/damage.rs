@@ -10,8 +10,13 @@ use trefoil_store::{MANIFEST_NAME, Options, Owner, Replica, Scrub, still_to_copy
 
 use crate::model::{Cell, EPOCH, Model, open, position, scan, stage, table};
 
-const OPTIONS: Options =
-    Options { block_rows: 8, buffer_bytes: 1 << 20, segment_bytes: 1 << 20, owner: Owner::NONE };
+const OPTIONS: Options = Options {
+    block_rows: 8,
+    buffer_bytes: 1 << 20,
+    segment_bytes: 1 << 20,
+    owner: Owner::NONE,
+    window: None,
+};
 
 fn new_model() -> Model {
     let columns =
