@@ -74,6 +74,16 @@ def test_a_folder_that_was_killed_opens_with_every_row_and_user(old):
     old.sql("RESTORE TABLE dropped")
 
 
+def test_its_layouts_can_be_changed(old):
+    old.start()
+    trefoil("status", "--wait", "--url", old.url)
+    old.sql("ALTER TABLE readings SET (layouts = 'by_time (time, site), by_region (turbine), by_sensor (site, time)')")
+    query = "SELECT turbine, sum(value), count(*) FROM readings GROUP BY 1 ORDER BY 1"
+    assert old.sql(query, layout="by_time") == old.sql(query, shortcuts="off")
+    old.settle()
+    assert_holds(old, IN_FOLDER)
+
+
 def test_its_rows_can_be_corrected_merged_and_opened_again(old):
     old.start()
     trefoil("status", "--wait", "--url", old.url)

@@ -16,7 +16,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 ///
 /// Unless files were `damaged`, digests that differ are a violation even if they are then repaired.
 pub async fn until_whole(workload: &Workload, patience: Duration, damaged: bool) -> Result<bool> {
-    let recorder = &workload.recorder;
+    let (recorder, _settling) = (&workload.recorder, workload.settling.read().await);
     let mut last = String::new();
     let look = async || {
         match look(workload).await {
@@ -64,6 +64,7 @@ pub async fn until_no_row(
 
 /// Waits, however long it takes, until the catalog serves and every replica is ready.
 pub async fn until_all_ready(workload: &Workload) {
+    let _settling = workload.settling.read().await;
     let is_over = async || {
         let sql = "SELECT node FROM system.replicas WHERE state <> 'ready'";
         ask(workload, 1, "SELECT trefoil_snapshot()").await.is_ok()

@@ -52,6 +52,10 @@ struct Options {
     #[arg(long)]
     changes: bool,
 
+    /// Also keep giving the table other layouts
+    #[arg(long)]
+    layouts: bool,
+
     /// How long to go on for
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     duration: Duration,
@@ -201,6 +205,9 @@ async fn load(
     let mut clients = workload.start().await?;
     if options.changes {
         workload.start_changers(&mut clients, options.patience).await?;
+    }
+    if options.layouts {
+        clients.spawn(workload.clone().keep_changing_layouts());
     }
     faults.await?;
     workload.stop(clients).await?;

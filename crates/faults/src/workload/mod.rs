@@ -3,6 +3,7 @@
 mod changer;
 mod client;
 mod connection;
+mod layouts;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -33,6 +34,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 pub struct Workload {
     pub recorder: Recorder,
     pub table: Table,
+    /// Shared by those who wait for every replica to be ready, which another change of layouts would put off.
+    pub settling: tokio::sync::RwLock<()>,
     seed: u64,
     ballast: u32,
     urls: Mutex<Vec<String>>,
@@ -60,6 +63,7 @@ impl Workload {
         Ok(Arc::new(Self {
             recorder,
             table,
+            settling: Default::default(),
             seed,
             ballast,
             urls: Mutex::new(urls),

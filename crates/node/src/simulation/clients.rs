@@ -185,7 +185,7 @@ impl Clients {
             sleep(up_to(ms(any(&[0, 0, 0, 0, 1500])))).await;
             let number = checker.sent(partitions.iter().map(|&at| Cell::Partition(at)).collect());
             let rows = rows(&entry.table, &partitions, number).expect("they fit the table");
-            let rows = super::parts::gather(&entry.table, rows);
+            let rows = super::parts::gather(rows);
             let outcome = node.cluster.write(&snapshot, entry.id, rows).await.map(drop);
             self.look_for_a_recovery();
             checker.ended(number, outcome)

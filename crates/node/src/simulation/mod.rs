@@ -7,7 +7,7 @@
 //!
 //! In storms of another kind, an operator is `replacing` disks as soon as the cluster says that it is safe.
 //! In a third kind there are `failing_calls` on files too. In a fourth, writes come in `parts`.
-//! In a fifth, whole `zones` are lost.
+//! In a fifth, whole `zones` are lost. In a sixth, tables keep getting other `layouts`.
 //!
 //! | replaced | by |
 //! | --- | --- |
@@ -33,6 +33,7 @@ mod clocks;
 mod failing_calls;
 mod faults;
 mod laggards;
+mod layouts;
 mod machine;
 mod network;
 mod orders;
@@ -140,6 +141,21 @@ fn endure_all(seeds: Range<u64>, prepare: fn(&mut Command)) -> Vec<Result<Tally,
         let threads: Vec<_> = (0..cores).map(|_| scope.spawn(share)).collect();
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
     })
+}
+
+/// Runs storms of one kind, by default with the `usual` seeds. Those must bring about all that is `wanted`.
+fn endure_some(usual: Range<u64>, prepare: fn(&mut Command), wanted: &[&str]) {
+    let seeds =
+        if std::env::var_os("TREFOIL_SEEDS").is_some() { seeds_to_run() } else { usual.clone() };
+    let outcomes = endure_all(seeds, prepare);
+    let failures = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()));
+    failures.iter().for_each(|failure| println!("{failure}"));
+    assert_eq!(failures.len(), 0, "seeds that failed");
+    for &what in wanted {
+        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
+        println!("{times:>9} {what}");
+        assert!(times > 0 || outcomes.len() < usual.clone().count(), "the storms had no {what}");
+    }
 }
 
 fn seeds_to_run() -> Range<u64> {

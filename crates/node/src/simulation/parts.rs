@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use arrow::array::Int64Array;
 use bytes::Bytes;
-use trefoil_model::{Gathered, Rows, Table};
+use trefoil_model::{Gathered, Rows};
 
 use super::weather::any;
-use super::{endure_all, recoveries, seeds_to_run};
+use super::{endure_some, recoveries};
 
 /// Set in a process whose seed is to be such a storm.
 const WANTED: &str = "TREFOIL_SIMULATED_PARTS";
@@ -25,7 +25,7 @@ pub fn are_wanted() -> bool {
 }
 
 /// Takes a receipt and a register for each partition, in turn.
-pub fn gather(table: &Table, rows: Rows) -> Gathered {
+pub fn gather(rows: Rows) -> Gathered {
     if !are_wanted() || rand::random_bool(0.3) {
         return rows.into();
     }
@@ -49,16 +49,7 @@ pub fn gather(table: &Table, rows: Rows) -> Gathered {
 }
 
 fn endure_with(prepare: fn(&mut Command)) {
-    let seeds = if std::env::var_os("TREFOIL_SEEDS").is_some() { seeds_to_run() } else { SEEDS };
-    let outcomes = endure_all(seeds, prepare);
-    let failures = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()));
-    failures.iter().for_each(|failure| println!("{failure}"));
-    assert_eq!(failures.len(), 0, "seeds that failed");
-    for what in ["writes saved", "views within a write"] {
-        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
-        println!("{times:>9} {what}");
-        assert!(times > 0 || outcomes.len() < SEEDS.count(), "the storms had no {what}");
-    }
+    endure_some(SEEDS, prepare, &["writes saved", "views within a write"]);
 }
 
 #[test]

@@ -28,7 +28,7 @@ use crate::report::Report;
 
 /// As fine as tokio's timers.
 const STEP: Duration = Duration::from_millis(1);
-const STORM: Duration = Duration::from_secs(15);
+pub const STORM: Duration = Duration::from_secs(15);
 /// How long a cluster may take to form, or to recover.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -144,6 +144,7 @@ impl World {
         tracing::info!("a storm begins: {:?}, {weather:?}", self.setup);
         *self.weather.lock() = weather;
         self.machines.iter().for_each(|machine| _ = self.spawn(self.keep_watching(machine)));
+        super::layouts::start(self, clients);
         if super::recoveries::are_wanted() {
             super::recoveries::tell(self, clients, weather).await;
             return Some(());
@@ -176,6 +177,7 @@ impl World {
         self.insist("every earlier snapshot", || clients.read_all_again()).await;
         self.insist("equal digests", || self.digests_agree()).await;
         self.insist("three ready replicas of everything", || self.says_it_is_safe()).await;
+        super::layouts::check(self).await;
 
         tracing::info!("every node restarts");
         self.machines.iter().for_each(|machine| machine.crash(&self.checker));

@@ -105,7 +105,7 @@ impl World {
             let snapshot = node.cluster.snapshot(None).await.ok()?;
             let entry = snapshot.catalog.table_at("past", snapshot.stamp)?;
             let rows = rows(&entry.table, &[(0, 0), (0, 1)], 0).expect("they fit the table");
-            let rows = super::parts::gather(&entry.table, rows);
+            let rows = super::parts::gather(rows);
             node.cluster.write(&snapshot, entry.id, rows).await.ok().map(drop)
         };
         clients.on(NodeId(1), write).await

@@ -7,7 +7,7 @@ use rand::prelude::*;
 use trefoil_model::{
     ColumnType, ErrorKind, Filter, Function, Grid, Grouping, Measure, Stamp, Tag, TagSet, TimeRange,
 };
-use trefoil_store::{Cache, Options, Reads, Replica, Scrub, View};
+use trefoil_store::{Arrangement, Cache, Options, Reads, Replica, Scrub, View};
 
 use crate::aggregates::{aggregate, reading, rows};
 use crate::groupings::{by, expected, panel};
@@ -113,6 +113,74 @@ fn rollups_give_the_bits_of_a_scan_whatever_has_happened() {
         rollups += files(dirs[0].path(), "rollup").len();
     }
     assert!(rollups > 20, "there were only {rollups}");
+}
+
+/// Each file keeps the order and the cohorts that it was written with, so a replica comes to hold many kinds.
+#[test]
+fn shortcuts_give_the_bits_of_a_scan_while_layouts_and_cohorts_keep_changing() {
+    use ColumnType::{Float64, Int32, Timestamp};
+    let columns =
+        [("time", Timestamp), ("a", Int32), ("b", Int32), ("c", Int32), ("value", Float64)];
+    let table = table(&columns, 4, &[("x", &["a", "time"])]);
+    let options = Options { block_rows: 100, segment_bytes: 100_000, ..Options::default() };
+    let measures =
+        vec![Measure::of(Function::Sum, 4), Measure::of(Function::Min, 4), Measure::ROWS];
+    for seed in seeds(0..4) {
+        println!("seed {seed}");
+        let (mut model, dir, rng) =
+            (Model::new(&table), tempfile::tempdir().unwrap(), &mut Random::new(seed).rng);
+        let (mut replica, mut now) = (open(dir.path(), &table, 0, &options).unwrap(), 0);
+        let row = |second: i64, series: i64, value: i64| {
+            let key =
+                [EPOCH + (MIDNIGHT + second) * SECOND, series % 2, series / 2 % 3, series / 6];
+            key.map(Cell::Integer)
+                .into_iter()
+                .chain([Cell::double(value as f64 / 10.0)])
+                .collect::<Row>()
+        };
+        for round in 0..12 {
+            let at = |second| (0..36 + round).map(move |id| row(second, id, second * id % 977));
+            model.write(1, &Vec::from_iter((now..now + 900).step_by(10).flat_map(at)));
+            // The first of these replaces a least value.
+            model.write(
+                1,
+                &[0, 7].map(|id| row(rng.random_range(0..=now / 10) * 10, id, round + 1)),
+            );
+            now += 900;
+            model.catch_up(&replica);
+            replica.flush().unwrap();
+            if rng.random_ratio(1, 5) {
+                replica = open(dir.path(), &table, 0, &options).unwrap();
+            }
+
+            let mut layout = table.layouts[0].clone();
+            layout.order.shuffle(rng);
+            replica.defer_sorting(true);
+            replica.rearrange(Arrangement {
+                layout,
+                cohort_tags: (1..3).filter(|_| rng.random()).collect(),
+            });
+            (0..rng.random_range(0..3)).for_each(|_| _ = replica.sort().unwrap());
+            settle(&model, &replica);
+            for tags in [vec![], vec![1], vec![2], vec![1, 2], vec![3]] {
+                let grid =
+                    Some(Grid { width: [600 * SECOND, HOUR][round as usize % 2], origin: 0 });
+                let (stamp, filter, grouping) =
+                    (Stamp(i64::MAX - 1), Filter::default(), by(tags, grid, measures.clone()));
+                let (totals, _) =
+                    aggregate(&replica.view(), stamp, &filter, &grouping, Some(&Cache::new(0)))
+                        .unwrap();
+                assert_eq!(
+                    rows(totals, &table, &grouping),
+                    expected(&model, stamp, &filter, &grouping)
+                );
+            }
+        }
+        assert!(replica.stats().foreign_segments > 0 && !files(dir.path(), "rollup").is_empty());
+        while replica.sort().unwrap() {}
+        assert_eq!(replica.stats().foreign_segments, 0);
+        replica.view().audit().unwrap();
+    }
 }
 
 /// So many series that have reported at these seconds after a midnight, in a replica that has settled.
