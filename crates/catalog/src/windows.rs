@@ -151,10 +151,9 @@ mod tests {
     #[test]
     fn only_a_long_and_sparse_past_gets_longer_windows() {
         let opened = |days: std::ops::Range<i64>, rows, retention: Option<u64>, declared| {
-            let entry = after([
-                create_table("t", 1, retention.map(|days| days * 86_400)),
-                set_window(declared),
-            ]);
+            let retention = Some(retention.map(|days| Duration::from_secs(days * 86_400)));
+            let keep = Change::AlterTable(TABLE, TableChanges { retention, ..Default::default() });
+            let entry = after([create_table("t", 1, None), set_window(declared), keep]);
             let missing = Vec::from_iter(days.map(|day| entry.window_of(day * DAY)));
             in_units(DAY, entry.windows_to_open(&missing, rows, 1000 * DAY + 5))
         };

@@ -35,6 +35,8 @@ fn any_layouts() -> Vec<NamedLayout> {
 
 pub fn start(world: &'static World, clients: Clients) {
     let change = move |node: Arc<RunningNode>| async move {
+        // A storm is too short for many flushes, and only files need sorting.
+        node.cluster.local.running().iter().for_each(|replica| _ = replica.store.flush());
         for &table in node.cluster.catalog().tables.keys() {
             let changes = TableChanges { layouts: Some(any_layouts()), ..TableChanges::default() };
             node.cluster.change(Change::AlterTable(table, changes)).await.ok()?;
