@@ -462,6 +462,7 @@ def test_an_import_waits_for_room_for_its_series(small, tmp_path):
 def test_one_write_to_many_partitions_cannot_take_the_room_for_series_in_each(small):
     node, tags, rows = small.node(1), [f"k{n}" for n in range(20)], np.arange(100_000)
     node.sql(f"CREATE TABLE t (time timestamptz, {', '.join(f'{tag} text' for tag in tags)}, PRIMARY KEY (time, {', '.join(tags)}))")
+    node.sql("ALTER TABLE t SET (time_window = '1 day')")
     # Each of 100 days gets the same 1,000 series, which take 8 MB in each.
     texts = pa.DictionaryArray.from_arrays(pa.array(rows % 1000, pa.int16()), pa.array([f"{n:0120}" for n in range(1000)]))
     data = pa.table({"time": times(rows // 1000 * -86_400_000_000)} | dict.fromkeys(tags, texts))

@@ -13,7 +13,7 @@ use crate::{TableEntry, Window};
 /// The lengths that a window of sparse history may have, in `time_window`s. Each divides the one before.
 const LONGER: [i64; 3] = [512, 64, 8];
 /// The most rows that such a window is expected to get.
-const SPARSE_ROWS: f64 = 4e6;
+const SPARSE_ROWS: f64 = 1e6;
 /// Only a table that has rows in so many `time_window`s is judged. A window is at most so many times
 /// as long as those are together, so that a small sample does not decide for years.
 const LEAST_EVIDENCE: f64 = 16.0;

@@ -99,6 +99,7 @@ pub struct Gathered {
     rows: usize,
     text_bytes: usize,
     spans: Vec<TimeRange>,
+    tag_bytes: usize,
 }
 
 impl Gathered {
@@ -116,6 +117,7 @@ impl Gathered {
             }
         }
         self.rows += rows.len();
+        self.tag_bytes += distinct_tag_bytes(rows);
         Ok(())
     }
 
@@ -139,6 +141,11 @@ impl Gathered {
         self.rows + self.last.as_ref().map_or(0, Rows::len)
     }
 
+    /// About the most memory that the distinct values of the rows' tags take in a replica.
+    pub fn tag_bytes(&self) -> usize {
+        self.tag_bytes + self.last.as_ref().map_or(0, distinct_tag_bytes)
+    }
+
     /// The windows that the rows fall in, oldest first, given the window of each time. It decodes the earlier
     /// parts that span several.
     pub fn windows(&self, window_of: impl Fn(i64) -> TimeRange) -> Result<Vec<TimeRange>> {
@@ -153,6 +160,11 @@ impl Gathered {
         }
         Ok(windows)
     }
+}
+
+fn distinct_tag_bytes(rows: &Rows) -> usize {
+    let values = rows.keys.tags.iter().flat_map(|column| column.dictionary.iter());
+    values.map(|value| super::DISTINCT_TAG_BYTES + 2 * value.text_bytes()).sum()
 }
 
 impl From<Rows> for Gathered {

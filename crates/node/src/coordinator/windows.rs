@@ -14,6 +14,9 @@ use crate::runtime::threads::blocking;
 /// How long before a window ends, at most, the next one is opened.
 const OPEN_AHEAD: Duration = Duration::from_secs(600);
 
+/// All the series of a window are in memory while it is written. So tags that may be new each day count as rows.
+const TAG_BYTES_PER_ROW: usize = 16;
+
 pub(super) struct Opener {
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
@@ -42,9 +45,9 @@ impl Opener {
         let missing =
             Vec::from_iter(windows.iter().copied().filter(|&it| first_gap(&entry, it).is_some()));
         if !missing.is_empty() {
+            let weight = rows.rows() + rows.tag_bytes() / TAG_BYTES_PER_ROW;
             let spanned: f64 = windows.iter().map(|&it| entry.in_time_windows(it).min(1.0)).sum();
-            let new =
-                Box::pin(self.choose(&entry, &missing, rows.rows() as f64 / spanned, now)).await;
+            let new = Box::pin(self.choose(&entry, &missing, weight as f64 / spanned, now)).await;
             entry = Box::pin(self.open(table, &missing, &new, stamp)).await?;
             // One that was there at first may have expired meanwhile.
             if windows.iter().any(|&window| first_gap(&entry, window).is_some()) {
