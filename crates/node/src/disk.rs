@@ -40,7 +40,14 @@ const HEADERS_READ: usize = 20_000;
 /// A data directory that no other process is using.
 pub(crate) struct Disk {
     root: PathBuf,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Disk {
+    /// Closing the file would not do: a process that another thread is just starting shares it, and so the lock.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
 }
 
 impl Disk {
@@ -56,7 +63,7 @@ impl Disk {
                 .error(format!("another node is running on {}", root.display()))
                 .with_hint("Stop it, or give this node a data directory of its own.")
         })?;
-        let disk = Self { root: root.to_owned(), _lock: lock };
+        let disk = Self { root: root.to_owned(), lock };
         remove_dir_if_present(&disk.scratch()).map_err(at_root)?;
         for dir in [disk.scratch(), disk.replicas()] {
             fs::create_dir_all(dir).map_err(at_root)?;
@@ -297,6 +304,13 @@ mod tests {
         // Once a node has used the directory, the folder is its own.
         fs::write(dir.path().join("lock"), "").unwrap();
         assert!(Disk::open(dir.path()).is_ok() && !notes.exists());
+    }
+
+    #[test]
+    fn a_directory_is_free_at_once_although_a_new_process_still_shares_its_lock_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let _inherited = Disk::open(dir.path()).unwrap().lock.try_clone().unwrap();
+        assert!(Disk::open(dir.path()).is_ok());
     }
 
     #[test]
