@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::Until15;
-use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Result, Role, Secret, UserId, Verifier};
+use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Grantee, Result, Role, Secret, UserId, Verifier};
 
 /// Every node holds all users, and saves them with each change to the catalog.
 const MAX_USERS: usize = 10_000;
@@ -136,6 +136,13 @@ impl Users {
                 .error(format!("user \"{name}\" has been dropped, locked or given a new password"))
                 .with_hint("Log in again.")
         })
+    }
+
+    /// Whom a grant or a policy means by a name.
+    pub fn grantee(&self, name: &str) -> Result<Grantee> {
+        let role = Role::ALL.into_iter().find(|it| it.name() == name).map(Grantee::Role);
+        let user = self.get(name).map(|it| Grantee::User(it.id));
+        (name == "public").then_some(Grantee::Public).or(role).or(user).ok_or_else(|| no_such_user(name))
     }
 
     /// Every user, in the order of their names.

@@ -25,6 +25,6 @@ pub use phase::{Phase, PhaseTimes, Stopwatch};
 pub use problems::find_problems;
 pub use recency::Recency;
 pub use report::{NodeReport, NodeStatus, ReplicaStatus};
-pub use rights::require;
+pub use rights::{Clearance, holder, require, require_on};
 pub use service::{EngineOptions, QueryService, STACK_BYTES, WorkerUsage};
 pub use settings::{Distribute, Settings};

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::Redefinition;
-use trefoil_model::{Client, Conventions, InventoryItem, SnapshotId};
+use trefoil_catalog::{Catalog, Redefinition};
+use trefoil_model::{Client, Conventions, ErrorKind, InventoryItem, Result, SnapshotId, Stamp};
 use trefoil_router::Policy;
 
-use crate::{Recency, Snapshot};
+use crate::{Clearance, Recency, Snapshot};
 
 /// The settings that a query runs under.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,9 +44,39 @@ pub struct Settings {
     pub uncommitted: Vec<Redefinition>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
+    /// What that client may read.
+    pub clearance: Clearance,
+    /// The version of the catalog that says so, and the stamp of its last change.
+    pub cleared_at: (u64, Stamp),
 }
 
 impl Settings {
+    /// Whether its clearance was worked out from this catalog.
+    pub fn is_cleared_by(&self, catalog: &Catalog) -> bool {
+        self.cleared_at == (catalog.version, catalog.changed)
+    }
+
+    /// Brings its clearance up to date.
+    pub fn clear_by(&mut self, catalog: &Catalog) {
+        if let Some(clearance) = self.newer_clearance(catalog) {
+            (self.clearance, self.cleared_at) = (clearance, (catalog.version, catalog.changed));
+        }
+    }
+
+    /// Fails if its clearance is not the one that a catalog gives, which has come with a statement's snapshot.
+    pub fn check_clearance(&self, catalog: &Catalog) -> Result<()> {
+        if self.newer_clearance(catalog).is_none_or(|it| it == self.clearance) {
+            return Ok(());
+        }
+        let error = ErrorKind::Conflict.error("the user's rights changed as the statement began");
+        Err(error.with_hint("Send it again."))
+    }
+
+    fn newer_clearance(&self, catalog: &Catalog) -> Option<Clearance> {
+        let client = self.client.as_ref().filter(|_| !self.is_cleared_by(catalog))?;
+        Some(Clearance::of(catalog, client))
+    }
+
     /// A snapshot as the connection sees it.
     pub fn view(&self, snapshot: Snapshot) -> Snapshot {
         snapshot.with_uncommitted(&self.uncommitted)
@@ -83,6 +113,8 @@ impl Default for Settings {
             inventory: Vec::new(),
             uncommitted: Vec::new(),
             client: None,
+            clearance: Clearance::default(),
+            cleared_at: Default::default(),
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct Declaration {
     pub columns: BTreeMap<usize, Option<Declared>>,
     /// From `COMMENT ON`.
     pub comment: Option<String>,
+    /// Its grants and row policies.
+    pub rights: Arc<crate::Rights>,
 }
 
 /// What tells a table's rows apart.

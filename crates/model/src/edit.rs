@@ -11,6 +11,8 @@ use crate::{Column, Declared, ErrorKind, Result, Table, TableChanges, TableKind,
 pub enum Edit {
     /// Gives it this schema and this name.
     Move(String, String),
+    /// Changes who may do what with it.
+    Rights(crate::RightsEdit),
     /// Sets options.
     Options(TableChanges),
     /// Adds a stored column that SQL does not see yet. A transaction can write to it before it commits.
@@ -46,6 +48,9 @@ impl Table {
         let mut table = self.clone();
         match edit {
             Edit::Move(schema, name) => table = self.moved(schema, name),
+            Edit::Rights(edit) => {
+                Arc::make_mut(&mut Arc::make_mut(&mut table.declaration).rights).edit(edit)?;
+            }
             Edit::Options(changes) => table = self.altered(changes)?,
             Edit::Reserve(column) if self.column(&column.name).is_some() => {
                 return Err(self.has_column_already(&column.name));

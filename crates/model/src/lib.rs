@@ -18,6 +18,7 @@ mod inventory;
 mod name;
 mod problem;
 mod report;
+mod rights;
 mod rows;
 mod sharding;
 mod stamp;
@@ -49,6 +50,7 @@ pub use problem::{Problem, Severity};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };
+pub use rights::{Grantee, Holder, Policy, Privilege, Rights, RightsEdit, Scope};
 pub use rows::{
     Assignment, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Expectation, Gathered, Keys,
     MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, Nulls, OnConflict,

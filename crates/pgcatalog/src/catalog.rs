@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use trefoil_model::{
+use trefoil_model::{Holder, 
     Declared, ErrorKind, FIRST_USER, NAME_BYTES, Result, Role, TEMPORARY, Table, TableId,
     TableKind, View, cut_name,
 };
@@ -142,6 +142,10 @@ impl Relation {
     /// Whether it is a user's table.
     pub fn takes_rows(&self) -> bool {
         self.kind == Kind::Table && self.table.is_some()
+    }
+
+    pub fn has_row_security(&self) -> bool {
+        self.kind == Kind::Table && self.table.as_ref().is_some_and(|it| it.declaration.rights.has_row_security)
     }
 
     pub fn has_key(&self) -> bool {
@@ -424,6 +428,12 @@ impl Catalog {
             Object::Role => self.roles().find(|it| it.0 == oid).map(|it| quote(it.1)),
         };
         name.unwrap_or_else(|| oid.to_string())
+    }
+
+    /// The user with a name, as rights know it.
+    pub fn holder(&self, name: &str) -> Option<Holder<'_>> {
+        let user = self.database.users.iter().find(|user| user.name == name)?;
+        Some(Holder { name: &user.name, id: user.id, role: self.strongest_role(name) })
     }
 
     /// The strongest role that a user or a role has.

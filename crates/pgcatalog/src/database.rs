@@ -81,6 +81,8 @@ pub struct Activity {
 pub struct User {
     /// Its name.
     pub name: String,
+    /// What grants and policies know it by.
+    pub id: trefoil_model::UserId,
     /// The roles that it has been granted.
     pub roles: Vec<Role>,
     /// Whether it may log in now.

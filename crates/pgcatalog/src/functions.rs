@@ -1,6 +1,6 @@
 //! The functions that describe the catalog's objects and the connection, such as `format_type`.
 
-use trefoil_model::{ErrorKind, Result, Role};
+use trefoil_model::{Privilege, ErrorKind, Result, Role};
 
 use crate::catalog::{Catalog, Kind, name_parts, quote};
 use crate::contents::procedures::{PROCEDURES, Procedure};
@@ -140,11 +140,13 @@ static OF_THE_CATALOG: &[Function] = functions! {
         give(procedure(given).map(names).map(|names: Vec<_>| names.join(", ")))
     };
 
-    "has_table_privilege has_any_column_privilege has_schema_privilege has_database_privilege
+    "has_table_privilege has_any_column_privilege" ("text text text?") -> "bool" =
+        |given, catalog| has_table_privilege(given, 3, catalog);
+    "has_schema_privilege has_database_privilege
      has_function_privilege has_type_privilege has_tablespace_privilege has_sequence_privilege"
         ("text text text?") -> "bool" = |given, catalog| has_privilege(given, 3, catalog);
     "has_column_privilege" ("text text text text?") -> "bool" =
-        |given, catalog| has_privilege(given, 4, catalog);
+        |given, catalog| has_table_privilege(given, 4, catalog);
     "pg_has_role" ("text text text?") -> "bool" = |given, catalog| {
         let (Some(user), Some(role)) = (subject(given, 3, catalog)?, given[given.len() - 2].non_null())
         else {
@@ -238,12 +240,25 @@ fn subject(given: &[Value], full: usize, catalog: &Catalog) -> Result<Option<Str
     }
 }
 
+/// The table comes after the user, if that is given.
+fn has_table_privilege(given: &[Value], full: usize, catalog: &Catalog) -> Result<Value> {
+    let Some(user) = subject(given, full, catalog)? else { return Ok(Value::Null) };
+    let oid = catalog.find(Object::Relation, given[given.len() + 1 - full].text())?;
+    let table = catalog.users_relations().find(|it| it.0.oid == oid).map(|it| it.1);
+    let wanted = given[given.len() - 1].text().split(',');
+    let mut wanted = wanted.filter_map(|it| Privilege::named(it.trim()));
+    match table.zip(catalog.holder(&user)) {
+        Some((table, user)) if wanted.any(|it| table.declaration.rights.allow(user, it)) => give(true),
+        _ => has_privilege(given, full, catalog),
+    }
+}
+
 /// Roles apply to all objects alike, so the object is not looked at.
 fn has_privilege(given: &[Value], full: usize, catalog: &Catalog) -> Result<Value> {
     let Some(user) = subject(given, full, catalog)? else { return Ok(Value::Null) };
     let needed = |privilege: &str| match &*privilege.trim().to_lowercase() {
         "select" | "usage" | "connect" | "execute" => Role::Reader,
-        "insert" => Role::Writer,
+        "insert" | "update" | "delete" | "truncate" => Role::Writer,
         _ => Role::Admin,
     };
     let (held, mut wanted) =

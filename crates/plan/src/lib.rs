@@ -29,6 +29,7 @@ pub(crate) mod origin;
 pub mod pg_catalog;
 mod rounds;
 pub mod size;
+pub mod scope;
 pub mod statement;
 pub mod subqueries;
 pub mod system;

@@ -28,7 +28,7 @@ use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_catalog::TableEntry;
-use trefoil_cluster::{Settings, Snapshot};
+use trefoil_cluster::{Clearance, Settings, Snapshot};
 use trefoil_model::{
     Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, View, ViewSource,
 };
@@ -99,6 +99,7 @@ pub struct Planner<'a> {
     settings: Option<&'a Settings>,
     /// How dates and names are read.
     pub conventions: Conventions,
+    clearance: Clearance,
     /// Whether the plan is for a template, and so must not depend on the snapshot's time.
     is_generic: bool,
     /// Whether the plan will be run, so that subqueries which can fail need guards.
@@ -128,6 +129,7 @@ impl<'a> Planner<'a> {
             snapshot,
             settings: None,
             conventions: Conventions::default(),
+            clearance: Clearance::default(),
             is_generic: false,
             is_to_run: true,
             aliases,
@@ -141,12 +143,13 @@ impl<'a> Planner<'a> {
 
     /// The same planner, for a plan that only one connection will use.
     pub fn for_connection(self, settings: &'a Settings) -> Self {
-        Self { settings: Some(settings), conventions: settings.conventions, ..self }
+        Self { settings: Some(settings), is_generic: false, ..self.generic(settings) }
     }
 
     /// The same planner, for a text with blanks, whose plan many queries will use.
-    pub fn generic(self, conventions: Conventions) -> Self {
-        Self { is_generic: true, conventions, ..self }
+    pub fn generic(self, settings: &Settings) -> Self {
+        let (conventions, clearance) = (settings.conventions, settings.clearance.clone());
+        Self { is_generic: true, conventions, clearance, ..self }
     }
 
     /// The same planner, for a plan that is only looked at.
@@ -252,6 +255,7 @@ impl<'a> Planner<'a> {
                 && let Some(entry) = catalog.table_in(schema, name.table(), *stamp)
             {
                 let entry = entry.as_of(*stamp);
+                self.clearance.check_may_name(&entry).map_err(into_datafusion)?;
                 self.named.borrow_mut().may_be_hidden |=
                     name.schema().is_none() && path.may_hide(schema);
                 self.note_source(written, &entry.table, by_position);

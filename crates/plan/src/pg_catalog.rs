@@ -36,6 +36,7 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
     let columns = |&name: &&'static str| Some((name, system.table(name, Some(snapshot))?.schema()));
     let users = catalog.users.iter().map(|(name, user)| User {
         name: name.into(),
+        id: user.id,
         roles: user.roles.iter().copied().collect(),
         can_login: user.can_login,
         connection_limit: user.connection_limit,

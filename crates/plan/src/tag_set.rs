@@ -5,7 +5,7 @@
 
 use std::ops::Bound;
 
-use trefoil_model::{Tag, TagSet};
+use trefoil_model::{Tag, TagRange, TagSet};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Cut {
@@ -42,6 +42,18 @@ impl Intervals {
     pub fn points(tags: impl IntoIterator<Item = Tag>) -> Self {
         let point = |tag: Tag| (Cut::At(tag.clone(), Side::Before), Cut::At(tag, Side::After));
         Self::new(tags.into_iter().map(point))
+    }
+
+    pub fn of_ranges<'a>(ranges: impl IntoIterator<Item = &'a TagRange>) -> Self {
+        let cut = |bound: &Bound<Tag>, including, excluding, open| match bound {
+            Bound::Included(tag) => Cut::At(tag.clone(), including),
+            Bound::Excluded(tag) => Cut::At(tag.clone(), excluding),
+            Bound::Unbounded => open,
+        };
+        use Side::{After, Before};
+        Self::new(ranges.into_iter().map(|(low, high)| {
+            (cut(low, Before, After, Cut::Bottom), cut(high, After, Before, Cut::Top))
+        }))
     }
 
     /// All text that starts with `prefix`.
@@ -103,6 +115,7 @@ mod tests {
         fn sets_combine_as_their_members_do(a in intervals(), b in intervals(), value in 0..8i64) {
             let has = |set: Intervals| TagSet::from(set).contains(&Tag::Integer(value));
             let (in_a, in_b) = (has(a.clone()), has(b.clone()));
+            prop_assert_eq!(&Intervals::of_ranges(&TagSet::from(a.clone()).0), &a);
             prop_assert_eq!(has(a.clone().complement()), !in_a);
             prop_assert_eq!(has(a.clone().union(b.clone())), in_a || in_b);
             prop_assert_eq!(has(a.intersection(b)), in_a && in_b);

@@ -101,8 +101,9 @@ impl Engine {
         let monitor = Arc::new(Monitor::new(cluster.clone(), options.slow_query));
         let queries = Arc::new(Queries::new(cluster.node(), monitor.clone()));
         let audit = Audit::new(cluster.clone());
+        let (viewer, clearance) = Default::default();
         let system =
-            System { cluster: cluster.clone(), queries, audit: audit.clone(), viewer: None };
+            System { cluster: cluster.clone(), queries, audit: audit.clone(), viewer, clearance };
         let (admission, plans) =
             (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
         Ok(Arc::new(Self {
@@ -453,7 +454,7 @@ impl Engine {
         let build = move || {
             let states = engine.states.in_zone(&statement.settings.time_zone).ok()?;
             let planner = Planner::new(&states, &*statement, Some(&snapshot))
-                .generic(statement.settings.conventions);
+                .generic(&statement.settings);
             let template = rehearsal.repeat(&shape, &parameters, &planner).map(Arc::new);
             engine.plans.insert(key, template.clone().map_or(Slot::Unfit, Slot::Ready));
             template

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Phase, Settings, Snapshot};
 use trefoil_model::{Filter, Grouping, PartitionId, Result, Stamp};
+use trefoil_plan::scope::narrowed;
 use trefoil_plan::system::SystemTables;
 use trefoil_router::{Class, Kind};
 use trefoil_scan::route::Route;
@@ -92,6 +93,10 @@ impl Host for Statement {
         Box::pin(async move {
             self.enter(Phase::Routing);
             let is_explained = is_explained || self.run.is_none();
+            self.settings.check_clearance(&self.engine.cluster().catalog())?;
+            let scope = self.settings.clearance.scope(entry.id);
+            let shown = scope.map(|it| narrowed(&entry.table, filter, it)).transpose()?;
+            let filter = shown.as_ref().unwrap_or(filter);
             self.engine
                 .dispatcher
                 .route(entry, (filter, grouping), stamp, &self.settings, is_explained)

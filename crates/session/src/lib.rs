@@ -33,7 +33,7 @@ use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind, Redefinition};
 use trefoil_cluster::{Answer, Snapshot, StaleReadLease, recency};
-use trefoil_model::{Client, Error, ErrorKind, InventoryItem, NodeId, Result, Table, cut_name};
+use trefoil_model::{Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Table, cut_name};
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::Query;
@@ -310,7 +310,7 @@ impl Session {
         self.check_transaction(statement)?;
         self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(Instant::now());
-        let settings = &self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
+        let settings = &self.at_held_snapshot(self.cleared_settings());
         let engine = &self.engine;
         let zone = settings.time_zone.as_str().into();
         let declared = declared.iter().map(|ty| Some(parameters::in_zone(ty.as_ref()?, &zone)));
@@ -369,6 +369,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
+        self.variables.settings.clear_by(&self.engine.cluster().catalog());
         self.check_temporary()?;
         self.truncate_before(statement).await?;
         self.variables.settings.recency.note_arrival(arrived);
@@ -393,6 +394,7 @@ impl Session {
         if access == Access::Read {
             // Its snapshot has brought the catalog up to date, perhaps with a `REVOKE`.
             self.authorize(statement)?;
+            self.variables.settings.check_clearance(&self.engine.cluster().catalog())?;
         }
         Ok(outcome)
     }
@@ -692,14 +694,15 @@ impl Session {
 
     async fn load(&self, table: &TableName) -> Result<Load> {
         self.check_writable()?;
-        let load = self.load_at(self.engine.cluster().snapshot_to_write().await?, table)?;
-        load.with_defaults(self).await
+        let snapshot = self.engine.cluster().snapshot_to_write().await?;
+        self.load_at(snapshot, table, Privilege::Insert)?.with_defaults(self).await
     }
 
-    fn load_at(&self, snapshot: Snapshot, table: &TableName) -> Result<Load> {
+    fn load_at(&self, snapshot: Snapshot, table: &TableName, privilege: Privilege) -> Result<Load> {
         // Every write begins here, with or without a statement, and the catalog is now up to date.
         self.require(Access::Write, || trefoil_sql::statement::writing_to(&table.to_string()))?;
-        Load::begin(self, snapshot, table, self.variables.settings.uncommitted.clone())
+        let load = Load::begin(self, snapshot, table, self.variables.settings.uncommitted.clone())?;
+        self.require_on(load.table(), privilege).map(|_| load)
     }
 
     /// Begins a write to a table that these changes show. Nothing comes of it unless they are made.

@@ -15,7 +15,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_cluster::{Counted, Phase, Settings};
-use trefoil_model::{Deletion, ErrorKind, Result, Table, Tag, stored_name};
+use trefoil_model::{Deletion, ErrorKind, Privilege, Result, Table, Tag, stored_name};
 use trefoil_query::Running;
 use trefoil_scalar::Type;
 use trefoil_sql::Query;
@@ -73,8 +73,8 @@ impl Session {
         statement: &Modification,
         parameters: Vec<ScalarValue>,
     ) -> Result<usize> {
-        let load =
-            self.load_at(self.engine.cluster().snapshot_to_write().await?, &statement.table)?;
+        let snapshot = self.engine.cluster().snapshot_to_write().await?;
+        let load = self.load_at(snapshot, &statement.table, privilege_for(statement))?;
         let (query, columns) = new_rows(statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
         let settings = &self.variables.settings;
@@ -124,7 +124,12 @@ impl Session {
         let entry = self.find_as(&snapshot, &delete.table, Some(Noun::Table))?;
         let (id, table) = (entry.id, &entry.table);
         let settings =
-            Settings { snapshot: Some(snapshot.id()), ..self.variables.settings.clone() };
+            Settings { snapshot: Some(snapshot.id()), ..self.cleared_settings().into_owned() };
+        if self.require_on(table, privilege_for(delete))?.is_some()
+            || settings.clearance.scope(id).is_some()
+        {
+            return Err(ErrorKind::Unsupported.error("each row must be held against the policies"));
+        }
 
         let (mut rows, is_exact) =
             self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;
@@ -183,6 +188,14 @@ impl Session {
             *rows = Deletion::of_nothing();
         }
         Ok(())
+    }
+}
+
+fn privilege_for(statement: &Modification) -> Privilege {
+    match statement.assignments.is_empty() {
+        true if statement.is_truncate => Privilege::Truncate,
+        true => Privilege::Delete,
+        false => Privilege::Update,
     }
 }
 

@@ -2,9 +2,14 @@
 //!
 //! Every statement of every protocol passes [`Session::authorize`]. The user's roles are read from the
 //! node's copy of the catalog each time, so a `REVOKE` or a `DROP USER` reaches open connections.
+//!
+//! That says only whether the user may do such a thing to any table. A write is then held against its own table, and a
+//! query against the connection's [`Clearance`].
 
-use trefoil_cluster::require;
-use trefoil_model::{Client, ErrorKind, FIRST_USER, Result, Role};
+use std::borrow::Cow;
+
+use trefoil_cluster::{Clearance, Settings, holder, require, require_on};
+use trefoil_model::{Client, ErrorKind, FIRST_USER, Privilege, Result, Role, Scope, Table};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
@@ -60,12 +65,25 @@ impl Access {
             Self::Admin | Self::Rescue => Some(Role::Admin),
         }
     }
+
+    /// A grant of any of these, on any table, does instead of the role.
+    fn privileges(self) -> &'static [Privilege] {
+        use Privilege::*;
+        match self {
+            Self::Read => &Privilege::ALL,
+            Self::Write => &[Insert, Update, Delete, Truncate],
+            _ => &[],
+        }
+    }
 }
 
 impl Session {
-    /// Fails unless the user may read the `system` tables, and so whatever else describes the cluster.
+    /// Fails unless the user may read what describes the whole cluster.
     pub fn check_monitoring(&self) -> Result<()> {
-        self.require(Access::Read, || "read the metrics or the console".into())
+        let catalog = self.engine.cluster().catalog();
+        let outcome = require(&catalog, &self.client, Some(Role::Reader))
+            .and_then(|()| Clearance::of(&catalog, &self.client).check_covers_all("monitoring"));
+        self.recorded(outcome, || "read the metrics or the console".into())
     }
 
     /// Fails unless the connection may go on reading from a cursor or a portal that is open.
@@ -100,7 +118,11 @@ impl Session {
     /// Fails unless the user may run this statement now.
     pub(super) fn authorize(&self, statement: &Statement) -> Result<Access> {
         let access = match Access::of(&statement.0, &self.client) {
-            Access::Admin if self.defines_only_temporary(&statement.0) => Access::Write,
+            Access::Admin if self.defines_only_temporary(&statement.0) => {
+                let catalog = self.engine.cluster().catalog();
+                let outcome = require(&catalog, &self.client, Some(Role::Writer));
+                return self.recorded(outcome.map(|()| Access::Write), || statement.summary());
+            }
             access => access,
         };
         self.require(access, || statement.summary()).map(|()| access)
@@ -108,7 +130,34 @@ impl Session {
 
     /// Fails unless the user has this access now. A refusal is recorded, as one of `action`.
     pub(super) fn require(&self, access: Access, action: impl FnOnce() -> String) -> Result<()> {
-        require(&self.engine.cluster().catalog(), &self.client, access.role())
-            .inspect_err(|error| self.engine.audit().denied(&self.client, &action(), error))
+        let catalog = self.engine.cluster().catalog();
+        let outcome = require(&catalog, &self.client, access.role()).or_else(|refusal| {
+            let user = holder(&catalog, &self.client)?;
+            let live = catalog.tables.values().filter(|it| it.dropped.is_none());
+            let mut rights = live.map(|it| &it.table.declaration.rights);
+            let has_one = rights.any(|all| access.privileges().iter().any(|&it| all.allow(user, it)));
+            has_one.then_some(()).ok_or(refusal)
+        });
+        self.recorded(outcome, action)
+    }
+
+    /// Fails unless the user may write to a table in this way. Returns the rows that it may, unless those are all.
+    pub(super) fn require_on(&self, table: &Table, privilege: Privilege) -> Result<Option<Scope>> {
+        let outcome = require_on(&self.engine.cluster().catalog(), &self.client, table, privilege);
+        self.recorded(outcome, || trefoil_sql::statement::writing_to(&table.name))
+    }
+
+    fn recorded<T>(&self, outcome: Result<T>, action: impl FnOnce() -> String) -> Result<T> {
+        outcome.inspect_err(|error| self.engine.audit().denied(&self.client, &action(), error))
+    }
+
+    /// The connection's settings, with the clearance that its user has now.
+    pub(super) fn cleared_settings(&self) -> Cow<'_, Settings> {
+        let catalog = self.engine.cluster().catalog();
+        let mut settings = Cow::Borrowed(&self.variables.settings);
+        if !settings.is_cleared_by(&catalog) {
+            settings.to_mut().clear_by(&catalog);
+        }
+        settings
     }
 }

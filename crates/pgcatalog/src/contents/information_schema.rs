@@ -122,17 +122,3 @@ pub(super) fn constraint_column_usage(rows: &mut Rows, catalog: &Catalog) {
         }
     }
 }
-
-pub(super) fn table_privileges(rows: &mut Rows, catalog: &Catalog) {
-    for (_, table) in &catalog.database.tables {
-        for role in Role::ALL {
-            for privilege in
-                ["SELECT"].into_iter().chain((role >= Role::Writer).then_some("INSERT"))
-            {
-                row!(rows, grantor: FIRST_USER, grantee: role.name(), table_catalog: DATABASE,
-                    table_schema: table.schema(), table_name: table.own_name(), privilege_type: privilege,
-                    is_grantable: "NO", with_hierarchy: "NO");
-            }
-        }
-    }
-}

@@ -4,6 +4,7 @@ mod descriptions;
 mod information_schema;
 pub(crate) mod procedures;
 mod relations;
+mod rights;
 mod server;
 
 use std::rc::Rc;
@@ -91,7 +92,8 @@ pub(crate) fn rows(relation: &Relation, catalog: &Catalog) -> Vec<Row> {
         "key_column_usage" => information_schema::key_column_usage,
         "constraint_column_usage" => information_schema::constraint_column_usage,
         "constraint_table_usage" => information_schema::constraint_table_usage,
-        "table_privileges" | "role_table_grants" => information_schema::table_privileges,
+        "table_privileges" | "role_table_grants" => rights::table_privileges,
+        "pg_policies" => rights::pg_policies,
         _ => |_, _| {},
     };
     fill(&mut rows, catalog);

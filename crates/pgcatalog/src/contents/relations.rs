@@ -20,7 +20,7 @@ pub(super) fn pg_class(rows: &mut Rows, catalog: &Catalog) {
         row!(rows, oid: it.oid, relname: &*it.name, relnamespace: it.schema, relowner: OWNER,
             relam: method, reltuples: -1.0, relhasindex: has_key, relkind: kind,
             relpersistence: if it.is_temporary() { "t" } else { "p" }, relhasrules: it.view().is_some(),
-            relnatts: it.columns.len(), relispopulated: true,
+            relnatts: it.columns.len(), relispopulated: true, relrowsecurity: it.has_row_security(),
             relreplident: if has_key { "d" } else { "n" }, reloptions: it.options().map(array));
     }
 }
@@ -64,7 +64,7 @@ pub(super) fn pg_constraint(rows: &mut Rows, catalog: &Catalog) {
 pub(super) fn pg_tables(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::Table) {
         row!(rows, schemaname: it.schema_name(), tablename: &*it.name, tableowner: FIRST_USER,
-            hasindexes: it.has_key(), hasrules: false, hastriggers: false, rowsecurity: false);
+            hasindexes: it.has_key(), hasrules: false, hastriggers: false, rowsecurity: it.has_row_security());
     }
 }
 

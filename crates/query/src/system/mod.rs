@@ -19,7 +19,7 @@ use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_cluster::{
-    Cluster, MonitorRequest, Selection, Settings, Snapshot, find_problems, require,
+    Clearance, Cluster, MonitorRequest, Selection, Settings, Snapshot, find_problems, require,
 };
 use trefoil_model::{Client, Result, Role, Stamp, UserId};
 use trefoil_plan::system::SystemTables;
@@ -36,13 +36,16 @@ pub(crate) struct System {
     pub audit: Arc<trefoil_cluster::Audit>,
     /// Who is reading. Only admins see the audit log and the queries of others.
     pub viewer: Option<Arc<Client>>,
+    /// It learns nothing of the rows that this keeps from it.
+    pub clearance: Clearance,
 }
 
 impl System {
     /// The tables as the client of these settings may see them.
     pub fn seen_by(&self, settings: &Settings) -> Self {
         let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
-        Self { cluster, queries, audit: self.audit.clone(), viewer: settings.client.clone() }
+        let (viewer, clearance) = (settings.client.clone(), settings.clearance.clone());
+        Self { cluster, queries, audit: self.audit.clone(), viewer, clearance }
     }
 
     /// A check that the viewer is an admin at the moment when it is made.
@@ -61,6 +64,12 @@ impl System {
         }
     }
 
+    /// A check that the viewer may read every row, for a table that describes the whole cluster.
+    fn unrestricted_only(&self, name: &str) -> impl Fn() -> Result<()> + Send + Sync + use<> {
+        let (clearance, what) = (self.clearance.clone(), format!("system.{name}"));
+        move || clearance.check_covers_all(&what)
+    }
+
     /// Gives the one user whose queries the viewer may see at that moment, unless it may see everybody's.
     fn only_own(&self) -> impl Fn() -> Option<UserId> + Send + Sync + use<> {
         let (is_admin, viewer) = (self.admins_only(), self.viewer.clone());
@@ -72,8 +81,9 @@ impl SystemTables for System {
     fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>> {
         let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
         let ((catalog, tables), only) = (self.catalog(snapshot), self.only_own());
+        let of_all = self.unrestricted_only(name);
         Some(match name {
-            "nodes" => computed(replicas::node_columns, move || {
+            "nodes" => guarded(replicas::node_columns, of_all, move || {
                 replicas::nodes(cluster.clone(), catalog.clone())
             }),
             "replicas" => computed(replicas::replica_columns, move || {
@@ -83,13 +93,13 @@ impl SystemTables for System {
                 std::future::ready(replicas::tables(&tables, &catalog))
             }),
             "trash" => {
-                computed(trash::columns, move || trash::trash(cluster.clone(), catalog.clone()))
+                guarded(trash::columns, of_all, move || trash::trash(cluster.clone(), catalog.clone()))
             }
-            "problems" => computed(problems::columns, move || {
+            "problems" => guarded(problems::columns, of_all, move || {
                 let cluster = cluster.clone();
                 async move { find_problems(&*cluster).await }
             }),
-            "clocks" => computed(clocks::columns, move || clocks::clocks(cluster.clone())),
+            "clocks" => guarded(clocks::columns, of_all, move || clocks::clocks(cluster.clone())),
             "queries" => computed(queries::columns, move || {
                 queries::list(queries.clone(), cluster.clone(), only())
             }),
@@ -105,10 +115,10 @@ impl SystemTables for System {
                     MonitorRequest::Slow(Selection::new(&*cluster, only())),
                 )
             }),
-            "memory" => computed(monitoring::memory_columns, move || {
+            "memory" => guarded(monitoring::memory_columns, of_all, move || {
                 rows_of_all(cluster.clone(), MonitorRequest::Memory)
             }),
-            "users" => computed(users::user_columns, move || {
+            "users" => guarded(users::user_columns, of_all, move || {
                 std::future::ready(users::users(&cluster.catalog()))
             }),
             "audit" => guarded(users::event_columns, self.guard("system.audit"), move || {
@@ -138,8 +148,9 @@ impl System {
             Some(snapshot) => (snapshot.catalog.clone(), snapshot.stamp),
             None => (self.cluster.catalog(), Stamp(i64::MAX)),
         };
-        let tables =
-            catalog.tables_at(stamp).filter(|it| it.table.view().is_none()).cloned().collect();
+        let is_listed =
+            |it: &&Arc<TableEntry>| it.table.view().is_none() && self.clearance.covers(it);
+        let tables = catalog.tables_at(stamp).filter(is_listed).cloned().collect();
         (catalog, tables)
     }
 }

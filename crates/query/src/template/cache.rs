@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use trefoil_cluster::{Settings, Snapshot};
+use trefoil_cluster::{Clearance, Settings, Snapshot};
 use trefoil_model::{Conventions, Table};
 use trefoil_resources::{Cache, Share};
 use trefoil_sql::Shape;
@@ -20,6 +20,7 @@ pub(crate) struct Key {
     text: Arc<str>,
     zone: Arc<str>,
     conventions: Conventions,
+    clearance: Clearance,
     /// Without them, joins are not rewritten.
     shortcuts: bool,
     types: Vec<DataType>,
@@ -38,6 +39,7 @@ impl Key {
             text: shape.text.clone(),
             zone,
             conventions: settings.conventions,
+            clearance: settings.clearance.clone(),
             shortcuts,
             types,
             values,
@@ -68,6 +70,7 @@ pub(crate) struct Declaration {
     text: Arc<str>,
     zone: Arc<str>,
     conventions: Conventions,
+    clearance: Clearance,
     /// The types that the client gave its parameters.
     declared: Vec<Option<DataType>>,
 }
@@ -78,6 +81,7 @@ impl Declaration {
             text: shape.text.clone(),
             zone: settings.time_zone.as_str().into(),
             conventions: settings.conventions,
+            clearance: settings.clearance.clone(),
             declared: declared.into(),
         }
     }

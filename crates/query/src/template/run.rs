@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use trefoil_cluster::{Answer, Settings, Snapshot};
+use trefoil_cluster::{Clearance, Answer, Settings, Snapshot};
 use trefoil_dialect::fill::Filler;
 use trefoil_dialect::typing::blanks;
 use trefoil_dialect::{bounded, parameters};
@@ -87,6 +87,7 @@ struct InputKey {
     zone: Arc<str>,
     values: Vec<ScalarValue>,
     partitions: Vec<PartitionId>,
+    clearance: Clearance,
 }
 
 impl RunCaches {
@@ -107,6 +108,7 @@ pub(crate) struct Arguments {
     pub(super) snapshot: Snapshot,
     zone: Arc<str>,
     style: TimeStyle,
+    clearance: Clearance,
     /// Those of the inputs that have run, by their numbers.
     outcomes: Vec<Outcome>,
 }
@@ -127,6 +129,7 @@ impl Arguments {
                 zone: Zone::of_connection(&settings.time_zone)?,
                 order: settings.conventions.date_order,
             },
+            clearance: settings.clearance.clone(),
             outcomes: Vec::new(),
         })
     }
@@ -269,6 +272,7 @@ impl Run<'_> {
             zone: self.arguments.zone.clone(),
             values: values.collect::<Option<_>>()?,
             partitions,
+            clearance: self.arguments.clearance.clone(),
         };
         Some((key, last_write))
     }

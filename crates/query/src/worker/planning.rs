@@ -217,7 +217,7 @@ impl Planning<'_> {
     fn is_constant(&self, admitted: Admitted<'_>, plan: &LogicalPlan) -> bool {
         let is_plain = |shape: &Shape| shape.literals.is_empty() && shape.parameters.is_empty();
         let planner =
-            Planner::new(&self.states, &*self.node, None).generic(self.settings.conventions);
+            Planner::new(&self.states, &*self.node, None).generic(&self.settings);
         self.query.shape.as_ref().is_some_and(is_plain)
             && admitted.wanted == Wanted::Rows
             && table::scans_of(plan).is_empty()
@@ -265,7 +265,7 @@ impl Planning<'_> {
     ) -> Result<Rehearsed> {
         let planner = || {
             Planner::new(&self.states, &*self.node, Some(snapshot))
-                .generic(self.settings.conventions)
+                .generic(&self.settings)
         };
         let Some(draft) = Draft::of(shape, parameters, &planner()) else {
             return Ok(Rehearsed::Unfit);

@@ -3,7 +3,7 @@
 use trefoil_catalog::{Change, Redefinition, TableEntry, table_was_dropped};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{
-    Column, ColumnEdit, Declared, Edit, ErrorKind, Result, TEMPORARY, Table, TableId,
+    Column, ColumnEdit, Declared, Edit, ErrorKind, Result, RightsEdit, TEMPORARY, Table, TableId,
 };
 use trefoil_sql::statement::{Alteration, Noun};
 
@@ -107,6 +107,7 @@ impl Session {
                 check_schema(snapshot, schema)?;
                 Edit::Move(schema.clone(), table.own_name().into())
             }
+            Alteration::RowSecurity(is_on) => Edit::Rights(RightsEdit::RowSecurity(*is_on)),
             Alteration::Options(options) => Edit::Options(options.clone()),
             Alteration::AddColumn { column, if_not_exists } => {
                 let stored = Column { name: table.free_name(&column.name), ty: column.ty.stored() };

@@ -6,6 +6,7 @@
 mod alter;
 mod create;
 mod drop;
+mod grants;
 mod names;
 mod uncommitted;
 
@@ -91,6 +92,7 @@ impl Session {
             Definition::DropSchemas { names, if_exists, cascade } => {
                 drop::schemas(snapshot, names, *if_exists, *cascade)?.into()
             }
+            Definition::Rights(statement) => self.change_rights(snapshot, statement).await?.into(),
             Definition::DropTemporary => unreachable!("it needs no snapshot"),
         };
         self.redefine(changes).await.map(|()| done)

@@ -47,10 +47,10 @@ pub use refusals::Refusals;
 pub use repeat::{Argument, Repeat};
 pub use rounding::{RoundedOff, nanoseconds_in};
 use trefoil_catalog::Redefinition;
-use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require};
+use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
 use trefoil_model::{
     Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
-    OnConflict, PART_BYTES, Result, Role, Rows, Saved, SearchPath, Stamp, Table, TableId,
+    OnConflict, PART_BYTES, Result, Privilege, Scope, Rows, Saved, SearchPath, Stamp, Table, TableId,
     TableKind,
 };
 use trefoil_scalar::TimeStyle;
@@ -360,16 +360,38 @@ impl Load {
         Some((row, builder::in_column(error, &self.table.columns[self.table.time].name)))
     }
 
-    /// Takes a fresh snapshot, in which the table must still have its name, and the user its role.
+    /// Takes a fresh snapshot, in which the table must still have its name, and the user its right.
     async fn refresh(&mut self) -> Result<()> {
         self.snapshot = self.cluster.snapshot_to_write().await?.with_uncommitted(&self.uncommitted);
         self.snapshot_taken = Instant::now();
-        require(&self.snapshot.catalog, &self.client, Some(Role::Writer))?;
         if find_table(&self.snapshot, SearchPath::default(), &self.name)?.0 != self.id {
             let message = format!("table \"{}\" was dropped meanwhile", self.name);
             return Err(ErrorKind::UndefinedTable.error(message));
         }
-        Ok(())
+        self.scope().map(drop)
+    }
+
+    /// The rows that its user may write, unless those are all.
+    fn scope(&self) -> Result<Option<Scope>> {
+        let privilege = match self.on_conflict {
+            OnConflict::UpdateAsRead(..) => Privilege::Update,
+            OnConflict::DeleteAsRead(_) => Privilege::Delete,
+            _ => Privilege::Insert,
+        };
+        let catalog = &self.snapshot.catalog;
+        require_on(catalog, &self.client, &catalog.tables[&self.id].table, privilege)
+    }
+
+    /// Refuses the next rows if the policies keep one of them from its user.
+    fn check_scope(&self, rows: &Rows) -> Result<()> {
+        let Some(scope) = self.scope()? else { return Ok(()) };
+        let tag = |column| self.table.tags.iter().position(|&it| it == column).expect("it is a tag");
+        let is_outside = |&place: &_| !scope.contains(|column| rows.keys.tag(tag(column), place));
+        let Some((_, row)) = off_the_reactor(rows.len(), || rows.keys.rows().find(is_outside)) else {
+            return Ok(());
+        };
+        let message = format!("a row violates the row-level security of table \"{}\"", self.name);
+        Err(self.numbering.locate(ErrorKind::Forbidden.error(message), self.next_row() + row))
     }
 
     /// Waits for the memory for what it holds, and for so many bytes of its source's.
@@ -410,6 +432,7 @@ impl Load {
         let own = self.held.earlier.size() + size_of_val(&self.traces[..]) + keys;
         self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
+        self.check_scope(rows)?;
         let Some((burst, error)) = self.first_bad_time(&rows.keys.times) else { return Ok(()) };
         Err(self.numbering.locate(error, self.next_row() + rows.keys.rows_of(burst).start))
     }

@@ -7,7 +7,7 @@
 use std::fmt::Write;
 
 use trefoil_cluster::{Snapshot, find_table, recency};
-use trefoil_model::{
+use trefoil_model::{Privilege, 
     Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Result, Rounded, Rows,
 };
 use trefoil_resources::Budget;
@@ -192,7 +192,7 @@ impl Request<'_> {
         let known = self.targets.iter().position(|target| target.measurement == point.measurement);
         if known.is_none() {
             let name = TableName::new("public", &point.measurement);
-            let load = self.session.load_at(self.snapshot.clone(), &name)?;
+            let load = self.session.load_at(self.snapshot.clone(), &name, Privilege::Insert)?;
             if load.table.hides(load.table.time) {
                 let message =
                     format!("table \"{name}\" has no time in its key, which a point needs");

@@ -13,6 +13,7 @@ use crate::literal;
 pub enum Alteration {
     Rename(String),
     SetSchema(String),
+    RowSecurity(bool),
     Options(TableChanges),
     AddColumn { column: Declared, if_not_exists: bool },
     Column { name: String, edit: ColumnEdit, if_exists: bool, cascade: bool },
@@ -22,6 +23,9 @@ pub(super) fn parse(lexer: &mut Lexer) -> Result<Alteration> {
     const VERBS: &[&str] =
         &["add", "rename to", "rename", "drop", "alter", "set schema", "set", "reset"];
     let new_name = |lexer: &mut Lexer| Result::<_>::Ok(cut_name(&lexer.name()?).to_owned());
+    if let Some(words) = lexer.any_of(&["enable row level security", "disable row level security"]) {
+        return Ok(Alteration::RowSecurity(words.starts_with("enable")));
+    }
     let verb = lexer.any_of(VERBS).ok_or_else(only_these)?;
     match verb {
         "rename to" => return new_name(lexer).map(Alteration::Rename),

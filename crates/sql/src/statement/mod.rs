@@ -15,6 +15,7 @@ mod named;
 mod objects;
 mod placeholders;
 mod query;
+mod rights;
 mod secrets;
 mod table_name;
 mod trash;
@@ -32,6 +33,7 @@ pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Nam
 pub use objects::{Definition, Noun};
 pub use placeholders::number_placeholders;
 pub use query::parse as parse_query;
+pub use rights::{Alternative, Granted, RightsStatement};
 pub use secrets::{beginning, discreet, redact, without_secrets};
 use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, cut_name};
 pub use values::{Cell, Plain, Values};
@@ -410,6 +412,10 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
             let id = lexer.value()?.parse();
             Command::CancelQuery(id.map_err(|_| start.expected("an id from system.queries"))?)
         }
+        "grant" if rights::is_on_objects(*lexer) => rights::grant(lexer, false)?,
+        "revoke" if rights::is_on_objects(*lexer) => rights::grant(lexer, true)?,
+        "create" if lexer.keywords("policy") => rights::create_policy(lexer)?,
+        "drop" if lexer.keywords("policy") => rights::drop_policy(lexer)?,
         "grant" => users::grant(lexer)?,
         "revoke" => users::revoke(lexer)?,
         "set" => set(lexer)?,

@@ -61,6 +61,7 @@ pub enum Definition {
         name: TableName,
         columns: Vec<String>,
     },
+    Rights(super::RightsStatement),
     /// `DISCARD TEMP`.
     DropTemporary,
 }
@@ -84,6 +85,8 @@ impl Definition {
             | Self::Alter { name, .. }
             | Self::Comment { name, .. } => std::slice::from_ref(name),
             Self::Drop { names, .. } => names,
+            // Only admins change rights, even those on a temporary table.
+            Self::Rights(_) => &[],
             Self::CreateSchema { .. } | Self::DropSchemas { .. } | Self::DropTemporary => &[],
         }
     }
@@ -115,6 +118,7 @@ impl Definition {
             Self::Comment { .. } => "COMMENT",
             Self::CreateSchema { .. } => "CREATE SCHEMA",
             Self::DropSchemas { .. } => "DROP SCHEMA",
+            Self::Rights(statement) => statement.tag(),
             Self::DropTemporary => "DISCARD TEMP",
         }
     }

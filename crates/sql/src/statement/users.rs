@@ -1,8 +1,8 @@
-//! `CREATE USER`, `ALTER USER`, `DROP USER`, `GRANT` and `REVOKE`.
+//! `CREATE USER`, `ALTER USER`, `DROP USER`, and `GRANT` and `REVOKE` of roles.
 
 use trefoil_auth::password;
 use trefoil_catalog::{UserChange, UserEdit};
-use trefoil_model::{Client, Error, ErrorKind, Result, Role};
+use trefoil_model::{Client, ErrorKind, Result, Role};
 
 use super::{Command, all_or, set, setting_name};
 use crate::lexer::{Lexer, Token};
@@ -125,17 +125,10 @@ fn roles(lexer: &mut Lexer) -> Result<Vec<Role>> {
         "reader" | "pg_read_all_data" => Ok(Role::Reader),
         "writer" | "pg_write_all_data" => Ok(Role::Writer),
         "admin" => Ok(Role::Admin),
-        "select" | "insert" | "update" | "delete" | "all" | "usage" | "connect" | "create" => {
-            Err(three_roles(ErrorKind::Unsupported, "rights on single objects are not supported"))
-        }
-        _ => Err(three_roles(ErrorKind::UndefinedObject, "there is no such role")),
+        _ => Err(ErrorKind::UndefinedObject.error("there is no such role").with_hint(
+            "The roles are reader, writer and admin. For one table: GRANT SELECT ON table TO name.",
+        )),
     })
-}
-
-fn three_roles(kind: ErrorKind, message: &str) -> Error {
-    kind.error(message).with_hint(
-        "The roles are reader, writer and admin, and each covers all tables: GRANT reader TO name.",
-    )
 }
 
 fn options(lexer: &mut Lexer) -> Result<(Vec<UserEdit>, Option<Password>)> {
