@@ -14,7 +14,7 @@ use futures::SinkExt;
 use trefoil_auth::Login;
 use trefoil_model::Attempt;
 
-use crate::client::{Client, explain, quoted_list, quoted_name};
+use crate::client::{Client, explain, quoted_list};
 use crate::file_format::{COPY_HEADER, COPY_TRAILER};
 
 /// Well below the 64 MiB that a `COPY` checks whole, even with the longest row at its end.
@@ -60,9 +60,9 @@ impl Loader {
         Ok(Self { client: Client::log_in(&login).await?, login, attempt })
     }
 
-    /// Saves some rows of binary `COPY`, which have these columns, and returns their number.
+    /// Saves some rows of binary `COPY`, which have these columns, and returns their number. `table` is as SQL writes it.
     pub async fn send(&mut self, table: &str, columns: &[String], rows: &Bytes) -> Result<u64> {
-        let into = format!("{} ({})", quoted_name(table), quoted_list(columns));
+        let into = format!("{table} ({})", quoted_list(columns));
         let mut first_failure = None;
         loop {
             self.attempt.number += 1;

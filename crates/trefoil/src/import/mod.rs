@@ -123,7 +123,7 @@ pub async fn run(options: Options) -> Result<()> {
     let (started, mut saved, mut files_saved) = (Instant::now(), 0, 0);
     let sending = async {
         while let Some(batch) = ready.recv().await {
-            let sent = loader.send(name, &batch.columns, &batch.rows).await;
+            let sent = loader.send(&client::quoted_name(name), &batch.columns, &batch.rows).await;
             saved += sent.map_err(|error| locate(error, &batch))?;
             files_saved += usize::from(batch.ends_file);
         }

@@ -3,6 +3,7 @@
 //! Releases compute their own digests differently, so both sides are compared here, by their rows in
 //! binary `COPY`. That also tells what an earlier run has done, so no state is kept anywhere.
 
+use std::collections::HashMap;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
@@ -14,8 +15,7 @@ use trefoil_auth::Login;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::slices::{Slice, Time};
-use crate::client::{Client, explain, quoted_list, quoted_name};
-use crate::definition::Definition;
+use crate::client::{Client, explain, quoted_list};
 use crate::display::count;
 use crate::file_format::COPY_HEADER;
 use crate::loader::{BATCH_BYTES, BadRow, Loader};
@@ -24,6 +24,25 @@ use crate::loader::{BATCH_BYTES, BadRow, Loader};
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(60);
 /// Each costs the sending of its batch.
 const MAX_REFUSED_ROWS: usize = 100;
+
+/// How one table's rows are copied.
+pub struct Transfer {
+    /// As SQL writes it, on either side.
+    pub table: String,
+    pub columns: Vec<String>,
+    /// What the source is asked for to get those.
+    pub selected: String,
+    /// The column that its slices are of, if it is cut into any.
+    pub time: String,
+    /// That of the table on the target, which takes no older row.
+    pub retention: Option<Duration>,
+}
+
+impl Transfer {
+    fn select(&self, what: &str, slice: Slice) -> String {
+        format!("SELECT {what} FROM {} WHERE {}", self.table, slice.condition(&self.time))
+    }
+}
 
 /// What became of some rows.
 #[derive(Default, serde::Serialize)]
@@ -66,6 +85,25 @@ impl Digest {
     }
 }
 
+/// How often the target has each row, by its hash.
+struct Present(HashMap<[u8; 16], u32>);
+
+impl Present {
+    async fn of(client: &Client, query: &str) -> Result<Self> {
+        let (mut counts, mut answer) = (HashMap::new(), pin!(rows_of(client, query).await?));
+        while let Some(rows) = answer.try_next().await? {
+            rows.iter().for_each(|row| *counts.entry(xxh3_128(row).to_le_bytes()).or_default() += 1);
+        }
+        Ok(Self(counts))
+    }
+
+    /// Counts off one such row, if there is one left.
+    fn take(&mut self, row: &[u8]) -> bool {
+        let count = self.0.get_mut(&xxh3_128(row).to_le_bytes());
+        count.filter(|it| **it > 0).map(|it| *it -= 1).is_some()
+    }
+}
+
 /// A connection to each cluster.
 pub struct Copier {
     source: Client,
@@ -79,39 +117,30 @@ impl Copier {
         for client in [&source, &target.client] {
             client.run("SET statement_timeout = 0; SET trefoil.max_staleness = 0").await?;
         }
+        // PostgreSQL then fails, where a policy would hide rows. Trefoil has no such setting, and lists no such table.
+        let _ = source.run("SET row_security = off").await;
         Ok(Self { source, target })
     }
 
-    /// `retention` is that of the table on the target, which takes no older row.
-    pub async fn copy(
-        &mut self,
-        table: &Definition,
-        retention: Option<Duration>,
-        mut slice: Slice,
-    ) -> Result<Outcome> {
+    /// Sends the rows that the target lacks. So a table without a key gets none twice.
+    pub async fn copy(&mut self, transfer: &Transfer, mut slice: Slice) -> Result<Outcome> {
         let mut outcome = Outcome::default();
-        let select = |what: &str, slice: Slice| {
-            let (name, condition) = (quoted_name(&table.name), slice.condition(&table.time));
-            format!("SELECT {what} FROM {name} WHERE {condition}")
-        };
-        if let Some(oldest) = self.oldest_time(retention).await?
+        if let Some(oldest) = self.oldest_time(transfer.retention).await?
             && slice.from < Some(oldest)
         {
             let until = Some(slice.until.map_or(oldest, |it| it.min(oldest)));
-            let query = select("count(*)", Slice { until, ..slice });
+            let query = transfer.select("count(*)", Slice { until, ..slice });
             let counted = self.source.driver().query_one(&query, &[]).await.map_err(explain)?;
             outcome.past_retention = counted.try_get::<_, i64>(0)? as u64;
             slice.from = until;
         }
-        let query = select(&quoted_list(&table.columns), slice);
-        let there = Digest::of(&self.target.client, &query).await?;
-        if there.rows > 0 && there == Digest::of(&self.source, &query).await? {
-            return Ok(Outcome { already_there: there.rows, ..outcome });
-        }
-        let sent = self.send_all(table, &query, &mut outcome.failures).await?;
-        let there = Digest::of(&self.target.client, &query).await?;
+        let of_target = transfer.select(&quoted_list(&transfer.columns), slice);
+        let present = Present::of(&self.target.client, &of_target).await?;
+        let of_source = transfer.select(&transfer.selected, slice);
+        let sent = self.send_all(transfer, &of_source, present, &mut outcome).await?;
+        let there = Digest::of(&self.target.client, &of_target).await?;
         if there == sent {
-            outcome.copied = sent.rows;
+            outcome.copied = sent.rows - outcome.already_there;
         } else {
             outcome.failures.push(format!(
                 "{} rows were sent, but the {} that are there differ from them. If the source has \
@@ -133,12 +162,13 @@ impl Copier {
         Ok(soon.checked_sub_signed(TimeDelta::from_std(retention)?).filter(|it| it.year() >= 1))
     }
 
-    /// Returns the digest of the rows that were saved, and adds to `refusals` why the others were not.
+    /// Returns the digest of the rows that were saved or `present`. The outcome gets the count of the latter, and the refusals.
     async fn send_all(
         &mut self,
-        table: &Definition,
+        transfer: &Transfer,
         query: &str,
-        refusals: &mut Vec<String>,
+        mut present: Present,
+        Outcome { already_there, failures: refusals, .. }: &mut Outcome,
     ) -> Result<Digest> {
         let mut answer = pin!(rows_of(&self.source, query).await?);
         let (mut sent, mut has_ended) = (Digest::default(), false);
@@ -147,12 +177,16 @@ impl Copier {
             while bytes < BATCH_BYTES && !has_ended {
                 let rows = answer.try_next().await?;
                 has_ended = rows.is_none();
-                bytes += rows.iter().flatten().map(Bytes::len).sum::<usize>();
-                batch.extend(rows.into_iter().flatten());
+                let (old, new): (Vec<_>, Vec<_>) =
+                    rows.into_iter().flatten().partition(|row| present.take(row));
+                sent.add(&old);
+                *already_there += old.len() as u64;
+                bytes += new.iter().map(Bytes::len).sum::<usize>();
+                batch.extend(new);
             }
             while !batch.is_empty()
                 && let Err(error) =
-                    self.target.send(&table.name, &table.columns, &batch.concat().into()).await
+                    self.target.send(&transfer.table, &transfer.columns, &batch.concat().into()).await
             {
                 let bad = BadRow::of(&error).filter(|it| it.row < batch.len());
                 let bad = bad.filter(|_| refusals.len() < MAX_REFUSED_ROWS).ok_or(error)?;

@@ -1,25 +1,25 @@
-//! `trefoil migrate`: tables, their options and their rows, from a running cluster of any release.
+//! `trefoil migrate`: tables, their options and their rows, from PostgreSQL or a running cluster of any release.
 //!
 //! It only reads the source, and deletes nothing on the target.
 
 mod copier;
+mod postgres;
 mod slices;
+mod trefoil;
 
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use console::style;
 use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use trefoil_auth::Login;
-use trefoil_model::{FIRST_USER, cut_name};
 
-use self::copier::{Copier, Outcome};
+use self::copier::{Copier, Outcome, Transfer};
 use self::slices::Slice;
 use crate::client::{self, Client};
-use crate::definition::Definition;
 use crate::display::{self, count, counted, harmless};
 
 /// Long enough for an election, or a node's restart.
@@ -28,21 +28,14 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How often progress is printed where no bar can be drawn.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
-const VIEWS: &str = "SELECT table_schema || '.' || table_name FROM information_schema.tables
-    WHERE table_type = 'VIEW' AND table_schema NOT IN ('pg_catalog', 'information_schema', 'system')
-    ORDER BY 1";
-const COMMENTED: &str = "SELECT DISTINCT relname FROM pg_catalog.pg_description
-    JOIN pg_catalog.pg_class c ON c.oid = objoid
-    JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname = 'public' ORDER BY 1";
-const USE_A_BACKUP: &str =
-    "only tables of readings in the schema public are copied; move this one with a backup";
+const CANNOT_LIST: &str = "cannot list the source's tables; is it Trefoil or PostgreSQL?";
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The tables to copy [default: all]
     tables: Vec<String>,
 
-    /// Any node of the cluster to copy from, written as --url is
+    /// The PostgreSQL database, or any node of the cluster, to copy from, written as --url is
     #[arg(long, value_name = "URL", env = "TREFOIL_FROM_URL", hide_env_values = true)]
     from: String,
 
@@ -67,17 +60,32 @@ pub async fn run(Options { tables, from, jobs, client }: Options) -> Result<()> 
     let target = Client::log_in(&migration.target).await.context("the target")?;
     check_is_another(&source, &target).await?;
     let listed = source.records("SELECT * FROM system.tables ORDER BY table_name").await;
-    let listed = listed.context("cannot list the source's tables; is it a cluster of Trefoil?")?;
-    let all = Vec::from_iter(listed.iter().filter_map(|it| it["table_name"].as_str()));
+    let (listed, foreign, others) = match listed {
+        Err(error) if is_missing(&error) => {
+            (Vec::new(), postgres::tables(&source).await.context(CANNOT_LIST)?, postgres::others())
+        }
+        listed => (listed.context(CANNOT_LIST)?, Vec::new(), trefoil::others()),
+    };
+    let own = listed.iter().filter_map(|it| it["table_name"].as_str());
+    let all = Vec::from_iter(own.chain(foreign.iter().map(|it| &*it.name)));
     let named = Vec::from_iter(tables.iter().map(|it| client::without_schema(it)));
     let tables = if named.is_empty() { &all } else { &named };
-    let mut left_behind = never_carried(&source, &listed).await;
+    let mut left_behind = never_carried(&source, others).await;
+    left_behind.extend(trefoil::unlisted(&listed));
 
     let (started, mut reports, mut rows, mut failures) =
         (Instant::now(), Vec::new(), 0, Vec::new());
     for &name in tables {
-        let outcome =
-            migration.copy_table(name, &all, &mut left_behind).await.unwrap_or_else(|error| {
+        let copy = async {
+            let source = Client::log_in(&migration.source).await?;
+            let both = (&source, &Client::log_in(&migration.target).await?);
+            let (transfer, slices) = match foreign.iter().find(|it| it.name == name) {
+                Some(table) => table.prepare(both, &mut left_behind).await?,
+                None => trefoil::prepare(name, &all, both, &mut left_behind).await?,
+            };
+            anyhow::Ok(migration.copy_table(name, &transfer, slices).await)
+        };
+        let outcome = copy.await.unwrap_or_else(|error| {
                 Outcome { failures: vec![format!("{error:#}")], ..Outcome::default() }
             });
         let Outcome { copied, already_there, past_retention, .. } = outcome;
@@ -124,34 +132,10 @@ async fn check_is_another(source: &Client, target: &Client) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a long name by which the target would find the same table as by another of `all` the source's.
-async fn check_stays_apart(name: &str, all: &[&str], target: &Client) -> Result<()> {
-    let twin = all.iter().find(|&&it| it != name && cut_name(it) == cut_name(name));
-    let Some(twin) = twin.filter(|_| cut_name(name) != name) else { return Ok(()) };
-    let query =
-        format!("SELECT 1 FROM system.tables WHERE table_name = {}", client::quoted_text(name));
-    ensure!(
-        !target.run(&query).await?.rows.is_empty(),
-        "a name keeps only 63 bytes, and it shares those with {twin}; export it, and import it under another name"
-    );
-    Ok(())
-}
-
-/// What the source has besides its tables, or does not show of them.
-async fn never_carried(source: &Client, tables: &[Value]) -> Vec<String> {
+/// Which of these `others` the source has besides its tables.
+async fn never_carried(source: &Client, others: Vec<(&str, String)>) -> Vec<String> {
     let mut left_behind = Vec::new();
-    let others = format!("user_name <> '{FIRST_USER}'");
-    for (what, query) in [
-        (
-            "users, who must be created again with their passwords",
-            format!(
-                "SELECT user_name || coalesce(' (' || role || ')', '') FROM system.users WHERE {others}"
-            ),
-        ),
-        ("the trash of the tables", "SELECT DISTINCT table_name FROM system.trash".into()),
-        ("views", VIEWS.into()),
-        ("the comments on", COMMENTED.into()),
-    ] {
+    for (what, query) in others {
         match source.run(&query).await {
             Ok(answer) if answer.rows.is_empty() => {}
             Ok(answer) => {
@@ -163,11 +147,6 @@ async fn never_carried(source: &Client, tables: &[Value]) -> Vec<String> {
             Err(error) => left_behind.push(format!("{what}, which cannot be listed: {error}")),
         }
     }
-    // The release that brought `split_by` brought these two options, which it does not list.
-    if tables.iter().any(|it| it.get("split_by").is_some() && it.get("grains").is_none()) {
-        left_behind
-            .push("grains and trash_retention, if set, which the source does not show".into());
-    }
     left_behind
 }
 
@@ -175,71 +154,15 @@ fn is_missing(error: &anyhow::Error) -> bool {
     error.to_string().contains("(SQLSTATE 42P01)")
 }
 
-/// What a table's columns demand or supply beyond their types. The first release has no list of columns.
-async fn rules_of(client: &Client, table: &Definition) -> Result<Vec<String>> {
-    let query = format!(
-        "SELECT * FROM information_schema.columns WHERE table_schema = 'public' AND table_name = {}",
-        client::quoted_text(&table.name)
-    );
-    let columns = match client.records(&query).await {
-        Err(error) if is_missing(&error) => Vec::new(),
-        columns => columns?,
-    };
-    let mut rules = Vec::new();
-    for column in &columns {
-        let name = column["column_name"].as_str().unwrap_or_default().to_owned();
-        let is_required = column["is_nullable"] == "NO" && !table.is_key(&name);
-        let each = [
-            is_required.then(|| "NOT NULL".to_owned()),
-            column["column_default"].as_str().map(|it| format!("DEFAULT {it}")),
-            column["character_maximum_length"].as_u64().map(|it| format!("varchar({it})")),
-        ];
-        rules.extend(each.into_iter().flatten().map(|rule| format!("{rule} of the column {name}")));
-    }
-    Ok(rules)
-}
-
 impl Migration {
-    async fn copy_table(
-        &self,
-        name: &str,
-        all: &[&str],
-        left_behind: &mut Vec<String>,
-    ) -> Result<Outcome> {
-        let (source, target) =
-            (Client::log_in(&self.source).await?, Client::log_in(&self.target).await?);
-        let table = match Definition::read(&source, name).await {
-            Err(error) if name.contains('.') && all.contains(&name) && is_missing(&error) => {
-                bail!(USE_A_BACKUP)
-            }
-            table => table?,
-        };
-        ensure!(!table.time.is_empty(), USE_A_BACKUP);
-        check_stays_apart(name, all, &target).await?;
-        // A writer may fill a table that an admin has made.
-        let made = match Definition::read(&target, name).await {
-            Ok(made) => made,
-            Err(_) => {
-                target.run(&table.create_statement()?).await?;
-                Definition::read(&target, name).await?
-            }
-        };
-        check_same_shape(&table, &made)?;
-        let kept = rules_of(&target, &made).await?;
-        let lost = rules_of(&source, &table).await?.into_iter().filter(|it| !kept.contains(it));
-        left_behind.extend(lost.map(|rule| format!("{rule} in {name}")));
-        let long = table.columns.iter().chain([&table.name]).filter(|it| cut_name(it) != *it);
-        left_behind.extend(long.map(|it| format!("more than 63 bytes of the name {it}")));
-
-        let slices = slices::of_table(&source, &table).await?;
-        let retention = made.options.retention_seconds.map(Duration::from_secs);
+    async fn copy_table(&self, name: &str, table: &Transfer, slices: Vec<Slice>) -> Outcome {
         let progress = RefCell::new(Progress::new(name, slices.iter().map(|it| it.rows).sum()));
         let waiting = RefCell::new(slices.into_iter());
         let take = || waiting.borrow_mut().next();
         let job = async |_| {
             let (mut copier, mut all) = (None, Outcome::default());
             while let Some(slice) = take() {
-                let copied = self.copy_slice(&mut copier, &table, retention, slice).await;
+                let copied = self.copy_slice(&mut copier, table, slice).await;
                 let mut outcome = copied.unwrap_or_else(|error| {
                     // The rest would most likely fail in the same way, each after as long a wait.
                     waiting.take();
@@ -255,15 +178,14 @@ impl Migration {
         let mut all = Outcome::default();
         join_all((0..self.jobs).map(&job)).await.into_iter().for_each(|it| all.add(it));
         progress.borrow().bar.finish_and_clear();
-        Ok(all)
+        all
     }
 
     /// Tries again on new connections after a failure that may pass.
     async fn copy_slice(
         &self,
         kept: &mut Option<Copier>,
-        table: &Definition,
-        retention: Option<Duration>,
+        table: &Transfer,
         slice: Slice,
     ) -> Result<Outcome> {
         let mut first_failure = None;
@@ -273,7 +195,7 @@ impl Migration {
                     Some(copier) => copier,
                     None => Copier::connect(&self.source, &self.target).await?,
                 };
-                let outcome = copier.copy(table, retention, slice).await?;
+                let outcome = copier.copy(table, slice).await?;
                 *kept = Some(copier);
                 Ok(outcome)
             };
@@ -289,22 +211,6 @@ impl Migration {
             }
         }
     }
-}
-
-/// A table that the target has already may have other options, and further values.
-fn check_same_shape(source: &Definition, target: &Definition) -> Result<()> {
-    let shape = |table: &Definition| {
-        let columns = table.columns.iter().zip(&table.types);
-        Vec::from_iter(
-            columns.map(|(name, &ty)| (cut_name(name).to_owned(), ty, table.is_key(name))),
-        )
-    };
-    let there = shape(target);
-    ensure!(
-        source.tags.len() == target.tags.len() && shape(source).iter().all(|it| there.contains(it)),
-        "the target has a table of this name, with other columns or another key"
-    );
-    Ok(())
 }
 
 /// A bar on a terminal, and otherwise a line now and then.

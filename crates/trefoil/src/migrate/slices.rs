@@ -24,14 +24,22 @@ pub struct Slice {
 }
 
 impl Slice {
-    /// As SQL writes it, for a table with this time column.
+    /// All of a table.
+    pub fn whole(rows: u64) -> Self {
+        Self { from: None, until: None, rows }
+    }
+
+    /// As SQL writes it, for a table with this time column. The first slice has the rows without a time.
     pub fn condition(&self, time: &str) -> String {
         let bound = |(operator, bound): (_, Option<Time>)| {
             let bound = bound?.format("%Y-%m-%dT%H:%M:%S%.6fZ");
             Some(format!("{} {operator} '{bound}'", quoted_name(time)))
         };
         let bounds = [(">=", self.from), ("<", self.until)].into_iter().filter_map(bound);
-        bounds.reduce(|from, until| format!("{from} AND {until}")).unwrap_or("true".into())
+        match bounds.reduce(|from, until| format!("{from} AND {until}")) {
+            Some(until) if self.from.is_none() => format!("{until} OR {} IS NULL", quoted_name(time)),
+            bounds => bounds.unwrap_or("true".into()),
+        }
     }
 }
 
@@ -52,14 +60,14 @@ pub async fn of_table(source: &Client, table: &Definition) -> Result<Vec<Slice>>
 }
 
 /// `windows` has the start and the rows of each, in order.
-fn cut(windows: impl IntoIterator<Item = (Time, u64)>, length: Duration) -> Vec<Slice> {
+pub fn cut(windows: impl IntoIterator<Item = (Time, u64)>, length: Duration) -> Vec<Slice> {
     let mut slices = Vec::<Slice>::new();
     for (start, rows) in windows {
         let parts = rows.div_ceil(ROWS_OF_SLICE).max(1) as u32;
         for part in 0..parts {
             let (from, rows) = (start + length / parts * part, rows / u64::from(parts));
             match slices.last_mut() {
-                None => slices.push(Slice { from: None, until: None, rows }),
+                None => slices.push(Slice::whole(rows)),
                 // A dropped table of the same name may have had other windows. Years BC are written otherwise.
                 Some(last) if last.from >= Some(from) || from.year() < 1 => last.rows += rows,
                 Some(last) => {
@@ -69,7 +77,19 @@ fn cut(windows: impl IntoIterator<Item = (Time, u64)>, length: Duration) -> Vec<
             }
         }
     }
-    if slices.is_empty() { vec![Slice { from: None, until: None, rows: 0 }] } else { slices }
+    if slices.is_empty() { vec![Slice::whole(0)] } else { slices }
+}
+
+/// Joins neighbours that are small enough together.
+pub fn joined(mut slices: Vec<Slice>) -> Vec<Slice> {
+    slices.dedup_by(|next, kept| {
+        let fits = kept.rows + next.rows <= ROWS_OF_SLICE;
+        if fits {
+            (kept.until, kept.rows) = (next.until, kept.rows + next.rows);
+        }
+        fits
+    });
+    slices
 }
 
 #[cfg(test)]
@@ -85,5 +105,8 @@ mod tests {
         assert!(slices.iter().map(|it| it.from).eq([None].into_iter().chain(cuts)));
         assert!(slices.iter().map(|it| it.until).eq(cuts.into_iter().chain([None])));
         assert_eq!(cut([], Duration::from_secs(60))[0].condition("t"), "true");
+        let small = cut([1, 2, ROWS_OF_SLICE].into_iter().map(|it| (at(it as i64), it)), Duration::ZERO);
+        let [first, last] = joined(small)[..] else { panic!() };
+        assert_eq!((first.rows, first.until, last.until), (3, last.from, None));
     }
 }
