@@ -539,7 +539,8 @@ def test_slow_clocks_that_lead_a_restore_over_forgotten_stamps_bring_back_no_sna
         node.start(env=slow)
     # Snapshots' numbers leap at a recovery, so only the time shows where the stamps are.
     now = lambda: eventually(lambda: cluster.value("SELECT now()")).timestamp() * 1e6
-    wait_until(lambda: now() > pins[-1], "the stamps have come round again")
+    resumed = now()
+    wait_until(lambda: now() > max(pins[-1], resumed + 1000), "the stamps have come round again")
     for pin in pins:
         assert_pin_is_refused(cluster, pin)
     for node in cluster.nodes:
