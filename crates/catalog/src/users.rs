@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::Until15;
-use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Grantee, Result, Role, Secret, UserId, Verifier};
+use trefoil_model::{
+    Client, Error, ErrorKind, FIRST_USER, Grantee, Result, Role, Secret, UserId, Verifier,
+};
 
 /// Every node holds all users, and saves them with each change to the catalog.
 const MAX_USERS: usize = 10_000;
@@ -142,7 +144,11 @@ impl Users {
     pub fn grantee(&self, name: &str) -> Result<Grantee> {
         let role = Role::ALL.into_iter().find(|it| it.name() == name).map(Grantee::Role);
         let user = self.get(name).map(|it| Grantee::User(it.id));
-        (name == "public").then_some(Grantee::Public).or(role).or(user).ok_or_else(|| no_such_user(name))
+        (name == "public")
+            .then_some(Grantee::Public)
+            .or(role)
+            .or(user)
+            .ok_or_else(|| no_such_user(name))
     }
 
     /// Every user, in the order of their names.

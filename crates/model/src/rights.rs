@@ -159,7 +159,9 @@ impl Rights {
                 let message = format!("a table has at most {MAX_POLICIES} policies");
                 return Err(ErrorKind::TooLarge.error(message));
             }
-            RightsEdit::CreatePolicy(name, it) => _ = self.policies.insert(name.clone(), it.clone()),
+            RightsEdit::CreatePolicy(name, it) => {
+                _ = self.policies.insert(name.clone(), it.clone())
+            }
             RightsEdit::DropPolicy(name) => _ = self.policies.remove(name),
         }
         Ok(())

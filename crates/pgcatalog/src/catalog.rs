@@ -6,8 +6,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use trefoil_model::{Holder, 
-    Declared, ErrorKind, FIRST_USER, NAME_BYTES, Result, Role, TEMPORARY, Table, TableId,
+use trefoil_model::{
+    Declared, ErrorKind, FIRST_USER, Holder, NAME_BYTES, Result, Role, TEMPORARY, Table, TableId,
     TableKind, View, cut_name,
 };
 use trefoil_scalar::Type;
@@ -145,7 +145,8 @@ impl Relation {
     }
 
     pub fn has_row_security(&self) -> bool {
-        self.kind == Kind::Table && self.table.as_ref().is_some_and(|it| it.declaration.rights.has_row_security)
+        self.kind == Kind::Table
+            && self.table.as_ref().is_some_and(|it| it.declaration.rights.has_row_security)
     }
 
     pub fn has_key(&self) -> bool {

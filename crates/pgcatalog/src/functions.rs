@@ -1,6 +1,6 @@
 //! The functions that describe the catalog's objects and the connection, such as `format_type`.
 
-use trefoil_model::{Privilege, ErrorKind, Result, Role};
+use trefoil_model::{ErrorKind, Privilege, Result, Role};
 
 use crate::catalog::{Catalog, Kind, name_parts, quote};
 use crate::contents::procedures::{PROCEDURES, Procedure};
@@ -248,7 +248,9 @@ fn has_table_privilege(given: &[Value], full: usize, catalog: &Catalog) -> Resul
     let wanted = given[given.len() - 1].text().split(',');
     let mut wanted = wanted.filter_map(|it| Privilege::named(it.trim()));
     match table.zip(catalog.holder(&user)) {
-        Some((table, user)) if wanted.any(|it| table.declaration.rights.allow(user, it)) => give(true),
+        Some((table, user)) if wanted.any(|it| table.declaration.rights.allow(user, it)) => {
+            give(true)
+        }
         _ => has_privilege(given, full, catalog),
     }
 }

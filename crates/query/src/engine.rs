@@ -453,8 +453,8 @@ impl Engine {
         let engine = self.clone();
         let build = move || {
             let states = engine.states.in_zone(&statement.settings.time_zone).ok()?;
-            let planner = Planner::new(&states, &*statement, Some(&snapshot))
-                .generic(&statement.settings);
+            let planner =
+                Planner::new(&states, &*statement, Some(&snapshot)).generic(&statement.settings);
             let template = rehearsal.repeat(&shape, &parameters, &planner).map(Arc::new);
             engine.plans.insert(key, template.clone().map_or(Slot::Unfit, Slot::Ready));
             template

@@ -33,7 +33,9 @@ use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind, Redefinition};
 use trefoil_cluster::{Answer, Snapshot, StaleReadLease, recency};
-use trefoil_model::{Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Table, cut_name};
+use trefoil_model::{
+    Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Table, cut_name,
+};
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::Query;

@@ -135,7 +135,8 @@ impl Session {
             let user = holder(&catalog, &self.client)?;
             let live = catalog.tables.values().filter(|it| it.dropped.is_none());
             let mut rights = live.map(|it| &it.table.declaration.rights);
-            let has_one = rights.any(|all| access.privileges().iter().any(|&it| all.allow(user, it)));
+            let has_one =
+                rights.any(|all| access.privileges().iter().any(|&it| all.allow(user, it)));
             has_one.then_some(()).ok_or(refusal)
         });
         self.recorded(outcome, action)

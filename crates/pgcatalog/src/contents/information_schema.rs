@@ -1,6 +1,6 @@
 //! The SQL standard's views of the same tables, columns and keys.
 
-use trefoil_model::{FIRST_USER, Role};
+use trefoil_model::FIRST_USER;
 use trefoil_scalar::Type;
 
 use super::{Rows, row};

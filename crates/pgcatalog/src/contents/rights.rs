@@ -7,7 +7,8 @@ use crate::DATABASE;
 use crate::catalog::Catalog;
 
 pub(super) fn table_privileges(rows: &mut Rows, catalog: &Catalog) {
-    let all_of = |role| Privilege::ALL.map(|it| (role >= it.role()).then_some((Grantee::Role(role), it)));
+    let all_of =
+        |role| Privilege::ALL.map(|it| (role >= it.role()).then_some((Grantee::Role(role), it)));
     for (_, table) in &catalog.database.tables {
         let mut grants = table.declaration.rights.grants.clone();
         grants.extend(Role::ALL.into_iter().flat_map(all_of).flatten());
@@ -33,10 +34,15 @@ pub(super) fn pg_policies(rows: &mut Rows, catalog: &Catalog) {
 }
 
 /// A condition names values of tags, so only admins see the policies of others.
-fn shown<'a>(table: &'a Table, catalog: &Catalog) -> impl Iterator<Item = (&'a String, &'a Policy)> {
+fn shown<'a>(
+    table: &'a Table,
+    catalog: &Catalog,
+) -> impl Iterator<Item = (&'a String, &'a Policy)> {
     let user = catalog.holder(&catalog.database.current_user);
     let policies = table.declaration.rights.policies.iter();
-    policies.filter(move |it| user.is_some_and(|user| user.role == Some(Role::Admin) || it.1.is_for(user)))
+    policies.filter(move |it| {
+        user.is_some_and(|user| user.role == Some(Role::Admin) || it.1.is_for(user))
+    })
 }
 
 /// A user that has been dropped has none.
@@ -44,6 +50,8 @@ fn name_of(grantee: Grantee, catalog: &Catalog) -> Option<&str> {
     match grantee {
         Grantee::Public => Some("public"),
         Grantee::Role(role) => Some(role.name()),
-        Grantee::User(id) => catalog.database.users.iter().find(|it| it.id == id).map(|it| &*it.name),
+        Grantee::User(id) => {
+            catalog.database.users.iter().find(|it| it.id == id).map(|it| &*it.name)
+        }
     }
 }

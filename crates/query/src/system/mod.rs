@@ -92,9 +92,9 @@ impl SystemTables for System {
             "tables" => computed(replicas::table_columns, move || {
                 std::future::ready(replicas::tables(&tables, &catalog))
             }),
-            "trash" => {
-                guarded(trash::columns, of_all, move || trash::trash(cluster.clone(), catalog.clone()))
-            }
+            "trash" => guarded(trash::columns, of_all, move || {
+                trash::trash(cluster.clone(), catalog.clone())
+            }),
             "problems" => guarded(problems::columns, of_all, move || {
                 let cluster = cluster.clone();
                 async move { find_problems(&*cluster).await }

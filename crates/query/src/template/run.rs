@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use trefoil_cluster::{Clearance, Answer, Settings, Snapshot};
+use trefoil_cluster::{Answer, Clearance, Settings, Snapshot};
 use trefoil_dialect::fill::Filler;
 use trefoil_dialect::typing::blanks;
 use trefoil_dialect::{bounded, parameters};

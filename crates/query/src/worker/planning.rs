@@ -216,8 +216,7 @@ impl Planning<'_> {
     /// every client at every time. It does if it is planned just so without a connection and a snapshot.
     fn is_constant(&self, admitted: Admitted<'_>, plan: &LogicalPlan) -> bool {
         let is_plain = |shape: &Shape| shape.literals.is_empty() && shape.parameters.is_empty();
-        let planner =
-            Planner::new(&self.states, &*self.node, None).generic(&self.settings);
+        let planner = Planner::new(&self.states, &*self.node, None).generic(&self.settings);
         self.query.shape.as_ref().is_some_and(is_plain)
             && admitted.wanted == Wanted::Rows
             && table::scans_of(plan).is_empty()
@@ -263,10 +262,8 @@ impl Planning<'_> {
         execution: &mut Execution,
         hands_back: bool,
     ) -> Result<Rehearsed> {
-        let planner = || {
-            Planner::new(&self.states, &*self.node, Some(snapshot))
-                .generic(&self.settings)
-        };
+        let planner =
+            || Planner::new(&self.states, &*self.node, Some(snapshot)).generic(&self.settings);
         let Some(draft) = Draft::of(shape, parameters, &planner()) else {
             return Ok(Rehearsed::Unfit);
         };

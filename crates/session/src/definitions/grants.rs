@@ -37,7 +37,8 @@ impl Session {
                 (vec![entry], RightsEdit::CreatePolicy(name.clone(), policy))
             }
             RightsStatement::DropPolicy { name, on, if_exists } => {
-                let has_it = |it: &TableEntry| it.table.declaration.rights.policies.contains_key(name);
+                let has_it =
+                    |it: &TableEntry| it.table.declaration.rights.policies.contains_key(name);
                 match self.find_as(snapshot, on, None) {
                     Ok(it) if has_it(&it) => (vec![it], RightsEdit::DropPolicy(name.clone())),
                     _ if *if_exists => return Ok(Vec::new()),
@@ -71,11 +72,16 @@ impl Session {
         snapshot: &Snapshot,
     ) -> Result<(Scope, Vec<usize>)> {
         let tag = |name: &String| {
-            table.declared_named(name).ok().filter(|at| table.tags.contains(at)).ok_or_else(too_free)
+            table
+                .declared_named(name)
+                .ok()
+                .filter(|at| table.tags.contains(at))
+                .ok_or_else(too_free)
         };
         let settings =
             Settings { snapshot: Some(snapshot.id()), ..self.variables.settings.clone() };
-        let all = Alternative::all_in(condition, &TableName::new(table.schema(), table.own_name()))?;
+        let all =
+            Alternative::all_in(condition, &TableName::new(table.schema(), table.own_name()))?;
         if all.len() > MAX_ALTERNATIVES {
             let message = format!("a policy joins at most {MAX_ALTERNATIVES} conditions by OR");
             return Err(ErrorKind::TooLarge.error(message).with_hint("Use IN."));
@@ -88,11 +94,14 @@ impl Session {
                     names.iter().try_for_each(|name| tag(name).map(drop))?;
                     // They are those that a DELETE with this condition would mean.
                     let running = self.engine.queries().begin(&query.text, &settings.client);
-                    let rows = self.engine.plan_deletion(running.part(), &query, &[], &settings).await;
+                    let rows =
+                        self.engine.plan_deletion(running.part(), &query, &[], &settings).await;
                     running.finish(rows.as_ref().err());
                     match rows? {
                         (rows, true) if rows.time.is_empty() => {}
-                        (rows, true) if rows.time == TimeRange::default() => scope.0.push(rows.tags),
+                        (rows, true) if rows.time == TimeRange::default() => {
+                            scope.0.push(rows.tags)
+                        }
                         _ => return Err(too_free()),
                     }
                 }

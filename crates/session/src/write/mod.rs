@@ -50,8 +50,8 @@ use trefoil_catalog::Redefinition;
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
 use trefoil_model::{
     Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
-    OnConflict, PART_BYTES, Result, Privilege, Scope, Rows, Saved, SearchPath, Stamp, Table, TableId,
-    TableKind,
+    OnConflict, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Stamp, Table,
+    TableId, TableKind,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
@@ -385,9 +385,11 @@ impl Load {
     /// Refuses the next rows if the policies keep one of them from its user.
     fn check_scope(&self, rows: &Rows) -> Result<()> {
         let Some(scope) = self.scope()? else { return Ok(()) };
-        let tag = |column| self.table.tags.iter().position(|&it| it == column).expect("it is a tag");
+        let tag =
+            |column| self.table.tags.iter().position(|&it| it == column).expect("it is a tag");
         let is_outside = |&place: &_| !scope.contains(|column| rows.keys.tag(tag(column), place));
-        let Some((_, row)) = off_the_reactor(rows.len(), || rows.keys.rows().find(is_outside)) else {
+        let Some((_, row)) = off_the_reactor(rows.len(), || rows.keys.rows().find(is_outside))
+        else {
             return Ok(());
         };
         let message = format!("a row violates the row-level security of table \"{}\"", self.name);

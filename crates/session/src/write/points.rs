@@ -7,8 +7,9 @@
 use std::fmt::Write;
 
 use trefoil_cluster::{Snapshot, find_table, recency};
-use trefoil_model::{Privilege, 
-    Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Result, Rounded, Rows,
+use trefoil_model::{
+    Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Privilege, Result,
+    Rounded, Rows,
 };
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;

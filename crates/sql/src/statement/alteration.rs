@@ -23,7 +23,8 @@ pub(super) fn parse(lexer: &mut Lexer) -> Result<Alteration> {
     const VERBS: &[&str] =
         &["add", "rename to", "rename", "drop", "alter", "set schema", "set", "reset"];
     let new_name = |lexer: &mut Lexer| Result::<_>::Ok(cut_name(&lexer.name()?).to_owned());
-    if let Some(words) = lexer.any_of(&["enable row level security", "disable row level security"]) {
+    if let Some(words) = lexer.any_of(&["enable row level security", "disable row level security"])
+    {
         return Ok(Alteration::RowSecurity(words.starts_with("enable")));
     }
     let verb = lexer.any_of(VERBS).ok_or_else(only_these)?;

@@ -16,7 +16,12 @@ const CURRENT_USER: &[&str] = &["current_user", "current_role", "session_user"];
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "variants and fields are named after their SQL")]
 pub enum RightsStatement {
-    Grant { revokes: bool, privileges: Vec<Privilege>, on: Granted, to: Vec<String> },
+    Grant {
+        revokes: bool,
+        privileges: Vec<Privilege>,
+        on: Granted,
+        to: Vec<String>,
+    },
     CreatePolicy {
         name: String,
         on: TableName,
@@ -24,7 +29,11 @@ pub enum RightsStatement {
         to: Vec<String>,
         condition: String,
     },
-    DropPolicy { name: String, on: TableName, if_exists: bool },
+    DropPolicy {
+        name: String,
+        on: TableName,
+        if_exists: bool,
+    },
 }
 
 /// What a `GRANT` is on.
@@ -110,7 +119,8 @@ pub(super) fn create_policy(lexer: &mut Lexer) -> Result<Command> {
     if lexer.any_of(&["as permissive", "as restrictive"]) == Some("as restrictive") {
         return Err(unsupported("a restrictive policy"));
     }
-    let command = lexer.any_of(&["for all", "for select", "for insert", "for update", "for delete"]);
+    let command =
+        lexer.any_of(&["for all", "for select", "for insert", "for update", "for delete"]);
     let command = command.and_then(|it| Privilege::named(&it["for ".len()..]));
     let to = if lexer.keywords("to") { lexer.list(Lexer::name)? } else { vec!["public".into()] };
     let mut clause = |words| lexer.keywords(words).then(|| in_brackets(lexer)).transpose();

@@ -92,7 +92,8 @@ impl Present {
     async fn of(client: &Client, query: &str) -> Result<Self> {
         let (mut counts, mut answer) = (HashMap::new(), pin!(rows_of(client, query).await?));
         while let Some(rows) = answer.try_next().await? {
-            rows.iter().for_each(|row| *counts.entry(xxh3_128(row).to_le_bytes()).or_default() += 1);
+            rows.iter()
+                .for_each(|row| *counts.entry(xxh3_128(row).to_le_bytes()).or_default() += 1);
         }
         Ok(Self(counts))
     }
@@ -185,8 +186,10 @@ impl Copier {
                 batch.extend(new);
             }
             while !batch.is_empty()
-                && let Err(error) =
-                    self.target.send(&transfer.table, &transfer.columns, &batch.concat().into()).await
+                && let Err(error) = self
+                    .target
+                    .send(&transfer.table, &transfer.columns, &batch.concat().into())
+                    .await
             {
                 let bad = BadRow::of(&error).filter(|it| it.row < batch.len());
                 let bad = bad.filter(|_| refusals.len() < MAX_REFUSED_ROWS).ok_or(error)?;

@@ -85,9 +85,10 @@ pub async fn run(Options { tables, from, jobs, client }: Options) -> Result<()> 
             };
             anyhow::Ok(migration.copy_table(name, &transfer, slices).await)
         };
-        let outcome = copy.await.unwrap_or_else(|error| {
-                Outcome { failures: vec![format!("{error:#}")], ..Outcome::default() }
-            });
+        let outcome = copy.await.unwrap_or_else(|error| Outcome {
+            failures: vec![format!("{error:#}")],
+            ..Outcome::default()
+        });
         let Outcome { copied, already_there, past_retention, .. } = outcome;
         if past_retention > 0 {
             left_behind.push(format!(

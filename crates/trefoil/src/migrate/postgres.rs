@@ -78,16 +78,22 @@ pub async fn tables(source: &Client) -> Result<Vec<Table>> {
 
 /// What the source may have besides its tables, each with a query for the names.
 pub fn others() -> Vec<(&'static str, String)> {
-    let which = |condition| format!("SELECT name FROM ({RELATIONS}) c WHERE {condition} ORDER BY 1");
+    let which =
+        |condition| format!("SELECT name FROM ({RELATIONS}) c WHERE {condition} ORDER BY 1");
     let users = "SELECT rolname FROM pg_roles WHERE rolcanlogin AND rolname <> current_user";
     vec![
         ("users, who must be created again with their passwords and grants", users.into()),
         ("views and foreign tables", which("relkind IN ('v', 'm', 'f')")),
         ("the row policies of", which("oid IN (SELECT polrelid FROM pg_policy)")),
-        ("the triggers of", which("oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal)")),
+        (
+            "the triggers of",
+            which("oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal)"),
+        ),
         (
             "checks, unique constraints and foreign keys of",
-            which("oid IN (SELECT conrelid FROM pg_constraint WHERE contype IN ('c', 'u', 'f', 'x'))"),
+            which(
+                "oid IN (SELECT conrelid FROM pg_constraint WHERE contype IN ('c', 'u', 'f', 'x'))",
+            ),
         ),
     ]
 }
@@ -104,7 +110,8 @@ impl Table {
         left_behind: &mut Vec<String>,
     ) -> Result<(Transfer, Vec<Slice>)> {
         let (columns, name) = (self.columns(source).await?, &self.name);
-        let listing = format!("SELECT * FROM system.tables WHERE table_name = {}", quoted_text(name));
+        let listing =
+            format!("SELECT * FROM system.tables WHERE table_name = {}", quoted_text(name));
         if target.records(&listing).await?.is_empty() {
             self.create(&columns, (source, target), left_behind).await?;
         }
@@ -116,7 +123,8 @@ impl Table {
         for (column, there) in columns.iter().zip(there.columns()) {
             let (Column { name: own, full_type, .. }, new) = (column, there.type_().name());
             if new != column.short_type && new != column.short_type.replace("varchar", "text") {
-                left_behind.push(format!("the type {full_type} of {own} in {name}, which is {new} here"));
+                left_behind
+                    .push(format!("the type {full_type} of {own} in {name}, which is {new} here"));
             }
             selected.push(format!("{}::{new}", quoted_name(own)));
         }
@@ -193,7 +201,8 @@ impl Table {
                 days => format!("{clause} WITH (max_ahead = '{days} days')"),
             });
         }
-        let count = format!("SELECT count(*) FROM (SELECT FROM {table} LIMIT {MOST_KEYED_ROWS} + 1) t");
+        let count =
+            format!("SELECT count(*) FROM (SELECT FROM {table} LIMIT {MOST_KEYED_ROWS} + 1) t");
         if is_usable && number(count).await? <= MOST_KEYED_ROWS {
             return Ok(clause);
         }
@@ -220,10 +229,15 @@ impl Table {
         for Column { name, default, comment, .. } in columns {
             let column = quoted_name(name);
             if let Some(text) = comment {
-                target.run(&format!("COMMENT ON COLUMN {table}.{column} IS {}", quoted_text(text))).await?;
+                target
+                    .run(&format!("COMMENT ON COLUMN {table}.{column} IS {}", quoted_text(text)))
+                    .await?;
             }
             if let Some(it) = default
-                && target.run(&format!("ALTER TABLE {table} ALTER {column} SET DEFAULT {it}")).await.is_err()
+                && target
+                    .run(&format!("ALTER TABLE {table} ALTER {column} SET DEFAULT {it}"))
+                    .await
+                    .is_err()
             {
                 left_behind.push(format!("DEFAULT {it} of the column {name} in {}", self.name));
             }

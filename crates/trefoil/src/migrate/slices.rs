@@ -37,7 +37,9 @@ impl Slice {
         };
         let bounds = [(">=", self.from), ("<", self.until)].into_iter().filter_map(bound);
         match bounds.reduce(|from, until| format!("{from} AND {until}")) {
-            Some(until) if self.from.is_none() => format!("{until} OR {} IS NULL", quoted_name(time)),
+            Some(until) if self.from.is_none() => {
+                format!("{until} OR {} IS NULL", quoted_name(time))
+            }
             bounds => bounds.unwrap_or("true".into()),
         }
     }
@@ -105,7 +107,8 @@ mod tests {
         assert!(slices.iter().map(|it| it.from).eq([None].into_iter().chain(cuts)));
         assert!(slices.iter().map(|it| it.until).eq(cuts.into_iter().chain([None])));
         assert_eq!(cut([], Duration::from_secs(60))[0].condition("t"), "true");
-        let small = cut([1, 2, ROWS_OF_SLICE].into_iter().map(|it| (at(it as i64), it)), Duration::ZERO);
+        let small =
+            cut([1, 2, ROWS_OF_SLICE].into_iter().map(|it| (at(it as i64), it)), Duration::ZERO);
         let [first, last] = joined(small)[..] else { panic!() };
         assert_eq!((first.rows, first.until, last.until), (3, last.from, None));
     }

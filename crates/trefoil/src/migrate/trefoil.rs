@@ -40,7 +40,8 @@ pub fn others() -> Vec<(&'static str, String)> {
 
 /// The release that brought `split_by` brought two options which it does not list with its `tables`.
 pub fn unlisted(tables: &[Value]) -> Option<String> {
-    let hides_some = tables.iter().any(|it| it.get("split_by").is_some() && it.get("grains").is_none());
+    let hides_some =
+        tables.iter().any(|it| it.get("split_by").is_some() && it.get("grains").is_none());
     hides_some.then(|| "grains and trash_retention, if set, which the source does not show".into())
 }
 
@@ -51,31 +52,31 @@ pub async fn prepare(
     (source, target): (&Client, &Client),
     left_behind: &mut Vec<String>,
 ) -> Result<(Transfer, Vec<Slice>)> {
-        let table = match Definition::read(source, name).await {
-            Err(error) if name.contains('.') && all.contains(&name) && is_missing(&error) => {
-                bail!(USE_A_BACKUP)
-            }
-            table => table?,
-        };
-        ensure!(!table.time.is_empty(), USE_A_BACKUP);
-        check_stays_apart(name, all, target).await?;
-        // A writer may fill a table that an admin has made.
-        let made = match Definition::read(target, name).await {
-            Ok(made) => made,
-            Err(_) => {
-                target.run(&table.create_statement()?).await?;
-                Definition::read(target, name).await?
-            }
-        };
-        check_same_shape(&table, &made)?;
-        let kept = rules_of(target, &made).await?;
-        let lost = rules_of(source, &table).await?.into_iter().filter(|it| !kept.contains(it));
-        left_behind.extend(lost.map(|rule| format!("{rule} in {name}")));
-        let long = table.columns.iter().chain([&table.name]).filter(|it| cut_name(it) != *it);
-        left_behind.extend(long.map(|it| format!("more than 63 bytes of the name {it}")));
+    let table = match Definition::read(source, name).await {
+        Err(error) if name.contains('.') && all.contains(&name) && is_missing(&error) => {
+            bail!(USE_A_BACKUP)
+        }
+        table => table?,
+    };
+    ensure!(!table.time.is_empty(), USE_A_BACKUP);
+    check_stays_apart(name, all, target).await?;
+    // A writer may fill a table that an admin has made.
+    let made = match Definition::read(target, name).await {
+        Ok(made) => made,
+        Err(_) => {
+            target.run(&table.create_statement()?).await?;
+            Definition::read(target, name).await?
+        }
+    };
+    check_same_shape(&table, &made)?;
+    let kept = rules_of(target, &made).await?;
+    let lost = rules_of(source, &table).await?.into_iter().filter(|it| !kept.contains(it));
+    left_behind.extend(lost.map(|rule| format!("{rule} in {name}")));
+    let long = table.columns.iter().chain([&table.name]).filter(|it| cut_name(it) != *it);
+    left_behind.extend(long.map(|it| format!("more than 63 bytes of the name {it}")));
 
-        let slices = slices::of_table(source, &table).await?;
-        let retention = made.options.retention_seconds.map(Duration::from_secs);
+    let slices = slices::of_table(source, &table).await?;
+    let retention = made.options.retention_seconds.map(Duration::from_secs);
     let Definition { columns, time, .. } = table;
     let (table, selected) = (client::quoted_name(name), client::quoted_list(&columns));
     Ok((Transfer { table, columns, selected, time, retention }, slices))
@@ -133,4 +134,3 @@ fn check_same_shape(source: &Definition, target: &Definition) -> Result<()> {
     );
     Ok(())
 }
-
