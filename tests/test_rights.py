@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from harness import eventually
+from harness import eventually, trefoil
 from harness.clients import PROTOCOLS, TABLE, WAYS_TO_WRITE
 from test_users import new_user, refused
 
@@ -187,9 +187,9 @@ def test_a_condition_that_could_change_its_meaning_is_refused(secure, maker):
 def test_rights_come_back_from_a_backup_and_do_not_pass_to_a_new_user_of_the_name(secure, maker, tmp_path):
     name, count = maker.name, f"SELECT count(*) FROM {maker.name}"
     restrict(secure, name)
-    secure.sql(f"BACKUP TO '{tmp_path}'")
+    trefoil("backup", "--url", secure.url, "--to", tmp_path / "place")
     secure.sql(f"ALTER TABLE {name} DISABLE ROW LEVEL SECURITY; DROP TABLE {name}")
-    secure.sql(f"RESTORE FROM '{tmp_path}' WITH (table = '{name}')")
+    secure.sql(f"RESTORE FROM '{tmp_path}/place' WITH (table = '{name}')")
     assert eventually(lambda: maker.run("postgres", count)) == [(20,)]
     secure.sql(f"DROP USER {name}; CREATE USER {name} PASSWORD '{maker.password}'")
     with refused("42501"):

@@ -102,3 +102,8 @@ fn unsupported(what: impl std::fmt::Display) -> trefoil_model::Error {
     let what: String = what.to_string().chars().take(100).collect();
     ErrorKind::Unsupported.error(format!("a query of the catalog cannot use {what}"))
 }
+
+/// The short name of the type with an oid, unless that is an array's.
+pub fn type_name(oid: u32) -> Option<&'static str> {
+    types::by_oid(oid.into()).filter(|(_, is_array)| !is_array).map(|(ty, _)| ty.name)
+}

@@ -11,7 +11,6 @@ use trefoil_scalar::{Interval, Numeric, TimeStyle, text, to_array};
 use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed};
 
 use super::encode::DAY;
-use super::request::Reader;
 use super::{spelling, types};
 
 const MAX_ELEMENTS: usize = 1 << 20;
@@ -173,32 +172,17 @@ fn timestamp(ty: &Type, micros: i64) -> ScalarValue {
 fn binary_elements(
     element: &Type,
     bytes: &[u8],
-    mut push: impl FnMut(Option<&[u8]>) -> Result<()>,
+    push: impl FnMut(Option<&[u8]>) -> Result<()>,
 ) -> Result<()> {
-    let mut reader = Reader(bytes);
-    let (dimensions, _has_nulls, oid) = (reader.int()?, reader.int()?, reader.int()?);
-    let (count, first_index) = match dimensions {
-        0 => (0, 1),
-        _ => (reader.int()?, reader.int()?),
-    };
-    if !matches!(dimensions, 0 | 1) || first_index != 1 {
-        let error = ErrorKind::Unsupported.error("an array has one dimension, and starts at 1");
-        return Err(error.with_hint("Send a flat array whose lower bound is 1."));
-    }
     // The bytes of a `real` would pass for an integer. Those of all kinds of text are alike.
-    if let Some(sent) = Type::from_oid(oid as u32).filter(|_| count > 0)
-        && types::arrow(&sent) != types::arrow(element)
-    {
-        let message = format!("a binary array has elements of type {sent}, and not {element}");
-        return Err(ErrorKind::DatatypeMismatch.error(message));
-    }
-    (0..count).try_for_each(|_| push(reader.value()?))?;
-    if count < 0 || !reader.0.is_empty() {
-        return Err(
-            ErrorKind::InvalidBinary.error("a binary array has another length than it says")
-        );
-    }
-    Ok(())
+    let check = |oid| match Type::from_oid(oid) {
+        Some(sent) if types::arrow(&sent) != types::arrow(element) => {
+            let message = format!("a binary array has elements of type {sent}, and not {element}");
+            Err(ErrorKind::DatatypeMismatch.error(message))
+        }
+        _ => Ok(()),
+    };
+    literal::elements(bytes, check, push)
 }
 
 #[cfg(test)]

@@ -247,6 +247,24 @@ pub(super) fn not_null() -> Error {
     ErrorKind::NullKey.error("it is declared NOT NULL").with_hint("Give every row a value for it.")
 }
 
+fn array_from_binary(bytes: &[u8], element: Type) -> Result<Value<'static>> {
+    let check = |oid| match trefoil_pgcatalog::type_name(oid).and_then(Type::named) {
+        Some(sent) if sent == element || sent.is_string() && element.is_string() => Ok(()),
+        _ => Err(ErrorKind::DatatypeMismatch
+            .error(format!("a binary array's elements are not of type {element}"))),
+    };
+    let mut values = Vec::new();
+    literal::elements(bytes, check, |item| {
+        values.push(match item.map(|it| from_binary(it, element)).transpose()? {
+            None => Value::Null,
+            Some((value, read_as)) if read_as == element => value.owned(),
+            Some((written, _)) => text::parse(written.text(), element, TimeStyle::UTC)?.owned(),
+        });
+        Ok(())
+    })?;
+    Ok(Value::Array(values.into()))
+}
+
 /// A value in PostgreSQL's binary format, and the type that it has been read as.
 fn from_binary(bytes: &[u8], ty: Type) -> Result<(Value<'_>, Type)> {
     let int = |bytes| fixed(bytes).map(i32::from_be_bytes);
@@ -254,6 +272,12 @@ fn from_binary(bytes: &[u8], ty: Type) -> Result<(Value<'_>, Type)> {
     let value = match ty {
         Type::Numeric => return Ok((literal::numeric(bytes)?.into(), Type::Text)),
         Type::Text | Type::Varchar => literal::text(bytes)?.into(),
+        _ if let Some(element) = ty.element() => array_from_binary(bytes, element)?,
+        Type::Int2 => i64::from(i16::from_be_bytes(fixed(bytes)?)).into(),
+        Type::Int4 => i64::from(int(bytes)?).into(),
+        Type::Int8 => long(bytes)?.into(),
+        Type::Float4 => f64::from(f32::from_be_bytes(fixed(bytes)?)).into(),
+        Type::Float8 => f64::from_be_bytes(fixed(bytes)?).into(),
         Type::Bytea => Value::Bytes(bytes.into()),
         Type::Bool => (fixed(bytes)? != [0]).into(),
         Type::Time if let time @ 0..=DAY = long(bytes)? => time.into(),

@@ -3,11 +3,13 @@
 //! What a text means is left to [`trefoil_scalar`], as it is in a query, so that a value which was saved
 //! is found by the same text. Here are only the errors of a write, and quicker ways for the usual forms.
 
+mod array;
 mod numeric;
 mod time;
 
 use std::str::FromStr;
 
+pub use array::elements;
 pub use numeric::{numeric, write_numeric};
 pub(super) use time::zone;
 pub use time::{POSTGRES_EPOCH, duration, timestamp};
