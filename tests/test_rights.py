@@ -187,7 +187,7 @@ def test_a_condition_that_could_change_its_meaning_is_refused(secure, maker):
 def test_rights_come_back_from_a_backup_and_do_not_pass_to_a_new_user_of_the_name(secure, maker, tmp_path):
     name, count = maker.name, f"SELECT count(*) FROM {maker.name}"
     restrict(secure, name)
-    trefoil("backup", "--url", secure.url, "--to", tmp_path / "place")
+    trefoil("backup", "--url", secure.url, tmp_path / "place")
     secure.sql(f"ALTER TABLE {name} DISABLE ROW LEVEL SECURITY; DROP TABLE {name}")
     secure.sql(f"RESTORE FROM '{tmp_path}/place' WITH (table = '{name}')")
     assert eventually(lambda: maker.run("postgres", count)) == [(20,)]
