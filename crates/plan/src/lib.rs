@@ -28,6 +28,7 @@ mod monotone;
 pub(crate) mod origin;
 pub mod pg_catalog;
 mod rounds;
+pub mod scope;
 pub mod size;
 pub mod statement;
 pub mod subqueries;

@@ -101,8 +101,9 @@ impl Engine {
         let monitor = Arc::new(Monitor::new(cluster.clone(), options.slow_query));
         let queries = Arc::new(Queries::new(cluster.node(), monitor.clone()));
         let audit = Audit::new(cluster.clone());
+        let (viewer, clearance) = Default::default();
         let system =
-            System { cluster: cluster.clone(), queries, audit: audit.clone(), viewer: None };
+            System { cluster: cluster.clone(), queries, audit: audit.clone(), viewer, clearance };
         let (admission, plans) =
             (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
         Ok(Arc::new(Self {
@@ -452,8 +453,8 @@ impl Engine {
         let engine = self.clone();
         let build = move || {
             let states = engine.states.in_zone(&statement.settings.time_zone).ok()?;
-            let planner = Planner::new(&states, &*statement, Some(&snapshot))
-                .generic(statement.settings.conventions);
+            let planner =
+                Planner::new(&states, &*statement, Some(&snapshot)).generic(&statement.settings);
             let template = rehearsal.repeat(&shape, &parameters, &planner).map(Arc::new);
             engine.plans.insert(key, template.clone().map_or(Slot::Unfit, Slot::Ready));
             template

@@ -8,6 +8,7 @@ mod formulas;
 mod live;
 mod panels;
 mod rebuild;
+mod sights;
 mod workload;
 
 use std::path::PathBuf;
@@ -85,6 +86,9 @@ struct Arguments {
     /// Instead of scanning, rebuild each other layout from each one
     #[arg(long)]
     rebuild: bool,
+    /// Instead of scanning, time first sights, of merged rows and of those that are only flushed
+    #[arg(long)]
+    sights: bool,
 }
 
 fn main() -> Result<()> {
@@ -103,9 +107,13 @@ fn main() -> Result<()> {
         let replica =
             Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
         let age = Duration::from_secs(arguments.flush_seconds);
-        load(&replica, layout, &workload.writes, age)?;
+        load(&replica, layout, &workload.writes, age, !arguments.sights)?;
+        if arguments.sights {
+            sights::measure(&replica.view(), &workload.fleet, &arguments)?;
+            continue;
+        }
         if arguments.correct {
-            load(&replica, layout, &corrections(&workload), age)?;
+            load(&replica, layout, &corrections(&workload), age, true)?;
         }
         if arguments.load_only || arguments.correct {
             continue;
@@ -158,7 +166,13 @@ fn quickest<T>(repeats: usize, work: impl Fn() -> Result<T>) -> Result<(Duration
     Ok((least, outcome))
 }
 
-fn load(replica: &Replica, layout: &Layout, writes: &[Write], age: Duration) -> Result<()> {
+fn load(
+    replica: &Replica,
+    layout: &Layout,
+    writes: &[Write],
+    age: Duration,
+    comes_to_rest: bool,
+) -> Result<()> {
     let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
     let mut flushed = writes[0].stamp;
     for (index, write) in (replica.applied().index.0 + 1..).zip(writes) {
@@ -173,7 +187,9 @@ fn load(replica: &Replica, layout: &Layout, writes: &[Write], age: Duration) -> 
         }
     }
     timed(&mut flushing, || replica.flush())?;
-    replica.come_to_rest();
+    if comes_to_rest {
+        replica.come_to_rest();
+    }
     while timed(&mut merging, || replica.merge())? {}
     let stats = replica.stats();
     let each = |time: Duration| time.as_nanos() as f64 / stats.rows as f64;
