@@ -1,6 +1,6 @@
 //! The SQL standard's views of the same tables, columns and keys.
 
-use trefoil_model::{FIRST_USER, Role};
+use trefoil_model::FIRST_USER;
 use trefoil_scalar::Type;
 
 use super::{Rows, row};
@@ -119,20 +119,6 @@ pub(super) fn constraint_column_usage(rows: &mut Rows, catalog: &Catalog) {
     for (index, table) in catalog.indexes() {
         for column in &index.columns {
             key_row!(rows, index, table, column_name: &*column.name);
-        }
-    }
-}
-
-pub(super) fn table_privileges(rows: &mut Rows, catalog: &Catalog) {
-    for (_, table) in &catalog.database.tables {
-        for role in Role::ALL {
-            for privilege in
-                ["SELECT"].into_iter().chain((role >= Role::Writer).then_some("INSERT"))
-            {
-                row!(rows, grantor: FIRST_USER, grantee: role.name(), table_catalog: DATABASE,
-                    table_schema: table.schema(), table_name: table.own_name(), privilege_type: privilege,
-                    is_grantable: "NO", with_hierarchy: "NO");
-            }
         }
     }
 }

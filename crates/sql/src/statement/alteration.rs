@@ -2,7 +2,7 @@
 
 use trefoil_model::{ColumnEdit, Declared, Error, ErrorKind, Result, TableChanges, cut_name};
 
-use super::definition::{self, list_in, shards};
+use super::definition::{self, grains, layouts, list_in, shards};
 use super::objects::{cascade, unsupported};
 use crate::lexer::{Lexer, Token};
 use crate::literal;
@@ -13,6 +13,7 @@ use crate::literal;
 pub enum Alteration {
     Rename(String),
     SetSchema(String),
+    RowSecurity(bool),
     Options(TableChanges),
     AddColumn { column: Declared, if_not_exists: bool },
     Column { name: String, edit: ColumnEdit, if_exists: bool, cascade: bool },
@@ -22,6 +23,10 @@ pub(super) fn parse(lexer: &mut Lexer) -> Result<Alteration> {
     const VERBS: &[&str] =
         &["add", "rename to", "rename", "drop", "alter", "set schema", "set", "reset"];
     let new_name = |lexer: &mut Lexer| Result::<_>::Ok(cut_name(&lexer.name()?).to_owned());
+    if let Some(words) = lexer.any_of(&["enable row level security", "disable row level security"])
+    {
+        return Ok(Alteration::RowSecurity(words.starts_with("enable")));
+    }
     let verb = lexer.any_of(VERBS).ok_or_else(only_these)?;
     match verb {
         "rename to" => return new_name(lexer).map(Alteration::Rename),
@@ -74,6 +79,9 @@ fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
                 let names = |list| list_in(list, |lexer| lexer.name());
                 changes.split_by = Some(value.as_deref().map_or(Ok(Vec::new()), names)?);
             }
+            "layouts" => changes.layouts = Some(value.as_deref().map_or(Ok(Vec::new()), layouts)?),
+            "grains" => changes.grains = Some(value.as_deref().map_or(Ok(Vec::new()), grains)?),
+            "time_window" => changes.time_window = Some(duration()?),
             "retention" => changes.retention = Some(duration()?),
             "trash_retention" => changes.trash_retention = Some(duration()?),
             "max_ahead" => changes.max_ahead = Some(duration()?),
@@ -86,7 +94,7 @@ fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
 
 fn only_these() -> Error {
     ErrorKind::Unsupported.error("this form of ALTER is not supported").with_hint(
-        "It can rename a table, add, rename or drop a column, set a default, and set shards, \
-         split_by, retention, trash_retention and max_ahead.",
+        "It can rename a table, add, rename or drop a column, set a default, and set layouts, \
+         grains, shards, split_by, time_window, retention, trash_retention and max_ahead.",
     )
 }
