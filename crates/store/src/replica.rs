@@ -987,6 +987,7 @@ impl Replica {
                 summaries: index.cohort_summaries(),
                 foreign: sorting && self.is_foreign(&segment.data),
                 demand: segment.data.demand.load(Ordering::Relaxed),
+                readings: segment.data.readings(),
                 replacements,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
                 has_due_tombstones: policy::are_tombstones_due(

@@ -11,9 +11,12 @@
 //! that may be far larger than any other. That writes their rows a third time, but decodes few of their runs.
 //!
 //! Until a spell is settled, only what is cheap is merged, so that a trickle does not leave a file for each flush.
+//! But a row costs its readers several times as much in the short runs of a flush. So a spell that is *well read* is
+//! merged as soon as it is over, and then once more when it is settled.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use trefoil_model::{Table, TimeRange};
@@ -29,6 +32,10 @@ const SPELL: i64 = 300_000_000;
 const GROWTH: (u64, u64) = (5, 2);
 /// The same for a small slice that is settled: that is cheap, and likely to be its last merge.
 const LAST_GROWTH: (u64, u64) = (9, 8);
+/// Segments are well read once aggregates have read so many times their blocks, which takes about as long as merging them.
+const WELL_READ: u64 = 4;
+/// A spell is over when rows have moved on so far beyond it. After the second of these it is no longer merged for its readers.
+const RECENT: Range<i64> = SPELL / 10..2 * SPELL;
 const MAX_INPUTS: usize = 128;
 /// A merge of up to this share of the largest segment is cheap enough to need no other reason.
 const CHEAP_SHARE: u64 = 64;
@@ -110,6 +117,8 @@ pub struct Candidate {
     pub foreign: bool,
     /// How many queries have wanted it.
     pub demand: u64,
+    /// How many times over aggregates have read its blocks.
+    pub readings: u64,
     /// The replacements that a rewrite would take in.
     pub replacements: u64,
     /// The replaced rows that a rewrite would drop.
@@ -163,7 +172,28 @@ impl Situation {
                     marked.min_by_key(|&at| segments[at].rows / segments[at].replacements);
                 worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
             })
+            .or_else(|| self.for_readers())
             .or_else(|| self.gathering())
+    }
+
+    /// The latest merge of a recent spell that is well read. It is no part of the backlog, since nothing piles up without it.
+    fn for_readers(&self) -> Option<Vec<usize>> {
+        let (segments, mut due) = (&self.segments, Vec::new());
+        let spell = |at: usize| spell_of(segments[at].time.first, self.slice);
+        let is_recent = |&at: &usize| {
+            RECENT.contains(&self.front.saturating_sub(spell(at).last))
+                && spell(at).contains(segments[at].time.last)
+        };
+        for mut family in grouped((0..segments.len()).filter(is_recent), |at| spell(at).first) {
+            let growth = if is_settled(spell(family[0]), self.front) { (1, 1) } else { GROWTH };
+            self.take_merges(&mut family, self.max_bytes, growth, &mut due);
+        }
+        let read = |&at: &usize| segments[at].bytes.saturating_mul(segments[at].readings);
+        due.into_iter().rfind(|inputs| {
+            inputs.len() > 1
+                && inputs.iter().map(read).fold(0, u64::saturating_add)
+                    >= WELL_READ * self.bytes(inputs)
+        })
     }
 
     /// The latest merge that gathers slivers. None is in any hurry, so they are no part of the backlog.
@@ -338,6 +368,27 @@ mod tests {
             ("nothing crosses slices", &[20, 20, 20], 3600, 99_999, 0..0),
         ] {
             assert_eq!(next(&in_a_row(sizes, seconds, front)), Vec::from_iter(expected), "{case}");
+        }
+    }
+
+    #[test]
+    fn a_spell_that_is_well_read_is_merged_when_it_is_over_and_again_when_it_is_settled() {
+        for (case, sizes, readings, front, expected) in [
+            ("not over", &[2000; 5][..], 9, 320, 0..0),
+            ("over", &[2000; 6], 9, 360, 0..5),
+            ("seldom read", &[2000; 6], 3, 360, 0..0),
+            ("corrections wait", &[10_000, 20], 9, 590, 0..0),
+            ("until it is settled", &[10_000, 20], 9, 600, 0..2),
+            ("and that is the end", &[10_000], 9, 600, 0..0),
+            ("late ones rewrite nothing", &[10_000, 20], 9, 900, 0..0),
+        ] {
+            let mut situation = in_a_row(sizes, 60, front);
+            situation.segments.iter_mut().for_each(|it| it.readings = readings);
+            assert_eq!(
+                (next(&situation), situation.backlog()),
+                (Vec::from_iter(expected), 0),
+                "{case}"
+            );
         }
     }
 

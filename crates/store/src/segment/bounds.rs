@@ -41,6 +41,7 @@ impl Bounds {
     #[inline]
     pub fn admit(&self, time: TimeRange, ranks: Option<&SelectedRanks>) -> bool {
         let [low, high] = self.series;
-        self.time.overlaps(time) && ranks.is_none_or(|ranks| ranks.any_in(low) | ranks.any_in(high))
+        self.time.overlaps(time)
+            && ranks.is_none_or(|ranks| ranks.any_in(high) || ranks.any_in(low))
     }
 }

@@ -5,6 +5,7 @@
 //! with nulls, or with integers that are too far apart, is decoded [by itself](super::column) instead.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use trefoil_kernels::lanes::{
     Isa, LANES, Places, Sequences, SmallIntegers, Take, lanes_in, number,
@@ -92,6 +93,7 @@ impl StripReader {
         blocks: Vec<u32>,
         like: &[ValueColumn],
     ) -> Result<()> {
+        segment.blocks_read.fetch_add(blocks.len() as u64, Ordering::Relaxed);
         self.source = Some(Source::open(&segment.index, &segment.file.path, blocks, like)?);
         let mut old = std::mem::take(&mut self.columns).into_iter();
         self.columns.extend(like.iter().map(|cells| {
@@ -333,8 +335,8 @@ impl Strips {
         strip.series.clear();
         strip.series.extend_from_slice(series);
 
-        let own = own.map(|at| clocks.all.get(at as usize).unwrap_or(&clocks.all[0]));
-        let time_of = &|row, lane: usize| clocks.time(own[lane], (first + row) as u32);
+        let time_of =
+            &|row, lane: usize| clocks.time(&clocks.all[own[lane] as usize], (first + row) as u32);
         if axis.step == 0 {
             let span = |(row, &mask)| range_of(lanes_in(mask).map(|lane| time_of(row, lane)));
             strip.spans.clear();

@@ -37,6 +37,9 @@ const GROUP_BLOCKS: usize = 32;
 const GROUP_BYTES: usize = 8 << 20;
 /// A block is read whole, so one of long rows has only as many as take about this much memory.
 const BLOCK_BYTES: usize = 8 << 20;
+/// Runs of so many rows have so few keys that setting out on a block costs more than those, so they get larger blocks,
+/// unless several values make each as large already.
+const LONG_RUN: u32 = 128;
 
 /// What must be known of a segment before its first row.
 pub struct Outline<'a> {
@@ -116,7 +119,8 @@ impl<'a> Writer<'a> {
     pub fn append(&mut self, runs: &mut Runs, some: Range<u32>, time: TimeRange) -> Result<()> {
         let Outline { ranks, grain, horizon, block_rows, .. } = self.outline;
         let row_bytes = (runs.rows.bytes() / runs.rows.len().max(1)).max(runs.rows.fixed_bytes(1));
-        let block_rows = block_rows.min(MAX_BLOCK_ROWS).min((BLOCK_BYTES / row_bytes).max(1));
+        let [block_rows, of_long_runs] = [block_rows, 2 * block_rows]
+            .map(|it| it.min(MAX_BLOCK_ROWS).min((BLOCK_BYTES / row_bytes).max(1)));
         let order = Order { ranks, grain, horizon, max_run: block_rows.min(MAX_TIMES / 2) };
         let mut plan = std::mem::take(&mut self.plan);
         plan.make(runs, (some, time), &order)?;
@@ -132,7 +136,12 @@ impl<'a> Writer<'a> {
         self.places.resize(plan.sharing.vectors.len(), None);
         let (mut block, mut in_block) = (Vec::new(), 0);
         for run in plan.in_order() {
-            if in_block + run.len as usize > block_rows {
+            let most = if run.len >= LONG_RUN && self.index.values == 1 {
+                of_long_runs
+            } else {
+                block_rows
+            };
+            if in_block + run.len as usize > most {
                 self.write_block(runs, &plan, &block)?;
                 block.clear();
                 in_block = 0;
