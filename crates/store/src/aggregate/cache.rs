@@ -7,15 +7,18 @@
 //! An entry is for one aggregate of one replica, and holds the tiles of the last few *windows* that it
 //! was asked over. A query may take tiles from all of them, and replaces only the one that it follows.
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::HashSet;
 use foldhash::quality::FixedState;
-use trefoil_model::{Filter, Grouping, Outer, Result, Stamp, TagSet, TagTest, TimeRange};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+use trefoil_kernels::prefetch::prefetch;
+use trefoil_model::{Filter, Grouping, Outer, Result, Stamp, TagTest, TimeRange};
 use trefoil_resources::Share;
 
+use super::needs::Needs;
 use super::partial::Slab;
 use super::plates::{Label, Rack};
 use super::scope::{KeptScope, Scope};
@@ -23,9 +26,9 @@ use super::tiles::SECOND;
 use super::{Totals, Whole};
 use crate::version::Version;
 
-/// What an entry is expected to weigh, and what it weighs besides its cells and its key's texts.
+/// What an entry is expected to weigh, and what it weighs besides its cells.
 const USUAL_BYTES: u64 = 8 << 10;
-const KEY_BYTES: usize = 1 << 10;
+const KEY_BYTES: usize = 384;
 /// Finding the groups of so many series takes longer than looking them up, so their scope is kept, in this
 /// share of the cache.
 const CROWD: usize = 32;
@@ -87,7 +90,7 @@ impl Cache {
 
     /// Keeps the totals of a whole replica.
     pub fn remember(&self, whole: Whole, totals: Totals) {
-        let bytes = whole.key.bytes() + totals.bytes();
+        let bytes = KEY_BYTES + totals.bytes();
         self.wholes.insert(whole, totals, bytes as u64);
     }
 
@@ -112,8 +115,8 @@ impl Cache {
         let resolved = resolve(&mut scope)?;
         if most >= CROWD && !known.is_some_and(|it| it.has_all_of(&scope)) {
             let kept = scope.kept(bound);
-            let bytes = key.series.bytes() + kept.bytes();
-            self.scopes.insert(key.series.clone(), Arc::new(kept), bytes as u64);
+            let bytes = KEY_BYTES + kept.bytes();
+            self.scopes.insert(key.series, Arc::new(kept), bytes as u64);
         }
         Ok(resolved)
     }
@@ -133,7 +136,9 @@ impl Cache {
     }
 
     pub(super) fn get(&self, key: &Key) -> Option<Entry> {
-        self.tiles.get(key)
+        let entry = self.tiles.get(key)?;
+        entry[0].slabs.iter().for_each(|slab| prefetch(std::slice::from_ref(&**slab)));
+        Some(entry)
     }
 
     /// The same, without counting as a use.
@@ -152,49 +157,48 @@ impl Cache {
         windows.insert(0, Arc::new(window));
 
         let mut seen = HashSet::default();
-        let slabs = windows.iter().flat_map(|window| window.slabs.iter().chain(&window.middle));
+        let slabs = windows.iter().flat_map(|window| window.slabs.iter().chain(&window.core));
         let slabs = slabs.filter(|slab| windows.len() == 1 || seen.insert(Arc::as_ptr(slab)));
-        let bytes = key.bytes() + slabs.map(|slab| slab.bytes).sum::<usize>();
+        let bytes = KEY_BYTES + slabs.map(|slab| slab.bytes).sum::<usize>();
         self.tiles.insert(key, windows.into(), bytes as u64);
     }
 }
 
 /// An aggregate of one replica, but for its window and its stamp.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Key {
     series: Series,
-    grouping: Arc<Grouping>,
+    grouping: u128,
 }
 
-/// Names the series of a replica that pass a filter. Of a test it has only the digest, since the rest may
-/// list thousands of machines.
-#[derive(Clone, PartialEq, Eq, Hash)]
+/// Names the series of a replica that pass a filter.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Series {
     replica: u64,
-    tags: Arc<BTreeMap<usize, TagSet>>,
-    tests: Vec<u128>,
+    filter: u128,
 }
 
-impl Series {
-    fn bytes(&self) -> usize {
-        let texts = postcard::experimental::serialized_size(&*self.tags).unwrap_or(0);
-        KEY_BYTES + texts + self.tags.values().map(|set| size_of_val(&set.0[..])).sum::<usize>()
-    }
+/// A filter may list thousands of machines, and to compare two groupings misses the processor's cache a dozen
+/// times. So a key has only their digests, which are cryptographic.
+fn digest_of(value: &impl Serialize) -> u128 {
+    let bytes =
+        postcard::to_extend(value, Vec::with_capacity(1 << 10)).expect("plain data serialises");
+    u128::from_le_bytes(*Sha256::digest(bytes).first_chunk().expect("it has 32 bytes"))
 }
 
 impl Key {
     /// The filter's value ranges only prune. The grouping has the conditions that they came from.
-    pub fn new(version: &Version, filter: &Filter, grouping: &Arc<Grouping>) -> Self {
-        let tests = filter.tests.iter().map(TagTest::digest).collect();
+    pub fn new(version: &Version, filter: &Filter, grouping: &Grouping) -> Self {
+        let tests = Vec::from_iter(filter.tests.iter().map(TagTest::digest));
         let series =
-            Series { replica: version.changes.id, tags: filter.tags.clone().into(), tests };
+            Series { replica: version.changes.id, filter: digest_of(&(&filter.tags, tests)) };
         // A replica that has any shared group keeps no tiles, and to the others those make no difference.
         let grouping = match grouping.outer.as_deref() {
             Some(outer) if !outer.shared.is_empty() => {
                 let outer = Some(Arc::new(Outer { shared: Vec::new(), ..outer.clone() }));
-                Arc::new(Grouping { outer, ..grouping.inner() })
+                digest_of(&Grouping { outer, ..grouping.inner() })
             }
-            _ => Arc::clone(grouping),
+            _ => digest_of(grouping),
         };
         Self { series, grouping }
     }
@@ -202,11 +206,6 @@ impl Key {
     /// A number that is the same for equal keys, and seldom for others.
     pub fn digest(&self) -> u64 {
         FixedState::default().hash_one(self)
-    }
-
-    fn bytes(&self) -> usize {
-        let formulas = self.grouping.formulas.iter().map(|it| it.code.len() + it.text.len());
-        self.series.bytes() + formulas.sum::<usize>()
     }
 }
 
@@ -216,11 +215,10 @@ pub struct Window {
     /// The time of that stamp, and the times that the query asked for.
     pub now: i64,
     pub wanted: TimeRange,
-    /// When an asker last lacked any of its old buckets.
-    pub needed: i64,
+    pub needs: Needs,
     pub slabs: Vec<Arc<Slab>>,
-    /// Those of its [middle](super::tiles::middle) once more, merged, if it has no buckets.
-    pub middle: Option<Arc<Slab>>,
+    /// Those of its [core](super::core) once more, merged, if it has no buckets.
+    pub core: Option<Arc<Slab>>,
 }
 
 impl Window {

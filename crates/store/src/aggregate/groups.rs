@@ -289,22 +289,37 @@ impl Groups {
         &self.leaders
     }
 
+    /// Gives `visit` the tags of each of some groups.
+    fn for_each_name(
+        &self,
+        version: &Version,
+        groups: impl Iterator<Item = u32>,
+        mut visit: impl FnMut(&[&Tag]),
+    ) {
+        let (series, mut count) = (version.dictionary.read(), 0);
+        let leaders = Vec::from_iter(groups.map(|group| self.leaders[group as usize]));
+        // Each lookup misses the processor's cache. In a loop of their own the misses overlap.
+        let mut tags = vec![&Tag::Integer(0); leaders.len() * self.tags.len()];
+        for &tag in &self.tags {
+            let own = tags.iter_mut().skip(count).step_by(self.tags.len());
+            own.zip(&leaders).for_each(|(own, &leader)| *own = series.value(leader, tag));
+            count += 1;
+        }
+        (0..leaders.len()).for_each(|at| visit(&tags[at * count..][..count]));
+    }
+
     /// A hash of `seed` and each one's tags, which is the same on every node.
     pub fn hashes(&self, version: &Version, seed: i64) -> Vec<ShardKey> {
-        let (series, seed) = (version.dictionary.read(), Tag::Integer(seed));
-        let hash = |&leader: &u32| {
-            let tags = self.tags.iter().map(|&tag| series.value(leader, tag));
-            ShardKey::of([&seed].into_iter().chain(tags))
-        };
-        self.leaders.iter().map(hash).collect()
+        let (seed, mut hashes) = (Tag::Integer(seed), Vec::with_capacity(self.len()));
+        self.for_each_name(version, 0..self.len() as u32, |tags| {
+            hashes.push(ShardKey::of([&seed].into_iter().chain(tags.iter().copied())));
+        });
+        hashes
     }
 
     pub fn names_of(&self, version: &Version, groups: impl Iterator<Item = u32>) -> Names {
-        let (series, mut names) = (version.dictionary.read(), Names::default());
-        for group in groups {
-            let leader = self.leaders[group as usize];
-            names.push_tags(self.tags.iter().map(|&tag| series.value(leader, tag)));
-        }
+        let mut names = Names::default();
+        self.for_each_name(version, groups, |tags| names.push_tags(tags.iter().copied()));
         names
     }
 }

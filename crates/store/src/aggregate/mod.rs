@@ -28,6 +28,7 @@ mod bands;
 mod branch;
 mod cache;
 mod calls;
+mod core;
 mod cost;
 mod deleted;
 mod differences;
@@ -37,6 +38,7 @@ mod formulas;
 mod groups;
 mod members;
 mod names;
+mod needs;
 mod nested;
 mod packed;
 mod partial;
@@ -155,10 +157,9 @@ impl View {
     ) -> Vec<TimeRange> {
         let time = filter.time.intersect(times_held(&self.0));
         // Where many of an outer aggregate's inner groups are shared, those are what has tiles.
-        let peek = |it: &Arc<Grouping>| {
-            Some((cache.peek(&Key::new(&self.0, filter, it))?, it.answer().grid))
-        };
-        let inner = || grouping.outer.as_ref().and_then(|_| peek(&Arc::new(grouping.inner())));
+        let peek =
+            |it: &Grouping| Some((cache.peek(&Key::new(&self.0, filter, it))?, it.answer().grid));
+        let inner = || grouping.outer.as_ref().and_then(|_| peek(&grouping.inner()));
         let (entry, grid) = peek(grouping).or_else(inner).unwrap_or_default();
         let reusable =
             Reusable(entry.iter().map(|window| (&**window, Default::default())).collect());
@@ -225,6 +226,7 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
         && let asked = found.as_ref().and_then(|it| it.first()).map(|window| window.now)
         && let is_crowded = tiles::is_crowded(resolved.len(), groups, asked.map(|it| now - it))
         && let tiles = tiles::cover((is_crowded, phase(question, &key)), filter.time, time, now)
+        && let tiles = tiles::settled(tiles, now, tiles::has_large_groups(resolved.len(), groups))
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
             .saturating_add(tiles.len() as u64)
             <= most_intervals

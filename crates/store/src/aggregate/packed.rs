@@ -5,7 +5,12 @@
 //! are kept as [`Words`], in only the bytes in which their cells differ. That takes a mean's cell from
 //! 40 bytes to 11, and a tile from several allocations to one.
 
+use trefoil_kernels::prefetch::prefetch;
+
 use super::sheet::{Column, NEVER, Sheet};
+
+/// Beyond so many, the processor reads ahead by itself.
+const WARMED_BYTES: usize = 1 << 10;
 
 pub struct Packed {
     cells: usize,
@@ -94,6 +99,10 @@ impl Packed {
         Self { cells: len, bytes: bytes[..].into(), whole: whole.into() }
     }
 
+    pub fn warm(&self) {
+        prefetch(&self.bytes[..self.bytes.len().min(WARMED_BYTES)]);
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes.len() + self.whole.iter().map(Column::bytes).sum::<usize>()
     }
@@ -118,8 +127,10 @@ impl Packed {
                 Column::Sums(sums) => {
                     let lows = take();
                     pairs.for_each(|(to, from)| {
-                        sums[to].add(f64::from_bits(own.get(from)));
-                        sums[to].add(f64::from_bits(lows.get(from)));
+                        sums[to].add_pair(
+                            f64::from_bits(own.get(from)),
+                            f64::from_bits(lows.get(from)),
+                        );
                     });
                 }
                 Column::IntegerSums(sums) => {

@@ -6,13 +6,11 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use trefoil_model::{Grid, Result, TimeRange};
+use trefoil_model::{Grid, TimeRange};
 
-use super::formulas::Aggregate;
 use super::names::Names;
 use super::packed::Packed;
 use super::parts::Part;
@@ -67,6 +65,13 @@ pub struct Slab {
     /// In order of place.
     keys: Option<Box<Keys>>,
     pub bytes: usize,
+}
+
+impl Slab {
+    /// Begins to load its first cells into the processor's cache.
+    pub fn warm(&self) {
+        self.cells.warm();
+    }
 }
 
 impl Partial {
@@ -164,18 +169,24 @@ impl Partial {
         })
     }
 
-    /// One slab for those of `slabs` that make up `time`, which no bucket cuts. It has no intervals yet.
-    pub fn merging(
-        mut self,
-        slabs: &[Arc<Slab>],
-        time: TimeRange,
-        aggregate: &Aggregate,
-    ) -> Result<Slab> {
-        self.add_intervals(std::iter::once(time));
-        let within = slabs.iter().filter(|slab| slab.time.overlaps(time));
-        within.for_each(|slab| self.add_slab(slab, 0..1, slab.time.first));
-        self.sheet.compact(aggregate)?;
-        Ok(self.slabs(std::iter::once(time)).next().expect("there is one for each tile"))
+    /// Adds some groups of a slab. Each of the two has one interval, and no row keys.
+    pub fn add_groups_of(&mut self, slab: &Slab, groups: &[u32]) {
+        let cells = groups.iter().map(|&group| group as usize).filter(|&it| it < slab.groups);
+        if !groups.is_empty() {
+            slab.cells.add_to(cells.map(|cell| (cell, cell)), &mut self.sheet);
+        }
+    }
+
+    /// Adds the intervals that another has in `time`. Each lies within one of its own, and no two within the same.
+    pub fn add_part(&mut self, other: &Self, time: TimeRange) {
+        let [first, last] = [time.first, time.last].map(|time| other.interval_at(time));
+        if self.index.is_some() {
+            let slabs = other.slabs(std::iter::once(time));
+            return slabs.for_each(|slab| self.add_slab(&slab, 0..last + 1 - first, time.first));
+        }
+        let (to, from) = (self.interval_at(time.first) * self.groups, first * self.groups);
+        let pairs = (0..(last + 1 - first) * self.groups).map(|at| (to + at, from + at));
+        self.sheet.merge(pairs, &other.sheet);
     }
 
     /// Adds some neighbouring intervals of a slab, the first of which begins at `time`. Each lies

@@ -14,7 +14,7 @@ use trefoil_model::{Grid, Grouping, TimeRange};
 
 use super::cache::{Entry, Window};
 use super::differences::Difference;
-use super::groups::Resolved;
+use super::groups::{Groups, Resolved};
 use super::partial::{Slab, intervals};
 use super::question::Question;
 use crate::changes::{Edit, Touch};
@@ -94,6 +94,16 @@ impl Touched {
         &from[..from.partition_point(|row| row.time <= time.last)]
     }
 
+    /// The groups that may differ in some time, in order, unless any may.
+    pub fn groups_in(&self, time: TimeRange, all: &Groups) -> Option<Vec<u32>> {
+        let spoilt = self.groups.iter().filter(|it| it.0.overlaps(time)).map(|it| it.1);
+        let mut groups =
+            Vec::from_iter(spoilt.chain(self.rows_in(time).iter().map(|it| all.of(it.series))));
+        groups.sort_unstable();
+        groups.dedup();
+        self.spares_some(time).then_some(groups)
+    }
+
     fn spares_some(&self, time: TimeRange) -> bool {
         !self.times.iter().any(|other| other.overlaps(time))
     }
@@ -126,11 +136,6 @@ impl<'a> Reusable<'a> {
     pub fn slab_of(&self, tile: TimeRange) -> Option<&'a Arc<Slab>> {
         let mut found = self.within(tile);
         Some(found.find(|(slab, touched)| slab.time == tile && touched.spares_all(tile))?.0)
-    }
-
-    pub fn middle_of(&self, time: TimeRange) -> Option<&'a Arc<Slab>> {
-        let windows = self.0.iter().filter(|(_, touched)| touched.spares_all(time));
-        windows.filter_map(|&(window, _)| window.middle.as_ref()).find(|slab| slab.time == time)
     }
 
     /// Pieces that lie within a tile, in order and apart.

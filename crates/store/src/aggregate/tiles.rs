@@ -15,6 +15,9 @@ use trefoil_model::{Grid, TimeRange};
 use crate::rowset::range_of;
 
 pub const SECOND: i64 = 1_000_000;
+pub const SECONDS: Grid = Grid { width: SECOND, origin: 0 };
+/// Rows that are on time keep coming for so long after their second has ended.
+const ON_TIME: i64 = SECOND + SECOND / 5;
 /// The lengths of tiles, in seconds. Each divides the next.
 const LADDER: [i64; 8] = [1, 10, 60, 300, 1_800, 3_600, 21_600, 86_400];
 /// The same in buckets, where a tile may not cut one.
@@ -42,7 +45,12 @@ pub struct Tile {
 /// Whether a second of so many series in so many groups is likely to be worth a tile, if the
 /// aggregate was last asked for so long ago.
 pub fn is_crowded(series: usize, groups: usize, idle: Option<i64>) -> bool {
-    series >= CROWD.max(CROWDED_GROUP * groups) && idle.is_some_and(|idle| idle <= OFTEN)
+    series >= CROWD && has_large_groups(series, groups) && idle.is_some_and(|idle| idle <= OFTEN)
+}
+
+/// Whether a few seconds of so many series cost more to read than their cells in so many groups do to keep.
+pub fn has_large_groups(series: usize, groups: usize) -> bool {
+    series >= CROWDED_GROUP * groups
 }
 
 /// Tiles within `wanted` that cover `held`, which is the part of it that can have rows. None that
@@ -86,13 +94,15 @@ fn cover_by(
         time.last <= lasting.min(now.saturating_sub(wait))
     };
 
-    let (mut tiles, mut first) = (Vec::new(), time.first);
+    let (mut tiles, mut first) = (Vec::with_capacity(48), time.first);
     loop {
-        let buckets = ladder.iter().rev().map(|&width| grid(width).bucket(first));
-        let whole = buckets.clone().find(|time| time.first == first && is_ripe(time));
-        let finest = grid(ladder[0]).bucket(first).last;
-        let rest = TimeRange { first, last: if finest < lasting { finest } else { time.last } };
-        let tile = Tile { time: whole.unwrap_or(rest), lasts: whole.is_some() };
+        let buckets = ladder.iter().map(|&width| grid(width).bucket(first));
+        let whole = buckets.take_while(|time| time.first == first && is_ripe(time)).last();
+        let rest = || {
+            let finest = grid(ladder[0]).bucket(first).last;
+            TimeRange { first, last: if finest < lasting { finest } else { time.last } }
+        };
+        let tile = Tile { time: whole.unwrap_or_else(rest), lasts: whole.is_some() };
         tiles.push(tile);
         if tile.time.last == time.last {
             return tiles;
@@ -101,15 +111,25 @@ fn cover_by(
     }
 }
 
-/// The time of a window's longest tiles but the latest, if there are several. Those stay the same for
-/// many refreshes and are seldom corrected, so it pays to keep them merged.
-pub fn middle(tiles: &[Tile]) -> Option<TimeRange> {
-    let length = |tile: &Tile| tile.lasts.then(|| tile.time.last - tile.time.first);
-    let runs = tiles.chunk_by(|a, b| length(a) == length(b)).filter(|run| run[0].lasts);
-    let (_, earlier) = runs.max_by_key(|run| length(&run[0]))?.split_last()?;
-    // The middle of shorter tiles would be another at each refresh.
-    (earlier.len() > 2 && length(&earlier[0]) >= Some(50 * SECOND))
-        .then(|| span(earlier.iter().copied()))
+/// The last time whose second has had most of its rows by `now`.
+pub fn last_settled(now: i64) -> i64 {
+    SECONDS.bucket(now.saturating_sub(ON_TIME)).first.saturating_sub(1)
+}
+
+/// The same tiles, of which none lasts that is about to be written to. If it `keeps_start`, the whole seconds that have
+/// settled since the last of those are a tile too, so that the next refresh need not read them again.
+pub fn settled(mut tiles: Vec<Tile>, now: i64, keeps_start: bool) -> Vec<Tile> {
+    let settled = last_settled(now);
+    let count =
+        tiles.iter().rposition(|it| it.lasts && it.time.last <= settled).map_or(0, |at| at + 1);
+    let mut rest = span(tiles.drain(count..));
+    let start = SECONDS.whole_buckets(TimeRange { last: rest.last.min(settled), ..rest });
+    if keeps_start && !start.is_empty() && start.first == rest.first {
+        tiles.push(Tile { time: start, lasts: true });
+        rest.first = start.last + 1;
+    }
+    tiles.extend((!rest.is_empty()).then_some(Tile { time: rest, lasts: false }));
+    tiles
 }
 
 /// All the time of some tiles.
@@ -161,10 +181,16 @@ mod tests {
     }
 
     #[test]
-    fn the_middle_is_the_longest_tiles_but_the_latest() {
-        let middle = |window| middle(&cover((false, 0), window, window, window.last));
-        assert_eq!(middle(seconds(163, 3_075)), Some(seconds(300, 2_400)));
-        assert_eq!(middle(seconds(163, 195)), None);
+    fn only_what_has_settled_lasts_and_that_to_the_second() {
+        let last = |end, keeps_start| {
+            let window = seconds(0, end);
+            let tiles =
+                settled(cover((false, 0), window, window, window.last), window.last, keeps_start);
+            assert_eq!(span(tiles.iter().copied()), window);
+            tiles.iter().rfind(|tile| tile.lasts).unwrap().time
+        };
+        assert_eq!([last(47, false), last(47, true)], [seconds(30, 40), seconds(40, 45)]);
+        assert_eq!([last(41, false), last(41, true)], [seconds(20, 30), seconds(30, 39)]);
     }
 
     #[test]

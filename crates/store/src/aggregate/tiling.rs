@@ -5,30 +5,30 @@ use std::sync::Arc;
 use trefoil_model::{Result, TimeRange};
 
 use super::cache::{Cache, Entry, Key, Window};
+use super::core::Core;
 use super::differences;
 use super::groups::Resolved;
+use super::needs::{LARGE_BYTES, Needs};
 use super::partial::{Partial, Slab, count_intervals, intervals};
 use super::patches::{Patch, Patches};
 use super::question::Question;
 use super::reuse::{Piece, Reusable};
-use super::tiles::{self, SECOND, Tile};
-
-/// An asker keeps a chart's finished buckets, and asks again for those of its last minutes, which late
-/// rows may change. Older ones are dropped here, once no asker has lacked any for a while.
-const OLD: i64 = 660 * SECOND;
-const UNNEEDED: i64 = 60 * SECOND;
+use super::tiles::{self, Tile};
+use crate::rowset::range_of;
 
 pub struct Tiling {
     key: Key,
     found: Option<Entry>,
-    /// For its [window](Window::needed).
-    needed: i64,
+    needs: Needs,
     /// What must still be added once the gaps have been.
     pub patches: Vec<Patch>,
     /// Each with its slab, if that was cached.
     tiles: Vec<(Tile, Option<Arc<Slab>>)>,
-    /// The same for the window's [middle](tiles::middle).
-    middle: Option<(TimeRange, Option<Arc<Slab>>)>,
+    core: Option<Core>,
+}
+
+fn lies_in(own: TimeRange, time: Option<TimeRange>) -> bool {
+    time.is_some_and(|time| time.intersect(own) == own)
 }
 
 impl Tiling {
@@ -37,44 +37,50 @@ impl Tiling {
     pub fn new(
         (question, resolved): (&Arc<Question>, &Arc<Resolved>),
         (key, found): (Key, Option<Entry>),
-        (tiles, reusable): (Vec<Tile>, &Reusable),
+        (all, reusable): (Vec<Tile>, &Reusable),
         partial: &mut Partial,
     ) -> (Self, Vec<TimeRange>) {
-        let (grid, mut gaps) = (question.grouping().answer().grid, Vec::new());
-        let middle = tiles::middle(&tiles).filter(|_| grid.is_none());
-        let middle = middle.map(|time| (time, reusable.middle_of(time).cloned()));
-        let mut patches = Patches::default();
-        let (now, old) = (question.version.time_of(question.stamp), old_and_known(question));
-        let before = found.as_ref().and_then(|entry| entry.first()).filter(|_| old.is_some());
-        let needed = before.map_or(now, |window| window.needed);
-        let dropped = old.filter(|_| now - needed > UNNEEDED);
-        let plan = |tile: Tile| {
-            if dropped.is_some_and(|time| time.intersect(tile.time) == tile.time) {
-                return None;
+        let grid = question.grouping().answer().grid;
+        let core = grid
+            .is_none()
+            .then(|| Core::of(&all, question.now(), reusable, &resolved.groups))
+            .flatten();
+        let needs = Needs::after(found.as_ref().map(|entry| entry[0].needs), question);
+        let (unneeded, mut tiles, mut missing) =
+            (needs.unneeded(question), Vec::with_capacity(all.len()), Vec::new());
+        for mut tile in all {
+            let unknown =
+                range_of(question.unknown_in(tile.time).flat_map(|it| [it.first, it.last]));
+            if unknown.is_empty() && (!tile.lasts || lies_in(tile.time, unneeded)) {
+                continue;
             }
+            tile.time = if tile.lasts { tile.time } else { unknown };
             if let Some(slab) = reusable.slab_of(tile.time) {
-                return Some((tile, Some(Arc::clone(slab))));
+                tiles.push((tile, Some(Arc::clone(slab))));
+                continue;
             }
-            let pieces = reusable.pieces_of(tile.time, grid);
             // A tile that the asker knows is kept up for other askers, but is not worth making anew.
-            if pieces.is_empty() && question.unknown_in(tile.time).next().is_none() {
-                return None;
+            let pieces = reusable.pieces_of(tile.time, grid);
+            if !(pieces.is_empty() && unknown.is_empty()) {
+                tiles.push((tile, None));
+                missing.push((tile.time, pieces));
             }
-            partial.add_intervals(intervals(tile.time, grid));
-            for piece in &pieces {
-                partial.add_slab(piece.slab, piece.intervals.clone(), piece.time.first);
-            }
-            let rows = Vec::from_iter(pieces.iter().flat_map(Piece::differences));
-            let spoilt = match rows.is_empty() {
-                true => Vec::new(),
-                false => differences::apply((question, resolved), &rows, partial),
-            };
-            patches.add(&pieces, &spoilt, partial);
-            tiles::add_gaps(tile.time, pieces.iter().map(|piece| piece.time), &mut gaps);
-            Some((tile, None))
+        }
+
+        partial.add_intervals(missing.iter().flat_map(|it| intervals(it.0, grid)));
+        let (mut patches, mut gaps) = (Patches::default(), Vec::new());
+        let pieces = || missing.iter().flat_map(|it| &it.1);
+        pieces().for_each(|it| partial.add_slab(it.slab, it.intervals.clone(), it.time.first));
+        let rows = Vec::from_iter(pieces().flat_map(Piece::differences));
+        let spoilt = match rows.is_empty() {
+            true => Vec::new(),
+            false => differences::apply((question, resolved), &rows, partial),
         };
-        let tiles = tiles.into_iter().filter_map(plan).collect();
-        (Self { key, found, needed, patches: patches.plan(resolved), tiles, middle }, gaps)
+        for (time, pieces) in &missing {
+            patches.add(pieces, &spoilt, partial);
+            tiles::add_gaps(*time, pieces.iter().map(|piece| piece.time), &mut gaps);
+        }
+        (Self { key, found, needs, patches: patches.plan(resolved), tiles, core }, gaps)
     }
 
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
@@ -97,51 +103,53 @@ impl Tiling {
     /// Caches the new tiles, once `partial` has its gaps too. Returns the cells of all tiles, as far as
     /// the asker does not know them.
     pub fn finish(self, question: &Question, partial: &Partial, cache: &Cache) -> Result<Partial> {
-        let (Self { key, needed, tiles, middle, .. }, aggregate) =
+        let (Self { key, found, needs, tiles, core, .. }, aggregate) =
             (self, question.aggregate.answer());
+        let in_core = core.as_ref().map(|it| it.time);
+        let wanted = |tile: Tile| {
+            question.unknown_in(tile.time).filter(move |_| !lies_in(tile.time, in_core))
+        };
+        let read = tiles.iter().filter(|it| wanted(it.0).next().is_some());
+        read.filter_map(|it| it.1.as_deref()).for_each(Slab::warm);
+
         let (grid, mut all) = (aggregate.grouping.grid, partial.emptied());
         let span = tiles::span(tiles.iter().map(|it| it.0));
         all.add_intervals(question.unknown_in(span).flat_map(|time| intervals(time, grid)));
-        let missing = tiles.iter().filter(|it| it.1.is_none()).map(|it| it.0.time);
-        let (mut new, mut slabs) = (partial.slabs(missing), Vec::with_capacity(tiles.len()));
-        for (tile, cached) in &tiles {
-            let slab = cached.clone().or_else(|| new.next().map(Arc::new)).expect("it was missing");
+        let missing = tiles.iter().filter(|it| it.0.lasts && it.1.is_none()).map(|it| it.0.time);
+        let (mut new, mut slabs) =
+            (partial.slabs(Vec::from_iter(missing).into_iter()), Vec::with_capacity(tiles.len()));
+        for (tile, cached) in tiles {
+            // Cells with row keys have to be sorted for each use, so their slab is used if there is one.
+            let is_at_hand =
+                cached.is_none() && (!tile.lasts || aggregate.grouping.row_keys.is_empty());
+            let slab = cached
+                .or_else(|| tile.lasts.then(|| Arc::new(new.next().expect("it was missing"))));
             let position =
                 |last| count_intervals(TimeRange { last, ..tile.time }, grid) as usize - 1;
-            let is_in_middle = middle.as_ref().is_some_and(|(time, _)| time.overlaps(tile.time));
-            for time in question.unknown_in(tile.time).filter(|_| !is_in_middle) {
-                all.add_slab(&slab, position(time.first)..position(time.last) + 1, time.first);
+            for time in wanted(tile) {
+                match slab.as_ref().filter(|_| !is_at_hand) {
+                    Some(slab) => all.add_slab(
+                        slab,
+                        position(time.first)..position(time.last) + 1,
+                        time.first,
+                    ),
+                    None => all.add_part(partial, time),
+                }
             }
-            slabs.extend(tile.lasts.then_some(slab));
+            slabs.extend(slab);
         }
-        let middle = middle.map(|(time, cached)| {
-            cached.map_or_else(
-                || partial.emptied().merging(&slabs, time, aggregate).map(Arc::new),
-                Ok,
-            )
-        });
-        let middle = middle.transpose()?;
-        middle.iter().for_each(|slab| all.add_slab(slab, 0..1, slab.time.first));
-        let window = Window {
-            stamp: question.effective_stamp(),
-            now: question.version.time_of(question.stamp),
-            wanted: question.filter.time,
-            needed,
-            slabs,
-            middle,
-        };
-        cache.put(key, window);
+        let core = core.map(|core| core.finish(&slabs, partial, aggregate)).transpose()?;
+        core.iter().for_each(|slab| all.add_slab(slab, 0..1, slab.time.first));
+
+        let old = needs.old(question).filter(|_| found.is_none());
+        let is_old = |slab: &Arc<Slab>| lies_in(slab.time, old);
+        if slabs.iter().filter(|it| is_old(it)).map(|it| it.bytes).sum::<usize>() > LARGE_BYTES {
+            slabs.retain(|slab| !is_old(slab));
+        }
+        let (stamp, now, wanted) =
+            (question.effective_stamp(), question.now(), question.filter.time);
+        cache.put(key, Window { stamp, now, wanted, needs, slabs, core });
         all.sheet.compact(aggregate)?;
         Ok(all)
     }
-}
-
-/// The time of a chart's old buckets, if the asker knows them all. Those of an outer aggregate are small
-/// and dear, and are never dropped.
-fn old_and_known(question: &Question) -> Option<TimeRange> {
-    let (known, wanted) = (question.aggregate.known?.time, question.filter.time);
-    let grid = question.grouping().grid.filter(|_| question.grouping().outer.is_none())?;
-    let last = wanted.last.min(question.version.time_of(question.stamp)).saturating_sub(OLD);
-    let old = grid.whole_buckets(TimeRange { last, ..wanted });
-    (known.intersect(old) == old).then_some(old)
 }

@@ -18,22 +18,20 @@ use lanes::{Lanes, bit_of};
 use making::MAX_CELLS;
 use plate::Plate;
 pub use plate::PlateReader;
+use rack::Piece;
 pub use rack::{Label, Rack};
-use rack::{Piece, SECONDS};
 use trefoil_model::{ColumnType, Cost, Result, TimeRange};
 
 use super::parts::tags_read;
 use super::question::Question;
 use super::strips::Room;
-use super::tiles::SECOND;
+use super::tiles::{SECOND, last_settled};
 use super::workspace::Workspace;
 use crate::series::Selection;
 use crate::strip::{Strip, TimeOf};
 
 /// A longer time is no edge.
 const MAX_EDGE: u64 = 70 * SECOND as u64;
-/// Rows keep coming for so long after their second has ended.
-const SETTLING: i64 = SECOND + SECOND / 5;
 /// All series share one rack, unless a value of the last tag has at least so many on average.
 const MIN_LANES: usize = 8;
 const MAX_LANES: usize = 16 << 10;
@@ -78,8 +76,7 @@ impl Edges {
         series: Option<&Selection>,
         ranges: &mut Vec<TimeRange>,
     ) -> Option<Self> {
-        let settled =
-            SECONDS.bucket(question.now().saturating_sub(SETTLING)).first.saturating_sub(1);
+        let settled = last_settled(question.now());
         let usual = TimeRange { first: i64::MIN / 2, last: settled.min(i64::MAX / 2) };
         let is_edge = |time: &TimeRange| {
             usual.contains(time.first) && time.last.min(usual.last).abs_diff(time.first) <= MAX_EDGE

@@ -10,13 +10,12 @@ use super::lanes::Lanes;
 use super::plate::Plate;
 use crate::aggregate::partial::intervals;
 use crate::aggregate::question::Question;
-use crate::aggregate::tiles::{SECOND, add_gaps};
+use crate::aggregate::tiles::{SECOND, SECONDS, add_gaps};
 use crate::changes::Touch;
 use crate::version::Version;
 
 /// A plate lies within one *span* of time, and is made for all the rest of that.
 const SPANS: Grid = Grid { width: 30 * SECOND, origin: 0 };
-pub const SECONDS: Grid = Grid { width: SECOND, origin: 0 };
 /// What has not been wanted for so long is dropped.
 const IDLE: i64 = 12 * SECOND;
 /// A plate is made once each of its lanes is likely to be wanted so many times, on average.
