@@ -53,6 +53,7 @@ mod sheet;
 mod sources;
 mod stretches;
 mod strips;
+mod subtotals;
 mod summaries;
 mod sweep;
 mod tiles;
