@@ -63,6 +63,14 @@ impl Narrowed {
             + for_each_width!(&self.rows, rows => size_of_val(&**rows))
     }
 
+    /// Whether all its numbers, and whatever it gives for the lanes that were not kept, are decimals of at most 15 digits.
+    #[inline]
+    pub fn are_decimals(&self) -> bool {
+        self.scale.0 == Form::Double
+            && self.least.unsigned_abs() < 1 << 48
+            && !matches!(self.rows, Rows::Eight(_))
+    }
+
     /// Changes one of its numbers, and says whether the new one fits.
     pub fn set(&mut self, [block, row, lane]: [usize; 3], number: u64) -> bool {
         let (floors, widened, row) =

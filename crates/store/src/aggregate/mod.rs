@@ -227,7 +227,8 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
         && let asked = found.as_ref().and_then(|it| it.first()).map(|window| window.now)
         && let is_crowded = tiles::is_crowded(resolved.len(), groups, asked.map(|it| now - it))
         && let tiles = tiles::cover((is_crowded, phase(question, &key)), filter.time, time, now)
-        && let tiles = tiles::settled(tiles, now, tiles::has_large_groups(resolved.len(), groups))
+        && let has_large_groups = tiles::has_large_groups(resolved.len(), groups)
+        && let tiles = if has_large_groups { tiles::up_to_settled(tiles, now) } else { tiles }
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
             .saturating_add(tiles.len() as u64)
             <= most_intervals

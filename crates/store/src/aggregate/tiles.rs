@@ -116,15 +116,15 @@ pub fn last_settled(now: i64) -> i64 {
     SECONDS.bucket(now.saturating_sub(ON_TIME)).first.saturating_sub(1)
 }
 
-/// The same tiles, of which none lasts that is about to be written to. If it `keeps_start`, the whole seconds that have
-/// settled since the last of those are a tile too, so that the next refresh need not read them again.
-pub fn settled(mut tiles: Vec<Tile>, now: i64, keeps_start: bool) -> Vec<Tile> {
+/// The same tiles, but that those which last end with the last second that has settled. So the next refresh reads none
+/// of those again.
+pub fn up_to_settled(mut tiles: Vec<Tile>, now: i64) -> Vec<Tile> {
     let settled = last_settled(now);
     let count =
         tiles.iter().rposition(|it| it.lasts && it.time.last <= settled).map_or(0, |at| at + 1);
     let mut rest = span(tiles.drain(count..));
     let start = SECONDS.whole_buckets(TimeRange { last: rest.last.min(settled), ..rest });
-    if keeps_start && !start.is_empty() && start.first == rest.first {
+    if !start.is_empty() && start.first == rest.first {
         tiles.push(Tile { time: start, lasts: true });
         rest.first = start.last + 1;
     }
@@ -182,15 +182,13 @@ mod tests {
 
     #[test]
     fn only_what_has_settled_lasts_and_that_to_the_second() {
-        let last = |end, keeps_start| {
+        let last = |end| {
             let window = seconds(0, end);
-            let tiles =
-                settled(cover((false, 0), window, window, window.last), window.last, keeps_start);
+            let tiles = up_to_settled(cover((false, 0), window, window, window.last), window.last);
             assert_eq!(span(tiles.iter().copied()), window);
             tiles.iter().rfind(|tile| tile.lasts).unwrap().time
         };
-        assert_eq!([last(47, false), last(47, true)], [seconds(30, 40), seconds(40, 45)]);
-        assert_eq!([last(41, false), last(41, true)], [seconds(20, 30), seconds(30, 39)]);
+        assert_eq!([last(47), last(41)], [seconds(40, 45), seconds(30, 39)]);
     }
 
     #[test]

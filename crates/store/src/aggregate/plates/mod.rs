@@ -20,18 +20,20 @@ use plate::Plate;
 pub use plate::PlateReader;
 use rack::Piece;
 pub use rack::{Label, Rack};
-use trefoil_model::{ColumnType, Cost, Result, TimeRange};
+use trefoil_model::{ColumnType, Cost, Grid, Result, TimeRange};
 
 use super::parts::tags_read;
 use super::question::Question;
 use super::strips::Room;
-use super::tiles::{SECOND, last_settled};
+use super::tiles::{SECOND, SECONDS, last_settled};
 use super::workspace::Workspace;
 use crate::series::Selection;
 use crate::strip::{Strip, TimeOf};
 
 /// A longer time is no edge.
 const MAX_EDGE: u64 = 70 * SECOND as u64;
+/// The newest plates end where one of these buckets does.
+const NEWEST: Grid = Grid { width: 5 * SECOND, origin: 0 };
 /// All series share one rack, unless a value of the last tag has at least so many on average.
 const MIN_LANES: usize = 8;
 const MAX_LANES: usize = 16 << 10;
@@ -76,7 +78,7 @@ impl Edges {
         series: Option<&Selection>,
         ranges: &mut Vec<TimeRange>,
     ) -> Option<Self> {
-        let settled = last_settled(question.now());
+        let settled = last_plated(question);
         let usual = TimeRange { first: i64::MIN / 2, last: settled.min(i64::MAX / 2) };
         let is_edge = |time: &TimeRange| {
             usual.contains(time.first) && time.last.min(usual.last).abs_diff(time.first) <= MAX_EDGE
@@ -198,6 +200,13 @@ impl Edges {
         })?;
         Ok(Progress::Going(0))
     }
+}
+
+/// The newest seconds are read from frames until there are several to make a plate of, unless they have been flushed.
+fn last_plated(question: &Question) -> i64 {
+    let (settled, version) = (last_settled(question.now()), &question.version);
+    let flushed = SECONDS.bucket(version.time_of(version.flushed.stamp)).last;
+    NEWEST.bucket(settled.saturating_add(1)).first.saturating_sub(1).max(flushed).min(settled)
 }
 
 fn seconds_in(time: TimeRange) -> u64 {

@@ -302,6 +302,7 @@ impl PlateReader {
             }
         }
         let (Some(numbers), mut start) = (strip.columns.first_mut(), 0) else { return };
+        numbers.are_decimals = lines.iter().all(|(plate, _)| plate.values.are_decimals());
         for lines in lines.chunk_by(|a, b| std::ptr::eq(a.0, b.0) && a.1 + 1 == b.1) {
             let (plate, rows) = (lines[0].0, lines[0].1..lines[0].1 + lines.len());
             plate.values.widen(blocks.clone(), rows.clone(), &mut numbers.rows[start..]);
