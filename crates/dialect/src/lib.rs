@@ -20,6 +20,7 @@ use datafusion::execution::SessionStateBuilder;
 
 pub use aggregate::all as aggregates;
 pub use aggregate::{COUNT_DISTINCT, Framed, LAST, keep_the_same};
+pub use aggregate::{STEP_COUNT, STEPS, closing, from_bits, is_walk};
 pub use rewrite::IsTableTime;
 pub use rewrite::{COUNTERS, ORDERED, RANKS};
 pub use rewrite::{can_be_raw, has_spellings, series_column};
@@ -27,10 +28,10 @@ pub use scalar::bucket::Bucket;
 pub use scalar::builtin::called;
 pub use scalar::epoch;
 pub use scalar::float::{CANONICAL, RANK};
-pub use scalar::gaps::BUCKETS;
+pub use scalar::gaps::{BUCKETS, buckets};
 pub use scalar::lookup::{ELEMENT, POSITION, held_as};
 pub use scalar::nested::BYTES;
-pub use scalar::rows::{POSITIONS, RAISE, SAMPLE, SERIES, SHIFTABLE, SINGLE};
+pub use scalar::rows::{POSITIONS, RAISE, SAMPLE, SERIES, SHIFTABLE, SINGLE, series};
 
 /// The rules of DataFusion's two optimisers that are switched off.
 pub const UNTRUSTED: &[&str] = &[

@@ -12,11 +12,11 @@
 
 pub mod aggregate_pushdown;
 pub mod bind;
-pub mod buckets;
 mod clock;
 mod configuration;
 mod constant_keys;
 pub mod deletion;
+pub mod ends;
 pub mod explain;
 pub mod filter;
 mod identity;

@@ -11,7 +11,7 @@ use datafusion::common::{DFSchema, Result, internal_datafusion_err};
 use datafusion::datasource::{DefaultTableSource, provider_as_source};
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType,
+    Expr, LogicalPlan, LogicalPlanBuilder, TableProviderFilterPushDown, TableScan, TableType,
 };
 use datafusion::physical_expr::conjunction_opt;
 use datafusion::physical_plan::ExecutionPlan;
@@ -21,7 +21,7 @@ use trefoil_catalog::TableEntry;
 use trefoil_dialect::bounded::{self, Footprint};
 use trefoil_model::{Filter, Grouping, Stamp};
 use trefoil_scan::leaf::{LeafExec, Source, TotalsExec};
-use trefoil_scan::route::Route;
+use trefoil_scan::route::{Route, Steps};
 use trefoil_scan::serve::ScanExec;
 use trefoil_scan::states::ZoneStates;
 
@@ -53,11 +53,18 @@ pub struct GroupedTable {
     pub rows: UserTable,
     /// What the store makes of them.
     pub grouping: Arc<Grouping>,
+    /// Whether those hold the steps from row to row.
+    pub steps: Option<Steps>,
     /// The columns of the groups.
     pub schema: SchemaRef,
 }
 
 impl GroupedTable {
+    /// A scan of the groups, to stand in for one of the rows.
+    pub(crate) fn scan_for(self, rows: &TableScan) -> Result<LogicalPlanBuilder> {
+        LogicalPlanBuilder::scan(rows.table_name.clone(), provider_as_source(Arc::new(self)), None)
+    }
+
     /// The groups that a scan reads, unless it reads something else.
     pub fn of(scan: &TableScan) -> Option<&Self> {
         scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
@@ -325,6 +332,11 @@ impl GroupedTable {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         assert!(projection.is_none(), "groups are put into a plan after it has been optimised");
         let route = self.rows.route.as_ref().ok_or_else(unrouted)?;
-        Ok(Arc::new(TotalsExec::new(route.clone(), self.grouping.clone(), self.schema())))
+        Ok(Arc::new(TotalsExec::new(
+            route.clone(),
+            self.grouping.clone(),
+            self.steps,
+            self.schema(),
+        )))
     }
 }

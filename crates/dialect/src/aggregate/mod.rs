@@ -15,11 +15,15 @@ mod percentile;
 mod refused;
 mod sliding;
 mod statistics;
+mod steps;
+mod stretches;
 mod sum;
 mod timeline;
 
 pub use framed::Framed;
 pub use percentile::keep_the_same;
+pub use steps::from_bits;
+pub use stretches::closing;
 
 use std::sync::{Arc, LazyLock};
 
@@ -48,10 +52,34 @@ pub static FIRST_VALUE: Shared = LazyLock::new(|| function(&["first_value"], Ord
 pub static NTH: Shared = LazyLock::new(|| function(&["nth_value"], Ordered::Nth));
 pub static IN_ORDER: Shared =
     LazyLock::new(|| function(&["trefoil_in_order"], Ordered::ByPosition));
+/// `trefoil_steps(time, value, may_begin, may_end, must_differ)`: lists some of the steps from row to row.
+pub static STEPS: Shared = LazyLock::new(|| function(&["trefoil_steps"], steps::Steps::Listed));
+/// Counts what [`STEPS`] would list.
+pub static STEP_COUNT: Shared =
+    LazyLock::new(|| function(&["trefoil_step_count"], steps::Steps::Counted));
+
+static WALKS: LazyLock<[Arc<AggregateUDF>; 9]> = LazyLock::new(|| {
+    [
+        function(&["trefoil_average"], Measure::Average),
+        function(&["trefoil_integral"], Measure::Integral),
+        function(&["trefoil_delta"], Measure::Delta),
+        function(&["trefoil_rate"], Measure::Rate),
+        function(&["trefoil_num_resets"], Measure::Resets),
+        function(&["trefoil_num_changes"], Measure::Changes),
+        function(&["trefoil_time_delta"], Measure::Seconds),
+        Arc::clone(&STEPS),
+        Arc::clone(&STEP_COUNT),
+    ]
+});
+
+/// Whether the aggregate of this name goes from row to row in time, and so takes a [`closing`] state.
+pub fn is_walk(name: &str) -> bool {
+    WALKS.iter().any(|it| it.name() == name)
+}
 
 /// Every aggregate that is defined here. Each takes the place of any other with one of its names.
 pub fn all() -> Vec<Arc<AggregateUDF>> {
-    vec![
+    [
         function(&["sum"], Total::Sum),
         function(&["avg", "mean"], Total::Mean),
         Arc::clone(&MIN),
@@ -88,16 +116,12 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
         function(&["percentile_disc", "quantile_disc"], Percentile::At(Method::Discrete)),
         function(&["approx_median"], Percentile::Median(Method::Approximate)),
         function(&["approx_percentile_cont"], Percentile::At(Method::Approximate)),
-        function(&["trefoil_average"], Measure::Average),
-        function(&["trefoil_integral"], Measure::Integral),
-        function(&["trefoil_delta"], Measure::Delta),
-        function(&["trefoil_rate"], Measure::Rate),
-        function(&["trefoil_num_resets"], Measure::Resets),
-        function(&["trefoil_num_changes"], Measure::Changes),
-        function(&["trefoil_time_delta"], Measure::Seconds),
         refused::refused(
             "approx_percentile_cont_with_weight",
             "approx_percentile_cont or percentile_cont on the rows themselves",
         ),
     ]
+    .into_iter()
+    .chain(WALKS.iter().cloned())
+    .collect()
 }

@@ -1,6 +1,6 @@
 //! Aggregates of values in the order of their times: TimescaleDB's time-weighted means and counters.
 //!
-//! Rows come in any order, so each keeps all its points and sorts them at the end. Of those at one time, the least counts.
+//! Each is an exact sum over the steps from row to row. Of the values at one time, the least counts.
 
 use std::sync::Arc;
 
@@ -13,10 +13,9 @@ use trefoil_exact::Sum;
 use trefoil_model::ErrorKind;
 use trefoil_sql::failure::into_datafusion;
 
-use super::fold::{Accumulators, Fold};
+use super::fold::Accumulators;
 use super::function::{Definition, constant};
-
-type Point = (i64, f64);
+use super::stretches::{InOrder, Point, Stretch, Walk};
 
 /// The first two are `f(time, value, method)`, and the rest `f(time, value)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,7 +64,7 @@ impl Definition for Measure {
                 return Err(into_datafusion(ErrorKind::InvalidParameter.error(message)));
             }
         }
-        Ok(Arc::new(Timeline { measure: *self, is_linear }))
+        Ok(Arc::new(InOrder(Timeline { measure: *self, is_linear })))
     }
 }
 
@@ -76,38 +75,26 @@ struct Timeline {
 }
 
 impl Timeline {
-    /// `points` are in order, and have different times.
-    fn of(&self, points: &[Point]) -> Option<f64> {
-        let (first, last) = (points.first()?, points.last()?);
-        let micros = |from: &Point, to: &Point| to.0.abs_diff(from.0) as f64;
-        let steps = || points.iter().zip(&points[1..]);
-        let resets = || steps().filter(|(from, to)| to.1 < from.1);
-        let height = |from: f64, to: f64| if self.is_linear { from.midpoint(to) } else { from };
-        let area = || total(steps().map(|(from, to)| height(from.1, to.1) * micros(from, to)));
-        let delta = || total(resets().map(|(from, _)| from.1).chain([last.1, -first.1]));
-        let length = (points.len() > 1).then(|| micros(first, last));
+    fn of(&self, Stretch { first, last, steps: mut sum, .. }: Stretch<f64, Sum>) -> Option<f64> {
+        let micros = last.0.abs_diff(first.0) as f64;
+        let length = (last.0 > first.0).then_some(micros);
+        if matches!(self.measure, Measure::Delta | Measure::Rate) {
+            [last.1, -first.1].into_iter().for_each(|term| sum.add(term));
+        }
         Some(match self.measure {
-            Measure::Average => area() / length?,
-            Measure::Integral => area() / 1e6,
-            Measure::Delta => delta(),
-            Measure::Rate => delta() / (length? / 1e6),
-            Measure::Resets => resets().count() as f64,
-            Measure::Changes => steps().filter(|(from, to)| to.1 != from.1).count() as f64,
-            Measure::Seconds => micros(first, last) / 1e6,
+            Measure::Average => sum.value() / length?,
+            Measure::Integral => sum.value() / 1e6,
+            Measure::Delta | Measure::Resets | Measure::Changes => sum.value(),
+            Measure::Rate => sum.value() / (length? / 1e6),
+            Measure::Seconds => micros / 1e6,
         })
     }
 }
 
-fn total(terms: impl Iterator<Item = f64>) -> f64 {
-    let mut sum = Sum::default();
-    terms.for_each(|term| sum.add(term));
-    sum.value()
-}
-
-impl Fold for Timeline {
-    type State = Vec<Point>;
+impl Walk for Timeline {
+    type Value = f64;
+    type Steps = Sum;
     type Rows = (TimestampMicrosecondArray, Float64Array);
-    const GROWS: bool = true;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
         Ok((args[0].as_primitive().clone(), args[1].as_primitive().clone()))
@@ -117,24 +104,33 @@ impl Fold for Timeline {
         NullBuffer::union(args[0].nulls(), args[1].nulls())
     }
 
-    fn add(&self, state: &mut Vec<Point>, (times, values): &Self::Rows, row: usize) {
-        state.push((times.value(row), values.value(row)));
+    fn point((times, values): &Self::Rows, row: usize) -> Point<f64> {
+        (times.value(row), values.value(row))
     }
 
-    fn merge(&self, state: &mut Vec<Point>, other: &Vec<Point>) {
-        state.extend_from_slice(other);
+    fn of_tied(one: f64, other: f64) -> Option<f64> {
+        Some(std::cmp::min_by(one, other, f64::total_cmp))
     }
 
-    fn finish(&self, states: &mut [Vec<Point>]) -> Result<ArrayRef> {
-        let results = states.iter_mut().map(|points| {
-            points.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-            points.dedup_by_key(|point| point.0);
-            self.of(points)
-        });
-        Ok(Arc::new(results.collect::<Float64Array>()))
+    #[inline]
+    fn step(&self, sum: &mut Sum, from: Point<f64>, to: Point<f64>) {
+        match self.measure {
+            Measure::Average | Measure::Integral => {
+                let height = if self.is_linear { from.1.midpoint(to.1) } else { from.1 };
+                sum.add(height * to.0.abs_diff(from.0) as f64);
+            }
+            Measure::Delta | Measure::Rate if to.1 < from.1 => sum.add(from.1),
+            Measure::Resets if to.1 < from.1 => sum.add(1.0),
+            Measure::Changes if to.1 != from.1 => sum.add(1.0),
+            _ => {}
+        }
     }
 
-    fn heap_bytes(state: &Vec<Point>) -> usize {
-        state.capacity() * size_of::<Point>()
+    fn merge(sum: &mut Sum, other: &Sum) {
+        sum.merge(other);
+    }
+
+    fn finish(&self, all: Vec<Option<Stretch<f64, Sum>>>) -> Result<ArrayRef> {
+        Ok(Arc::new(all.into_iter().map(|it| self.of(it?)).collect::<Float64Array>()))
     }
 }

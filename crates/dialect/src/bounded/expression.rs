@@ -148,7 +148,7 @@ impl Footprint {
         let name = call.fun().name();
         let is_meant =
             |known: &&str| *known == name || known.ends_with('_') && name.starts_with(known);
-        AGGREGATES.iter().any(is_meant).then_some(())?;
+        (AGGREGATES.iter().any(is_meant) || crate::is_walk(name)).then_some(())?;
         let order = call.order_bys().iter().map(|key| key.expr.clone());
         let mut arguments = call.expressions().into_iter().chain(order).chain(filter.cloned());
         arguments.try_for_each(|argument| self.add_key(&argument, input))?;

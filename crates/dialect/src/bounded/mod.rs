@@ -36,8 +36,9 @@ pub use self::text::{constant_bytes, widest_row};
 const MAX_STEPS: usize = 16;
 /// Each row is grouped once for each set, and an operator asks for memory only after it has done so.
 pub const MAX_GROUPING_SETS: usize = 8;
-/// What a panel does to its groups for a rate, a running total or a moving average.
-const WINDOW_FUNCTIONS: &str = "avg count dense_rank lag lead max min rank row_number sum";
+/// What a panel does to its groups for a rate, a running total, a moving average or a gap.
+const WINDOW_FUNCTIONS: &str =
+    "avg count dense_rank first lag last lead max min rank row_number sum";
 const MAX_WINDOWS: usize = 8;
 /// A node routes by a filter, remembers it and searches its indexes by it, each in one step.
 const MAX_FILTER_BYTES: usize = 2 << 20;

@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, AsArray, ListArray, TimestampMicrosecondArray};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, TimestampMicrosecondArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, TimestampMicrosecondType};
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
@@ -43,50 +43,48 @@ impl ScalarUDFImpl for Buckets {
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let arrays = args.args.iter().map(|argument| argument.to_array(args.number_rows));
-        let arrays: Vec<_> = arrays.collect::<Result<_>>()?;
-        let ty = arrays[0].data_type();
-        let grid = match args.number_rows {
-            0 => Vec::new(),
-            _ => {
-                let constants = arrays[4..].iter().map(|it| ScalarValue::try_from_array(it, 0));
-                grid(&constants.collect::<Result<Vec<_>>>()?, ty)?
-            }
-        };
-        let [own, previous, next] =
-            [0, 1, 2].map(|at| arrays[at].as_primitive::<TimestampMicrosecondType>());
-        let before = |time: i64| grid.partition_point(|&it| it < time);
-        let (mut buckets, mut lengths) = (Vec::new(), Vec::new());
-        for (row, (own, next)) in own.iter().zip(next).enumerate() {
-            let start = buckets.len();
-            if previous.is_null(row) {
-                buckets.extend(grid[..own.map_or(grid.len(), before)].iter().copied().map(Some));
-            }
-            buckets.extend(arrays[3].is_valid(row).then_some(own));
-            if let Some(own) = own {
-                let later = &grid[..next.map_or(grid.len(), before)];
-                buckets.extend(
-                    later[later.partition_point(|&it| it <= own)..].iter().copied().map(Some),
-                );
-            }
-            if buckets.len() > MAX_BUCKETS {
-                return Err(too_many());
-            }
-            lengths.push(buckets.len() - start);
-        }
-        let buckets = TimestampMicrosecondArray::from(buckets).with_data_type(ty.clone());
-        let field = Arc::new(Field::new_list_field(ty.clone(), true));
-        let offsets = OffsetBuffer::from_lengths(lengths);
-        Ok(ColumnarValue::Array(Arc::new(ListArray::try_new(
-            field,
-            offsets,
-            Arc::new(buckets),
-            None,
-        )?)))
+        buckets(&arrays.collect::<Result<Vec<_>>>()?, MAX_BUCKETS).map(ColumnarValue::Array)
     }
 }
 
+/// What [`BUCKETS`] gives. It fails if that is over `most` buckets in all.
+pub fn buckets(arrays: &[ArrayRef], most: usize) -> Result<ArrayRef> {
+    let ty = arrays[0].data_type();
+    let grid = match arrays[0].len() {
+        0 => Vec::new(),
+        _ => {
+            let constants = arrays[4..].iter().map(|it| ScalarValue::try_from_array(it, 0));
+            grid(&constants.collect::<Result<Vec<_>>>()?, ty, most)?
+        }
+    };
+    let [own, previous, next] =
+        [0, 1, 2].map(|at| arrays[at].as_primitive::<TimestampMicrosecondType>());
+    let before = |time: i64| grid.partition_point(|&it| it < time);
+    let (mut buckets, mut lengths) = (Vec::new(), Vec::new());
+    for (row, (own, next)) in own.iter().zip(next).enumerate() {
+        let start = buckets.len();
+        if previous.is_null(row) {
+            buckets.extend(grid[..own.map_or(grid.len(), before)].iter().copied().map(Some));
+        }
+        buckets.extend(arrays[3].is_valid(row).then_some(own));
+        if let Some(own) = own {
+            let later = &grid[..next.map_or(grid.len(), before)];
+            buckets
+                .extend(later[later.partition_point(|&it| it <= own)..].iter().copied().map(Some));
+        }
+        if buckets.len() > most {
+            return Err(too_many());
+        }
+        lengths.push(buckets.len() - start);
+    }
+    let buckets = TimestampMicrosecondArray::from(buckets).with_data_type(ty.clone());
+    let field = Arc::new(Field::new_list_field(ty.clone(), true));
+    let offsets = OffsetBuffer::from_lengths(lengths);
+    Ok(Arc::new(ListArray::try_new(field, offsets, Arc::new(buckets), None)?))
+}
+
 /// The starts of all the buckets.
-fn grid(constants: &[ScalarValue], times: &DataType) -> Result<Vec<i64>> {
+fn grid(constants: &[ScalarValue], times: &DataType, most: usize) -> Result<Vec<i64>> {
     use ScalarValue::TimestampMicrosecond as Time;
     let [Time(start, _), Time(finish, _), width, zone @ ..] = constants else {
         return internal_err!("the ends of the buckets are no times");
@@ -94,7 +92,7 @@ fn grid(constants: &[ScalarValue], times: &DataType) -> Result<Vec<i64>> {
     let ends = start.filter(|&it| is_finite(it)).zip(finish.filter(|&it| is_finite(it)));
     match (Bucket::time_bucket().grid(width, zone.first(), times)?, ends) {
         (Some(grid), Some((start, finish))) => {
-            grid.starts(start, finish, MAX_BUCKETS).ok_or_else(too_many)
+            grid.starts(start, finish, most).ok_or_else(too_many)
         }
         _ => Err(into_datafusion(ErrorKind::InvalidParameter.error(
             "time_bucket_gapfill cannot have a null or infinite width, zone, start or finish",

@@ -94,7 +94,7 @@ impl ScalarUDFImpl for Function {
             Kind::Finite => finite(&arrays[0])?,
             Kind::Raise => raise(&arrays[0], &arrays[1])?,
             Kind::Sample => sample(arrays[0].as_primitive(), &arrays[1..])?,
-            Kind::Series => series(&arrays[0], &arrays[1], &arrays[2])?,
+            Kind::Series => series(&arrays, MAX_SERIES)?,
             Kind::Positions => positions(&arrays)?,
         }))
     }
@@ -201,7 +201,9 @@ fn sample(percent: &Float64Array, keys: &[ArrayRef]) -> Result<ArrayRef> {
     ))))
 }
 
-fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayRef> {
+/// What [`SERIES`] gives. It fails if that is over `most` values in all.
+pub fn series(arguments: &[ArrayRef], most: usize) -> Result<ArrayRef> {
+    let [starts, ends, steps] = [0, 1, 2].map(|at| &arguments[at]);
     let ty = starts.data_type();
     let (lengths, values): (_, ArrayRef) = match ty {
         DataType::Timestamp(_, zone) => {
@@ -215,7 +217,7 @@ fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayR
                 time::shift(time, step.into(), zone).ok()
             };
             let (lengths, values) =
-                walk(starts.iter().zip(ends).zip(steps), sign, add, i64::partial_cmp)?;
+                walk(starts.iter().zip(ends).zip(steps), sign, add, i64::partial_cmp, most)?;
             (lengths, Arc::new(TimestampMicrosecondArray::from(values).with_data_type(ty.clone())))
         }
         DataType::LargeBinary => {
@@ -236,7 +238,7 @@ fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayR
             let add = |value: &Numeric, step: &Numeric| value.plus(step).ok();
             let compare = |one: &Numeric, other: &Numeric| Some(one.compare(other));
             let (lengths, values) =
-                walk(starts.zip(ends).zip(steps), |it| it.sign().to_float(), add, compare)?;
+                walk(starts.zip(ends).zip(steps), |it| it.sign().to_float(), add, compare, most)?;
             (
                 lengths,
                 Arc::new(LargeBinaryArray::from_iter_values(values.iter().map(Numeric::encode))),
@@ -253,8 +255,13 @@ fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayR
                     .ok()
                     .map(|sum: f64| sum + 0.0)
             };
-            let (lengths, values) =
-                walk(starts.iter().zip(ends).zip(steps), |&step| step, add, f64::partial_cmp)?;
+            let (lengths, values) = walk(
+                starts.iter().zip(ends).zip(steps),
+                |&step| step,
+                add,
+                f64::partial_cmp,
+                most,
+            )?;
             (lengths, Arc::new(Float64Array::from(values)))
         }
         _ => {
@@ -267,6 +274,7 @@ fn series(starts: &ArrayRef, ends: &ArrayRef, steps: &ArrayRef) -> Result<ArrayR
                 |&step| step as f64,
                 |value, &step| value.checked_add(step),
                 i64::partial_cmp,
+                most,
             )?;
             (lengths, cast(&Int64Array::from(values), ty)?)
         }
@@ -280,6 +288,7 @@ fn walk<T, Step>(
     sign: impl Fn(&Step) -> f64,
     add: impl Fn(&T, &Step) -> Option<T>,
     compare: impl Fn(&T, &T) -> Option<Ordering>,
+    most: usize,
 ) -> Result<(Vec<usize>, Vec<T>)> {
     let (mut lengths, mut values) = (Vec::new(), Vec::new());
     for row in rows {
@@ -292,10 +301,10 @@ fn walk<T, Step>(
             let all = std::iter::successors(Some(start), |value| add(value, &step));
             let is_within = if direction > 0.0 { Ordering::is_le } else { Ordering::is_ge };
             let within = all.take_while(|value| compare(value, &end).is_some_and(is_within));
-            values.extend(within.take(MAX_SERIES + 1 - before));
-            if values.len() > MAX_SERIES {
+            values.extend(within.take(most + 1 - before));
+            if values.len() > most {
                 let message =
-                    format!("a series of over {MAX_SERIES} values must be of constant integers");
+                    format!("a series of over {most} values must be of constant integers");
                 let hint = "Count with generate_series(0, n), and work out each value from that.";
                 return Err(into_datafusion(ErrorKind::OutOfMemory.error(message).with_hint(hint)));
             }

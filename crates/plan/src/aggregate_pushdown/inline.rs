@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 const MAX_STEPS: usize = 64;
 
 /// The first node from `plan` down that is not a projection or an alias.
-pub(crate) fn source(plan: &LogicalPlan) -> &LogicalPlan {
+pub fn source(plan: &LogicalPlan) -> &LogicalPlan {
     match plan {
         LogicalPlan::Projection(projection) => source(&projection.input),
         LogicalPlan::SubqueryAlias(alias) => source(&alias.input),
@@ -27,7 +27,7 @@ pub(crate) fn scan_under(plan: &LogicalPlan) -> Option<&TableScan> {
 }
 
 /// Expressions over the columns of `plan`, in terms of those of its [`source`].
-pub(crate) fn all(exprs: &[Expr], plan: &LogicalPlan) -> Option<Vec<Expr>> {
+pub fn all(exprs: &[Expr], plan: &LogicalPlan) -> Option<Vec<Expr>> {
     let one = |expr: &Expr| inline(expr.clone(), plan, &Cell::new(MAX_STEPS));
     exprs.iter().map(|expr| one(expr).filter(|expr| !expr.is_volatile())).collect()
 }

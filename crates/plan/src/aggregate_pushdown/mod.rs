@@ -4,7 +4,7 @@
 //! taken apart into a [`Grouping`]: its `keys`, its `conditions` and its `functions`, each sorted
 //! by what it depends on. It then reads a scan of the groups in place of the rows. Mostly that leaves
 //! it nothing to do, and it becomes a projection. A window that only picks the `latest` rows reads
-//! such a scan too, and so do an `outer` aggregate over a chart's groups, and one over `bands`.
+//! such a scan too, and so do an `outer` aggregate over a chart's groups, one over `bands`, and a filter on the `steps` from row to row.
 
 mod bands;
 mod calendar;
@@ -12,19 +12,20 @@ mod conditions;
 mod distinct;
 mod functions;
 mod grid;
-pub(crate) mod inline;
+pub mod inline;
 mod keys;
 mod latest;
 mod outer;
+pub mod rows;
+mod steps;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
-use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, TableScan,
+    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, TableScan,
 };
 use trefoil_model::{Function, Grid, Grouping, Measure, Operand, Table, TimeRange, WHOLE_NUMBER};
 use trefoil_scan::serve::{Encoded, encode_formula};
@@ -73,6 +74,24 @@ pub fn rewrite(
                 LogicalPlan::TableScan(_) => {
                     Ok(Transformed::yes(LogicalPlan::Projection(rows.clone())))
                 }
+                other => Ok(Transformed::no(other)),
+            });
+        }
+        if let LogicalPlan::Aggregate(aggregate) = &node
+            && let Some((found, keys)) = steps::Found::counted(aggregate, states)
+            && let Some(table) = UserTable::of(found.scan)
+            && admits(table, found.scan, &found.request.grouping)
+        {
+            return found.counts(table, aggregate, keys).map(Transformed::yes);
+        }
+        if let LogicalPlan::Filter(filter) = &node
+            && let Some(found) = steps::Found::listed(filter, states)
+            && let Some(table) = UserTable::of(found.scan)
+            && admits(table, found.scan, &found.request.grouping)
+            && let Some(rows) = found.rows(table)?
+        {
+            return node.transform_up(|below| match below {
+                LogicalPlan::Window(_) => Ok(Transformed::yes(rows.clone())),
                 other => Ok(Transformed::no(other)),
             });
         }
@@ -215,9 +234,8 @@ impl<'a> Request<'a> {
         rows: &UserTable,
         scan: &TableScan,
     ) -> Result<Arc<LogicalPlan>> {
-        let groups = GroupedTable { rows: rows.clone(), grouping: Arc::new(self.grouping), schema };
-        let source = provider_as_source(Arc::new(groups));
-        LogicalPlanBuilder::scan(scan.table_name.clone(), source, None)?.build().map(Arc::new)
+        let (rows, grouping) = (rows.clone(), Arc::new(self.grouping));
+        GroupedTable { rows, grouping, steps: None, schema }.scan_for(scan)?.build().map(Arc::new)
     }
 
     /// The columns of the answer.

@@ -18,12 +18,13 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use trefoil_dialect::bounded;
 use trefoil_dialect::fill::{Filler, note_placeholders};
 use trefoil_model::{Table, TagTest};
-use trefoil_plan::buckets::EndBuckets;
+use trefoil_plan::ends::End;
 use trefoil_plan::table::UserTable;
 use trefoil_scan::serve::tag_tests;
 use trefoil_scan::states::ZoneStates;
 
-use super::steps::Steps;
+use super::reader::Reaches;
+use super::steps::{Leaf, Steps};
 
 const MAX_NODES: usize = 64;
 /// A short query can be folded into a constant of any length.
@@ -66,8 +67,8 @@ pub(super) struct Compiled {
     /// For each scan, the tests that some of its residual predicates have become.
     pub tests: Vec<Vec<TagTest>>,
     pub steps: Steps,
-    /// The buckets of its only scan, if it needs only some.
-    pub end_buckets: Option<EndBuckets>,
+    /// The end of time that it needs of its only scan, if that is all.
+    pub end: Option<(End, Box<Reaches>)>,
     /// The least estimate of its scans' rows at which its steps have had too much to do.
     pub too_many_rows: AtomicU64,
 }
@@ -150,13 +151,14 @@ impl Fragment {
             other => filler.node(other),
         });
         let plan = plan.ok()?;
-        let steps = Steps::of(&plan, states, variant.push_aggregates)?;
-        Some(Compiled {
-            tests,
-            steps,
-            end_buckets: EndBuckets::of(&plan),
-            too_many_rows: u64::MAX.into(),
-        })
+        let mut steps = Steps::of(&plan, states, variant.push_aggregates)?;
+        let end =
+            End::of(&plan, matches!(&steps.leaves[..], [Leaf::Groups(it)] if it.steps.is_some()));
+        if end.is_some_and(|it| it.is_of_rows) && variant.push_aggregates {
+            steps = steps.over_rows_as_groups(states).unwrap_or(steps);
+        }
+        let end = end.map(|end| (end, Box::default()));
+        Some(Compiled { tests, steps, end, too_many_rows: u64::MAX.into() })
     }
 }
 
@@ -187,7 +189,12 @@ fn map_early(
         LogicalPlan::Filter(_) => !is_read && has_groups()?,
         _ => false,
     };
-    let is_read = is_read || matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
+    let is_read = match plan {
+        LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => true,
+        // The store is left nothing that lies above this.
+        LogicalPlan::Unnest(_) => false,
+        _ => is_read,
+    };
     let plan =
         plan.map_children(|input| map_early(input, is_read, change).map(Transformed::yes))?;
     if is_late { Ok(plan.data) } else { change(plan.data) }

@@ -1,30 +1,43 @@
 //! Reads the leaves of one compiled fragment from the replicas, and finishes it.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use foldhash::quality::FixedState;
 use futures::future::try_join_all;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::Answer;
 use trefoil_dialect::bounded;
 use trefoil_dialect::fill::{Filler, has_placeholder};
-use trefoil_model::{Filter, Grouping, Result, TimeRange};
-use trefoil_plan::buckets::EndBuckets;
+use trefoil_model::{Condition, Filter, Grouping, Result, TimeRange};
+use trefoil_plan::ends::End;
 use trefoil_plan::table::UserTable;
 use trefoil_plan::{aggregate_pushdown, inputs};
 use trefoil_router::Kind;
-use trefoil_scan::route::{FEW_GROUPS, Groups, Route};
+use trefoil_scan::route::{FEW_GROUPS, Groups, Route, Steps};
+use trefoil_sql::failure::from_datafusion;
 
 use super::Arguments;
 use super::fragment::Compiled;
 use super::small_tables::SmallTables;
 use super::steps::Leaf;
 use crate::execution::{Execution, needs_worker};
+
+/// Up to so many rows are read as groups. Of more, the replicas had better pick the best.
+const FEW_ROWS: u64 = 4096;
+/// A search from one end of time starts afresh after so many microseconds.
+const REACH_LIFE: u64 = 600_000_000;
+
+/// For the latest searches with some filters: a hash of the filter, and in its low byte the tries that fell short.
+#[derive(Default)]
+pub(super) struct Reaches([AtomicU64; 32]);
 
 /// A fragment's scans, for one run.
 pub(super) struct Scans {
@@ -53,15 +66,20 @@ impl Reader<'_> {
     /// they are too many for a node.
     pub async fn rows(&self, scans: &mut Scans) -> Result<Option<Rows>> {
         // These are on the heap, so that the usual panel does not carry their state about.
-        if let Some(buckets) = self.compiled.end_buckets
-            && let Some(rows) = Box::pin(self.at_end(buckets, scans)).await?
+        if let Some((end, reaches)) = &self.compiled.end
+            && let Some(rows) = Box::pin(self.at_end(*end, reaches, scans)).await?
         {
             return Ok(Some(Rows::Whole(rows)));
         }
+        self.within(scans, false).await
+    }
+
+    /// The same, in all the time of its scans. That `is_cut` if the query has more.
+    async fn within(&self, scans: &Scans, is_cut: bool) -> Result<Option<Rows>> {
         let steps = &self.compiled.steps;
         let whole = match steps.are_only_a_stream() {
             true => Err(needs_worker()),
-            false => self.whole(scans).await,
+            false => self.whole(scans, is_cut).await,
         };
         match (whole, &steps.stream) {
             (Err(error), Some(plan)) if error == needs_worker() => {
@@ -71,8 +89,13 @@ impl Reader<'_> {
         }
     }
 
-    /// The result of a fragment that wants only some buckets, if a short range of time has enough.
-    async fn at_end(&self, buckets: EndBuckets, scans: &mut Scans) -> Result<Option<RecordBatch>> {
+    /// The result of a fragment that wants only one end of time, if a short range of time has enough.
+    async fn at_end(
+        &self,
+        end: End,
+        reaches: &Reaches,
+        scans: &mut Scans,
+    ) -> Result<Option<RecordBatch>> {
         let (whole, entry) = (scans.filters[0].time, &scans.entries[0]);
         let Arguments { snapshot, .. } = self.arguments;
         let times = match entry.windows.values().next().zip(entry.windows.values().next_back()) {
@@ -82,12 +105,22 @@ impl Reader<'_> {
             // A worker knows of no windows.
             None => self.route(scans, 0, None).await?.times,
         };
-        for time in buckets.tries(times, snapshot.now()) {
+        let hash = FixedState::default().hash_one(&scans.filters[0].tags);
+        let period = (snapshot.now() as u64).wrapping_add(hash) / REACH_LIFE;
+        let (reach, key) =
+            (&reaches.0[hash as usize % reaches.0.len()], (hash ^ period) << u8::BITS);
+        let short = u8::try_from(reach.load(Relaxed) ^ key).unwrap_or(0);
+        for (tries, time) in (1..).zip(end.tries(times, snapshot.now())).skip(short.into()) {
             scans.filters[0].time = whole.intersect(time);
-            let rows = self.whole(scans).await;
+            let rows = self.within(scans, true).await;
             scans.filters[0].time = whole;
-            match rows? {
-                Some(rows) if rows.num_rows() < buckets.rows => {}
+            let rows = match rows? {
+                Some(Rows::Whole(rows)) => Some(rows),
+                Some(Rows::Streamed(it)) => inputs::collect(&it.schema, it.batches).await?,
+                None => None,
+            };
+            match rows {
+                Some(rows) if rows.num_rows() < end.rows => reach.store(key | tries, Relaxed),
                 enough => return Ok(enough),
             }
         }
@@ -104,8 +137,26 @@ impl Reader<'_> {
         self.execution.host.route(entry, &scans.filters[scan], grouping, stamp, false).await
     }
 
+    /// Whether few of the rows of the only scan pass its predicates. If it has any, they are counted.
+    async fn are_few(&self, scans: &Scans, count: &Arc<Grouping>) -> Result<bool> {
+        if count.condition == Condition::default() {
+            return Ok(false);
+        }
+        let (route, Execution { host, pools, .. }) =
+            (self.route(scans, 0, Some(count)).await?, self.execution);
+        let class = host
+            .proceed(Some(route.stamp), std::slice::from_ref(&route), Some(Kind::Totals))
+            .await?;
+        let count = count.clone();
+        let count =
+            pools.run_as(class, async move { route.replicas.clone().groups(&route, &count).await });
+        Ok(count.await?.is_some_and(|it| {
+            it.batch.column(0).as_primitive::<Int64Type>().value(0) as u64 <= FEW_ROWS
+        }))
+    }
+
     /// The result of the steps, unless the store cannot give their groups.
-    async fn whole(&self, scans: &Scans) -> Result<Option<RecordBatch>> {
+    async fn whole(&self, scans: &Scans, is_cut: bool) -> Result<Option<RecordBatch>> {
         let (Execution { host, pools, .. }, steps) = (self.execution, &self.compiled.steps);
         let routes = steps.routed().map(|(scan, leaf)| match leaf {
             Leaf::Groups(table) => self.route(scans, scan, Some(&table.grouping)),
@@ -121,6 +172,12 @@ impl Reader<'_> {
                 Leaf::Scan(_) => kind = Kind::Rows,
                 _ => {}
             }
+        }
+        if let Some(count) = &steps.count
+            && routes[0].rows > FEW_ROWS
+            && !Box::pin(self.are_few(scans, count)).await?
+        {
+            return Err(needs_worker());
         }
         // What it would read has once been too much, and the worker would only read it again.
         let scanned_rows = routes.iter().map(|route| route.rows).fold(0, u64::saturating_add);
@@ -147,7 +204,12 @@ impl Reader<'_> {
             )
             .await?;
             let Some(read) = Option::<Vec<_>>::from_iter(read) else { return Ok(None) };
-            let batches = compiled.steps.batches(read.iter().map(|it| it.0.clone()), chains);
+            let mut batches = compiled.steps.batches(read.iter().map(|it| it.0.clone()), chains);
+            if is_cut
+                && matches!(&compiled.steps.leaves[..], [Leaf::Groups(it)] if it.steps.is_some())
+            {
+                batches[0] = Steps::after_the_firsts(&batches[0]).map_err(from_datafusion)?;
+            }
             let are_few = batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= FEW_GROUPS;
             let finish = async move {
                 let rows = compiled.steps.run(batches, &|it| arguments.value(it), are_few);
@@ -194,7 +256,7 @@ async fn read(
 ) -> Result<Option<(RecordBatch, Option<Groups>)>> {
     match leaf {
         Leaf::Groups(table) => {
-            let groups = route.groups(&table.grouping, &table.schema).await?;
+            let groups = route.groups(&table.grouping, table.steps, &table.schema).await?;
             Ok(groups.map(|groups| (groups.batch.clone(), Some(groups))))
         }
         Leaf::Scan(scan) => Ok(Some((Box::pin(scan.read(route, execution, tables)).await?, None))),

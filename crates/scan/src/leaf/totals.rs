@@ -20,7 +20,7 @@ use datafusion::physical_plan::{
 };
 use trefoil_model::{Condition, Function, Grouping, Measure, Operand, Result, Table};
 
-use crate::route::{FEW_GROUPS, Groups, Route, Routing};
+use crate::route::{FEW_GROUPS, Groups, Route, Routing, Steps};
 use crate::serve::unordered;
 
 /// Yields the [`Route::groups`], once they have been fetched.
@@ -28,14 +28,20 @@ use crate::serve::unordered;
 pub struct TotalsExec {
     route: Arc<Route>,
     grouping: Arc<Grouping>,
+    steps: Option<Steps>,
     properties: Arc<PlanProperties>,
     groups: OnceLock<Groups>,
 }
 
 impl TotalsExec {
     /// A leaf that has yet to fetch its groups.
-    pub fn new(route: Arc<Route>, grouping: Arc<Grouping>, schema: SchemaRef) -> Self {
-        Self { route, grouping, properties: unordered(schema, 1), groups: OnceLock::new() }
+    pub fn new(
+        route: Arc<Route>,
+        grouping: Arc<Grouping>,
+        steps: Option<Steps>,
+        schema: SchemaRef,
+    ) -> Self {
+        Self { route, grouping, steps, properties: unordered(schema, 1), groups: OnceLock::new() }
     }
 
     /// Fetches for each of a plan's leaves of this kind. Returns how many groups they have in all,
@@ -50,7 +56,7 @@ impl TotalsExec {
     }
 
     async fn fetch(&self) -> Result<Option<usize>> {
-        let groups = self.route.groups(&self.grouping, &self.schema()).await?;
+        let groups = self.route.groups(&self.grouping, self.steps, &self.schema()).await?;
         Ok(groups.map(|groups| self.groups.get_or_init(|| groups).batch.num_rows()))
     }
 }

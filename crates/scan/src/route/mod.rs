@@ -32,6 +32,7 @@ mod sample;
 mod savings;
 mod sharing;
 mod stats;
+mod steps;
 mod target;
 mod unsorted;
 
@@ -40,4 +41,5 @@ pub use cancellation::CancellationId;
 pub use dispatcher::Dispatcher;
 pub use routed::{FEW_GROUPS, Groups, Replicas, Route, Routing};
 pub use stats::{Reading, ScanStats, StatsId};
+pub use steps::Steps;
 pub use target::Target;

@@ -16,6 +16,7 @@ use trefoil_router::{FilterFingerprint, Quote};
 use trefoil_sql::failure::from_datafusion;
 
 use super::stats::ScanStats;
+use super::steps::Steps;
 use super::target::Target;
 use crate::messages::Scan;
 use crate::serve::relabel;
@@ -78,17 +79,20 @@ impl Route {
         self.replicas.clone().estimate_rows(self, filter).await
     }
 
-    /// The groups of the scan's rows, under `schema`, unless the store finds them too many.
+    /// The groups of the scan's rows, or their `steps`, under `schema`, unless the store cannot give them.
     pub async fn groups(
         &self,
         grouping: &Arc<Grouping>,
+        steps: Option<Steps>,
         schema: &SchemaRef,
     ) -> Result<Option<Groups>> {
         let Some(groups) = self.replicas.clone().groups(self, grouping).await? else {
             return Ok(None);
         };
-        let batch = relabel(&groups.batch, schema).map_err(from_datafusion)?;
-        Ok(Some(groups.replaced_by(batch)))
+        let batch =
+            steps.map_or(Ok(Some(groups.batch.clone())), |it| it.rows(&groups.batch, schema));
+        let batch = batch.and_then(|it| it.map(|it| relabel(&it, schema)).transpose());
+        Ok(batch.map_err(from_datafusion)?.map(|batch| groups.replaced_by(batch)))
     }
 }
 

@@ -18,7 +18,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::projection::ProjectionExec;
 use trefoil_dialect::bounded::Footprint;
-use trefoil_model::{Formula, Grouping, Result};
+use trefoil_model::{Formula, Grouping, Result, TimeRange};
 use trefoil_resources::{Cache, Share};
 use trefoil_store::{Accumulator, Aggregate, Compiled, Outline, declined};
 
@@ -115,6 +115,7 @@ struct Decoded {
     expressions: Arc<[PhysicalExprRef]>,
     call: Option<Arc<AggregateFunctionExpr>>,
     outline: Option<Outline>,
+    is_walk: bool,
     ty: DataType,
 }
 
@@ -128,15 +129,18 @@ impl Decoded {
             let order = call.order_bys().iter().map(|key| key.expr.clone());
             let expressions = call.expressions().into_iter().chain(order).collect();
             let ty = call.field().data_type().clone();
-            let call = Some(call.clone());
-            return Ok(Self { input, footprint, expressions, call, outline: None, ty }.outlined());
+            let (is_walk, call) = (trefoil_dialect::is_walk(call.fun().name()), Some(call.clone()));
+            return Ok(
+                Self { input, footprint, expressions, call, outline: None, is_walk, ty }.outlined()
+            );
         }
         let Some([only]) = plan.downcast_ref::<ProjectionExec>().map(ProjectionExec::expr) else {
             return Err(declined("it is not a formula"));
         };
         let (expressions, ty) =
             ([only.expr.clone()].into(), plan.schema().field(0).data_type().clone());
-        Ok(Self { input, footprint, expressions, call: None, outline: None, ty }.outlined())
+        Ok(Self { input, footprint, expressions, call: None, outline: None, is_walk: false, ty }
+            .outlined())
     }
 
     fn outlined(self) -> Self {
@@ -179,6 +183,10 @@ impl Compiled for Decoded {
 
     fn outline(&self) -> Option<&Outline> {
         self.outline.as_ref()
+    }
+
+    fn is_walk(&self) -> bool {
+        self.is_walk
     }
 
     fn without(&self, state: &[u8], some: &[u8]) -> Option<Vec<u8>> {
@@ -232,6 +240,14 @@ impl Accumulator for Running {
             }
         };
         self.states.merge_batch(&columns, groups, count).map_err(declined)
+    }
+
+    fn close(&mut self, time: TimeRange, count: usize) -> Result<()> {
+        if !self.formula.is_walk {
+            return Ok(());
+        }
+        let states = LargeBinaryArray::new_repeated(trefoil_dialect::closing(time), count);
+        self.merge(states, &Vec::from_iter(0..count), count)
     }
 
     fn states(mut self: Box<Self>) -> Result<LargeBinaryArray> {

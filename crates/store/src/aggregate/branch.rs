@@ -23,7 +23,9 @@ impl Aggregation {
         let count = most.min((self.sweep.blocks_left() / least) as usize);
         // A search ends as soon as it can, and cells with row keys lie wherever they were first met.
         let is_search = matches!(self.strategy, Strategy::Backwards { .. });
-        if count < 2 || is_search || !self.sweep.question.grouping().row_keys.is_empty() {
+        let aggregate = &self.sweep.question.aggregate;
+        if count < 2 || is_search || aggregate.has_walk() || !aggregate.grouping.row_keys.is_empty()
+        {
             return Vec::new();
         }
         self.sweep.divide(count).into_iter().map(Branch).collect()

@@ -7,7 +7,7 @@
 use arrow::array::{Array, ArrayRef, LargeBinaryArray, LargeBinaryBuilder, UInt32Array};
 use arrow::compute::{concat, take};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use trefoil_model::Result;
+use trefoil_model::{Result, TimeRange};
 
 use super::formulas::{Accumulator, Compiled};
 use crate::read::scan::bug;
@@ -87,6 +87,11 @@ impl Running {
 
     pub fn bytes(&self) -> usize {
         self.accumulator.bytes() + 4 * (self.groups.len() + self.cells.len())
+    }
+
+    /// See [`Accumulator::close`].
+    pub fn close(&mut self, time: TimeRange) -> Result<()> {
+        self.accumulator.close(time, self.cells.len())
     }
 
     /// Gives each cell the state of its rows.

@@ -32,6 +32,11 @@ impl Aggregate {
         self.outer.as_deref().unwrap_or(self)
     }
 
+    /// Whether one of its calls [is a walk](Compiled::is_walk).
+    pub fn has_walk(&self) -> bool {
+        self.formulas.iter().any(|formula| formula.is_walk())
+    }
+
     /// The same aggregate, without any outer one, and with no buckets known.
     pub fn inner(&self) -> Self {
         Self { formulas: self.formulas.clone(), ..self.grouping.inner().into() }
@@ -77,6 +82,12 @@ pub trait Compiled: Send + Sync {
         None
     }
 
+    /// Whether it is a call that goes from each row to the next in time. Its states are small only once they have been
+    /// [closed](Accumulator::close), and then take no further row of their time.
+    fn is_walk(&self) -> bool {
+        false
+    }
+
     /// For a call of an aggregate function: a state without some of its rows, whose state is given too,
     /// if that can be told.
     fn without(&self, _state: &[u8], _some: &[u8]) -> Option<Vec<u8>> {
@@ -98,6 +109,11 @@ pub trait Accumulator: Send {
 
     /// Adds each of some earlier [`states`](Self::states) to its own of `groups`.
     fn merge(&mut self, states: LargeBinaryArray, groups: &[usize], count: usize) -> Result<()>;
+
+    /// Says that the rows which have been added are all that the replica has of this time.
+    fn close(&mut self, _time: TimeRange, _count: usize) -> Result<()> {
+        Ok(())
+    }
 
     /// Each group's state, which means the same on every node.
     fn states(self: Box<Self>) -> Result<LargeBinaryArray>;

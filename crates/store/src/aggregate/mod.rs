@@ -47,6 +47,7 @@ mod reuse;
 mod rows;
 mod scope;
 mod sheet;
+mod slices;
 mod sources;
 mod stretches;
 mod strips;

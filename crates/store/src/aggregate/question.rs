@@ -127,7 +127,9 @@ impl Question {
         let fits = grouping.fits_summaries_but_for_ends();
         let tests_values = grouping.all_conditions().any(|it| !it.on_values.is_empty());
         // Whatever is asked of the rows that pass, summaries can show that a series has none.
-        let summaries = self.cache.is_some() && (fits || !grouping.condition.on_values.is_empty());
+        // What they leave in doubt is read last, which is too late for a walk.
+        let summaries = self.cache.is_some()
+            && (fits || !grouping.condition.on_values.is_empty() && !self.aggregate.has_walk());
         let keeps = |series_grouping: SeriesGrouping| {
             let mut tags = self.filter.tag_columns().chain(parts::tags_read(table, grouping));
             summaries

@@ -64,6 +64,7 @@ impl Touched {
         for Touch { time, series, edit } in touches.into_iter().filter(|it| it.time.first <= last) {
             if let Some(edit) =
                 edit.filter(|_| can_patch && outer.is_none() && window.stamp <= stamp)
+                && !question.aggregate.has_walk()
             {
                 let Edit { old, new } = Arc::unwrap_or_clone(edit);
                 touched.rows.push(Difference { time: time.first, series: series[0], old, new });

@@ -35,12 +35,19 @@ pub struct Adder {
     resolved: Arc<Resolved>,
     /// One for each part, once a call has had rows.
     running: Vec<Option<Running>>,
+    /// A time of which it will have been given all the rows when it is next finished, and no others.
+    pub whole: Option<trefoil_model::TimeRange>,
 }
 
 impl Adder {
     pub fn new(question: &Arc<Question>, resolved: &Arc<Resolved>) -> Self {
         let running = question.parts.iter().map(|_| None).collect();
-        Self { question: Arc::clone(question), resolved: Arc::clone(resolved), running }
+        Self {
+            question: Arc::clone(question),
+            resolved: Arc::clone(resolved),
+            running,
+            whole: None,
+        }
     }
 
     /// About the memory that its accumulators take.
@@ -138,7 +145,7 @@ impl Adder {
         parts: &[(usize, &Part)],
         sheet: &mut Sheet,
     ) -> Result<()> {
-        let (Self { question, resolved, running }, stretches) = (self, &batch.stretches);
+        let (Self { question, resolved, running, .. }, stretches) = (self, &batch.stretches);
         let (at, first) = parts[0];
         match (&mut sheet.columns[at], first.of) {
             (Column::Counts(counts), Operand::Row) => stretches.count(counts),
@@ -165,6 +172,9 @@ impl Adder {
 
     /// Moves the states of its calls into `partial`.
     pub fn finish(&mut self, partial: &mut Partial) -> Result<()> {
+        if let Some(time) = self.whole.take() {
+            self.running.iter_mut().flatten().try_for_each(|it| it.close(time))?;
+        }
         for (running, column) in self.running.iter_mut().zip(&mut partial.sheet.columns) {
             if let (Some(running), Column::Calls(_, states)) = (running.take(), column) {
                 running.finish(states)?;

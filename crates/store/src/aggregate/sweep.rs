@@ -52,6 +52,8 @@ enum Work {
     Blocks(usize, Vec<u32>),
     /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
     Skim(Skim, u64),
+    /// Nothing: all the rows of a [slice](super::slices) have been read.
+    Close,
 }
 
 /// What is being read. Segments are named by their positions.
@@ -68,6 +70,7 @@ impl Task {
             Work::Frames(frames) => frames.len() as u64,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
+            Work::Close => 0,
         }
     }
 }
@@ -168,6 +171,7 @@ impl Sweep {
                 file.cost_of_summaries(*tier, rosters, periods.clone(), share)
                     + of_rows(file.cost_of_blocks(*feared, share, time))
             }
+            Work::Close => Cost::default(),
         };
         self.tasks.iter().map(cost).sum()
     }
@@ -196,6 +200,17 @@ impl Sweep {
 
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
+        if !self.question.aggregate.has_walk() {
+            return self.plan_ranges(ranges);
+        }
+        for time in super::slices::of(ranges, &self.question.version, &self.predicate) {
+            self.plan_ranges(&[time]);
+            self.tasks.push_back(Task { time, series: None, work: Work::Close });
+            self.unnamed += 1;
+        }
+    }
+
+    fn plan_ranges(&mut self, ranges: &[TimeRange]) {
         self.predicate.time = TimeRange::default();
         let (version, predicate) = (&*self.question.version, &self.predicate);
         let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::new());
@@ -451,6 +466,11 @@ impl Sweep {
                 self.blocks -= feared;
                 self.blocks_read += skim.pages();
                 self.skim(skim)?;
+            }
+            Work::Close => {
+                self.add_rows(false)?;
+                self.adder.whole = Some(time);
+                self.finish()?;
             }
         }
         Ok(())

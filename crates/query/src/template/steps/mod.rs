@@ -7,6 +7,7 @@
 
 mod join;
 mod regroup;
+mod unnest;
 mod window;
 
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use arrow::compute::{
     lexsort_to_indices, take_record_batch,
 };
 use arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
 use datafusion::physical_expr::PhysicalExpr;
@@ -25,12 +26,14 @@ use join::Join;
 use regroup::Regroup;
 use trefoil_dialect::bounded::{self, Footprint};
 use trefoil_dialect::fill::{Filler, Values, has_placeholder};
+use trefoil_model::Grouping;
 use trefoil_plan::inputs::MAX_ROWS;
-use trefoil_plan::table::{GroupedTable, UserTable};
+use trefoil_plan::table::{GroupedTable, UserTable, scans_of};
 use trefoil_plan::{aggregate_pushdown, nullable};
 use trefoil_scan::route::FEW_GROUPS;
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::{from_datafusion, into_datafusion};
+use unnest::Unnest;
 use window::Window;
 
 use super::small_tables::Scanned;
@@ -44,11 +47,14 @@ type Formula = Arc<dyn PhysicalExpr>;
 type SortKeys = Vec<(Formula, SortOptions)>;
 
 /// A whole plan. Each step takes its inputs from a stack, and leaves its result there.
+#[derive(Default)]
 pub(super) struct Steps {
     pub leaves: Vec<Leaf>,
     steps: Vec<(Step, Footprint)>,
     /// The same plan, if it is a bounded chain over rows. DataFusion can run that on any number.
     pub stream: Option<LogicalPlan>,
+    /// If its only leaf has a group for each row: what counts those, to see whether they are few.
+    pub count: Option<Arc<Grouping>>,
 }
 
 /// Where a plan's batches come from.
@@ -73,6 +79,7 @@ enum Step {
     },
     Window(Window),
     Join(Join),
+    Unnest(Unnest),
     /// Of so many batches.
     Union(usize, SchemaRef),
     /// A projection or a filter that has placeholders, and is compiled for each run.
@@ -94,7 +101,7 @@ pub(super) fn may_suit(plan: &LogicalPlan) -> bool {
     let is_unsuited = |node: &LogicalPlan| {
         nodes += 1;
         Ok(nodes > MAX_NODES
-            || matches!(node, LogicalPlan::RecursiveQuery(_) | LogicalPlan::Unnest(_))
+            || matches!(node, LogicalPlan::RecursiveQuery(_))
             || node.expressions().iter().any(|it| it.is_volatile() || is_too_deep(it, 0)))
     };
     matches!(plan.exists(is_unsuited), Ok(false))
@@ -104,7 +111,7 @@ impl Steps {
     /// The steps for an optimised plan, if a node may run it. If it may `push_aggregates`, the store is left
     /// the aggregates that it can work out.
     pub fn of(plan: &LogicalPlan, states: &ZoneStates, push_aggregates: bool) -> Option<Self> {
-        let mut steps = Self { leaves: Vec::new(), steps: Vec::new(), stream: None };
+        let mut steps = Self::default();
         let rewritten =
             aggregate_pushdown::rewrite(plan.clone(), states, |_, _, _| push_aggregates).ok()?;
         let has_steps = steps.add(&rewritten.data, states).is_some();
@@ -116,6 +123,18 @@ impl Steps {
             steps.stream = bounded::plan(plan).map(|_| plan.clone());
         }
         (has_steps || steps.stream.is_some()).then_some(steps)
+    }
+
+    /// The same chain, over its scan's [rows as groups](aggregate_pushdown::rows).
+    pub fn over_rows_as_groups(&self, states: &ZoneStates) -> Option<Self> {
+        let plan = self.stream.as_ref()?;
+        let (rows, count) = aggregate_pushdown::rows::as_groups(scans_of(plan).first()?, states)?;
+        let rewritten = plan.clone().transform_up(|node| match node {
+            LogicalPlan::TableScan(_) => Ok(Transformed::yes(rows.clone())),
+            other => Ok(Transformed::no(other)),
+        });
+        let mut steps = Self { stream: self.stream.clone(), count: Some(count), ..Self::default() };
+        steps.add(&rewritten.ok()?.data, states).map(|()| steps)
     }
 
     /// Whether there is nothing to do but to run the [`stream`](Self::stream).
@@ -175,6 +194,12 @@ impl Steps {
             {
                 before = before.after(&footprint);
                 Leaf::Chain(plan.clone())
+            }
+            LogicalPlan::Unnest(unnest) => {
+                let (unnest, input) = Unnest::of(unnest)?;
+                self.add(&input, states)?;
+                self.steps.push((Step::Unnest(unnest), self.steps.last()?.1.successor()));
+                return Some(());
             }
             LogicalPlan::SubqueryAlias(alias) => return self.add(&alias.input, states),
             _ => {
@@ -395,6 +420,7 @@ impl Step {
             }
             Self::Window(window) => window.run(rows),
             Self::Join(join) => join.run(rows, &inputs[1], footprint, room),
+            Self::Unnest(unnest) => unnest.run(rows, room),
             Self::Union(_, schema) => Ok(concat_batches(schema, inputs)?),
             Self::Read | Self::Generic(_) => too_large(),
         }

@@ -1,0 +1,99 @@
+"""Panels that are more than a grouped aggregate are refreshed from tiles and templates, and stay right."""
+
+import random
+
+from harness import readings
+from harness.readings import at
+
+#: Twenty minutes around midnight, where a window ends.
+MIDNIGHT = 12 * 3600
+SECONDS = range(MIDNIGHT - 600, MIDNIGHT + 600, 2)
+TURBINES = 12
+STEPS = """(SELECT time, site, turbine, value, lag(value) OVER w AS before, lag(time) OVER w AS since
+    FROM {rows} WINDOW w AS (PARTITION BY turbine ORDER BY time)) AS steps"""
+#: Each with what its plan shows, if the store does it.
+PANELS = {
+    f"SELECT * FROM {STEPS} WHERE value <> before ORDER BY time DESC, turbine LIMIT 30": "trefoil_steps",
+    f"SELECT * FROM {STEPS} WHERE value IS DISTINCT FROM before ORDER BY time DESC, turbine LIMIT 3": "trefoil_steps",
+    f"SELECT * FROM {STEPS} WHERE value > before OR before IS NULL ORDER BY time, turbine LIMIT 40": "trefoil_steps",
+    f"SELECT turbine, sum(time - since) FROM {STEPS} WHERE value > 2 AND before < 1 GROUP BY 1 ORDER BY 1": "trefoil_steps",
+    f"SELECT site, count(*) FROM {STEPS} WHERE value > 1.5 AND before <= 1.5 GROUP BY 1 ORDER BY 1": "trefoil_step_count",
+    f"SELECT count(*) FROM {STEPS} WHERE value > 1e9 AND before <= 1e9": "trefoil_step_count",
+    f"SELECT count(*) FROM {STEPS} WHERE value >= 0 AND coalesce(before, 0) < 1": "trefoil_steps",
+    """SELECT count(*), sum(before) FROM (SELECT coalesce(value, 7) AS own, lag(coalesce(value, 7)) OVER (ORDER BY time)
+        AS before FROM {rows} AND turbine = 't005') AS steps WHERE own <> before""": "trefoil_steps",
+    """SELECT turbine, average(time_weight('Linear', time, value)), delta(counter_agg(time, value)),
+        num_changes(counter_agg(time, value)) FROM {rows} GROUP BY 1 ORDER BY 1""": "trefoil_delta",
+    """SELECT date_bin('70 s', time), model, integral(time_weight('LOCF', time, value)) FROM {rows} AND value < 4
+        GROUP BY 1, 2 ORDER BY 1, 2""": "trefoil_integral",
+    "SELECT time, turbine, value FROM {rows} AND value > 4.5 ORDER BY time DESC, turbine LIMIT 5": "",
+    "SELECT time, value FROM {rows} AND value > 0 ORDER BY time LIMIT 7 OFFSET 2": "",
+    "SELECT time, turbine FROM {rows} ORDER BY time DESC, turbine LIMIT 20": "",
+    """SELECT bucket, n, level FROM generate_series(date_bin('5 s', timestamptz '{first}'), '{last}', '5 s')
+        WITH ORDINALITY AS axis(bucket, n) LEFT JOIN (SELECT date_bin('5 s', time) AS bucket, avg(value) AS level
+        FROM {rows} AND value > 3 GROUP BY 1) AS levels USING (bucket) ORDER BY 1""": "",
+    """SELECT time_bucket_gapfill('5 s', time), turbine, locf(avg(value), treat_null_as_missing => true),
+        interpolate(max(value)) FROM {rows} AND value > 2 GROUP BY 1, 2 ORDER BY 1, 2""": "",
+    """SELECT date_bin('4 s', time), model, approx_median(value), count(DISTINCT value), count(DISTINCT turbine)
+        FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2""": "",
+    """SELECT b, site, sum(m), stddev(m) FROM (SELECT date_bin('2 s', time) AS b, site, turbine, avg(value) AS m
+        FROM {rows} GROUP BY 1, 2, 3) AS means GROUP BY 1, 2 ORDER BY 1, 2""": "",
+}
+
+
+def sql(panel, table, first):
+    first, last = at(first), at(SECONDS[-1] + 1)
+    return panel.format(rows=f"{table} WHERE time >= '{first}' AND time < '{last}'", first=first, last=last)
+
+
+def states(seconds):
+    def state(second, turbine):
+        spell = (second + 7 * turbine) // (40 + 9 * turbine)
+        return None if spell % 11 == 3 else float(spell * spell % 5)
+
+    return [
+        readings.row(second, turbine=turbine)._replace(value=state(second, turbine))
+        for second in seconds
+        for turbine in range(TURBINES)
+    ]
+
+
+def test_the_store_is_left_the_steps_and_the_node_all_the_rest(shared_cluster):
+    shared_cluster.sql(readings.create("planned"))
+    readings.copy(shared_cluster, [row for row in states(SECONDS) if row.turbine == "t005"], "planned")
+    node = shared_cluster.node(1)
+    for panel, call in PANELS.items():
+        plan = "\n".join(line for line, in node.sql(f"EXPLAIN {sql(panel, 'planned', SECONDS[0])}"))
+        assert not call or call in plan.partition("Totals:")[2], plan
+        for first in SECONDS[:2]:
+            node.sql(query := sql(panel, "planned", first))
+        how = node.value("SELECT plan FROM system.queries WHERE sql LIKE '%FROM plann' || 'ed%' ORDER BY id DESC LIMIT 1")
+        assert how == "cached", query
+
+
+def test_a_refresh_sees_late_rows_corrections_and_a_turbine_that_is_in_two_places(shared_cluster):
+    def check(first):
+        for panel in PANELS:
+            query = sql(panel, "changing", first)
+            # A query that runs in stages leaves nothing to the store.
+            expected = shared_cluster.sql(query, distribute="on")
+            for settings in [{}, {"layout": "by_region"}]:
+                assert shared_cluster.node(1).sql(query, **settings) == expected, (query, settings)
+
+    shared_cluster.sql(readings.create("changing"))
+    readings.copy(shared_cluster, states(SECONDS[:-30]), "changing")
+    check(SECONDS[0])
+    dice = random.Random(1)
+    for turn in range(3):
+        readings.copy(shared_cluster, states(SECONDS[-30:][10 * turn :][:10]), "changing")
+        for _ in range(6):
+            second, turbine = dice.randrange(SECONDS[-200], SECONDS[-1]), dice.randrange(TURBINES)
+            readings.copy(shared_cluster, [readings.row(second, turbine=turbine, value=dice.uniform(0, 9))], "changing")
+        check(SECONDS[7 * turn])
+    shared_cluster.sql(f"DELETE FROM changing WHERE turbine = 't005' AND time BETWEEN '{at(SECONDS[400])}' AND '{at(SECONDS[520])}'")
+    check(SECONDS[30])
+    elsewhere = [
+        readings.row(SECONDS[-20 - site] + 1, turbine=5, value=site)._replace(site=f"s{site:03}") for site in range(12)
+    ]
+    readings.copy(shared_cluster, elsewhere, "changing")
+    check(SECONDS[35])
