@@ -26,6 +26,8 @@ pub(crate) enum Work {
     Fragment(Fragment),
     /// Have the store aggregate them, and send the totals with the [`Summary`].
     Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool, known: Option<Known> },
+    /// Send totals that only say which of the known buckets have changed.
+    Changes { grouping: Arc<Grouping>, known: Known },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

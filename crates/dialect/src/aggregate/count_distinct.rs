@@ -3,6 +3,7 @@
 //! DataFusion's keeps a hash set for each group, which every refresh would fill again from each tile.
 //! This keeps the numbers in order, so that merging tiles is merging sorted lists.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use super::keys::{Floats, Keys, Listed, Words};
 
 /// Numbers are sorted in once at least so many wait.
 const WAITING: usize = 1024;
+const FEW_RUNS: usize = 16;
 
 /// Floats are told apart by their bits, so they must have been made canonical.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,12 +70,14 @@ impl Set {
     }
 
     fn tidy(&mut self) {
-        let new = self.keys.split_off(self.sorted);
-        // What comes from another state is in order already.
-        if new.is_sorted() {
-            self.keys.extend(new);
-        } else {
-            self.keys.extend(tally(&new).into_iter().map(|(key, _)| key));
+        let new = &self.keys[self.sorted..];
+        if new.is_empty() {
+            return;
+        }
+        // What comes from other states is in a few runs, which the sort only merges.
+        if new.windows(2).filter(|pair| pair[0] > pair[1]).count() > FEW_RUNS {
+            let new = tally(new);
+            self.keys.splice(self.sorted.., new.into_iter().map(|(key, _)| key));
         }
         self.keys.sort();
         self.keys.dedup();
@@ -84,8 +88,10 @@ impl Set {
 
 impl Serialize for Set {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let mut tidied = self.clone();
-        tidied.tidy();
+        let mut tidied = Cow::Borrowed(self);
+        if self.sorted < self.keys.len() {
+            tidied.to_mut().tidy();
+        }
         i64::write_list(&tidied.keys, to)
     }
 }
@@ -117,7 +123,10 @@ impl<K: Keys<Key = i64>> Fold for Counting<K> {
     }
 
     fn merge(&self, set: &mut Set, other: &Set) {
-        set.extend(other.keys.iter().copied());
+        match set.keys.is_empty() {
+            true => set.clone_from(other),
+            false => set.extend(other.keys.iter().copied()),
+        }
     }
 
     fn finish(&self, states: &mut [Set]) -> Result<ArrayRef> {

@@ -3,8 +3,11 @@
 //! Tiles save a refresh from reading old rows, but it would still merge, send and finish every bucket
 //! of every partition: some hundreds times some dozens, of which a few have changed. So this node keeps
 //! a chart's finished groups, and tells the replicas which buckets it [knows](Known), and at which
-//! stamp. They leave those out, and say instead whether a write has touched any of them since. If one
-//! has, they are asked again for more.
+//! stamp. They leave those out, and say instead which of them writes have touched since. If there
+//! are any, they are asked again with those as gaps.
+//!
+//! Late rows fall in the last minutes. A small chart always asks for all the buckets of those, and so needs one round.
+//! A large one first asks only which have changed, and then for those alone.
 //!
 //! Stamps mean the same on every replica, so what is kept here outlives the loss of a node.
 
@@ -17,7 +20,7 @@ use trefoil_catalog::Catalog;
 use trefoil_model::{Filter, Grid, Grouping, PartitionId, Result, Stamp, TableId, TimeRange};
 use trefoil_resources::{Cache, Share};
 use trefoil_sql::failure::from_arrow;
-use trefoil_store::Known;
+use trefoil_store::{Known, Totals};
 
 use super::routed::Route;
 
@@ -26,6 +29,8 @@ const SECOND: i64 = 1_000_000;
 /// row those of a little more than its lateness, up to the second figure.
 const FIRST_MARGIN: i64 = 15 * SECOND;
 const MAX_MARGIN: i64 = 600 * SECOND;
+/// To ask a node for changes costs about as much as it does to make, send and merge so many bytes of totals.
+const ROUND_BYTES: usize = 12 << 10;
 /// A chart of fewer groups is not worth keeping, and one of more bytes would push out too many.
 const MIN_GROUPS: usize = 8;
 const MAX_BYTES: usize = 8 << 20;
@@ -56,7 +61,10 @@ struct Chart {
     /// Those that it was read from. A window that expires or is restored changes them, with no write.
     partitions: Vec<PartitionId>,
     groups: RecordBatch,
-    margin: i64,
+    /// None until it has been refreshed.
+    margin: Option<i64>,
+    /// About what each group took in the totals of a node.
+    group_bytes: usize,
 }
 
 /// One refresh of a chart.
@@ -69,8 +77,12 @@ pub(super) struct Refresh<'a> {
     earlier: Option<Arc<Chart>>,
     /// The buckets that it takes from the earlier one.
     taken: TimeRange,
+    /// Those of them that have changed, once that is known.
+    gaps: Option<Arc<[TimeRange]>>,
+    is_large: bool,
     margin: i64,
-    misses: u32,
+    /// The bytes of a node's totals.
+    reply_bytes: usize,
 }
 
 impl Default for Buckets {
@@ -114,10 +126,16 @@ impl Buckets {
         if earlier.as_ref().is_some_and(|chart| chart.stamp > route.stamp) {
             return None;
         }
-        let margin = earlier.as_ref().map_or(FIRST_MARGIN, |chart| chart.margin);
+        let margin = earlier.as_ref().and_then(|chart| chart.margin).unwrap_or(FIRST_MARGIN);
         let earlier = earlier.filter(|chart| chart.partitions == partitions);
+        let is_large = earlier.as_ref().is_some_and(|chart| {
+            let settled = chart.end.saturating_sub(chart.margin.unwrap_or(MAX_MARGIN / 2));
+            let fresh = rows_before(&chart.groups, chart.end.saturating_sub(FIRST_MARGIN));
+            (fresh - rows_before(&chart.groups, settled)) * chart.group_bytes > ROUND_BYTES
+        });
         let taken = earlier.as_ref().map_or(NOTHING, |chart| {
-            let settled = TimeRange { last: chart.end.saturating_sub(margin), ..chart.time };
+            let last = chart.end.saturating_sub(if is_large { 0 } else { margin });
+            let settled = TimeRange { last, ..chart.time };
             grid.whole_buckets(settled.intersect(chart.time).intersect(wanted))
         });
         Some(Refresh {
@@ -128,8 +146,10 @@ impl Buckets {
             partitions,
             earlier,
             taken,
+            gaps: None,
+            is_large,
             margin,
-            misses: 0,
+            reply_bytes: 0,
         })
     }
 }
@@ -140,33 +160,51 @@ impl Refresh<'_> {
     /// What the replicas need not send.
     pub fn known(&self) -> Option<Known> {
         let chart = self.earlier.as_ref().filter(|_| !self.taken.is_empty())?;
-        Some(Known { stamp: chart.stamp, time: self.taken })
+        Some(match self.gaps.clone() {
+            Some(gaps) => Known { stamp: self.route.stamp, time: self.taken, gaps },
+            None => Known::new(chart.stamp, self.taken),
+        })
     }
 
-    /// Gives up at least the buckets in which rows have `changed`. The second time, it gives up all.
-    pub fn give_up(&mut self, changed: TimeRange) {
-        let end = self.earlier.as_ref().map_or(changed.last, |chart| chart.end);
-        let lateness = end.saturating_sub(changed.first);
-        if lateness <= MAX_MARGIN {
+    /// Whether the replicas are to say what has changed before they are asked for any bucket.
+    pub fn asks_for_changes(&self) -> bool {
+        self.is_large && self.gaps.is_none() && !self.taken.is_empty()
+    }
+
+    /// Gives up the buckets in which rows have `changed`. The second time, it gives up all.
+    pub fn give_up(&mut self, changed: Vec<TimeRange>) {
+        let end = self.earlier.as_ref().map_or(i64::MIN, |chart| chart.end);
+        let latenesses = changed.iter().map(|it| end.saturating_sub(it.first));
+        if let Some(lateness) = latenesses.filter(|it| (0..=MAX_MARGIN).contains(it)).max() {
             self.margin = self.margin.max(lateness + lateness / 4).min(MAX_MARGIN);
         }
-        self.misses += 1;
-        self.taken =
-            if self.misses > 1 { NOTHING } else { longer_side(self.taken, changed, self.grid) };
+        if self.gaps.replace(changed.into()).is_some() {
+            self.taken = NOTHING;
+        }
+    }
+
+    /// Takes note of the size of what the nodes have sent.
+    pub fn weigh(&mut self, totals: &[Totals]) {
+        let bytes = totals.iter().map(|it| it.bytes() - size_of_val(&it.claims[..]));
+        self.reply_bytes = bytes.sum::<usize>() / totals.len().max(1);
     }
 
     /// The whole answer, given the groups that the replicas sent. It is kept for the next refresh.
     pub fn finish(self, sent: RecordBatch) -> Result<RecordBatch> {
+        let group_bytes = self.reply_bytes / sent.num_rows().max(1);
         let all = match self.earlier.as_ref().filter(|_| !self.taken.is_empty()) {
             Some(chart) => {
-                let (before, after) =
-                    (rows_before(&sent, self.taken.first), rows_before(&sent, self.taken.last + 1));
-                let parts = [
-                    sent.slice(0, before),
-                    within(&chart.groups, self.taken),
-                    sent.slice(after, sent.num_rows() - after),
-                ];
-                compacted(concat_batches(sent.schema_ref(), &parts).map_err(from_arrow)?)?
+                let gaps =
+                    self.gaps.iter().flat_map(|it| &**it).flat_map(|it| [it.first, it.last + 1]);
+                let cuts = [i64::MIN, self.taken.first].into_iter().chain(gaps);
+                let cuts = Vec::from_iter(cuts.chain([self.taken.last + 1, i64::MAX]));
+                let parts = cuts.windows(2).zip([&sent, &chart.groups].into_iter().cycle());
+                let parts =
+                    parts.map(|(it, of)| within(of, TimeRange { first: it[0], last: it[1] - 1 }));
+                compacted(
+                    concat_batches(sent.schema_ref(), &Vec::from_iter(parts))
+                        .map_err(from_arrow)?,
+                )?
             }
             None => sent,
         };
@@ -175,23 +213,16 @@ impl Refresh<'_> {
         if groups.num_rows() >= MIN_GROUPS && bytes <= MAX_BYTES {
             let latest =
                 starts(&all).last().map_or(time.last, |&start| self.grid.bucket(start).last);
-            let Self { buckets, key, route, partitions, margin, .. } = self;
+            let Self { buckets, key, route, partitions, margin, earlier, .. } = self;
+            let (stamp, margin) = (route.stamp, earlier.map(|_| margin));
             let end = latest.min(route.filter.time.last);
             let texts = postcard::experimental::serialized_size(&(&key.filter, &key.grouping));
             let bytes = bytes + KEY_BYTES + texts.unwrap_or(0) + size_of_val(&partitions[..]);
-            let chart = Chart { stamp: route.stamp, time, end, partitions, groups, margin };
+            let chart = Chart { stamp, time, end, partitions, groups, margin, group_bytes };
             buckets.0.insert(key, Arc::new(chart), bytes as u64);
         }
         Ok(all)
     }
-}
-
-/// The whole buckets of `time` before `changed`, or those after it if they are more.
-fn longer_side(time: TimeRange, changed: TimeRange, grid: Grid) -> TimeRange {
-    let before = TimeRange { last: changed.first.saturating_sub(1), ..time };
-    let after = TimeRange { first: changed.last.saturating_add(1), ..time };
-    let [before, after] = [before, after].map(|side| grid.whole_buckets(side.intersect(time)));
-    if before.last - before.first >= after.last - after.first { before } else { after }
 }
 
 fn starts(groups: &RecordBatch) -> &[i64] {
@@ -222,14 +253,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_whole_buckets_that_no_change_lies_in_are_taken() {
+    fn only_whole_buckets_are_taken() {
         let (grid, range) =
             (Grid { width: 10, origin: 3 }, |first, last| TimeRange { first, last });
         assert_eq!(grid.whole_buckets(range(3, 42)), range(3, 42));
         assert_eq!(grid.whole_buckets(range(4, 41)), range(13, 32));
         assert_eq!(grid.whole_buckets(range(4, 21)), NOTHING);
-        assert_eq!(longer_side(range(3, 102), range(72, 73), grid), range(3, 62));
-        assert_eq!(longer_side(range(3, 102), range(20, 23), grid), range(33, 102));
-        assert_eq!(longer_side(range(3, 102), TimeRange::default(), grid), NOTHING);
     }
 }

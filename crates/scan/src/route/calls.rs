@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_cluster::Cluster;
 use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result, Stamp, Threshold};
 use trefoil_sql::failure::{contain, from_arrow};
+use trefoil_store::Totals;
 use trefoil_wire::Service;
 
 use super::batches;
@@ -20,6 +21,9 @@ use super::dispatcher::Dispatcher;
 use super::stats::{Reading, StatsId};
 use crate::messages::{Estimates, Listed, Piece, Read, Subject};
 use crate::pools;
+
+/// Most messages are shorter than this.
+const USUAL_BYTES: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 enum Call {
@@ -112,21 +116,36 @@ fn call(
     node: NodeId,
     call: &Call,
 ) -> impl Stream<Item = Result<Reply>> + Unpin + use<> {
-    cluster.call(node, pools::class(), to_bytes(call)).map(move |reply| {
+    cluster.call(node, pools::class(), to_bytes(call, 0)).map(move |reply| {
         let reply = reply.map_err(|error| unreachable_node(node, error.message))?;
         postcard::from_bytes(&reply).map_err(|error| unreachable_node(node, error))
     })
 }
 
-fn to_bytes(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("messages always serialise").into()
+/// A message that may be long comes with a guess at its `bytes`, lest it be copied as it grows.
+fn to_bytes(message: &impl Serialize, bytes: usize) -> Bytes {
+    let room = Vec::with_capacity(bytes.max(USUAL_BYTES));
+    postcard::to_extend(message, room).expect("messages always serialise").into()
+}
+
+impl Reply {
+    fn to_bytes(&self) -> Bytes {
+        let bytes = match self {
+            Self::Piece(Piece::Batch(batch)) => batch.len() + USUAL_BYTES,
+            Self::Piece(Piece::End(Ok(summary))) => {
+                summary.totals.as_ref().map_or(0, Totals::bytes)
+            }
+            _ => 0,
+        };
+        to_bytes(self, bytes)
+    }
 }
 
 /// The server's end.
 impl Service for Dispatcher {
     fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes> {
         let Ok(call) = postcard::from_bytes(&request) else { return stream::empty().boxed() };
-        self.reply_to(call).flatten_stream().map(|reply| to_bytes(&reply)).boxed()
+        self.reply_to(call).flatten_stream().map(|reply| reply.to_bytes()).boxed()
     }
 }
 

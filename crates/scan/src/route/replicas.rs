@@ -14,7 +14,7 @@ use super::buckets::Refresh;
 use super::calls;
 use super::dispatcher::Dispatcher;
 use super::fetch::Fetch;
-use super::routed::{FEW_GROUPS, Groups, Replicas, Route};
+use super::routed::{FEW_GROUPS, Groups, Replicas, Route, Routing};
 use super::sharing::{Hints, Sharing, with_outer};
 use super::stats::ScanStats;
 use super::target::Target;
@@ -72,11 +72,13 @@ impl Dispatcher {
         mut refresh: Option<&mut Refresh<'_>>,
     ) -> Result<Vec<Totals>> {
         loop {
-            let work = Work::Totals {
-                grouping: grouping.clone(),
-                shortcuts: route.shortcuts,
-                tiles: route.tiles,
-                known: refresh.as_deref().and_then(Refresh::known),
+            let (asked, Routing { shortcuts, tiles, .. }) = (grouping.clone(), &route.routing);
+            let asks_first = refresh.as_deref().is_some_and(Refresh::asks_for_changes);
+            let work = match refresh.as_deref().and_then(Refresh::known) {
+                Some(known) if asks_first => Work::Changes { grouping: asked, known },
+                known => {
+                    Work::Totals { grouping: asked, shortcuts: *shortcuts, tiles: *tiles, known }
+                }
             };
             let fetch = Fetch {
                 dispatcher: self.clone(),
@@ -85,10 +87,14 @@ impl Dispatcher {
                 batches: None,
             };
             let totals = fetch.totals(route, grouping).await?;
-            match refresh.as_mut().zip(Totals::changed_in(&totals)) {
-                Some((refresh, changed)) => refresh.give_up(changed),
-                None => return Ok(totals),
+            let (changed, Some(refresh)) = (Totals::changed_in(&totals), &mut refresh) else {
+                return Ok(totals);
+            };
+            if !asks_first && changed.is_empty() {
+                refresh.weigh(&totals);
+                return Ok(totals);
             }
+            refresh.give_up(changed);
         }
     }
 

@@ -22,14 +22,14 @@ use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, Grouping, PartitionId, Result, Threshold};
 use trefoil_router::{Class, Load, Starvation};
 use trefoil_sql::failure::{contain, from_datafusion};
-use trefoil_store::{Aggregate, Cache, Known, View};
+use trefoil_store::{Aggregate, Cache, Known, Totals, View};
 
 use super::aggregations::SingleFlight;
 use super::formula::Formulas;
 use super::loans::Loans;
 use super::morsels::Morsels;
 use super::scheduler::{Request, Scheduler};
-use super::shares::Question;
+use super::shares::{Question, blame};
 use super::{fragment, tag_tests};
 use crate::messages::{Failure, Fragment, Patience, Piece, Read, Summary, Work};
 use crate::operators::{stand_in, with_bounded_filters, with_stand_ins};
@@ -123,6 +123,12 @@ impl Scanner {
                 };
                 stream::once(total).boxed()
             }
+            Work::Changes { grouping, known } => {
+                let changes = async move {
+                    self.end(&self.scheduler.request(), self.changes(&read, grouping, known)).await
+                };
+                stream::once(changes).boxed()
+            }
             Work::Fragment(fragment) => {
                 pools::produce(&self.pools.handle(pools::class()).clone(), |pieces| async move {
                     let request = self.scheduler.request();
@@ -186,6 +192,21 @@ impl Scanner {
         let question = Question { scan, aggregate, cache, loans, single_flight, memory };
         let (totals, blocks) = question.answer(self.open(read).await?, request).await?;
         Ok(Summary { blocks, totals: Some(totals), ..Summary::default() })
+    }
+
+    async fn changes(
+        &self,
+        read: &Read,
+        grouping: Arc<Grouping>,
+        known: Known,
+    ) -> Result<Summary, Failure> {
+        let aggregate = Aggregate { known: Some(known), ..self.compile(&grouping)? };
+        let (scan, mut totals) = (&read.scan, Totals::default());
+        for (partition, view) in self.open(read).await? {
+            let changed = view.changed(scan.stamp, &scan.filter, &aggregate, Some(&self.cache));
+            totals.changed.extend(changed.map_err(blame(partition))?);
+        }
+        Ok(Summary { totals: Some(totals), ..Summary::default() })
     }
 
     async fn run(

@@ -56,7 +56,7 @@ struct Progress {
     lanes: usize,
 }
 
-fn blame(partition: PartitionId) -> impl Fn(Error) -> Failure {
+pub(super) fn blame(partition: PartitionId) -> impl Fn(Error) -> Failure {
     move |error| Failure { partitions: vec![partition], ..error.into() }
 }
 
@@ -191,7 +191,7 @@ impl Question {
     /// Totals that are to be remembered as `whole` must have the known buckets too.
     fn plan(&self, view: &View, is_whole: bool) -> Result<Aggregation> {
         let Scan { stamp, filter, .. } = &*self.scan;
-        let known = self.aggregate.known.filter(|_| !is_whole);
+        let known = self.aggregate.known.clone().filter(|_| !is_whole);
         view.aggregate(
             *stamp,
             filter,
@@ -202,7 +202,7 @@ impl Question {
 
     /// The answer of a replica whose whole totals these are.
     fn of_whole(&self, view: &View, mut totals: Totals) -> Totals {
-        totals.changed = self.aggregate.known.and_then(|known| view.changed_since(known));
+        totals.changed = view.changed_since(self.aggregate.known.as_ref());
         totals
     }
 }

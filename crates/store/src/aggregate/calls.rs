@@ -1,54 +1,98 @@
 //! The states of aggregate functions that the store does not know, such as `stddev` or a percentile.
 //!
-//! To the store, such a state is bytes. A cell holds a list of them, so merging two cells only joins
-//! their lists. The function's own [`Accumulator`] is needed to add rows, to make one state of a
+//! To the store, such a state is bytes. A cell holds a list of them, which it shares, so merging two cells only
+//! joins their lists. The function's own [`Accumulator`] is needed to add rows, to make one state of a
 //! list before it is cached or sent, and to finish.
+
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, LargeBinaryArray, LargeBinaryBuilder, UInt32Array};
 use arrow::compute::{concat, take};
+use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trefoil_model::{Result, TimeRange};
 
 use super::formulas::{Accumulator, Compiled};
+use super::names::Plain;
 use crate::read::scan::bug;
 
-/// Any number of states, each after its length.
-#[derive(Clone, Debug, Default)]
-pub struct States(Vec<u8>);
+/// Cells are merged about so many bytes at a time, which stay near the processor, in memory that is used again.
+const CHUNK_BYTES: usize = 96 << 10;
+
+/// Any number of states.
+#[derive(Clone, Debug)]
+pub enum States {
+    One(Arc<[u8]>),
+    List(Vec<Arc<[u8]>>),
+}
+
+impl Default for States {
+    fn default() -> Self {
+        Self::List(Vec::new())
+    }
+}
 
 impl States {
     pub fn push(&mut self, state: &[u8]) {
-        self.0.reserve(4 + state.len());
-        self.0.extend((state.len() as u32).to_le_bytes());
-        self.0.extend_from_slice(state);
+        self.add(state.into());
     }
 
-    fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let len = u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?);
-            rest.split_off(..len as usize)
-        })
+    fn add(&mut self, state: Arc<[u8]>) {
+        *self = match std::mem::take(self) {
+            Self::List(list) if list.is_empty() => Self::One(state),
+            Self::List(mut list) => {
+                list.push(state);
+                Self::List(list)
+            }
+            Self::One(first) => {
+                let mut list = Vec::with_capacity(8);
+                list.extend([first, state]);
+                Self::List(list)
+            }
+        };
+    }
+
+    fn all(&self) -> &[Arc<[u8]>] {
+        match self {
+            Self::One(state) => std::slice::from_ref(state),
+            Self::List(list) => list,
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.0.extend_from_slice(&other.0);
+        other.all().iter().for_each(|state| self.add(Arc::clone(state)));
     }
 
+    /// As if it shared none.
     pub fn heap_bytes(&self) -> usize {
-        self.0.capacity()
+        self.all().iter().map(|state| size_of::<[usize; 2]>() + state.len()).sum()
     }
 }
 
 impl Serialize for States {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(&self.0)
+        to.collect_seq(self.all().iter().map(|state| Plain(state)))
     }
 }
 
 impl<'de> Deserialize<'de> for States {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        <&[u8]>::deserialize(from).map(|bytes| Self(bytes.into()))
+        from.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for States {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a list of states")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<Self, A::Error> {
+        while let Some(state) = list.next_element()? {
+            self.push(state);
+        }
+        Ok(self)
     }
 }
 
@@ -103,17 +147,24 @@ impl Running {
     }
 }
 
-/// An accumulator that has a group for each of `cells`, none of which is empty.
-fn merged<'a>(
+/// An accumulator that has a group for each of the first few `cells`, none of which is empty, and how many those are.
+fn merge_some<'a>(
     call: &dyn Compiled,
     cells: impl Iterator<Item = &'a States> + Clone,
-) -> Result<Box<dyn Accumulator>> {
-    let (count, bytes) = cells.clone().fold((0, 0), |(n, bytes), it| (n + 1, bytes + it.0.len()));
-    let (mut states, mut groups) = (LargeBinaryBuilder::with_capacity(count, bytes), Vec::new());
+) -> Result<(Box<dyn Accumulator>, usize)> {
+    let (mut count, mut all, mut bytes) = (0, 0, 0);
+    for cell in cells.clone() {
+        (count, all, bytes) = (count + 1, all + cell.all().len(), bytes + cell.heap_bytes());
+        if bytes >= CHUNK_BYTES {
+            break;
+        }
+    }
+    let (mut states, mut groups) =
+        (LargeBinaryBuilder::with_capacity(all, bytes), Vec::with_capacity(all));
     let mut own = Vec::new();
-    for (group, cell) in cells.enumerate() {
+    for (group, cell) in cells.take(count).enumerate() {
         // A merge may take as long as its larger side, so the short states go first.
-        own.extend(cell.iter());
+        own.extend(cell.all());
         own.sort_by_key(|state| state.len());
         for state in own.drain(..) {
             states.append_value(state);
@@ -122,43 +173,47 @@ fn merged<'a>(
     }
     let mut accumulator = call.accumulator()?;
     accumulator.merge(states.finish(), &groups, count)?;
-    Ok(accumulator)
+    Ok((accumulator, count))
 }
 
 /// Leaves each cell with at most one state.
 pub fn compact(call: &dyn Compiled, all: &mut [States]) -> Result<()> {
-    let mut long: Vec<&mut States> =
-        all.iter_mut().filter(|it| it.iter().nth(1).is_some()).collect();
-    if long.is_empty() {
-        return Ok(());
-    }
-    let states: LargeBinaryArray = merged(call, long.iter().map(|it| &**it))?.states()?;
-    for (cell, state) in long.iter_mut().zip(states.iter().flatten()) {
-        **cell = States::default();
-        cell.push(state);
+    let mut long = Vec::from_iter(all.iter_mut().filter(|it| it.all().len() > 1));
+    let mut long = &mut long[..];
+    while !long.is_empty() {
+        let (merged, count) = merge_some(call, long.iter().map(|it| &**it))?;
+        let states: LargeBinaryArray = merged.states()?;
+        let some = long.split_off_mut(..count).expect("it takes no more than there are");
+        for (cell, state) in some.iter_mut().zip(states.iter().flatten()) {
+            **cell = States::One(state.into());
+        }
     }
     Ok(())
 }
 
 /// Takes the rows of `old`, which has at most one state, out of a cell, if the function can do that.
 pub fn take_out(call: &dyn Compiled, cell: &mut States, old: &States) -> Option<()> {
-    let Some(old) = old.iter().next() else { return Some(()) };
+    let Some(old) = old.all().first() else { return Some(()) };
     compact(call, std::slice::from_mut(cell)).ok()?;
-    let rest = call.without(cell.iter().next()?, old)?;
-    *cell = States::default();
-    cell.push(&rest);
+    *cell = States::One(call.without(cell.all().first()?, old)?.into());
     Some(())
 }
 
 /// The function's result for each of `cells`.
 pub fn finish(call: &dyn Compiled, all: &[States], cells: &[usize]) -> Result<ArrayRef> {
-    let has_rows = |cell: &&States| !cell.0.is_empty();
+    let has_rows = |cell: &&States| !cell.all().is_empty();
     let each = || cells.iter().map(|&cell| &all[cell]);
-    if each().all(|cell| !has_rows(&cell)) {
+    let (mut rest, mut results) = (each().filter(has_rows).peekable(), Vec::new());
+    while rest.peek().is_some() {
+        let (merged, count) = merge_some(call, rest.clone())?;
+        results.push(merged.finish()?);
+        rest.nth(count - 1);
+    }
+    if results.is_empty() {
         return take(&call.of_nothing()?, &UInt32Array::from_value(0, cells.len()), None)
             .map_err(bug);
     }
-    let results = merged(call, each().filter(has_rows))?.finish()?;
+    let results = concat(&Vec::from_iter(results.iter().map(AsRef::as_ref))).map_err(bug)?;
     if results.len() == cells.len() {
         return Ok(results);
     }

@@ -96,6 +96,12 @@ impl Cells {
     fn order(&self) -> Vec<usize> {
         let ranks = self.names.ranks();
         let mut order: Vec<usize> = (0..self.keys.len()).collect();
+        if ranks.len() == order.len() && self.keys.iter().all(|key| key.0 == self.keys[0].0) {
+            (0..)
+                .zip(&self.keys)
+                .for_each(|(cell, key)| order[ranks[key.1 as usize] as usize] = cell);
+            return order;
+        }
         order.sort_by_cached_key(|&cell| (self.keys[cell].0, ranks[self.keys[cell].1 as usize]));
         order
     }

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, LargeBinaryArray};
 use arrow::datatypes::DataType;
-use serde::{Deserialize, Serialize};
 use trefoil_kernels::lanes::Arithmetic;
-use trefoil_model::{Error, ErrorKind, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{Error, ErrorKind, Grouping, Result, TimeRange};
+
+use super::known::Known;
 
 /// A grouping, with its formulas ready to run.
 #[derive(Clone)]
@@ -41,16 +42,6 @@ impl Aggregate {
     pub fn inner(&self) -> Self {
         Self { formulas: self.formulas.clone(), ..self.grouping.inner().into() }
     }
-}
-
-/// Whole buckets, as they were at a stamp that is no later than the query's. Totals may have any part
-/// of their rows or none, and say instead which of them may have [changed](super::Totals::changed).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Known {
-    /// When they were true.
-    pub stamp: Stamp,
-    /// Their time.
-    pub time: TimeRange,
 }
 
 /// For a grouping that has no formulas.

@@ -35,6 +35,7 @@ mod finish;
 mod fold;
 mod formulas;
 mod groups;
+mod known;
 mod members;
 mod names;
 mod nested;
@@ -71,8 +72,9 @@ use crate::version::Version;
 pub use branch::Branch;
 pub use cache::Cache;
 use cache::{Entry, Key};
-pub use formulas::{Accumulator, Aggregate, Compiled, Known, Outline, declined};
+pub use formulas::{Accumulator, Aggregate, Compiled, Outline, declined};
 use groups::Resolved;
+pub use known::Known;
 use nested::Nested;
 use partial::{Partial, count_intervals, intervals};
 use question::Question;
@@ -103,8 +105,8 @@ pub struct Aggregation {
     strategy: Strategy,
     /// If there is an outer aggregate, the sweep is of one slice of its inner groups.
     nested: Option<Box<Nested>>,
-    /// A range around what has changed in the buckets that the asker knows.
-    changed: Option<TimeRange>,
+    /// Those of the buckets that the asker knows which have changed.
+    changed: Vec<TimeRange>,
     /// By earlier slices or patches, or by a search that was given up.
     blocks_before: u64,
 }
@@ -360,7 +362,7 @@ impl Aggregation {
         if self.begin_a_patch() {
             return Ok(None);
         }
-        let (partial, changed) = (self.cells()?, self.changed);
+        let (partial, changed) = (self.cells()?, self.changed.clone());
         let Some(mut nested) = self.nested.take() else {
             let Sweep { question, resolved, .. } = &self.sweep;
             let totals = Totals::of_cells(&partial, partial.occupied(), question, resolved);

@@ -3,7 +3,7 @@
 //! A ranking may have thousands of groups. As bytes side by side they are copied, sent, hashed and
 //! sorted without an allocation or a pointer for each.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trefoil_model::Tag;
 
 /// Ends a text. That and [`ESCAPE`] are written as `ESCAPE` and one more than themselves.
@@ -11,10 +11,31 @@ const END: u8 = 0;
 const ESCAPE: u8 = 1;
 
 /// A name for each of some groups.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Names {
     bytes: Vec<u8>,
     ends: Vec<usize>,
+}
+
+impl Serialize for Names {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        (Plain(&self.bytes), &self.ends).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Names {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        <(&[u8], _)>::deserialize(from).map(|(bytes, ends)| Self { bytes: bytes.into(), ends })
+    }
+}
+
+/// Bytes that are serialised by one copy.
+pub struct Plain<'a>(pub &'a [u8]);
+
+impl Serialize for Plain<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(self.0)
+    }
 }
 
 impl Names {
@@ -31,6 +52,10 @@ impl Names {
         &self.bytes[start..self.ends[group as usize]]
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.len() as u32).map(|group| self.get(group))
+    }
+
     pub fn push(&mut self, name: &[u8]) {
         self.bytes.extend_from_slice(name);
         self.ends.push(self.bytes.len());
@@ -40,6 +65,10 @@ impl Names {
         for tag in tags {
             match tag {
                 Tag::Integer(integer) => self.bytes.extend((integer ^ i64::MIN).to_be_bytes()),
+                Tag::Text(text) if text.bytes().all(|byte| byte > ESCAPE) => {
+                    self.bytes.extend_from_slice(text.as_bytes());
+                    self.bytes.push(END);
+                }
                 Tag::Text(text) => {
                     for byte in text.bytes() {
                         self.bytes.extend((byte <= ESCAPE).then_some(ESCAPE));
@@ -60,8 +89,8 @@ impl Names {
             (u128::from_be_bytes(start), group)
         };
         let mut sorted: Vec<_> = (0..self.len() as u32).map(start).collect();
-        sorted
-            .sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| self.get(a.1).cmp(self.get(b.1))));
+        // Each replica's names are mostly in order already.
+        sorted.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| self.get(a.1).cmp(self.get(b.1))));
         let mut ranks = vec![0; sorted.len()];
         (0..).zip(sorted).for_each(|(rank, (_, group))| ranks[group as usize] = rank);
         ranks
@@ -73,8 +102,12 @@ pub fn take_integer(name: &mut &[u8]) -> Option<i64> {
     Some(i64::from_be_bytes(name.split_off(..8)?.try_into().ok()?) ^ i64::MIN)
 }
 
-/// The same for text, which is put in `room`.
-pub fn take_text<'a>(name: &mut &[u8], room: &'a mut Vec<u8>) -> Option<&'a str> {
+/// The same for text, which is put in `room` if it has been escaped.
+pub fn take_text<'a, 'name: 'a>(name: &mut &'name [u8], room: &'a mut Vec<u8>) -> Option<&'a str> {
+    if let (text, [END, rest @ ..]) = name.split_at(name.iter().position(|&byte| byte <= ESCAPE)?) {
+        *name = rest;
+        return str::from_utf8(text).ok();
+    }
     room.clear();
     loop {
         match *name.split_off_first()? {

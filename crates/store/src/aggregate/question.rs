@@ -5,9 +5,9 @@ use std::sync::Arc;
 use trefoil_model::{ColumnType, Filter, Grouping, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
-use super::formulas::{Aggregate, Known};
+use super::formulas::Aggregate;
+use super::known::{Known, united};
 use super::parts::{self, Part};
-use super::totals::around;
 use crate::series::{Selection, SeriesGrouping};
 use crate::value_column::ValueColumn;
 use crate::version::Version;
@@ -60,7 +60,7 @@ impl Question {
 
     /// The question of its inner groups alone, in some of its time. Those of some buckets are `unneeded`.
     pub fn inner(&self, time: TimeRange, unneeded: TimeRange) -> Result<Self> {
-        let known = (!unneeded.is_empty()).then_some(Known { stamp: self.stamp, time: unneeded });
+        let known = (!unneeded.is_empty()).then(|| Known::new(self.stamp, unneeded));
         let aggregate = Aggregate { known, ..self.aggregate.inner() };
         let asked = (&Filter { time, ..self.filter.clone() }, &aggregate);
         Self::new(Arc::clone(&self.version), self.stamp, asked, self.cache.as_ref())
@@ -86,25 +86,27 @@ impl Question {
         self.stamp.min(self.version.applied.stamp)
     }
 
-    /// A range around the known times in which these series' rows may have changed, if any may.
-    pub fn changed(&self, series: Option<&Selection>) -> Option<TimeRange> {
-        let (Known { stamp, time }, version) = (self.aggregate.known?, &self.version);
-        let since = stamp.min(version.applied.stamp);
-        match version.changes.between(since, self.effective_stamp(), series) {
-            Some(touched) => around(touched.into_iter().map(|it| it.time.intersect(time))),
-            None => Some(time),
+    /// The known buckets in which these series' rows may have changed.
+    pub fn changed(&self, series: Option<&Selection>) -> Vec<TimeRange> {
+        let Some(Known { stamp, time, .. }) = self.aggregate.known else { return Vec::new() };
+        let (since, grid) = (stamp.min(self.version.applied.stamp), self.grouping().answer().grid);
+        match self.version.changes.between(since, self.effective_stamp(), series).zip(grid) {
+            Some((touched, grid)) => {
+                let touched = touched.iter().map(|it| it.time.intersect(time));
+                united(touched.filter(|it| !it.is_empty()).map(|it| TimeRange {
+                    first: grid.bucket(it.first).first,
+                    last: grid.bucket(it.last).last,
+                }))
+            }
+            None => vec![time],
         }
     }
 
-    /// The parts of a range before the known buckets, and after them.
-    pub fn unknown_in(&self, time: TimeRange) -> impl Iterator<Item = TimeRange> + use<> {
-        let sides =
-            self.aggregate.known.map_or([Some(time), None], |Known { time: known, .. }| {
-                let before = TimeRange { first: i64::MIN, last: known.first.saturating_sub(1) };
-                let after = TimeRange { first: known.last.saturating_add(1), last: i64::MAX };
-                [before, after].map(|side| Some(side.intersect(time)))
-            });
-        sides.into_iter().flatten().filter(|side| !side.is_empty())
+    /// The parts of a range that are not in known buckets.
+    pub fn unknown_in(&self, time: TimeRange) -> impl Iterator<Item = TimeRange> {
+        let known = self.aggregate.known.as_ref();
+        let all = Some(time).filter(|it| known.is_none() && !it.is_empty());
+        known.into_iter().flat_map(move |known| known.lacking(time)).chain(all)
     }
 
     /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before

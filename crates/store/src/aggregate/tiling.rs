@@ -134,7 +134,7 @@ impl Tiling {
 /// The time of a chart's old buckets, if the asker knows them all. Those of an outer aggregate are small
 /// and dear, and are never dropped.
 fn old_and_known(question: &Question) -> Option<TimeRange> {
-    let (known, wanted) = (question.aggregate.known?.time, question.filter.time);
+    let (known, wanted) = (question.aggregate.known.as_ref()?.time, question.filter.time);
     let grid = question.grouping().grid.filter(|_| question.grouping().outer.is_none())?;
     let last = wanted.last.min(question.version.time_of(question.stamp)).saturating_sub(OLD);
     let old = grid.whole_buckets(TimeRange { last, ..wanted });

@@ -1,17 +1,21 @@
 //! Partial aggregates on their way from the replicas to the client.
 
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashMapExt};
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Grid, Result, ShardKey, TimeRange};
 
 use super::formulas::Aggregate;
 use super::groups::{Groups, Resolved};
+use super::known::united;
 use super::members::Renumbering;
 use super::names::Names;
 use super::partial::Partial;
 use super::question::Question;
 use super::sheet::{Column, Sheet};
-use crate::rowset::range_of;
 use crate::version::Version;
 
 /// The state of a [`Grouping`](trefoil_model::Grouping) over some rows. It names groups by their
@@ -24,8 +28,8 @@ pub struct Totals {
     pub(super) loose: Option<Box<Cells>>,
     /// A hash of the window and the tags of each other inner group. If one comes twice, the cells are wrong.
     pub claims: Vec<ShardKey>,
-    /// A range around those of the [known](super::Known) times in which rows may have changed.
-    pub changed: Option<TimeRange>,
+    /// Those of the [known](super::Known) buckets in which rows may have changed, in order and apart.
+    pub changed: Vec<TimeRange>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,30 +43,21 @@ pub(super) struct Cells {
     pub members: Vec<Names>,
 }
 
-/// Numbers names as they first come.
-struct Numbering<'a> {
-    names: Names,
-    numbers: HashMap<&'a [u8], u32>,
-}
-
-impl<'a> Numbering<'a> {
-    /// Gives all that are in any of some lists, and the new number of each item of each list.
-    fn of(lists: impl Iterator<Item = &'a Names> + Clone) -> (Names, Vec<Vec<u32>>) {
-        let numbers = HashMap::with_capacity(lists.clone().map(Names::len).sum());
-        let mut all = Self { names: Names::default(), numbers };
-        let mut number = |list: &'a Names| {
-            (0..list.len() as u32).map(|at| all.number(list.get(at))).collect::<Vec<u32>>()
-        };
-        let numbers = lists.map(&mut number).collect();
-        (all.names, numbers)
-    }
-
-    fn number(&mut self, name: &'a [u8]) -> u32 {
-        *self.numbers.entry(name).or_insert_with(|| {
-            self.names.push(name);
-            self.names.len() as u32 - 1
-        })
-    }
+/// Numbers names as they first come. Gives all that are in any of some lists, and the new number of each item of each list.
+fn number<'a>(lists: impl Iterator<Item = &'a Names> + Clone) -> (Names, Vec<Vec<u32>>) {
+    let mut table = HashTable::with_capacity(lists.clone().map(Names::len).sum());
+    let (mut all, hasher) = (Names::default(), RandomState::default());
+    let mut number = |name: &[u8]| {
+        let rehash = |&at: &u32| hasher.hash_one(all.get(at));
+        let entry = table.entry(hasher.hash_one(name), |&at| all.get(at) == name, rehash);
+        let number = *entry.or_insert(all.len() as u32).get();
+        if number as usize == all.len() {
+            all.push(name);
+        }
+        number
+    };
+    let numbers = lists.map(|list| list.iter().map(&mut number).collect()).collect();
+    (all, numbers)
 }
 
 impl Totals {
@@ -139,9 +134,9 @@ impl Totals {
         size_of_val(&self.claims[..]) + self.all_cells().map(bytes).sum::<usize>()
     }
 
-    /// A range around all that may have changed in any of these.
-    pub fn changed_in(all: &[Self]) -> Option<TimeRange> {
-        around(all.iter().filter_map(|totals| totals.changed))
+    /// All that may have changed in any of these.
+    pub fn changed_in(all: &[Self]) -> Vec<TimeRange> {
+        united(all.iter().flat_map(|totals| &totals.changed).copied())
     }
 
     /// The totals of all the rows of some others, which are of one grouping.
@@ -171,34 +166,58 @@ impl Cells {
             return all.pop().map(Box::new);
         }
         let members = (0..all[0].members.len()).map(|at| unite_members(&mut all, at)).collect();
-        let (names, groups) = Numbering::of(all.iter().map(|it| &it.names));
-        let (mut keys, mut sheet) = (Vec::new(), all[0].sheet.emptied(0));
-        let mut cells =
-            HashMap::with_capacity(all.iter().map(|it| it.keys.len()).max().unwrap_or(0));
-        for (other, groups) in all.iter().zip(groups) {
-            let cell = |&(bucket, group): &(i64, u32)| {
-                *cells.entry((bucket, groups[group as usize])).or_insert_with_key(|&key| {
-                    keys.push(key);
-                    keys.len() - 1
-                })
-            };
-            let own_cells: Vec<usize> = other.keys.iter().map(cell).collect();
-            sheet.grow(keys.len());
-            sheet.merge(own_cells.iter().copied().zip(0..), &other.sheet);
-        }
+        let (names, groups) = number(all.iter().map(|it| &it.names));
+        let (keys, cells) = place(&all, &groups, names.len());
+        let (empty, mut all) = (all[0].sheet.emptied(0), all.into_iter().zip(cells).peekable());
+        let first = all.next_if(|(_, cells)| cells.iter().copied().eq(0..cells.len() as u32));
+        let mut sheet = first.map_or(empty, |(first, _)| first.sheet);
+        sheet.grow(keys.len());
+        all.for_each(|(other, cells)| {
+            sheet.merge(cells.iter().map(|&it| it as usize).zip(0..), &other.sheet)
+        });
         Some(Self { names, keys, sheet, members }.into())
     }
 }
 
-/// The least range that holds some others, unless they hold no time.
-pub(super) fn around(all: impl Iterator<Item = TimeRange>) -> Option<TimeRange> {
-    let ends = all.filter(|time| !time.is_empty()).flat_map(|time| [time.first, time.last]);
-    Some(range_of(ends)).filter(|time| !time.is_empty())
+/// The keys of the cells of all, and the place of each one's cells among those, given the new numbers of its
+/// groups, of which there are `count`.
+fn place(all: &[Cells], groups: &[Vec<u32>], count: usize) -> (Vec<(i64, u32)>, Vec<Vec<u32>>) {
+    const NONE: u32 = u32::MAX;
+    let (mut buckets, mut cells) = (HashMap::new(), 0);
+    for run in all.iter().flat_map(|it| it.keys.chunk_by(|a, b| a.0 == b.0)) {
+        let first = buckets.len() * count;
+        buckets.entry(run[0].0).or_insert(first);
+        cells += run.len();
+    }
+    // Most groups have rows in most buckets, and then nothing need be hashed for a cell.
+    let places = Some(buckets.len() * count).filter(|&places| places <= 8 * cells);
+    let (mut dense, mut sparse, mut keys) =
+        (vec![NONE; places.unwrap_or(0)], HashMap::new(), Vec::new());
+    let of_one = |(one, groups): (&Cells, &Vec<u32>)| {
+        let mut own = Vec::with_capacity(one.keys.len());
+        for run in one.keys.chunk_by(|a, b| a.0 == b.0) {
+            let first = buckets[&run[0].0];
+            own.extend(run.iter().map(|&(bucket, group)| {
+                let group = groups[group as usize];
+                let place = first + group as usize;
+                let cell =
+                    dense.get_mut(place).unwrap_or_else(|| sparse.entry(place).or_insert(NONE));
+                if *cell == NONE {
+                    *cell = keys.len() as u32;
+                    keys.push((bucket, group));
+                }
+                *cell
+            }));
+        }
+        own
+    };
+    let cells = all.iter().zip(groups).map(of_one).collect();
+    (keys, cells)
 }
 
 /// Gives one column of members the same numbers in all the totals, and returns what they stand for.
 fn unite_members(all: &mut [Cells], at: usize) -> Names {
-    let (names, numbers) = Numbering::of(all.iter().map(|it| &it.members[at]));
+    let (names, numbers) = number(all.iter().map(|it| &it.members[at]));
     for (cells, numbers) in all.iter_mut().zip(numbers) {
         let mut columns = cells.sheet.columns.iter_mut().filter_map(|column| match column {
             Column::Members(sets) => Some(sets),

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{Filter, Grouping, Stamp, TimeRange};
+use trefoil_model::{Filter, Grouping, Stamp};
 
 use super::cache::Key;
-use super::{Known, times_held};
+use super::times_held;
 use crate::View;
 
 /// An aggregate of all the times of a replica, as it was after one write.
@@ -27,10 +27,5 @@ impl View {
         let is_whole =
             self.is_dormant() && stamp >= write && !shares && is_within(times_held(&self.0));
         is_whole.then(|| Whole { key: Key::new(&self.0, filter, grouping), write })
-    }
-
-    /// Where its rows may differ from those that are `known`, judged without looking at any series.
-    pub fn changed_since(&self, known: Known) -> Option<TimeRange> {
-        (self.0.applied.stamp > known.stamp).then_some(known.time)
     }
 }

@@ -156,7 +156,7 @@ fn old_buckets_are_dropped_once_the_asker_has_known_them_for_a_minute() {
     let filter = Filter { time: seconds(0, 3_600), ..Filter::default() };
     hour.blocks(&chart(), filter.time);
     let mut share_after = |passed: i64| {
-        let known = Known { stamp: hour.model.stamp(), time: seconds(0, 3_500) };
+        let known = Known::new(hour.model.stamp(), seconds(0, 3_500));
         hour.model.write(passed * SECOND, &[reading(3_599, 0, 2.0)]);
         hour.model.catch_up(&hour.replica);
         let (view, asked) =
@@ -174,23 +174,24 @@ fn old_buckets_are_dropped_once_the_asker_has_known_them_for_a_minute() {
 #[test]
 fn known_buckets_are_neither_read_nor_sent_but_a_change_in_them_is_reported() {
     let mut hour = Hour::new();
-    let known = Known { stamp: hour.model.stamp(), time: seconds(10, 2_990) };
+    let known = Known::new(hour.model.stamp(), seconds(10, 2_990));
     let ask = |Hour { model, replica, cache, .. }: &Hour| {
         model.catch_up(replica);
         let filter = Filter { time: seconds(0, 3_000), ..Filter::default() };
-        let asked = Aggregate { known: Some(known), ..chart().into() };
+        let asked = Aggregate { known: Some(known.clone()), ..chart().into() };
         let mut work =
             replica.view().aggregate(model.stamp(), &filter, &asked, Some(cache)).unwrap();
         let totals = std::iter::repeat_with(|| work.step().unwrap()).flatten().next().unwrap();
         assert!(work.blocks_read() < 200 && totals.len() == 2);
+        assert_eq!(
+            replica.view().changed(model.stamp(), &filter, &asked, Some(cache)),
+            Ok(totals.changed.clone())
+        );
         totals.changed
     };
-    assert_eq!(ask(&hour), None);
+    assert_eq!(ask(&hour), []);
     hour.model.write(1, &[reading(2_995, 0, 1.0)]);
-    assert_eq!(ask(&hour), None);
+    assert_eq!(ask(&hour), []);
     hour.model.write(1, &[reading(77, 2, 1.0)]);
-    assert_eq!(
-        ask(&hour),
-        Some(TimeRange { first: EPOCH + 77 * SECOND, last: EPOCH + 77 * SECOND })
-    );
+    assert_eq!(ask(&hour), [seconds(70, 80)]);
 }
