@@ -44,7 +44,7 @@ def test_mixed_panels_and_studies_of_every_kind_are_answered_and_pass_both_check
     assert report["valid"] and report["misses"] == [] and "not compared" not in done.stderr, done.stderr
     rows = report["classes"] + report["kinds"]
     checked = {row["class"] for row in rows if row["checked"] and row["compared_with_scan"]}
-    panels = {"events", "latest", "beyond", "overlay", "totals", "calendar", "joins", "unions"}
+    panels = {"events", "latest", "beyond", "overlay", "totals", "calendar", "joins", "unions", "timeline"}
     for kinds in [panels, {"daily_peaks", "quantiles", "extract", "episodes", "after_events"}]:
         # Only one panel in five is sampled, and an empty answer names no snapshot.
         assert kinds <= {row["class"] for row in rows if row["count"]} and len(kinds & checked) >= 3

@@ -187,6 +187,20 @@ def every_bucket(w: Writer, rows: Rows, seconds: int, level: str) -> Texts:
 
 
 @shape
+def filled(w: Writer, rows: Rows, seconds: int, level: str) -> Texts:
+    [chart] = every_bucket(w, replace(rows, window=(rows.window[0], rows.window[1] - 1)), seconds, level)
+    last = "anyLast(m1)" if w.dialect.is_clickhouse else "last_value(m1 IGNORE NULLS)"
+    yield f"SELECT bucket, {last} OVER (ORDER BY bucket ROWS UNBOUNDED PRECEDING) FROM ({chart}) ORDER BY 1"
+
+
+@shape
+def rises(w: Writer, rows: Rows, by: str) -> Texts:
+    steps = f"SELECT {by}, value, {w.word('previous', 'value')} {ALONG_TURBINE} AS previous FROM {w.scan(rows)}"
+    rise = "CASE WHEN value < previous THEN value ELSE coalesce(value - previous, 0) END"
+    yield f"SELECT {by}, sum({rise}) FROM ({steps}) GROUP BY 1 ORDER BY 1"
+
+
+@shape
 def bands(w: Writer, rows: Rows, low: float, high: float) -> Texts:
     band = f"CASE WHEN value < {number(low)} THEN 1 WHEN value < {number(high)} THEN 2 ELSE 3 END"
     yield f"SELECT {band}, count(*) FROM {w.scan(rows)} AND value >= -1e9 AND value < 1e9 GROUP BY 1 ORDER BY 1"

@@ -19,7 +19,7 @@ use crate::options::{BenchOptions, Clocks, Panels, Setup};
 use crate::pace::Pace;
 use crate::report::{Phase, Report, Run, Sent, Write};
 use crate::scenario::Scenario;
-use crate::traffic::mixed::Mixer;
+use crate::traffic::mixed::{CREATE_VIEW, Mixer};
 use crate::traffic::varied::{ASSETS, Grammar, asset_statements};
 use crate::writers::{Receipt, Writers};
 
@@ -40,7 +40,7 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         pool.ask("SELECT 1").await.with_context(|| format!("setting {setting}"))?;
     }
     if options.replace {
-        pool.ask("DROP TABLE IF EXISTS readings").await?;
+        pool.ask("DROP TABLE IF EXISTS readings CASCADE").await?;
     }
     ensure!(
         client::create_readings(&pool, setup.shards, &setup.layouts, setup.history).await?,
@@ -53,6 +53,9 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         for statement in drop.into_iter().chain(asset_statements(&fleet, clock::now())) {
             pool.ask(&statement).await?;
         }
+    }
+    if setup.panels == Panels::Mixed {
+        pool.ask(CREATE_VIEW).await?;
     }
 
     let length = humantime::format_duration(setup.history);

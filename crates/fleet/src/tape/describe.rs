@@ -92,6 +92,8 @@ pub fn mixed(fleet: &Fleet, query: &mixed::Query, due: Micros) -> Value {
         Shape::Bands { limits } => ("bands", json!(limits)),
         Shape::Union { buckets, level } => ("union", json!([buckets.0, name(level)])),
         Shape::Pair { by, level } => ("pair", json!([column(by), name(level)])),
+        Shape::Filled { seconds, level } => ("filled", json!([seconds, name(level)])),
+        Shape::Rises { by } => ("rises", json!([column(by)])),
         Shape::DailyPeaks { zone } => ("daily_peaks", json!([zone])),
         Shape::Quantiles { by, fraction } => ("quantiles", json!([column(by), fraction])),
         Shape::Extract => ("extract", json!([])),

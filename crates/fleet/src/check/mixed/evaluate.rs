@@ -169,6 +169,27 @@ pub fn answer(fleet: &Fleet, query: &Query, times: &Times, rows: &[Row]) -> Vec<
             };
             a.into_iter().filter_map(shown).collect()
         }
+        Shape::Filled { seconds, level } => {
+            let (buckets, [from, to], mut last) =
+                (Buckets(seconds, Bucket::DateBin), times.ends, Null);
+            let groups = group(all().filter(|row| row.0 < to), |row| start(buckets, row.0));
+            let shown = |time| {
+                last = groups.get(&time).map_or(last.clone(), |rows| About(measure(level, rows)));
+                vec![Time(time), last.clone()]
+            };
+            (start(buckets, from)..to).step_by((seconds * SECOND) as usize).map(shown).collect()
+        }
+        Shape::Rises { by } => {
+            let rise =
+                |pair: &[Row]| pair[1].3 - if pair[1].3 < pair[0].3 { 0.0 } else { pair[0].3 };
+            let shown = |(key, rows): (&str, Vec<Row>)| {
+                vec![
+                    Text(key.into()),
+                    About(series(&rows).flat_map(|it| it.windows(2)).map(rise).sum()),
+                ]
+            };
+            group(all(), |row| name(by, row)).into_iter().map(shown).collect()
+        }
         Shape::DailyPeaks { zone } => {
             let start = start_of(Period::Day, zone);
             let shown = |((_, day), rows): (_, Vec<Row>)| {

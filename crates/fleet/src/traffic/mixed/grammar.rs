@@ -16,6 +16,7 @@ const DAY: Micros = 24 * HOUR;
 
 const OF_EACH_PAGE: usize = 2;
 const STATES: [&str; 4] = ["alarm_code", "breaker_state", "pump_state", "operating_mode"];
+const COUNTERS: [&str; 3] = ["energy", "revolutions", "run_hours"];
 const WATCHED: [&str; 4] = ["wind_speed", "bearing_temp", "vibration", "active_power"];
 /// None changes its clocks at midnight.
 const ZONES: [&str; 4] = ["Europe/Berlin", "Europe/London", "America/Chicago", "Asia/Kolkata"];
@@ -136,6 +137,11 @@ impl Author<'_> {
                     Shape::Bands { limits: [a.min(b), a.max(b)] }
                 }
             },
+            Kind::Timeline if self.dice.happens(0.6) => Shape::Filled { seconds: buckets.0, level },
+            Kind::Timeline => {
+                sensors = vec![self.sensor_of(&COUNTERS)];
+                Shape::Rises { by }
+            }
             _ if self.dice.happens(0.7) => {
                 sensors = several;
                 Shape::Union { buckets, level }

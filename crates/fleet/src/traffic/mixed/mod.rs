@@ -7,6 +7,7 @@ mod grammar;
 mod sql;
 
 pub use self::grammar::Mixer;
+pub use self::sql::CREATE_VIEW;
 use super::varied::{Selection, Tag, Window};
 use super::{Bucket, Class, STUDY_TARGET};
 use crate::clock::Micros;
@@ -21,6 +22,7 @@ pub enum Kind {
     Calendar,
     Joins,
     Unions,
+    Timeline,
     DailyPeaks,
     Quantiles,
     Extract,
@@ -79,6 +81,10 @@ pub enum Shape {
     Union { buckets: Buckets, level: Level },
     /// Each member of the tag that has both of two sensors, and the level of each.
     Pair { by: Tag, level: Level },
+    /// Bucket and level, for every bucket of the window. An empty one has the level before it.
+    Filled { seconds: i64, level: Level },
+    /// Each member of the tag, and how far its turbines' counters have risen.
+    Rises { by: Tag },
     /// Turbine, local day, and the time and value of its earliest highest reading.
     DailyPeaks { zone: &'static str },
     /// Each member of the tag, its median, and this percentile, both interpolated.
@@ -119,7 +125,7 @@ pub enum Period {
 }
 
 impl Kind {
-    pub const PANELS: [Self; 8] = [
+    pub const PANELS: [Self; 9] = [
         Self::Events,
         Self::Latest,
         Self::Beyond,
@@ -128,6 +134,7 @@ impl Kind {
         Self::Calendar,
         Self::Joins,
         Self::Unions,
+        Self::Timeline,
     ];
 
     pub const STUDIES: [Self; 5] =
@@ -145,6 +152,7 @@ impl Category {
             Kind::Calendar => "fleet_calendar",
             Kind::Joins => "fleet_joins",
             Kind::Unions => "fleet_unions",
+            Kind::Timeline => "fleet_timeline",
             Kind::DailyPeaks => "daily_peaks",
             Kind::Quantiles => "quantiles",
             Kind::Extract => "extract",

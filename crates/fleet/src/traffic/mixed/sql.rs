@@ -7,6 +7,10 @@ use crate::traffic::query::interval;
 use crate::traffic::varied::{ASSETS, Tag, Window};
 use crate::traffic::{Bucket, Edges, Key, Scope};
 
+/// One query in six reads the table through this.
+pub const CREATE_VIEW: &str = "CREATE VIEW telemetry AS \
+    SELECT time, region, site, model, turbine, sensor, value, value / 1000 AS thousands FROM readings";
+
 impl Query {
     pub fn sql(&self, fleet: &Fleet, due: Micros) -> String {
         Writer { query: self, fleet, due: Some(due) }.text()
@@ -141,6 +145,23 @@ impl Writer<'_> {
                     format!("({a}) AS a JOIN ({b}) AS b USING ({by}) ORDER BY 1"),
                 )
             }
+            Shape::Filled { seconds, level } => {
+                let ([from, to], width) =
+                    (self.bounds().expect("it has a window"), interval(seconds));
+                let bucket = format!("time_bucket_gapfill({width}, time, {from}, {to})");
+                (
+                    format!("{bucket}, locf({})", level.sql()),
+                    format!("{rows} AND time < {to} GROUP BY 1 ORDER BY 1"),
+                )
+            }
+            Shape::Rises { by } => (
+                "member, sum(rise)".into(),
+                format!(
+                    "(SELECT {} AS member, delta(counter_agg(time, value)) AS rise FROM {rows} \
+                     GROUP BY 1, turbine) AS counters GROUP BY 1 ORDER BY 1",
+                    by.column_name()
+                ),
+            ),
             Shape::DailyPeaks { zone } => {
                 let day = Period::Day.start(zone, spelling / 2);
                 let rows =
@@ -210,7 +231,8 @@ impl Writer<'_> {
         let (join, scope) =
             self.query.scope.as_ref().map(|it| it.clauses(self.fleet)).unwrap_or_default();
         let filters = Vec::from_iter(scope.into_iter().chain(self.filters(sensors, shift)));
-        format!("readings{join} WHERE {}", filters.join(" AND "))
+        let table = if self.query.spelling == 5 { "telemetry" } else { "readings" };
+        format!("{table}{join} WHERE {}", filters.join(" AND "))
     }
 
     fn filters(&self, sensors: &[usize], shift: i64) -> Vec<String> {
