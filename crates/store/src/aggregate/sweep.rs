@@ -10,6 +10,7 @@ use super::deleted::Deleted;
 
 use super::groups::Resolved;
 use super::partial::Partial;
+use super::plates::{Edges, Progress};
 use super::question::{Question, Shortcuts};
 use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
@@ -54,6 +55,8 @@ enum Work {
     Skim(Skim, u64),
     /// Nothing: all the rows of a [slice](super::slices) have been read.
     Close,
+    /// They have times of their own.
+    Edges(Edges),
 }
 
 /// What is being read. Segments are named by their positions.
@@ -71,6 +74,7 @@ impl Task {
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
             Work::Close => 0,
+            Work::Edges(_) => 0,
         }
     }
 }
@@ -89,6 +93,8 @@ pub struct Sweep {
     pub question: Arc<Question>,
     pub resolved: Arc<Resolved>,
     pub partial: Partial,
+    /// Whether its question has been asked before, so that short ranges are likely to be the [`Edges`] of a sliding window.
+    pub is_refresh: bool,
     /// Its time is that of the task in hand.
     predicate: Predicate,
     /// What takes its place for a task that has series of its own.
@@ -120,6 +126,7 @@ impl Sweep {
             resolved: Arc::clone(resolved),
             partial: Partial::new(parts, resolved.groups.len(), has_row_keys),
             predicate: Predicate { stamp: *stamp, time: filter.time, series, ..Predicate::ALL },
+            is_refresh: false,
             narrower: None,
             shortcuts: question.shortcuts(),
             adder: Adder::new(question, resolved),
@@ -172,6 +179,7 @@ impl Sweep {
                     + of_rows(file.cost_of_blocks(*feared, share, time))
             }
             Work::Close => Cost::default(),
+            Work::Edges(edges) => edges.cost(),
         };
         self.tasks.iter().map(cost).sum()
     }
@@ -200,17 +208,28 @@ impl Sweep {
 
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
-        if !self.question.aggregate.has_walk() {
-            return self.plan_ranges(ranges);
+        if self.question.aggregate.has_walk() {
+            for time in super::slices::of(ranges, &self.question.version, &self.predicate) {
+                self.cover_from_sources(&[time]);
+                self.tasks.push_back(Task { time, series: None, work: Work::Close });
+                self.unnamed += 1;
+            }
+            return;
         }
-        for time in super::slices::of(ranges, &self.question.version, &self.predicate) {
-            self.plan_ranges(&[time]);
-            self.tasks.push_back(Task { time, series: None, work: Work::Close });
+        let (mut ranges, series) = (ranges.to_vec(), self.predicate.series.as_ref());
+        if self.is_refresh
+            && self.strips.is_some()
+            && !self.shortcuts.stems
+            && let Some(edges) = Edges::take(&self.question, series, &mut ranges)
+        {
+            let work = Work::Edges(edges);
+            self.tasks.push_back(Task { time: TimeRange::default(), series: None, work });
             self.unnamed += 1;
         }
+        self.cover_from_sources(&ranges);
     }
 
-    fn plan_ranges(&mut self, ranges: &[TimeRange]) {
+    fn cover_from_sources(&mut self, ranges: &[TimeRange]) {
         self.predicate.time = TimeRange::default();
         let (version, predicate) = (&*self.question.version, &self.predicate);
         let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::new());
@@ -472,6 +491,27 @@ impl Sweep {
                 self.adder.whole = Some(time);
                 self.finish()?;
             }
+            Work::Edges(edges) => self.read_edges(edges)?,
+        }
+        Ok(())
+    }
+
+    fn read_edges(&mut self, mut edges: Edges) -> Result<()> {
+        let Self { question, partial, adder, strips: Some(strips), workspace, .. } = self else {
+            unreachable!("they were taken for strips")
+        };
+        let workspace = workspace.get_or_insert_with(Workspace::take);
+        let progress = edges.step(question, workspace, |strip, time, room| {
+            strips.add(strip, (time, false), (partial, adder), room)
+        });
+        match progress? {
+            Progress::Going(read) => {
+                (self.blocks, self.blocks_read) = (self.blocks + read, self.blocks_read + read);
+                let (time, work) = (TimeRange::default(), Work::Edges(edges));
+                self.tasks.push_front(Task { time, series: None, work });
+            }
+            Progress::Done => {}
+            Progress::GivenUp(times) => self.cover_from_sources(&times),
         }
         Ok(())
     }
@@ -502,7 +542,7 @@ impl Sweep {
             (Reading::Rows(at, reader), ..) => {
                 reader.read(&version.segments[*at], predicate, &mut self.rows)?
             }
-            (reading, Some(strips), Some(Workspace { blocks, frames, room })) => {
+            (reading, Some(strips), Some(Workspace { blocks, frames, room, .. })) => {
                 let add = &mut |strip: &mut Strip, time_of: TimeOf| {
                     strips.add(
                         (strip, time_of),
