@@ -53,6 +53,7 @@ mod slices;
 mod sources;
 mod stretches;
 mod strips;
+mod subtotals;
 mod summaries;
 mod sweep;
 mod tiles;
