@@ -23,6 +23,8 @@ QUERIES = [
     "SELECT count(*) FROM {0} WHERE unit IN (SELECT unit FROM {0} WHERE turbine = 't9')",
     "SELECT count(*) FROM {0} a JOIN {0} b USING (time, site) WHERE a.unit = 0 AND b.unit = 1",
     "SELECT sum(step) FROM (SELECT kw - lag(kw) OVER (PARTITION BY turbine ORDER BY time) AS step FROM {0}) x",
+    """SELECT * FROM (SELECT time, turbine, kw, lag(kw) OVER (PARTITION BY turbine ORDER BY time) FROM {0}
+        WHERE unit = 0) x WHERE kw <> lag ORDER BY time DESC, turbine LIMIT 9""",
     "SELECT * FROM {0} WHERE upper(turbine) ~ '[15]' ORDER BY 1, 2, 3",
 ]
 CONDITIONS = [
