@@ -28,6 +28,7 @@ mod bands;
 mod branch;
 mod cache;
 mod calls;
+mod core;
 mod cost;
 mod deleted;
 mod differences;
@@ -36,8 +37,10 @@ mod finish;
 mod fold;
 mod formulas;
 mod groups;
+mod known;
 mod members;
 mod names;
+mod needs;
 mod nested;
 mod packed;
 mod partial;
@@ -49,6 +52,7 @@ mod reuse;
 mod rows;
 mod scope;
 mod sheet;
+mod slices;
 mod sources;
 mod stretches;
 mod strips;
@@ -73,8 +77,9 @@ use crate::version::Version;
 pub use branch::Branch;
 pub use cache::Cache;
 use cache::{Entry, Key};
-pub use formulas::{Accumulator, Aggregate, Compiled, Known, Outline, declined};
+pub use formulas::{Accumulator, Aggregate, Compiled, Outline, declined};
 use groups::Resolved;
+pub use known::Known;
 use nested::Nested;
 use partial::{Partial, count_intervals, intervals};
 use question::Question;
@@ -105,8 +110,8 @@ pub struct Aggregation {
     strategy: Strategy,
     /// If there is an outer aggregate, the sweep is of one slice of its inner groups.
     nested: Option<Box<Nested>>,
-    /// A range around what has changed in the buckets that the asker knows.
-    changed: Option<TimeRange>,
+    /// Those of the buckets that the asker knows which have changed.
+    changed: Vec<TimeRange>,
     /// By earlier slices or patches, or by a search that was given up.
     blocks_before: u64,
 }
@@ -157,10 +162,9 @@ impl View {
     ) -> Vec<TimeRange> {
         let time = filter.time.intersect(times_held(&self.0));
         // Where many of an outer aggregate's inner groups are shared, those are what has tiles.
-        let peek = |it: &Arc<Grouping>| {
-            Some((cache.peek(&Key::new(&self.0, filter, it))?, it.answer().grid))
-        };
-        let inner = || grouping.outer.as_ref().and_then(|_| peek(&Arc::new(grouping.inner())));
+        let peek =
+            |it: &Grouping| Some((cache.peek(&Key::new(&self.0, filter, it))?, it.answer().grid));
+        let inner = || grouping.outer.as_ref().and_then(|_| peek(&grouping.inner()));
         let (entry, grid) = peek(grouping).or_else(inner).unwrap_or_default();
         let reusable =
             Reusable(entry.iter().map(|window| (&**window, Default::default())).collect());
@@ -227,6 +231,8 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
         && let asked = found.as_ref().and_then(|it| it.first()).map(|window| window.now)
         && let is_crowded = tiles::is_crowded(resolved.len(), groups, asked.map(|it| now - it))
         && let tiles = tiles::cover((is_crowded, phase(question, &key)), filter.time, time, now)
+        && let has_large_groups = tiles::has_large_groups(resolved.len(), groups)
+        && let tiles = if has_large_groups { tiles::up_to_settled(tiles, now) } else { tiles }
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
             .saturating_add(tiles.len() as u64)
             <= most_intervals
@@ -363,7 +369,7 @@ impl Aggregation {
         if self.begin_a_patch() {
             return Ok(None);
         }
-        let (partial, changed) = (self.cells()?, self.changed);
+        let (partial, changed) = (self.cells()?, self.changed.clone());
         let Some(mut nested) = self.nested.take() else {
             let Sweep { question, resolved, .. } = &self.sweep;
             let totals = Totals::of_cells(&partial, partial.occupied(), question, resolved);
