@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, LargeBinaryArray};
 use arrow::datatypes::DataType;
-use serde::{Deserialize, Serialize};
 use trefoil_kernels::lanes::Arithmetic;
-use trefoil_model::{Error, ErrorKind, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{Error, ErrorKind, Grouping, Result, TimeRange};
+
+use super::known::Known;
 
 /// A grouping, with its formulas ready to run.
 #[derive(Clone)]
@@ -32,20 +33,15 @@ impl Aggregate {
         self.outer.as_deref().unwrap_or(self)
     }
 
+    /// Whether one of its calls [is a walk](Compiled::is_walk).
+    pub fn has_walk(&self) -> bool {
+        self.formulas.iter().any(|formula| formula.is_walk())
+    }
+
     /// The same aggregate, without any outer one, and with no buckets known.
     pub fn inner(&self) -> Self {
         Self { formulas: self.formulas.clone(), ..self.grouping.inner().into() }
     }
-}
-
-/// Whole buckets, as they were at a stamp that is no later than the query's. Totals may have any part
-/// of their rows or none, and say instead which of them may have [changed](super::Totals::changed).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Known {
-    /// When they were true.
-    pub stamp: Stamp,
-    /// Their time.
-    pub time: TimeRange,
 }
 
 /// For a grouping that has no formulas.
@@ -62,6 +58,10 @@ pub enum Outline {
     Value(Arithmetic),
     /// A call whose state is the [`Moments`](trefoil_exact::Moments) of its argument, in postcard's encoding.
     Moments(Arithmetic),
+    /// The same for a [`Sketch`](trefoil_exact::Sketch).
+    Sketch(Arithmetic),
+    /// A call to which a value that it has had already makes no difference.
+    OfDifferent,
 }
 
 /// One formula. It is given the [columns that it reads](trefoil_model::Formula::columns), in order.
@@ -75,6 +75,12 @@ pub trait Compiled: Send + Sync {
     /// How the store can work it out by itself, if it can.
     fn outline(&self) -> Option<&Outline> {
         None
+    }
+
+    /// Whether it is a call that goes from each row to the next in time. Its states are small only once they have been
+    /// [closed](Accumulator::close), and then take no further row of their time.
+    fn is_walk(&self) -> bool {
+        false
     }
 
     /// For a call of an aggregate function: a state without some of its rows, whose state is given too,
@@ -98,6 +104,11 @@ pub trait Accumulator: Send {
 
     /// Adds each of some earlier [`states`](Self::states) to its own of `groups`.
     fn merge(&mut self, states: LargeBinaryArray, groups: &[usize], count: usize) -> Result<()>;
+
+    /// Says that the rows which have been added are all that the replica has of this time.
+    fn close(&mut self, _time: TimeRange, _count: usize) -> Result<()> {
+        Ok(())
+    }
 
     /// Each group's state, which means the same on every node.
     fn states(self: Box<Self>) -> Result<LargeBinaryArray>;

@@ -25,7 +25,7 @@ use crate::read::scan::Pruner;
 use crate::rowset::RowSet;
 use crate::segment::ahead::{self, Fetch};
 use crate::segment::{Reader, Segment, Tier, Waits};
-use crate::series::{Selection, SeriesGrouping};
+use crate::series::Selection;
 use crate::strip::{Strip, TimeOf};
 
 /// The blocks that one step reads. A page of summaries is about as large, and counts as one.
@@ -53,6 +53,8 @@ enum Work {
     Blocks(usize, Vec<u32>),
     /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
     Skim(Skim, u64),
+    /// Nothing: all the rows of a [slice](super::slices) have been read.
+    Close,
     /// They have times of their own.
     Edges(Edges),
 }
@@ -71,6 +73,7 @@ impl Task {
             Work::Frames(frames) => frames.len() as u64,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
+            Work::Close => 0,
             Work::Edges(_) => 0,
         }
     }
@@ -79,7 +82,8 @@ impl Task {
 impl Shortcuts {
     /// The tiers of a file that can be used at `stamp`, the quickest to read first.
     pub(super) fn tiers(self, file: &Segment, stamp: Stamp) -> impl Iterator<Item = Tier> {
-        let cohorts = file.index.cohorts.iter().copied().filter(move |_| self.cohorts);
+        let suit = self.cohorts && file.index.has_cohorts_by(self.tags[0], self.tags[1]);
+        let cohorts = file.index.cohorts.iter().copied().filter(move |_| suit);
         let are_usable = self.summaries && file.is_summarised_at(stamp);
         cohorts.chain([file.index.series]).filter(move |_| are_usable)
     }
@@ -175,6 +179,7 @@ impl Sweep {
                 file.cost_of_summaries(*tier, rosters, periods.clone(), share)
                     + of_rows(file.cost_of_blocks(*feared, share, time))
             }
+            Work::Close => Cost::default(),
             Work::Edges(edges) => edges.cost(),
         };
         self.tasks.iter().map(cost).sum()
@@ -204,6 +209,14 @@ impl Sweep {
 
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
+        if self.question.aggregate.has_walk() {
+            for time in super::slices::of(ranges, &self.question.version, &self.predicate) {
+                self.cover_from_sources(&[time]);
+                self.tasks.push_back(Task { time, series: None, work: Work::Close });
+                self.unnamed += 1;
+            }
+            return;
+        }
         let (mut ranges, series) = (ranges.to_vec(), self.predicate.series.as_ref());
         if self.is_refresh
             && self.strips.is_some()
@@ -474,6 +487,11 @@ impl Sweep {
                 self.blocks_read += skim.pages();
                 self.skim(skim)?;
             }
+            Work::Close => {
+                self.add_rows(false)?;
+                self.adder.whole = Some(time);
+                self.finish()?;
+            }
             Work::Edges(edges) => self.read_edges(edges)?,
         }
         Ok(())
@@ -646,9 +664,8 @@ impl Sweep {
         let (mut series, bound): (Vec<u32>, _) = (series.collect(), index.series_bound);
         if is_leader {
             let (leaders, all) = (BitSet::of(bound as usize, series), version.dictionary.read());
-            series = (0..bound)
-                .filter(|&id| leaders.contains(all.leader(SeriesGrouping::Cohort, id)))
-                .collect();
+            let leader = all.cohort_leader(index.cohort_tags(&version.table));
+            series = (0..bound).filter(|&id| leaders.contains(leader(id))).collect();
         }
         let predicate = self.predicate_of(time, Selection::of(bound as usize, series));
         let (segments, has_finer): (Vec<usize>, _) = match source {
