@@ -306,11 +306,11 @@ def stats_in(folder):
                 yield stat
 
 
-def processes():
-    """The id of each living process on the host, with that of its parent."""
+def processes(with_ended=False):
+    """The id of each living process on the host, with that of its parent. The ended are those not yet waited for."""
     for stat in stats_in("/proc"):
         state, parent = stat.rpartition(") ")[2].split()[:2]
-        if state != "Z":
+        if with_ended or state != "Z":
             yield int(stat.split()[0]), int(parent)
 
 

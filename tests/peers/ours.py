@@ -44,7 +44,7 @@ class Trefoil:
         nodes = {node.pid for node in self.cluster.nodes}
         while True:
             ended = sum(map(_seconds_of_ended_children, nodes))
-            workers = [pid for pid, parent in processes() if parent in nodes]
+            workers = [pid for pid, parent in processes(with_ended=True) if parent in nodes]
             # A worker may end meanwhile.
             with contextlib.suppress(OSError):
                 # Linux's clock for the CPU time of another process.
