@@ -37,11 +37,11 @@ def cluster(shared_cluster):
     return shared_cluster
 
 
-def answer(cluster, measures, key, settings):
+def answer(cluster, measures, key, settings, where="true"):
     with cluster.connect() as connection:
         for name, value in settings.items():
             connection.execute(f"SET {name} = {value}")
-        sql = f"SELECT date_bin('7 s', time), {key}, {measures} FROM t GROUP BY 1, 2 ORDER BY 1, 2"
+        sql = f"SELECT date_bin('7 s', time), {key}, {measures} FROM t WHERE {where} GROUP BY 1, 2 ORDER BY 1, 2"
         plan = repr(connection.execute(f"EXPLAIN {sql}").fetchall())
         assert ("Totals" in plan) == (settings is not PLAIN), plan
         return [repr(tuple(row)) for row in connection.execute(sql).fetchall()]
@@ -54,6 +54,12 @@ def test_expressions_give_the_bits_of_a_scan(cluster, key):
         measures += f", approx_percentile_cont(0.3) WITHIN GROUP (ORDER BY {it} DESC), count(DISTINCT {it})"
         measures += f", approx_median({it}) FILTER (WHERE d < 9)"
         assert answer(cluster, measures, key, {}) == answer(cluster, measures, key, PLAIN), it
+
+
+def test_keys_and_conditions_that_are_formulas_of_a_value_give_the_bits_of_a_scan(cluster):
+    for key, where in [("floor(d / 7)", "true"), ("k / 100", "sin(least(d, 99)) > 0.2"), ("d > 3", "abs(d) <> 2")]:
+        for measures in ["count(*)", "count(d), avg(d), min(d * 3) FILTER (WHERE abs(d) > 1), approx_median(d)"]:
+            assert answer(cluster, measures, key, {}, where) == answer(cluster, measures, key, PLAIN, where), key
 
 
 def test_a_row_that_takes_the_else_0_of_a_sum_or_a_mean_counts_and_a_null_does_not(cluster):

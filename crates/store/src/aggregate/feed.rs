@@ -1,10 +1,12 @@
-//! Giving the values of strips to a formula that has no kernel, from its [backlog](super::backlog).
+//! Giving the values of strips to formulas that have no kernel, from a [backlog](super::backlog).
+//!
+//! Readings repeat a great deal, and are quick to count. So where that will do, a formula sees each value of a cell once.
 
 use std::ops::Range;
 
 use foldhash::HashMap;
 use trefoil_exact::{Decimals, Sketch};
-use trefoil_kernels::lanes::Row;
+use trefoil_kernels::lanes::{Arithmetic, Row};
 use trefoil_model::Result;
 
 use super::backlog::Backlog;
@@ -20,23 +22,49 @@ use crate::rowset::RowSet;
 /// A formula is given about so many values at a time.
 const BATCH_VALUES: usize = 16 << 10;
 
-/// The parts that the formula is for, and what has them.
-type Target<'a> = (&'a Question, &'a Range<usize>, &'a mut Partial, &'a mut Adder);
+/// What the values are added to.
+type Target<'a> = (&'a Question, &'a mut Partial, &'a mut Adder);
+
+enum Purpose {
+    /// The part at this position is a sketch of what some arithmetic makes of the values.
+    Sketch(usize, Arithmetic),
+    /// Some parts take the values, and perhaps need each only once.
+    Parts { parts: Range<usize>, ignore_repeats: bool },
+    /// The values have yet to meet the question's formulas for rows and keys, and then all its parts. Their cells are places.
+    Question,
+}
 
 pub struct Feed {
-    outline: Option<Outline>,
-    /// The position of the formula's value among those that are read.
+    purpose: Purpose,
+    /// The position of its value among those that are read.
     value: usize,
     backlog: Backlog,
-    /// That of each cell, if the formula's state is one, and their memory.
+    /// That of each cell, and their memory.
     sketches: HashMap<u32, Sketch>,
     sketch_bytes: usize,
 }
 
 impl Feed {
-    pub fn new(outline: Option<Outline>, value: usize) -> Self {
+    /// For some parts that have one formula, of one value.
+    pub fn of_parts(parts: Range<usize>, outline: Option<&Outline>, value: usize) -> Box<Self> {
+        let purpose = match outline {
+            Some(Outline::Sketch(it)) => Purpose::Sketch(parts.start, it.clone()),
+            _ => Purpose::Parts {
+                parts,
+                ignore_repeats: matches!(outline, Some(Outline::OfDifferent)),
+            },
+        };
+        Self::new(purpose, value)
+    }
+
+    /// For a question that [is of one double](Question::is_of_one_double).
+    pub fn of_question() -> Box<Self> {
+        Self::new(Purpose::Question, 0)
+    }
+
+    fn new(purpose: Purpose, value: usize) -> Box<Self> {
         let (backlog, sketches) = Default::default();
-        Self { outline, value, backlog, sketches, sketch_bytes: 0 }
+        Box::new(Self { purpose, value, backlog, sketches, sketch_bytes: 0 })
     }
 
     pub fn bytes(&self) -> usize {
@@ -47,10 +75,10 @@ impl Feed {
 
     /// Whether it does arithmetic itself, which is only right for [usual](trefoil_kernels::lanes::Isa::are_usual) values.
     pub fn computes(&self) -> bool {
-        matches!(&self.outline, Some(Outline::Sketch(it)) if !it.is_empty())
+        matches!(&self.purpose, Purpose::Sketch(_, it) if !it.is_empty())
     }
 
-    /// Takes the readings that some masks have. Says how many values the formula itself was given.
+    /// Takes the readings that some masks have. Says how many values it gave to formulas.
     pub fn add(
         &mut self,
         bands: &Bands,
@@ -62,11 +90,13 @@ impl Feed {
         Ok(given)
     }
 
-    /// Moves its sketches into their cells, or gives the formula the values that wait.
-    pub fn finish(&mut self, (question, parts, partial, adder): Target) -> Result<()> {
-        self.drain((question, parts, partial, adder))?;
+    /// Adds the values that wait, and moves any sketches into their cells.
+    pub fn finish(&mut self, (question, partial, adder): Target) -> Result<()> {
+        self.drain((question, partial, adder))?;
         let mut bytes = Vec::new();
-        if let Column::Calls(_, cells) = &mut partial.sheet.columns[parts.start] {
+        if let Purpose::Sketch(part, _) = self.purpose
+            && let Column::Calls(_, cells) = &mut partial.sheet.columns[part]
+        {
             for (cell, sketch) in self.sketches.drain() {
                 bytes.clear();
                 postcard::to_io(&sketch, &mut bytes).expect("plain data serialises");
@@ -77,38 +107,59 @@ impl Feed {
         Ok(())
     }
 
-    fn drain(&mut self, (question, parts, partial, adder): Target) -> Result<usize> {
-        if let Some(Outline::Sketch(arithmetic)) = &self.outline {
-            self.backlog.drain(|cell, values| {
-                let sketch = self.sketches.entry(cell).or_default();
-                self.sketch_bytes -= sketch.heap_bytes();
+    fn drain(&mut self, (question, partial, adder): Target) -> Result<usize> {
+        let Self { purpose, value, backlog, sketches, sketch_bytes } = self;
+        if let Purpose::Sketch(_, arithmetic) = purpose {
+            backlog.drain(|cell, values| {
+                let sketch = sketches.entry(cell).or_default();
+                *sketch_bytes -= sketch.heap_bytes();
                 sketch.add_after(arithmetic.steps(), values);
-                self.sketch_bytes += sketch.heap_bytes();
+                *sketch_bytes += sketch.heap_bytes();
                 Ok(())
             })?;
             return Ok(0);
         }
-        let (mut rows, mut stretches, mut given) =
-            (RowSet::of(question.blank_values()), Stretches::default(), 0);
-        let mut give = |rows: &mut RowSet, stretches: &mut Stretches| {
+        let (rows, mut given) = (RowSet::of(question.blank_values()), 0);
+        let mut batch =
+            Batch { rows, stretches: Stretches::default(), repeats: Vec::new(), readings: 0 };
+        let mut give = |Batch { rows, stretches, repeats, readings }: &mut Batch| {
+            let stretches = std::mem::take(stretches);
             given += stretches.rows();
-            let outcome = adder.add_passed(rows, std::mem::take(stretches), partial, parts.clone());
-            rows.clear();
-            outcome
-        };
-        let ignores_repeats = matches!(self.outline, Some(Outline::OfDifferent));
-        self.backlog.drain(|cell, values| {
-            let bits = &mut rows.values[self.value].bits;
-            match ignores_repeats.then(|| Decimals::of(values)).flatten() {
-                Some(different) => bits.extend(different.iter().map(|it| it.0.to_bits())),
-                None => bits.extend(values.iter().map(|it| it.to_bits())),
+            match &*purpose {
+                _ if *readings == 0 => {}
+                Purpose::Parts { parts, .. } => {
+                    adder.add_passed(rows, stretches, partial, parts.clone())?
+                }
+                _ => adder.add_placed((rows, stretches, Some(repeats)), partial, false)?,
             }
-            stretches.extend(cell, bits.len());
-            if bits.len() >= BATCH_VALUES { give(&mut rows, &mut stretches) } else { Ok(()) }
+            rows.clear();
+            repeats.clear();
+            *readings = 0;
+            Ok(())
+        };
+        let needs_each = matches!(purpose, Purpose::Parts { ignore_repeats: false, .. });
+        backlog.drain(|cell, values| {
+            let bits = &mut batch.rows.values[*value].bits;
+            if !needs_each && let Some(different) = Decimals::of(values) {
+                bits.extend(different.iter().map(|it| it.0.to_bits()));
+                batch.repeats.extend(different.iter().map(|it| it.1));
+            } else {
+                bits.extend(values.iter().map(|it| it.to_bits()));
+                batch.repeats.resize(bits.len(), 1);
+            }
+            batch.stretches.extend(cell, bits.len());
+            batch.readings += values.len();
+            if batch.readings >= BATCH_VALUES { give(&mut batch) } else { Ok(()) }
         })?;
-        if stretches.rows() > 0 {
-            give(&mut rows, &mut stretches)?;
-        }
+        give(&mut batch)?;
         Ok(given)
     }
+}
+
+/// Values on their way to a formula, how many readings each stands for, and the sum of those.
+struct Batch {
+    rows: RowSet,
+    stretches: Stretches,
+    repeats: Vec<u32>,
+    readings: usize,
 }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{ColumnSet, ColumnType, Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnSet, ColumnType, Filter, Grouping, Operand, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
 use super::formulas::Aggregate;
 use super::known::{Known, united};
-use super::parts::{self, Part};
+use super::parts::{self, Kind, Part};
 use crate::series::Selection;
 use crate::value_column::ValueColumn;
 use crate::version::Version;
@@ -117,7 +117,7 @@ impl Question {
     }
 
     /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before
-    /// any formula has seen it.
+    /// any formula has seen it, or else that it is [of one double](Self::is_of_one_double).
     pub fn suits_strips(&self) -> bool {
         let (table, grouping) = (&*self.version.table, self.grouping());
         let has =
@@ -125,10 +125,36 @@ impl Question {
         // Making a double of a float can change its NaN, which a formula might show.
         let mut read = grouping.formulas.iter().flat_map(|it| &it.columns);
         self.cache.is_some()
-            && grouping.row_keys.is_empty()
-            && grouping.condition.on_rows.is_none()
+            && (!self.sorts_rows_by_formulas() || self.is_of_one_double())
             && !self.values.iter().any(|&at| has(&table.values[at], ColumnType::Text))
             && !read.any(|column| has(column, ColumnType::Float32))
+    }
+
+    /// Whether it takes a formula to tell whether a row counts, or in which cell.
+    pub fn sorts_rows_by_formulas(&self) -> bool {
+        !self.grouping().row_keys.is_empty() || self.grouping().condition.on_rows.is_some()
+    }
+
+    /// Whether one value of doubles is all that tells the rows of a place apart for it, and those may come in any order.
+    pub fn is_of_one_double(&self) -> bool {
+        let (table, grouping) = (&*self.version.table, self.grouping());
+        let Some(column) = (self.values.len() == 1).then(|| table.values[self.values[0]]) else {
+            return false;
+        };
+        let reads_it =
+            |&formula: &usize| grouping.formulas[formula].columns.iter().all(|&it| it == column);
+        let takes_it = |part: &Part| match (part.kind, part.of) {
+            (Kind::First | Kind::Last | Kind::Members, _) => false,
+            (_, Operand::Row) => true,
+            (_, Operand::Column(it)) => it == column,
+            (_, Operand::Formula(it)) => reads_it(&it),
+        };
+        table.columns[column].ty == ColumnType::Float64
+            && !grouping.needs_only_latest()
+            && grouping.row_keys.iter().all(reads_it)
+            && grouping.all_conditions().all(|it| it.on_rows.iter().all(reads_it))
+            && grouping.conditions.iter().all(|it| it.on_tags.is_none())
+            && self.parts.iter().all(takes_it)
     }
 
     pub fn shortcuts(&self) -> Shortcuts {

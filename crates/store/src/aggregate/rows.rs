@@ -61,9 +61,19 @@ impl Adder {
         if rows.len() == 0 {
             return Ok(());
         }
-        let (question, resolved) = (&Arc::clone(&self.question), &self.resolved);
+        let places = Stretches::of_places(rows, partial, &self.resolved.groups);
+        self.add_placed((rows, places, None), partial, are_counted)
+    }
+
+    /// The same for rows whose places are known, and each of which may stand for several.
+    pub fn add_placed(
+        &mut self,
+        (rows, stretches, repeats): (&RowSet, Stretches, Option<&[u32]>),
+        partial: &mut Partial,
+        are_counted: bool,
+    ) -> Result<()> {
+        let question = &Arc::clone(&self.question);
         let grouping = &*question.aggregate.grouping;
-        let stretches = Stretches::of_places(rows, partial, &resolved.groups);
         let all = Batch { question, rows, picks: None, stretches };
         let mut all = all.passing(&grouping.condition, None)?.unwrap_or(all);
         if !grouping.row_keys.is_empty() && all.len() > 0 {
@@ -73,6 +83,9 @@ impl Adder {
             let mut cells = all.stretches.cells();
             partial.find_cells(&mut cells, keys.iter().map(|key| key.data()));
             all.stretches = Stretches::of_cells(cells.into_iter());
+        }
+        if let Some(repeats) = repeats {
+            all = all.repeated(repeats);
         }
         let sheet = &mut partial.sheet;
         if !are_counted {
@@ -294,6 +307,23 @@ impl<'a> Batch<'a> {
                 range.is_some_and(|range| range[0] <= key) & !values.is_null(row)
             }),
         }
+    }
+
+    /// With each row as many times as `repeats` has for it.
+    fn repeated(self, repeats: &[u32]) -> Self {
+        let reads_rows =
+            self.question.parts.iter().any(|it| (it.only, it.of) != (None, Operand::Row));
+        let (mut picks, mut stretches, mut len) = (Vec::new(), Stretches::default(), 0);
+        for (cell, rows) in self.stretches.iter() {
+            for row in rows.map(|at| self.picks.as_ref().map_or(at as u32, |all| all[at])) {
+                len += repeats[row as usize] as usize;
+                if reads_rows {
+                    picks.resize(len, row);
+                }
+            }
+            stretches.extend(cell as u32, len);
+        }
+        Self { picks: Some(picks), stretches, ..self }
     }
 
     /// Those that pass, unless all do.

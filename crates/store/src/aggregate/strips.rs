@@ -57,6 +57,8 @@ pub struct StripAdder {
     question: Arc<Question>,
     resolved: Arc<Resolved>,
     jobs: Vec<Job>,
+    /// What takes their place, if it takes a formula to find a reading's cell.
+    whole: Option<Box<Feed>>,
     /// For each part that is a call with such states: those of each cell, once it has had a row.
     moments: Vec<Vec<Moments>>,
     held: Option<Box<Held>>,
@@ -112,7 +114,7 @@ impl StripAdder {
     /// For a question that [suits](Question::suits_strips) them.
     pub fn new(question: &Arc<Question>, resolved: &Arc<Resolved>) -> Self {
         let (table, grouping) = (&*question.version.table, question.grouping());
-        let input = |parts: &[Part]| match (parts[0].kind, parts[0].of) {
+        let input = |parts: &[Part], positions: Range<usize>| match (parts[0].kind, parts[0].of) {
             _ if parts[0].only.is_some_and(|at| grouping.conditions[at].on_rows.is_some()) => {
                 Input::Rows
             }
@@ -136,23 +138,25 @@ impl StripAdder {
                     None if parts.iter().any(|it| matches!(it.kind, Kind::First | Kind::Last)) => {
                         Input::Rows
                     }
-                    outline => Input::Formula(value, Box::new(Feed::new(outline.cloned(), value))),
+                    outline => Input::Formula(value, Feed::of_parts(positions, outline, value)),
                 }
             }
         };
         let mut start = 0;
         let job = |parts: &[Part]| {
             start += parts.len();
-            Job { parts: start - parts.len()..start, only: parts[0].only, input: input(parts) }
+            let positions = start - parts.len()..start;
+            Job { parts: positions.clone(), only: parts[0].only, input: input(parts, positions) }
         };
-        let jobs = Vec::from_iter(
-            question.parts.chunk_by(|a, b| (a.only, a.of) == (b.only, b.of)).map(job),
-        );
+        let whole = question.sorts_rows_by_formulas().then(Feed::of_question);
+        let parts = if whole.is_some() { &[] } else { &question.parts[..] };
+        let jobs = Vec::from_iter(parts.chunk_by(|a, b| (a.only, a.of) == (b.only, b.of)).map(job));
 
         Self {
             question: Arc::clone(question),
             resolved: Arc::clone(resolved),
             jobs,
+            whole,
             moments: Vec::new(),
             held: None,
             slow_rows: 0,
@@ -165,6 +169,7 @@ impl StripAdder {
             Input::Formula(_, feed) => feed.bytes(),
             _ => 0,
         });
+        let waiting = waiting.chain(self.whole.iter().map(|it| it.bytes()));
         waiting.chain(self.moments.iter().map(|all| 4 * size_of_val(&all[..]))).sum()
     }
 
@@ -219,7 +224,8 @@ impl StripAdder {
         room: &mut Room,
     ) -> Result<()> {
         self.hold(strip.columns.iter().all(|it| it.nulls.is_empty()), partial);
-        let Self { question, resolved, jobs, moments, held: Some(held), slow_rows } = self else {
+        let Self { question, resolved, jobs, whole, moments, held: Some(held), slow_rows } = self
+        else {
             unreachable!("it holds some")
         };
         let (isa, grouping) = (Isa::chosen(), question.grouping());
@@ -236,14 +242,25 @@ impl StripAdder {
         if strip.present.iter().all(|&mask| mask == 0) {
             return Ok(());
         }
+        if let (Some(feed), [numbers]) = (whole, &strip.columns[..]) {
+            if !numbers.nulls.is_empty() {
+                return self.add_by_rows((strip, time_of), &[], (partial, adder));
+            }
+            *slow_rows += feed.add(
+                bands,
+                (&numbers.rows[..len], &strip.present),
+                (question, partial, adder),
+            )?;
+            return Ok(());
+        }
         if !are_counted {
             isa.count(bands.portions(&strip.present), &mut subtotals.rows);
         }
 
         left.clear();
-        for Job { parts: all_parts, only, input } in &mut *jobs {
+        for Job { parts, only, input } in &mut *jobs {
             let is_wanted = |&at: &usize| !are_counted || question.parts[at].kind.ignores_repeats();
-            let parts = all_parts.clone().filter(is_wanted);
+            let parts = parts.clone().filter(is_wanted);
             if matches!(input, Input::Rows) || parts.clone().next().is_none() {
                 left.extend(parts);
                 continue;
@@ -270,7 +287,7 @@ impl StripAdder {
                 match suits && numbers.nulls.is_empty() && !are_counted {
                     true => {
                         *slow_rows +=
-                            feed.add(bands, (rows, passing), (question, all_parts, partial, adder))?
+                            feed.add(bands, (rows, passing), (question, partial, adder))?
                     }
                     false => left.extend(parts),
                 }
@@ -348,7 +365,7 @@ impl StripAdder {
         Ok(())
     }
 
-    /// Adds a strip to the parts that are left, with each cell's rows together.
+    /// Adds a strip to the parts that are left, or else as a whole, with each cell's rows together.
     fn add_by_rows(
         &mut self,
         (strip, time_of): (&Strip, TimeOf),
@@ -382,12 +399,11 @@ impl StripAdder {
                 let nulls = all.filter(|(_, (row, lane))| numbers.nulls[*row] >> lane & 1 == 1);
                 nulls.for_each(|(at, _)| cells.set_null(at));
             }
-            adder.add_to_parts(
-                &rows,
-                Stretches::of_cells(picks.iter().map(|it| it.0)),
-                partial,
-                left,
-            )?;
+            let cells = Stretches::of_cells(picks.iter().map(|it| it.0));
+            match left {
+                [] => adder.add_placed((&rows, cells, None), partial, false)?,
+                _ => adder.add_to_parts(&rows, cells, partial, left)?,
+            }
             self.slow_rows += rows.len();
             rows.clear();
         }
@@ -406,9 +422,10 @@ impl StripAdder {
                 states.push(&bytes);
             }
         }
-        for Job { parts, input, .. } in &mut self.jobs {
+        self.whole.iter_mut().try_for_each(|it| it.finish((&self.question, partial, adder)))?;
+        for Job { input, .. } in &mut self.jobs {
             if let Input::Formula(_, feed) = input {
-                feed.finish((&self.question, parts, partial, adder))?;
+                feed.finish((&self.question, partial, adder))?;
             }
         }
         Ok(())
