@@ -135,7 +135,7 @@ impl Dispatcher {
         let subject =
             Subject { filter: filter.clone(), grouping: grouping.cloned(), shortcuts, tiles };
         let time = self.cluster.catalog().time.at(stamp);
-        let Quoted { partitions: estimates, fingerprint, is_refresh } =
+        let Quoted { partitions: estimates, fingerprint, is_refresh, least_work } =
             self.quotes(&sample, &subject, time, is_explained).await;
 
         self.health.note_loads(self.cluster.node(), self.scanner.load());
@@ -189,7 +189,7 @@ impl Dispatcher {
         let price = |(target, known): (&Target, &ByNode)| {
             Some(known.get(&target.replicas[0].node)?.price())
         };
-        let price = targets.iter().zip(&estimates).filter_map(price).sum();
+        let price = least_work.max(targets.iter().zip(&estimates).filter_map(price).sum());
         let first = partitions.iter().map(|partition| partition.time.first).min().unwrap_or(0);
         let last = partitions.iter().map(|partition| partition.time.last).max().unwrap_or(0);
         let routing = Routing {
@@ -218,7 +218,7 @@ impl Dispatcher {
         };
         let asked = route.targets.iter().filter(|target| !target.is_long_ago);
         let warm = asked.map(|target| (target.partition, target.replicas[0].node));
-        self.remembered.note_cached((route.entry.id, fingerprint), warm);
+        self.remembered.note_cached((route.entry.id, fingerprint), warm, route.stats.get().work);
     }
 
     /// About how many of a table's rows would pass a filter.

@@ -7,6 +7,7 @@
 //!
 //! A quote says how much of the window its replica has cached. From then on this node keeps that
 //! figure by itself: a replica that has just answered has all of it, and loses it as the window slides.
+//! No quote knows what the edges of a window cost, so the price of a refresh is the work that the last ones took.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,7 +43,7 @@ struct Life {
 /// A general fingerprint's quotes are used by many queries. An exact one's may serve only one panel, and
 /// renewing them at each refresh would cost as much as the refresh.
 const GENERAL: Life = Life { usual: Duration::from_secs(30), unsettled: Duration::from_secs(5) };
-const EXACT: Life = Life { usual: Duration::from_secs(180), unsettled: Duration::from_secs(25) };
+const EXACT: Life = Life { usual: Duration::from_secs(900), unsettled: Duration::from_secs(25) };
 /// After so many usual lives in which nobody has wanted them, quotes are not used at all.
 const MAX_LIVES: u32 = 10;
 
@@ -58,6 +59,8 @@ struct Memory {
     /// The window of the last scan, and when that was.
     last: Option<(TimeRange, Instant)>,
     is_refreshed: bool,
+    /// The replicas' work on the last two answers.
+    work: [Duration; 2],
     /// Its weight in the cache.
     weighed: usize,
 }
@@ -73,6 +76,8 @@ pub(super) struct Quoted {
     pub fingerprint: Option<FilterFingerprint>,
     /// Whether it is a dashboard's refresh.
     pub is_refresh: bool,
+    /// The least that it has lately taken, or zero.
+    pub least_work: Duration,
 }
 
 impl Default for Remembered {
@@ -100,14 +105,17 @@ impl Remembered {
         memory
     }
 
-    /// Notes that these replicas need read no more than the edges of a scan.
+    /// Notes that these replicas have answered a scan with so much `work`, and next need read only its edges.
     pub fn note_cached(
         &self,
         key: (TableId, FilterFingerprint),
         replicas: impl Iterator<Item = (PartitionId, NodeId)>,
+        work: Duration,
     ) {
         let (Some(memory), now) = (self.0.peek(&key), Instant::now()) else { return };
-        memory.lock().cached.extend(replicas.map(|replica| (replica, (1.0, now))));
+        let mut memory = memory.lock();
+        memory.cached.extend(replicas.map(|replica| (replica, (1.0, now))));
+        memory.work = [memory.work[1], work];
     }
 }
 
@@ -204,7 +212,7 @@ impl Dispatcher {
         let Some(first) = sample.asked.first().filter(|_| !is_explained) else {
             let partitions =
                 sample.spread(self.inquire(&sample.asked, subject).wait(PATIENCE).await);
-            return Quoted { partitions, fingerprint: None, is_refresh: false };
+            return Quoted { partitions, fingerprint: None, is_refresh: false, least_work: Duration::ZERO };
         };
         let Subject { filter, grouping, shortcuts, tiles } = subject;
         let (exact, general) = FilterFingerprint::of(filter, (grouping, shortcuts, tiles), time);
@@ -245,7 +253,8 @@ impl Dispatcher {
         if chosen.asked.len() < sample.asked.len() {
             note_cached(sample.all, &mut partitions, true);
         }
-        Quoted { partitions, fingerprint: Some(exact), is_refresh }
+        let least_work = if is_refresh { memory.work[0].min(memory.work[1]) } else { Duration::ZERO };
+        Quoted { partitions, fingerprint: Some(exact), is_refresh, least_work }
     }
 
     async fn recall_or_ask(
