@@ -203,28 +203,27 @@ impl Shedder {
         // Each user keeps the oldest, which have the most work to lose.
         stuck.sort_unstable();
         let users = stuck.chunk_by(|one, other| one.0 == other.0);
-        let kept = self.fewest_stuck.max(self.usually_under_way() as usize);
+        let kept = self.fewest_stuck.max(self.under_way(1.0) as usize);
         let each = kept.div_ceil(users.clone().count().max(1));
         let refused = Vec::from_iter(users.flat_map(|own| own.iter().skip(each).map(|it| it.1)));
         refused.iter().for_each(|&id| _ = self.remove(id));
         refused
     }
 
-    /// How many queries are under way if they wait as long as they should.
-    fn usually_under_way(&self) -> f64 {
+    /// How many queries are under way if they wait so many `times` as long as they should.
+    fn under_way(&self, times: f64) -> f64 {
         let wait =
             (Magnitude::UNIT * self.typical_cost().work() as u32).clamp(MEAN_WAIT.0, MEAN_WAIT.1);
-        self.recent.answered * wait.div_duration_f64(SLOW)
+        self.recent.answered * wait.mul_f64(times).max(MEAN_WAIT.0).div_duration_f64(SLOW)
     }
 
-    /// The same, if they wait so many `times` as long.
     fn places(&self, times: f64) -> f64 {
-        FEWEST_PLACES.max(times * self.usually_under_way())
+        FEWEST_PLACES.max(self.under_way(times))
     }
 
     fn has_place_for(&self, Demand { user, cost, .. }: Demand) -> bool {
         // A slight overload ends as it began. If all had as few places as a great one, they would keep themselves going.
-        let places = self.places((BEHIND * (1.0 - self.refused_share())).max(1.0)) as usize;
+        let places = self.places(BEHIND * (1.0 - self.refused_share())) as usize;
         let ahead: usize = self.by_cost[..=usize::from(cost.0)].iter().sum();
         let own = self.by_user.get(&user).copied().unwrap_or(0);
         let users = self.by_user.len() + usize::from(own == 0);
