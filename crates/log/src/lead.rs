@@ -16,7 +16,7 @@ use crate::health::Condition;
 use crate::membership::{Membership, Swap, member_id, raft_id};
 use crate::packet::{Note, Outbox};
 use crate::reserve::fits_the_reserve;
-use crate::stall::{Progress, Stall};
+use crate::stall::{Progress, Report, Stall};
 use crate::steering::{Presence, Step};
 use crate::storage::Storage;
 use crate::{Failure, Options, Roster, RunMark};
@@ -341,12 +341,14 @@ impl Lead {
 
     /// Must follow the round's other messages, each of which would take a follower back.
     pub fn report_stall(&mut self, raft: &Raft<Storage>, outbox: &mut Outbox) {
-        if self.stall.take_report() {
-            let (term, is_choked) = (self.term, self.condition.is_choked);
-            let others = voters(raft).filter(|voter| *voter != raft.id);
-            others.for_each(|voter| {
-                outbox.note(self.group, voter, Note::Stalled { term, is_choked })
-            });
+        let (term, is_choked) = (self.term, self.condition.is_choked);
+        let Some(report) = self.stall.take_report() else { return };
+        for voter in voters(raft).filter(|voter| *voter != raft.id) {
+            let note = match report {
+                Report::Stalled => Note::Stalled { term, is_choked },
+                Report::Far => Note::Far(term),
+            };
+            outbox.note(self.group, voter, note);
         }
     }
 

@@ -80,6 +80,8 @@ pub(crate) enum Note {
     Receipt(receipt::Message),
     /// The sender leads this term, but has [stalled](crate::stall). It may know that its links are to blame.
     Stalled { term: u64, is_choked: bool },
+    /// The sender leads this term, but is [far](crate::stall) from a majority.
+    Far(u64),
     /// The sender's node [checks in](crate::check_in), whichever group this is filed under.
     CheckIn,
     /// The answer, which is there for the marks of its packet.

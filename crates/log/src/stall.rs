@@ -6,6 +6,9 @@
 //! its followers. It tells them that it has *stalled*, and goes on leading. Those whose own disks are
 //! prompt give up on it and stand, until its next heartbeat takes them back. If a majority without it can
 //! exchange pre-votes in that short time, they are better placed than it is, and one of them takes over.
+//!
+//! A leader that is a whole tick from a majority is only *far*. Members at distant sites are as far from one
+//! another, so it is replaced only by followers that exchange pre-votes within a tick.
 
 use crate::detector::SHORTEST_TICKS;
 use crate::election::HEARTBEAT_TICKS;
@@ -20,17 +23,27 @@ const BYTES_PER_TICK: usize = 256 << 10;
 /// Between two reports the followers are mostly back with their leader. So a pre-vote that takes longer
 /// than a heartbeat to arrive finds no support.
 const REPORT_EVERY_TICKS: usize = 3 * HEARTBEAT_TICKS;
+/// A leader says that it is far during these ticks of each [`FAR_PERIOD_TICKS`] for which it has been so.
+const FAR_REPORTS: std::ops::Range<usize> = 12..60;
+const FAR_PERIOD_TICKS: usize = 1200;
+
+/// What a leader tells its followers of itself.
+pub(crate) enum Report {
+    Stalled,
+    Far,
+}
 
 /// Times one of a leader's entries after another.
 #[derive(Default)]
 pub(crate) struct Stall {
     /// The entry that is being timed, and the ticks that it has left.
     timed: Option<(u64, usize)>,
-    /// For how many ticks a majority has been too far away.
+    /// For how many ticks a majority has been too far away, and for how many it has been far.
     distant_for: usize,
+    far_for: usize,
     /// For how many ticks the leader has been stalled.
     ticks: usize,
-    is_report_due: bool,
+    report: Option<Report>,
 }
 
 /// What a leader sees at a tick.
@@ -56,7 +69,14 @@ impl Stall {
         };
         let is_stalled =
             silence >= SHORTEST_TICKS || self.is_distant() || matches!(self.timed, Some((_, 0)));
-        self.is_report_due = is_stalled && self.ticks.is_multiple_of(REPORT_EVERY_TICKS);
+        self.far_for = if round_trip > 0 { (self.far_for + 1) % FAR_PERIOD_TICKS } else { 0 };
+        let is_due = |ticks: usize| ticks.is_multiple_of(REPORT_EVERY_TICKS);
+        self.report = match is_stalled {
+            true => is_due(self.ticks).then_some(Report::Stalled),
+            false => {
+                (FAR_REPORTS.contains(&self.far_for) && is_due(self.far_for)).then_some(Report::Far)
+            }
+        };
         self.ticks = if is_stalled { self.ticks + 1 } else { 0 };
     }
 
@@ -68,9 +88,13 @@ impl Stall {
         self.distant_for >= COMMIT_TICKS
     }
 
-    /// Whether to tell the followers now.
-    pub fn take_report(&mut self) -> bool {
-        std::mem::take(&mut self.is_report_due)
+    pub fn is_far(&self) -> bool {
+        self.far_for >= FAR_REPORTS.start
+    }
+
+    /// What to tell the followers now.
+    pub fn take_report(&mut self) -> Option<Report> {
+        self.report.take()
     }
 }
 
@@ -84,7 +108,7 @@ mod tests {
         let reports_at = |&last: &u64| {
             let committed = last.saturating_sub(delay);
             stall.tick(Progress { committed, last, bytes_ahead, silence: 0, round_trip: 0 });
-            stall.take_report()
+            stall.take_report().is_some()
         };
         (1..20).filter(reports_at).collect()
     }

@@ -55,6 +55,13 @@ impl Member {
 
     /// Counts a tick of its leader's silence.
     pub(super) fn watch_leader(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.stands_briefly)
+            && !self.has_leader()
+            && self.raft.state != StateRole::Candidate
+        {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+            (self.is_eager, self.contest) = (false, 0);
+        }
         self.contest = self.contest.saturating_sub(1);
         self.awaiting_rival = self.awaiting_rival.saturating_sub(1);
         let (leader, silence) = (self.raft.leader_id, self.raft.election_elapsed);
@@ -71,6 +78,12 @@ impl Member {
         if self.condition(context).suits_a_leader() && !may_be_reason {
             self.give_up_on(leader);
         }
+    }
+
+    /// The same for a leader that is only [far](crate::stall), which members that are as far apart must not replace.
+    pub(super) fn challenge_briefly(&mut self, leader: u64, context: &Context) {
+        self.stands_briefly = self.follows(leader);
+        self.challenge(leader, false, context);
     }
 
     /// Settles which of two members goes on that have just given up on one leader, and says whether that

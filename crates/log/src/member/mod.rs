@@ -32,7 +32,7 @@ pub(crate) use self::fork::Fork;
 use self::sleep::Sleep;
 use crate::cache::Cache;
 use crate::check_in::CheckIn;
-use crate::detector::Detector;
+use crate::detector::{Arrivals, Detector};
 use crate::disk::{Ballot, Update};
 use crate::doubt::{Doubt, Reboots, reaches};
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS, NEVER, Patience};
@@ -91,6 +91,9 @@ pub(crate) struct Member {
     /// For how many more ticks it ignores that leader, since it has made way for a rival. One more entry
     /// would keep it from giving the vote that the rival is about to ask for.
     awaiting_rival: usize,
+    /// It withdraws at its next tick, unless it has won its pre-votes by then.
+    stands_briefly: bool,
+    arrivals: Arrivals,
     lead: Option<Lead>,
     doubt: Option<Doubt>,
     passed_over: Option<NodeId>,
@@ -162,6 +165,8 @@ impl Member {
             is_eager: false,
             contest: 0,
             awaiting_rival: 0,
+            stands_briefly: false,
+            arrivals: Arrivals::default(),
             lead: None,
             doubt: None,
             passed_over: None,
@@ -525,8 +530,8 @@ impl Member {
         // Before anyone is answered, so that the status already agrees with the answer.
         self.publish(context);
         if let Some(lead) = ended {
-            if lead.stall.is_stalled() {
-                context.health.note_deposed(lead.stall.is_distant());
+            if lead.stall.is_stalled() || lead.stall.is_far() {
+                context.health.note_deposed(lead.stall.is_distant() || lead.stall.is_far());
             }
             lead.resign(&self.raft, &mut context.outbox);
             lead.end(&self.raft);

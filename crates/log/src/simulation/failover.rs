@@ -143,11 +143,39 @@ fn a_leader_that_is_far_from_the_others_gives_way_and_is_tried_again_ever_more_s
 
 /// A write crosses that distance many times, each behind others, which can take over 2 s.
 #[test]
-#[should_panic(expected = "it still leads")]
 fn a_leader_that_is_just_under_two_ticks_from_the_others_gives_way_too() {
     let mut world = settled(0);
     assert_eq!(world.leader(THREE), Some(0));
     world.delay_to[0] = ms(70);
     let is_replaced = |world: &World| world.leader(THREE).is_some_and(|leader| leader != 0);
     assert!(world.run_until(2 * SECOND, is_replaced).unwrap(), "it still leads");
+}
+
+#[test]
+fn members_that_are_all_a_tick_apart_keep_their_leaders() {
+    on_all_cores(0..20, |seed| {
+        let mut world = settled(seed);
+        let terms = world.checker.tally.terms;
+        world.delay_to = [ms(28 + seed / 2); NODES];
+        world.run_for(6 * SECOND).unwrap();
+        assert_eq!(world.checker.tally.terms, terms, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_leader_whose_links_lose_packets_is_replaced_within_a_second_as_a_rule() {
+    let mut waits = on_all_cores(0..100, |seed| {
+        let mut world = settled(seed);
+        let (leader, failed) = (world.leader(THREE), world.now);
+        world.lossy = leader;
+        let is_replaced = |world: &World| {
+            let others = (0..NODES).filter(|&node| Some(node) != leader);
+            others.filter_map(|node| world.status(node, THREE)).any(|it| it.leading)
+        };
+        world.run_until(9 * SECOND, is_replaced).unwrap();
+        world.now - failed
+    });
+    waits.sort();
+    println!("median {:?}, nine in ten {:?}, most {:?}", waits[50], waits[90], waits[99]);
+    assert!(waits[90] < SECOND && waits[99] < ms(1500));
 }

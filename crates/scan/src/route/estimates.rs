@@ -212,7 +212,12 @@ impl Dispatcher {
         let Some(first) = sample.asked.first().filter(|_| !is_explained) else {
             let partitions =
                 sample.spread(self.inquire(&sample.asked, subject).wait(PATIENCE).await);
-            return Quoted { partitions, fingerprint: None, is_refresh: false, least_work: Duration::ZERO };
+            return Quoted {
+                partitions,
+                fingerprint: None,
+                is_refresh: false,
+                least_work: Duration::ZERO,
+            };
         };
         let Subject { filter, grouping, shortcuts, tiles } = subject;
         let (exact, general) = FilterFingerprint::of(filter, (grouping, shortcuts, tiles), time);
@@ -253,7 +258,8 @@ impl Dispatcher {
         if chosen.asked.len() < sample.asked.len() {
             note_cached(sample.all, &mut partitions, true);
         }
-        let least_work = if is_refresh { memory.work[0].min(memory.work[1]) } else { Duration::ZERO };
+        let least_work =
+            if is_refresh { memory.work[0].min(memory.work[1]) } else { Duration::ZERO };
         Quoted { partitions, fingerprint: Some(exact), is_refresh, least_work }
     }
 
