@@ -20,8 +20,8 @@ pub(crate) const SHORTEST_TICKS: usize = 3 * HEARTBEAT_TICKS + 1;
 const MEMORY_TICKS: usize = 25 * ELECTION_TICKS;
 /// A link counts as lossy for this long after it has held up heartbeats.
 const LOSSY_TICKS: usize = 3 * ELECTION_TICKS;
-/// Over a lossy link, one missing heartbeat is enough.
-const LOSSY_TIMEOUT_TICKS: usize = 2 * HEARTBEAT_TICKS;
+/// Over a lossy link, one late heartbeat is enough.
+const LOSSY_TIMEOUT_TICKS: usize = HEARTBEAT_TICKS + 1;
 
 /// When one group's heartbeats come, against when they were sent.
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Detector {
 
     /// Whether to give up on a leader because another follower has. Lossy links are seldom silent at the same moment.
     pub fn supports_rival_of(&self, peer: u64, silence: usize) -> bool {
-        self.lossy.contains_key(&peer) || silence >= LOSSY_TIMEOUT_TICKS
+        self.lossy.contains_key(&peer) || silence > LOSSY_TIMEOUT_TICKS
     }
 
     /// Notes any packet from a peer. If it was given up on just now, that was too soon.
