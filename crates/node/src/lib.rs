@@ -89,7 +89,7 @@ use crate::runtime::threads::Threads;
 /// Long enough for a healthy peer's answer, and short against a panel's 100 ms.
 const ESTIMATE_GRACE: Duration = Duration::from_millis(30);
 /// A healthy replica often waits for the fsync of a write that the query must see.
-const DEFAULT_TOLERATED_WAIT: Duration = Duration::from_millis(8);
+const DEFAULT_TOLERATED_WAIT: Duration = Duration::from_millis(20);
 const DEFAULT_COPY_RATE: u64 = 128 << 20;
 const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 const DEFAULT_SEAL_AFTER: Duration = Duration::from_secs(300);

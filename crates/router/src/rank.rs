@@ -29,8 +29,8 @@ const SMALL_FILL: Duration = Duration::from_micros(500);
 
 /// A panel that leaves home for being late or busy is expected back after so many runs at most.
 const DETOUR_RUNS: u32 = 4;
-/// In a busy cluster, work away from home counts so many times.
-const BUSY_WEIGHT: u32 = 8;
+/// In a busy cluster, the work of a detour counts so many times, and that of a hedge, which is for a replica that is stuck.
+const BUSY_WEIGHTS: (u32, u32) = (32, 8);
 /// In a busy cluster, no wait up to this long is a reason to go elsewhere.
 pub const BUSY_PATIENCE: Duration = Duration::from_millis(150);
 
@@ -87,7 +87,7 @@ pub fn rank(
     (runs, is_busy): (u32, bool),
     partitions: &mut [Vec<Candidate>],
 ) -> Duration {
-    fill_in_empty(partitions);
+    fill_in(partitions, is_busy);
     let (together, mut detours) = (partitions_per_node(partitions), Duration::ZERO);
     for candidates in partitions.iter_mut().filter(|candidates| !candidates.is_empty()) {
         // Each sort is stable, so the order so far settles whatever its key leaves open.
@@ -113,9 +113,10 @@ fn rank_by_finish(
     together: u32,
 ) -> Duration {
     let home = home(candidates, runs, together);
-    let (weight, detour_runs) = if is_busy { (BUSY_WEIGHT, 1) } else { (1, runs.min(DETOUR_RUNS)) };
+    let (weights, detour_runs) =
+        if is_busy { (BUSY_WEIGHTS, 1) } else { ((1, 1), runs.min(DETOUR_RUNS)) };
     let finish = |candidate: &Candidate| {
-        let detour = candidate.price_over(detour_runs) * together * weight;
+        let detour = candidate.price_over(detour_runs) * together * weights.0;
         let work = match Some(candidate.node) == home {
             true if is_busy => Duration::ZERO,
             true => candidate.price_over(runs) * together,
@@ -131,7 +132,7 @@ fn rank_by_finish(
     };
     candidates.sort_by_cached_key(finish);
     for one in candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero()) {
-        one.hedge_price = one.quote.map(|quote| quote.price() * weight);
+        one.hedge_price = one.quote.map(|quote| quote.price() * weights.1);
     }
     let first = candidates.iter().find(|it| it.is_doubtful() == (false, false));
     first.filter(|first| Some(first.node) != home).map_or(Duration::ZERO, |it| it.price_over(1))
@@ -175,9 +176,17 @@ fn home(candidates: &[Candidate], runs: u32, together: u32) -> Option<NodeId> {
     sound.find(ties).map(|home| home.node)
 }
 
-fn fill_in_empty(partitions: &mut [Vec<Candidate>]) {
+fn fill_in(partitions: &mut [Vec<Candidate>], is_busy: bool) {
     let is_empty =
         |all: &[Candidate]| all.iter().all(|it| it.quote.is_none_or(|it| it.blocks == 0));
+    // When all are busy, it is a matter of luck whose quote comes in time.
+    if is_busy && partitions.iter().flatten().any(|it| it.quote.is_none()) {
+        let quoted = partitions.iter().flatten().filter_map(|it| Some((it.layout, it.quote?)));
+        let alike = BTreeMap::from_iter(quoted.filter(|(_, quote)| quote.blocks > 0));
+        for candidate in partitions.iter_mut().flatten().filter(|it| it.quote.is_none()) {
+            candidate.quote = alike.get(&candidate.layout).map(|&it| Quote { cached: 0.0, ..it });
+        }
+    }
     let mut dearest = BTreeMap::<usize, Quote>::new();
     for candidates in partitions.iter().filter(|all| !is_empty(all)) {
         let worst = candidates.iter().filter_map(|it| it.quote).max_by_key(|it| it.cold);
@@ -288,8 +297,9 @@ mod tests {
             ("many that would all be as dear", 64, 200, (queue, Duration::ZERO), false, false),
             ("a queue, when all are busy", 1, 25, (queue, Duration::ZERO), true, false),
             ("a little late, when all are busy", 1, 11, (queue, MS * 140), true, false),
-            ("a stuck replica, when all are busy", 1, 25, (Load::default(), late), true, true),
-            ("the same, and a far dearer one", 1, 200, (Load::default(), late), true, false),
+            ("very late, when all are busy", 1, 25, (queue, late), true, false),
+            ("a stuck replica, when all are busy", 1, 25, (Load::default(), 3 * late), true, true),
+            ("the same, and a far dearer one", 1, 200, (Load::default(), 3 * late), true, false),
         ] {
             let mut partitions = vec![replicas([9_000, other_ms, 10]); count];
             partitions.iter_mut().for_each(|it| (it[0].load, it[0].lateness) = (load, lateness));
@@ -314,6 +324,16 @@ mod tests {
         let mut partitions = [replicas([90, 80, 5]), replicas([3, 9, 4]), replicas([0, 0, 0])];
         rank(Adaptive, 0, (1, false), &mut partitions);
         assert_eq!(partitions.map(|candidates| candidates[0].layout), [2, 0, 2]);
+    }
+
+    #[test]
+    fn a_quote_that_is_late_costs_a_replica_its_scan_only_if_the_others_are_idle() {
+        for (is_busy, expected) in [(false, 1), (true, 2)] {
+            let mut partitions = [replicas([90, 80, 5]), replicas([90, 80, 5])];
+            partitions[1][0].quote = None;
+            rank(Adaptive, 0, (1, is_busy), &mut partitions);
+            assert_eq!(partitions[1][0].layout, expected);
+        }
     }
 
     #[test]

@@ -148,7 +148,7 @@ pub struct Tuning {
     pub query_memory: Option<Size>,
 
     /// How long a replica may always keep a panel waiting, before one that reads more is asked too,
-    /// or instead [default: 8ms]
+    /// or instead [default: 20ms]
     #[arg(long, env = "TREFOIL_TOLERATED_WAIT", value_name = "TIME")]
     pub tolerated_wait: Option<Span>,
 

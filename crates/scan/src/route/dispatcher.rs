@@ -31,7 +31,7 @@ use crate::serve::Scanner;
 
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);
 /// A dashboard is expected to refresh so many more times, which share the price of filling a cache.
-const REFRESHES_AHEAD: u32 = 32;
+const REFRESHES_AHEAD: u32 = 128;
 
 /// One node's means of sending scans to replicas, its own included.
 pub struct Dispatcher {

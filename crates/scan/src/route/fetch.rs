@@ -275,7 +275,8 @@ impl Fetch {
         if !targets.iter().any(|target| partitions.contains(&target.partition)) {
             partitions = targets.iter().map(|target| target.partition).collect();
         }
-        self.dispatcher.health.note_failure(node, partitions.iter().copied());
+        let failed = partitions.iter().map(|it| (*it, behind.contains_key(it)));
+        self.dispatcher.health.note_failure(node, failed);
         tracing::debug!(%node, ?partitions, %error, "a replica failed a scan");
 
         if held.is_streaming() {

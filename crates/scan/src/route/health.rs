@@ -19,7 +19,7 @@ const LOAD_LIFE: Duration = Duration::from_millis(250);
 const BUSY_LIFE: Duration = Duration::from_secs(2);
 /// A detour also fills a second cache, which pushes out others, and its panel comes back cold.
 const DETOUR_COST: u32 = 4;
-/// No detour is charged for more than this, so that even a node of one thread can afford one now and then.
+/// No detour is charged for more than this for each thread, so that any node can afford one now and then.
 const DEAREST_DETOUR: Duration = Duration::from_millis(10);
 const FAILURE_LIFE: Duration = Duration::from_secs(2);
 const WAIT_LIFE: Duration = Duration::from_secs(30);
@@ -37,6 +37,7 @@ struct State {
     usual: UsualWait,
     hedges: Allowance,
     detours: Allowance,
+    dearest_detour: Duration,
 }
 
 struct Record {
@@ -44,6 +45,8 @@ struct Record {
     /// When it was last heard of, or probed.
     noted: Instant,
     failed: Option<Instant>,
+    /// Whether it failed only by being behind, as all do during an election. A prompt probe then clears it.
+    was_behind: bool,
 }
 
 impl State {
@@ -52,7 +55,8 @@ impl State {
             self.swept = now;
             self.replicas.retain(|_, record| now - record.noted < WAIT_LIFE);
         }
-        let new = Record { wait: RecentWait::default(), noted: now, failed: None };
+        let new =
+            Record { wait: RecentWait::default(), noted: now, failed: None, was_behind: false };
         self.replicas.entry((node, partition)).and_modify(|old| old.noted = now).or_insert(new)
     }
 }
@@ -71,6 +75,7 @@ impl ReplicaHealth {
             usual,
             hedges,
             detours: Allowance::new(options.threads),
+            dearest_detour: DEAREST_DETOUR * options.threads as u32,
         }))
     }
 
@@ -99,12 +104,22 @@ impl ReplicaHealth {
 
     /// Probes go only to the late, and only they tell of lag. Neither says what is usual.
     pub fn note_probe(&self, node: NodeId, partition: PartitionId, wait: Duration) {
-        self.0.lock().record(node, partition, Instant::now()).wait.note(wait);
+        let mut state = self.0.lock();
+        let is_prompt = wait < state.usual.tolerated();
+        let record = state.record(node, partition, Instant::now());
+        record.wait.note(wait);
+        if is_prompt && std::mem::take(&mut record.was_behind) {
+            record.failed = None;
+        }
     }
 
-    pub fn note_failure(&self, node: NodeId, of: impl Iterator<Item = PartitionId>) {
+    /// With each replica comes whether it was only behind.
+    pub fn note_failure(&self, node: NodeId, of: impl Iterator<Item = (PartitionId, bool)>) {
         let (mut state, now) = (self.0.lock(), Instant::now());
-        of.for_each(|partition| state.record(node, partition, now).failed = Some(now));
+        for (partition, was_behind) in of {
+            let record = state.record(node, partition, now);
+            (record.failed, record.was_behind) = (Some(now), was_behind);
+        }
     }
 
     /// What is known of a replica at `now`, and whether the caller is to probe it.
@@ -127,7 +142,8 @@ impl ReplicaHealth {
         candidate.suspect = record.failed.is_some_and(|failed| now - failed < FAILURE_LIFE);
         let recent = record.wait.lateness(*usual);
         candidate.lateness = lateness.max(recent);
-        let probe = !recent.is_zero() && now - record.noted > PROBE_EVERY;
+        let probe = (!recent.is_zero() || candidate.suspect && record.was_behind)
+            && now - record.noted > PROBE_EVERY;
         if probe {
             record.noted = now;
         }
@@ -155,7 +171,7 @@ impl ReplicaHealth {
         hedge_delay(self.0.lock().usual, price)
     }
 
-    /// How far a replica may lag before one of this price is asked instead.
+    /// How far a replica may lag, or its node be silent, before one of this price is asked instead.
     pub fn tolerated_lag(&self, price: Duration) -> Duration {
         let least = if self.was_lately_busy() { BUSY_PATIENCE } else { Duration::ZERO };
         self.hedge_delay(price).max(least)
@@ -167,8 +183,9 @@ impl ReplicaHealth {
 
     /// Pays for detours of this price. A node that cannot has made so many that the cluster counts as busy.
     pub fn pay_for_detours(&self, price: Duration) -> bool {
-        let (State { detours, was_busy, .. }, now) = (&mut *self.0.lock(), Instant::now());
-        let is_paid = detours.spend(price.min(DEAREST_DETOUR) * DETOUR_COST, now);
+        let (State { detours, dearest_detour, was_busy, .. }, now) =
+            (&mut *self.0.lock(), Instant::now());
+        let is_paid = detours.spend(price.min(*dearest_detour) * DETOUR_COST, now);
         *was_busy = if is_paid { *was_busy } else { Some(now) };
         is_paid
     }

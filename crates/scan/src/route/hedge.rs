@@ -75,7 +75,8 @@ impl Fetch {
             tokio::time::sleep(health.hedge_delay(Duration::ZERO).max(Duration::from_millis(1)))
                 .await;
             let (silence, delay) = (health.silence(node), health.hedge_delay(price));
-            if silence >= delay.min(LONG_SILENCE.max(health.hedge_delay(Duration::ZERO)))
+            let long = LONG_SILENCE.max(health.hedge_delay(Duration::ZERO));
+            if silence >= health.tolerated_lag(price).min(long)
                 || began.elapsed() >= delay && !dispatcher.is_busy() && health.pay_for_hedge(price)
             {
                 return tracing::debug!(%node, ?price, ?silence, "hedging a request");
