@@ -98,8 +98,9 @@ impl Followers {
             MessageType::MsgHeartbeatResponse => {
                 follower.condition = Condition::decode(message.index);
                 follower.has_told_condition = true;
-                if let Some(sent) = ticks_in(message) {
-                    follower.round_trip = (self.ticks as u32).wrapping_sub(sent) as usize;
+                if let Ok(sent) = <[u8; 4]>::try_from(&message.context[..]) {
+                    let ticks = (self.ticks as u32).wrapping_sub(u32::from_le_bytes(sent));
+                    follower.round_trip = ticks as usize;
                 }
                 // raft-rs repeats a probe, with its entries, on every answer to a heartbeat.
                 progress.state != ProgressState::Probe || self.ticks >= follower.probing_until
@@ -227,11 +228,6 @@ impl Followers {
 pub(crate) fn take_reached(heartbeat: &mut Message) -> Option<Reached> {
     let ticks = size_of::<u32>().min(heartbeat.context.len());
     postcard::from_bytes(&heartbeat.context.split_off(ticks)).ok()
-}
-
-/// The leader's ticks, which are what is then left in a heartbeat, and come back in its answer.
-pub(crate) fn ticks_in(message: &Message) -> Option<u32> {
-    message.context[..].try_into().ok().map(u32::from_le_bytes)
 }
 
 pub(crate) fn matched(raft: &Raft<Storage>, peer: u64) -> u64 {

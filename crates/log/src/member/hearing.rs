@@ -6,7 +6,7 @@ use trefoil_model::{ErrorKind, Result};
 
 use super::{Context, Member, internal};
 use crate::doubt::Doubt;
-use crate::followers::{take_reached, ticks_in};
+use crate::followers::take_reached;
 use crate::lead::vouched_for;
 use crate::membership::member_id;
 use crate::packet::{Message, Note};
@@ -75,16 +75,10 @@ impl Member {
         if message.msg_type == MsgAppend && is_current && !self.fits(&message, context) {
             return Ok(());
         }
+        let record = self.raft.store().record();
         if matches!(message.msg_type, MsgHeartbeat | MsgAppend) && self.follows(message.from) {
             context.detector.note_gap(message.from, self.raft.election_elapsed);
         }
-        if message.msg_type == MsgRequestPreVote
-            && message.term == self.raft.term + 1
-            && context.detector.supports_rival_of(self.raft.leader_id, self.raft.election_elapsed)
-        {
-            self.give_up_on(self.raft.leader_id);
-        }
-        let record = self.raft.store().record();
         match message.msg_type {
             MsgAppend | MsgHeartbeat
                 if self.awaiting_rival > 0 && message.term == self.raft.term =>
@@ -122,9 +116,6 @@ impl Member {
                 if let Some(reached) = take_reached(&mut message) {
                     let base = record.base.index.0;
                     self.raft.mut_store().history.set_reached(base, reached);
-                }
-                if ticks_in(&message).is_some_and(|sent| self.arrivals.note(sent, context.ticks)) {
-                    context.detector.note_held_up(message.from);
                 }
             }
             MsgTimeoutNow => {

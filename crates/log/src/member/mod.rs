@@ -32,7 +32,7 @@ pub(crate) use self::fork::Fork;
 use self::sleep::Sleep;
 use crate::cache::Cache;
 use crate::check_in::CheckIn;
-use crate::detector::{Arrivals, Detector};
+use crate::detector::Detector;
 use crate::disk::{Ballot, Update};
 use crate::doubt::{Doubt, Reboots, reaches};
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS, NEVER, Patience};
@@ -93,7 +93,6 @@ pub(crate) struct Member {
     awaiting_rival: usize,
     /// It withdraws at its next tick, unless it has won its pre-votes by then.
     stands_briefly: bool,
-    arrivals: Arrivals,
     lead: Option<Lead>,
     doubt: Option<Doubt>,
     passed_over: Option<NodeId>,
@@ -166,7 +165,6 @@ impl Member {
             contest: 0,
             awaiting_rival: 0,
             stands_briefly: false,
-            arrivals: Arrivals::default(),
             lead: None,
             doubt: None,
             passed_over: None,

@@ -161,21 +161,3 @@ fn members_that_are_all_a_tick_apart_keep_their_leaders() {
         assert_eq!(world.checker.tally.terms, terms, "seed {seed}");
     });
 }
-
-#[test]
-fn a_leader_whose_links_lose_packets_is_replaced_within_a_second_as_a_rule() {
-    let mut waits = on_all_cores(0..100, |seed| {
-        let mut world = settled(seed);
-        let (leader, failed) = (world.leader(THREE), world.now);
-        world.lossy = leader;
-        let is_replaced = |world: &World| {
-            let others = (0..NODES).filter(|&node| Some(node) != leader);
-            others.filter_map(|node| world.status(node, THREE)).any(|it| it.leading)
-        };
-        world.run_until(9 * SECOND, is_replaced).unwrap();
-        world.now - failed
-    });
-    waits.sort();
-    println!("median {:?}, nine in ten {:?}, most {:?}", waits[50], waits[90], waits[99]);
-    assert!(waits[90] < SECOND && waits[99] < ms(1500));
-}

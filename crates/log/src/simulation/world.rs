@@ -60,9 +60,6 @@ pub struct World {
     pub cut_until: [[Duration; NODES]; NODES],
     /// How much later than usual each node gets its packets.
     pub delay_to: [Duration; NODES],
-    /// A node whose links lose one packet in five, which TCP sends again while the next ones wait.
-    pub lossy: Option<usize>,
-    held_until: [[Duration; NODES]; NODES],
     /// A node whose packets are lost if they carry entries.
     pub black_hole: Option<usize>,
     pub calls: Vec<Call>,
@@ -83,8 +80,6 @@ impl World {
             nodes: (0..NODES).map(Node::new).collect(),
             cut_until: Default::default(),
             delay_to: Default::default(),
-            lossy: None,
-            held_until: Default::default(),
             black_hole: None,
             calls: Vec::new(),
             next_proposal: 0,
@@ -393,14 +388,6 @@ impl World {
         }
         if self.black_hole == Some(from) && packet.payload() > 0 {
             return;
-        }
-        if self.lossy.is_some_and(|node| node == from || node == to) {
-            let losses = (0..).take_while(|_| self.rng.random_bool(0.2)).count();
-            let held = &mut self.held_until[from][to];
-            *held = (*held).max(self.now + SECOND / 5 * ((1 << losses) - 1))
-                + Duration::from_micros(100);
-            let delay = *held - self.now;
-            return self.after(delay, Event::Arrive(to, bytes));
         }
         for _ in 0..=u8::from(self.rng.random_bool(self.weather.repetition)) {
             let straggles = self.rng.random_bool(self.weather.straggling);
