@@ -151,7 +151,7 @@ impl Live<'_> {
                 aggregate.answer().grouping.grid.filter(|_| !is_new && due >= opened + REFRESH);
             let settled = TimeRange { last: window(due - REFRESH).last - MARGIN, ..filter.time };
             let known = grid.map(|grid| grid.whole_buckets(settled)).filter(|it| !it.is_empty());
-            let known = known.map(|time| Known { stamp: Stamp(due - REFRESH), time });
+            let known = known.map(|time| Known::new(Stamp(due - REFRESH), time));
             let aggregate = Aggregate { known, ..aggregate };
             let (mut time, before) = (Duration::ZERO, bytes_of_tiles());
             let blocks =

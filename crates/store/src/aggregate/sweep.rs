@@ -53,6 +53,8 @@ enum Work {
     Blocks(usize, Vec<u32>),
     /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
     Skim(Skim, u64),
+    /// Nothing: all the rows of a [slice](super::slices) have been read.
+    Close,
     /// They have times of their own.
     Edges(Edges),
 }
@@ -71,6 +73,7 @@ impl Task {
             Work::Frames(frames) => frames.len() as u64,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
+            Work::Close => 0,
             Work::Edges(_) => 0,
         }
     }
@@ -176,6 +179,7 @@ impl Sweep {
                 file.cost_of_summaries(*tier, rosters, periods.clone(), share)
                     + of_rows(file.cost_of_blocks(*feared, share, time))
             }
+            Work::Close => Cost::default(),
             Work::Edges(edges) => edges.cost(),
         };
         self.tasks.iter().map(cost).sum()
@@ -205,6 +209,14 @@ impl Sweep {
 
     /// Plans to add the rows of these ranges, which its intervals cover.
     pub fn cover(&mut self, ranges: &[TimeRange]) {
+        if self.question.aggregate.has_walk() {
+            for time in super::slices::of(ranges, &self.question.version, &self.predicate) {
+                self.cover_from_sources(&[time]);
+                self.tasks.push_back(Task { time, series: None, work: Work::Close });
+                self.unnamed += 1;
+            }
+            return;
+        }
         let (mut ranges, series) = (ranges.to_vec(), self.predicate.series.as_ref());
         if self.is_refresh
             && self.strips.is_some()
@@ -474,6 +486,11 @@ impl Sweep {
                 self.blocks -= feared;
                 self.blocks_read += skim.pages();
                 self.skim(skim)?;
+            }
+            Work::Close => {
+                self.add_rows(false)?;
+                self.adder.whole = Some(time);
+                self.finish()?;
             }
             Work::Edges(edges) => self.read_edges(edges)?,
         }
