@@ -117,6 +117,8 @@ pub enum Change {
     },
     /// Changes tables, views and schemas.
     Redefine(Vec<crate::Redefinition>),
+    /// Changes which buckets a continuous aggregate holds.
+    Upkeep(crate::Upkeep),
 }
 
 /// A node that asks to be in the cluster.
@@ -138,6 +140,7 @@ impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
         self.make(stamp, change)?;
+        self.reconcile_aggregates(stamp);
         self.begin_version(stamp);
         Ok(())
     }
@@ -195,6 +198,7 @@ impl Catalog {
             }
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),
+            Change::Upkeep(step) => self.keep_up(stamp, step),
             Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;

@@ -179,6 +179,7 @@ impl Catalog {
         self.recovered = stamp;
         self.forget_former_disks();
         self.abandon_restores();
+        self.reconcile_aggregates(stamp);
     }
 
     /// A restore from a backup must not go on to show a table whose partitions may have lost its rows.

@@ -3,6 +3,7 @@
 //! The [`Catalog`] is a deterministic state machine, replicated by a Raft group of its own and
 //! copied to every node. Nothing here touches a socket, a disk or a clock.
 
+mod aggregates;
 mod assignment;
 mod audit;
 mod balance;
@@ -33,6 +34,7 @@ mod trash;
 mod users;
 mod watermarks;
 
+pub use aggregates::{Footprint, Upkeep};
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;

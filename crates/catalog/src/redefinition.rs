@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId, TableKind,
+    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId,
     cut_name, full_name,
 };
 
@@ -41,6 +41,8 @@ pub enum Redefinition {
     /// Keeps a view on the tables that these names meant when its text was read. Until it is committed,
     /// others do not see it, and so rename and drop tables without regard to it.
     Tie(TableId, Vec<(String, TableId)>),
+    /// Takes away a materialized view, which must still have this definition, for a refreshed copy that is shown next.
+    Supersede(TableId, Arc<Table>),
 }
 
 impl Redefinition {
@@ -50,6 +52,7 @@ impl Redefinition {
             Self::Show { table, .. }
             | Self::Drop(table)
             | Self::Edit(table, _)
+            | Self::Supersede(table, _)
             | Self::Tie(table, _) => Some(*table),
             Self::CreateSchema(_) | Self::DropSchema(_) => None,
         }
@@ -127,7 +130,14 @@ impl Catalog {
             }
         };
         match change {
-            Redefinition::Show { table: id, .. } => check_sources(table(id)?.view()),
+            Redefinition::Show { table: id, .. } => check_sources(table(id)?.query()),
+            Redefinition::Supersede(id, expected) => {
+                let entry = self.tables.get(id).filter(|it| it.dropped.is_none());
+                entry.filter(|it| it.table == *expected).map(drop).ok_or_else(|| {
+                    let message = format!("\"{}\" was refreshed or changed meanwhile", expected.name);
+                    ErrorKind::Conflict.error(message).with_hint("Run the statement again.")
+                })
+            }
             Redefinition::Edit(_, Edit::Query(view, _)) => check_sources(Some(view)),
             Redefinition::Edit(id, Edit::Column(at, ColumnEdit::Drop)) => {
                 let table = table(id)?;
@@ -139,7 +149,7 @@ impl Catalog {
                 let view = table(view)?;
                 let is_whole = |name: &str, entry: &TableEntry| {
                     let is_gone = |at| entry.table.declared_at(at).is_none();
-                    let read = view.view().into_iter().flat_map(|it| &it.sources);
+                    let read = view.query().into_iter().flat_map(|it| &it.sources);
                     let mut used = read.filter(|it| it.table == name).flat_map(|it| &it.used);
                     entry.name_at(stamp).is_some() && !used.any(|&at| is_gone(at))
                 };
@@ -177,6 +187,12 @@ impl Catalog {
                     let dropped = &mut Arc::make_mut(entry).dropped;
                     *dropped = Some(dropped.map_or(stamp, |earlier| earlier.min(stamp)));
                 }
+            }
+            Redefinition::Supersede(table, _) => {
+                self.make_one(stamp, &Redefinition::Drop(*table))?;
+                // Only snapshots can still want it.
+                let entry = Arc::make_mut(self.table_mut(*table)?);
+                Arc::make_mut(&mut entry.table).trash_retention = Some(Stamp::HORIZON_LAG);
             }
             Redefinition::Edit(table, edit) => self.edit(stamp, *table, edit)?,
             Redefinition::CreateSchema(name) => {
@@ -237,7 +253,7 @@ impl TableEntry {
 /// A view, once tables that it reads have been renamed.
 fn following(view: &Table, new_name: impl Fn(&str) -> Option<String>) -> Table {
     let mut view = view.clone();
-    if let TableKind::View(query) = &mut Arc::make_mut(&mut view.declaration).kind {
+    if let Some(query) = view.query_mut() {
         for source in &mut query.sources {
             if let Some(name) = new_name(&source.table) {
                 source.table = name;

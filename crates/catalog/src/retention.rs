@@ -23,33 +23,36 @@ pub fn window_has_expired() -> Error {
 impl Catalog {
     /// Whether [`Change::Expire`](crate::Change::Expire) would do anything at `stamp`.
     pub fn has_anything_to_expire(&self, stamp: Stamp) -> bool {
-        let now = self.time.for_retention(stamp);
         self.tables.values().any(|entry| {
             entry.is_forgettable(stamp)
                 || entry.has_overdue_windows(stamp)
-                || entry.expiring(stamp, now).next().is_some()
+                || self.expiring(entry, stamp).next().is_some()
         })
     }
 
     pub(crate) fn expire(&mut self, stamp: Stamp) {
-        let now = self.time.for_retention(stamp);
         self.tables.retain(|_, entry| !entry.is_forgettable(stamp));
-        for entry in self.tables.values_mut().map(Arc::make_mut) {
+        let due = self.tables.values().map(|entry| Vec::from_iter(self.expiring(entry, stamp)));
+        let due = Vec::from_iter(due);
+        for (entry, due) in self.tables.values_mut().map(Arc::make_mut).zip(due) {
             entry.forget_overdue(stamp);
-            for first in Vec::from_iter(entry.expiring(stamp, now)) {
+            for first in due {
                 entry.trash_window(stamp, first);
             }
         }
     }
-}
 
-impl TableEntry {
     /// The starts of the windows that are due to expire. A dropped table stays as it was dropped.
-    fn expiring(&self, stamp: Stamp, now: i64) -> impl Iterator<Item = i64> {
-        let is_seen = self.dropped.is_none() && self.restoring.is_none();
-        let is_too_old = move |time: &TimeRange| is_seen && has_expired(&self.table, *time, now);
-        let too_old = self.windows.values().map(|window| window.time).take_while(is_too_old);
-        let is_spared = move |first: &i64| self.trash.spared.get(first) > Some(&stamp);
+    fn expiring(&self, entry: &TableEntry, stamp: Stamp) -> impl Iterator<Item = i64> {
+        let now = self.time.for_retention(stamp);
+        let is_seen = entry.dropped.is_none() && entry.restoring.is_none();
+        let is_too_old = move |&time: &TimeRange| {
+            is_seen
+                && has_expired(&entry.table, time, now)
+                && self.aggregate_that_needs(entry, time, stamp).is_none()
+        };
+        let too_old = entry.windows.values().map(|window| window.time).take_while(is_too_old);
+        let is_spared = move |first: &i64| entry.trash.spared.get(first) > Some(&stamp);
         too_old.map(|time| time.first).filter(move |first| !is_spared(first))
     }
 }

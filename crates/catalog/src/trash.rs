@@ -185,6 +185,18 @@ impl Catalog {
     }
 }
 
+impl Trash {
+    /// The times of the windows that expired at just this stamp.
+    pub(crate) fn expired_at(&self, stamp: Stamp) -> impl Iterator<Item = trefoil_model::TimeRange> {
+        self.windows.values().filter(move |it| it.at == stamp).map(|it| it.window.time)
+    }
+
+    /// The starts of those that were restored then.
+    pub(crate) fn restored_at(&self, stamp: Stamp) -> impl Iterator<Item = i64> {
+        self.window_absences.iter().filter(move |it| it.0.end == stamp).map(|it| it.1)
+    }
+}
+
 fn renamed(table: &Table, name: &str) -> Arc<Table> {
     Arc::new(Table { name: name.into(), ..table.clone() })
 }
@@ -214,6 +226,7 @@ impl TableEntry {
         if let Some((_, former)) = self.former_declarations.iter().find(|it| stamp < it.0) {
             Arc::make_mut(&mut table).declaration = former.clone();
         }
+        self.date_holdings(&mut table, stamp);
         match self.name_at(stamp).filter(|name| *name != table.name) {
             Some(name) => renamed(&table, name),
             None => table,

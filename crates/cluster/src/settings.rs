@@ -42,6 +42,8 @@ pub struct Settings {
     pub inventory: Vec<InventoryItem>,
     /// Its temporary tables, and what its transaction has done to definitions so far.
     pub uncommitted: Vec<Redefinition>,
+    /// In the server's own queries, what the first use of this continuous aggregate stands for.
+    pub aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
 }
@@ -82,6 +84,7 @@ impl Default for Settings {
             variables: Vec::new(),
             inventory: Vec::new(),
             uncommitted: Vec::new(),
+            aggregate_part: None,
             client: None,
         }
     }

@@ -30,6 +30,8 @@ pub struct Declaration {
     pub schema: Option<String>,
     /// What kind of table it is.
     pub kind: TableKind,
+    /// If its rows are those of a query.
+    pub materialized: Option<crate::Materialized>,
     /// The columns that are not just what is stored, by their positions. `None` hides one.
     pub columns: BTreeMap<usize, Option<Declared>>,
     /// From `COMMENT ON`.
@@ -282,17 +284,21 @@ impl Table {
 
     /// What SQL calls such a thing.
     pub fn noun(&self) -> &'static str {
-        if self.view().is_some() { "view" } else { "table" }
+        match self.view() {
+            Some(_) => "view",
+            None if self.materialized().is_some() => "materialized view",
+            None => "table",
+        }
     }
 
     /// Whether it is a view that names the table which has this name.
     pub fn reads(&self, table: &str) -> bool {
-        self.view().is_some_and(|view| view.sources.iter().any(|it| it.table == table))
+        self.query().is_some_and(|view| view.sources.iter().any(|it| it.table == table))
     }
 
     /// Whether it is a view that may use this column of that table.
     pub fn may_use(&self, table: &str, column: usize) -> bool {
-        let mut sources = self.view().into_iter().flat_map(|it| &it.sources);
+        let mut sources = self.query().into_iter().flat_map(|it| &it.sources);
         sources.any(|it| it.table == table && it.used.contains(&column))
     }
 

@@ -181,6 +181,8 @@ pub enum ErrorKind {
     TextTooLong,
     /// A row has the key of another, in a table that does not replace rows.
     DuplicateKey,
+    /// A materialized view is read while it is `WITH NO DATA`.
+    NotPopulated,
     /// Another has written the same rows meanwhile, and nothing was changed.
     Conflict,
 }
@@ -256,6 +258,7 @@ impl ErrorKind {
             Self::WrongObjectType => "42809",
             Self::TextTooLong => "22001",
             Self::DuplicateKey => "23505",
+            Self::NotPopulated => "55000",
             Self::Conflict => "40001",
             Self::UndefinedSavepoint => "3B001",
             Self::UndefinedStatement => "26000",

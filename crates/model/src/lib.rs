@@ -13,8 +13,10 @@ mod error;
 mod filter;
 pub mod format;
 mod grouping;
+mod holdings;
 mod id;
 mod inventory;
+mod materialized;
 mod name;
 mod problem;
 mod report;
@@ -23,6 +25,7 @@ mod sharding;
 mod stamp;
 mod table;
 mod tag_test;
+mod timeline;
 mod untrusted;
 mod user;
 
@@ -39,11 +42,13 @@ pub use filter::{Filter, TagRange, TagSet, TimeRange, ValueRange};
 pub use grouping::{
     Condition, Formula, Function, Grid, Grouping, Measure, Operand, Outer, ValueSet, WHOLE_NUMBER,
 };
+pub use holdings::Holdings;
 pub use id::{
     Attempt, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold,
     WriteId,
 };
 pub use inventory::{InventoryItem, InventoryKind};
+pub use materialized::{AggregatePart, Bucketing, Continuous, GroupKey, Materialized};
 pub use name::{MAX_NAME_BYTES, NAME_BYTES, check_name, cut_name, find_named};
 pub use problem::{Problem, Severity};
 pub use report::{
@@ -61,5 +66,6 @@ pub use table::{
     Column, ColumnRole, ColumnType, Layout, MAX_COLUMNS, Table, TableChanges, TableDefinition,
 };
 pub use tag_test::{Evaluator, TagTest};
+pub use timeline::TimeSet;
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};
 pub use user::{Client, FIRST_USER, Protocol, Role, Secret, UserId, Verifier};

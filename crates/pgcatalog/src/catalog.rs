@@ -42,6 +42,7 @@ const FIRST_OTHER_USER: i64 = 1 << 30;
 pub(crate) enum Kind {
     Table,
     View,
+    Materialized,
     /// The index that stands for a table's primary key. Its oid follows its table's, and that of
     /// the constraint follows its own.
     Index,
@@ -121,7 +122,11 @@ impl Relation {
         };
         let (key, (positions, declared)): (_, (Vec<_>, Vec<_>)) =
             (table.key(), table.declared().into_iter().unzip());
-        let kind = if table.view().is_some() { Kind::View } else { Kind::Table };
+        let (kind, key) = match table.view() {
+            Some(_) => (Kind::View, key),
+            None if table.materialized().is_some() => (Kind::Materialized, Vec::new()),
+            None => (Kind::Table, key),
+        };
         let not_null =
             positions.iter().zip(&declared).map(|(at, it)| it.not_null || key.contains(at));
         let (not_null, own) = (not_null.collect(), relation(0, table.own_name(), kind, &declared));
@@ -136,7 +141,12 @@ impl Relation {
 
     /// Its query, if it is a user's view.
     pub fn view(&self) -> Option<&View> {
-        self.table.as_ref()?.view()
+        self.table.as_ref()?.query()
+    }
+
+    /// False for a materialized view that is `WITH NO DATA`.
+    pub fn is_populated(&self) -> bool {
+        self.table.iter().filter_map(|it| it.materialized()).all(|it| it.is_populated)
     }
 
     /// Whether it is a user's table.
@@ -185,7 +195,7 @@ impl Relation {
 
     /// A table's options, each as `name=value` and as `CREATE TABLE` would take it.
     pub fn options(&self) -> Option<Vec<String>> {
-        let table = self.table.as_ref().filter(|_| self.kind == Kind::Table)?;
+        let table = self.table.as_ref().filter(|_| matches!(self.kind, Kind::Table | Kind::Materialized))?;
         let table =
             (table.declaration.kind == TableKind::Readings).then(|| table.clone().as_written())?;
         let names = |columns: &[usize]| {

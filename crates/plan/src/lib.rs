@@ -12,6 +12,7 @@
 
 pub mod aggregate_pushdown;
 pub mod bind;
+pub mod bucketing;
 pub mod buckets;
 mod clock;
 mod configuration;

@@ -30,7 +30,7 @@ use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{
-    Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, View, ViewSource,
+    AggregatePart, Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, TableId, View, ViewSource,
 };
 use trefoil_pgcatalog::{DATABASE, is_catalog_relation};
 use trefoil_scan::states::ZoneStates;
@@ -164,6 +164,11 @@ impl<'a> Planner<'a> {
         Some(self.settings?.client.as_ref().map_or(FIRST_USER, |client| &client.user))
     }
 
+    /// See [`Settings::aggregate_part`].
+    pub(super) fn aggregate_part(&self) -> Option<(TableId, AggregatePart)> {
+        self.settings?.aggregate_part
+    }
+
     /// What the names that were met so far call for, even if planning then failed.
     pub fn needs(&self) -> Needs {
         self.needs.get()
@@ -266,7 +271,7 @@ impl<'a> Planner<'a> {
     }
 
     fn note_view(&self, table: &Arc<Table>) {
-        self.named.borrow_mut().views.extend(table.view().map(|_| table.clone()));
+        self.named.borrow_mut().views.extend(table.query().map(|_| table.clone()));
     }
 
     fn note_source(&self, written: (Option<String>, String), table: &Arc<Table>, uses_all: bool) {

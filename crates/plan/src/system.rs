@@ -11,6 +11,7 @@ use trefoil_model::Result;
 pub const TABLES: &[&str] = &[
     "audit",
     "clocks",
+    "continuous_aggregates",
     "memory",
     "nodes",
     "problems",

@@ -13,6 +13,7 @@ mod parameters;
 mod rights;
 mod setting_functions;
 mod transaction;
+mod upkeep;
 mod write;
 
 use std::borrow::Cow;
@@ -42,6 +43,7 @@ use trefoil_sql::statement::{
     Command, CopyFormat, Declaration, Named, Noun, Statement, TableName, Target, Values, long_names,
 };
 use trefoil_sql::variables::{self, Variables};
+pub use upkeep::keep_aggregates;
 pub use write::{
     Argument, BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Repeat, Reservation,
     RoundedOff, convert, nanoseconds_in,
@@ -338,6 +340,9 @@ impl Session {
             }
             Command::Define(it) if let Some(query) = it.query() => {
                 (engine.prepare(query, declared, settings).await?.parameters, None)
+            }
+            Command::Define(it) if let Some(function) = it.function() => {
+                (as_declared(), Some(definitions::policy_answer(function).schema))
             }
             Command::InsertValues(target, values) => {
                 let types = insert::parameter_types(engine, settings, target, values, declared);
@@ -693,6 +698,7 @@ impl Session {
     async fn load(&self, table: &TableName) -> Result<Load> {
         self.check_writable()?;
         let load = self.load_at(self.engine.cluster().snapshot_to_write().await?, table)?;
+        write::check_not_materialized(load.table())?;
         load.with_defaults(self).await
     }
 

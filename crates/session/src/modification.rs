@@ -15,13 +15,13 @@ use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_cluster::{Counted, Phase, Settings};
-use trefoil_model::{Deletion, ErrorKind, Result, Table, Tag, stored_name};
+use trefoil_model::{AggregatePart, Deletion, ErrorKind, Result, Table, Tag, stored_name};
 use trefoil_query::Running;
 use trefoil_scalar::Type;
 use trefoil_sql::Query;
 use trefoil_sql::statement::{ASSIGN, Modification, Noun};
 
-use super::write::insert;
+use super::write::{check_not_materialized, insert};
 use super::{Access, Outcome, Session};
 
 /// How often a statement reads its rows before it gives way to those who keep changing them.
@@ -38,14 +38,15 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_writable()?;
         let is_update = !statement.assignments.is_empty();
+        let settings = &Box::pin(self.settings_to_modify(statement, &parameters)).await?;
         if !is_update
-            && let Some(outcome) = self.delete_series(statement, parameters.clone()).await?
+            && let Some(outcome) = self.delete_series(statement, parameters.clone(), settings).await?
         {
             return Ok(outcome);
         }
         let mut tries = 1;
         loop {
-            match Box::pin(self.modify_rows(statement, parameters.clone())).await {
+            match Box::pin(self.modify_rows(statement, parameters.clone(), settings)).await {
                 // It then takes into account what came meanwhile.
                 Err(error)
                     if error.kind == ErrorKind::Conflict
@@ -64,6 +65,32 @@ impl Session {
         }
     }
 
+    /// The settings for a statement's queries. In a continuous aggregate, it may delete only buckets that would not be computed again.
+    async fn settings_to_modify(
+        &self,
+        statement: &Modification,
+        parameters: &[ScalarValue],
+    ) -> Result<Settings> {
+        let settings = self.variables.settings.clone();
+        let entry = self.find_as(&self.fresh_snapshot().await?, &statement.table, None)?;
+        if entry.table.continuous().is_none() || !statement.assignments.is_empty() {
+            return check_not_materialized(&entry.table).map(|()| settings);
+        }
+        let of = |part| Settings {
+            aggregate_part: Some((entry.id, part)),
+            plan_cache: false,
+            ..settings.clone()
+        };
+        let live = self.engine.run(&statement.rows, parameters.into(), &of(AggregatePart::Live)).await?;
+        if live.batches.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await? {
+            let name = &entry.table.name;
+            return Err(ErrorKind::WrongObjectType
+                .error(format!("cannot delete buckets of \"{name}\" whose raw rows are still kept"))
+                .with_hint("Delete those rows from the table first. system.continuous_aggregates says which buckets are final."));
+        }
+        Ok(of(AggregatePart::Deletable))
+    }
+
     fn may_read_again(&self) -> bool {
         !self.is_isolated() && self.progress.lock().has_saved_nothing()
     }
@@ -72,12 +99,15 @@ impl Session {
         &self,
         statement: &Modification,
         parameters: Vec<ScalarValue>,
+        settings: &Settings,
     ) -> Result<usize> {
         let load =
             self.load_at(self.engine.cluster().snapshot_to_write().await?, &statement.table)?;
+        if settings.aggregate_part.is_none() {
+            check_not_materialized(load.table())?;
+        }
         let (query, columns) = new_rows(statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
-        let settings = &self.variables.settings;
         insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await
     }
 
@@ -86,11 +116,12 @@ impl Session {
         &self,
         delete: &Modification,
         parameters: Vec<ScalarValue>,
+        settings: &Settings,
     ) -> Result<Option<Outcome>> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
         let outcome = match running
-            .until_irrevocable(self.count(&running, delete, parameters))
+            .until_irrevocable(self.count(&running, delete, parameters, settings))
             .await
         {
             Ok(counted) => self.log(counted).await,
@@ -115,16 +146,18 @@ impl Session {
         running: &Running,
         delete: &Modification,
         parameters: Vec<ScalarValue>,
+        settings: &Settings,
     ) -> Result<Counted> {
         let cluster = self.engine.cluster();
         let snapshot = self.fresh_snapshot().await?;
         self.require(Access::Write, || {
             trefoil_sql::statement::writing_to(&delete.table.to_string())
         })?;
-        let entry = self.find_as(&snapshot, &delete.table, Some(Noun::Table))?;
+        let noun = settings.aggregate_part.map_or(Noun::Table, |_| Noun::MaterializedView);
+        let entry = self.find_as(&snapshot, &delete.table, Some(noun))?;
         let (id, table) = (entry.id, &entry.table);
         let settings =
-            Settings { snapshot: Some(snapshot.id()), ..self.variables.settings.clone() };
+            Settings { snapshot: Some(snapshot.id()), ..settings.clone() };
 
         let (mut rows, is_exact) =
             self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;

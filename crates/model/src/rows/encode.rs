@@ -144,6 +144,12 @@ impl EncodedRows {
         take(&mut &unpack(keys)?[..])
     }
 
+    /// The time of each burst, and the rule, of rows that are not of format 12. It decodes no value.
+    pub fn times_and_rule(&self) -> Option<(Vec<i64>, OnConflict)> {
+        let (keys, .., Some((rule, _))) = take_sections(&self.bytes)? else { return None };
+        Some((take_keys(&mut &unpack(keys)?[..])?.times, rule))
+    }
+
     /// The rows again, bit for bit.
     pub fn decode(&self) -> Result<Rows> {
         self.check()?;

@@ -11,8 +11,10 @@
 //!   the query, which had its stamp before it sent for the fence.
 //! - A write is appended only if the partition was open at its stamp. Otherwise the stamps are
 //!   thrown away, and the partition is reopened before new ones are asked for.
+//! - Likewise for the [buckets](trefoil_model::Holdings) that it falls in, if its table has continuous aggregates.
 //! - A request for stamps says whether its writes may bring a [new value of a tag](trefoil_catalog::Coverage).
 
+use std::iter::zip;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -25,7 +27,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, onesho
 use trefoil_catalog::{Phase, Stamped, table_was_dropped, window_has_expired};
 use trefoil_log::{FORCED_TERMS, Failure};
 use trefoil_model::{
-    EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Parts, Stamp, Term, WriteId,
+    EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Parts, Stamp, Term, TimeSet, WriteId,
 };
 
 use super::cardinality::Claim;
@@ -52,8 +54,8 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// A leader that applies no part of a write for so long is not waited for.
 pub(super) const APPLYING_PATIENCE: Duration = Duration::from_secs(20);
-/// Once to find the partition sealed, once more after reopening it, and one to spare.
-const STAMPINGS: usize = 3;
+/// Once to find the partition sealed, once to find buckets closed, once more after reopening both, and two to spare.
+const STAMPINGS: usize = 5;
 
 /// Saves one write. The reply comes once a majority holds it durably.
 #[derive(Serialize, Deserialize)]
@@ -439,12 +441,22 @@ impl Replica {
             let was_recovered = term.as_ref().is_ok_and(|term| term.0 >= FORCED_TERMS);
             let may_add_tags = was_recovered || writes.iter().any(|write| write.may_add_tags);
             let wanted = (Stamped { partition: self.id, may_add_tags }, count);
+            let (partition, known) = (self.partition.lock().clone(), catalog.copy.get());
+            let mut footprints = Vec::with_capacity(writes.len());
+            for write in &writes {
+                footprints.push(write.payload.footprint(&partition, &known).await);
+            }
+            let times = footprints.iter().flat_map(|it| it.times.iter()).collect();
             let stamped =
-                async { self.stamp_while_open(term?, wanted, catalog, peers).await }.await;
+                async { self.stamp_while_open(term?, wanted, &times, catalog, peers).await }.await;
             let mut taken = 0;
-            for PendingWrite { payload, ticket, .. } in writes {
+            for (PendingWrite { payload, ticket, .. }, footprint) in zip(writes, footprints) {
                 taken += i64::from(payload.stamps());
-                let checked = stamped.clone().and_then(|it| payload.check(catalog).map(|()| it));
+                let checked = stamped.clone().and_then(|(term, first)| {
+                    payload.check(catalog)?;
+                    let fits = catalog.copy.get().check_footprint(partition.table, &footprint, first);
+                    fits.map(|()| (term, first)).map_err(LeaderError::Refused)
+                });
                 let append = |(term, first): (Term, Stamp)| {
                     let stamp = Stamp(first.0 + taken - 1);
                     let proposal = self.group.propose(term, payload.stamped(stamp).encode());
@@ -455,11 +467,12 @@ impl Replica {
         }
     }
 
-    /// Gets `count` consecutive stamps, at which the partition was open.
+    /// Gets `count` consecutive stamps, at which the partition was open, and so were the buckets of these `times`.
     async fn stamp_while_open(
         &self,
         term: Term,
         (writes, count): (Stamped, u32),
+        times: &TimeSet,
         client: &CatalogClient,
         peers: &Arc<Peers>,
     ) -> Result<(Term, Stamp), LeaderError> {
@@ -491,9 +504,13 @@ impl Replica {
             let partition =
                 partition.ok_or_else(window_has_expired).map_err(LeaderError::Refused)?;
             if partition.was_open_at(first) {
-                return Ok((term, first));
-            }
-            if !matches!(partition.phase, Phase::Open { .. }) {
+                let Some(closed) = catalog.to_reopen(table, times, first) else {
+                    return Ok((term, first));
+                };
+                if !closed.is_empty() {
+                    client.reopen_buckets(table, closed).await.map_err(LeaderError::Refused)?;
+                }
+            } else if !matches!(partition.phase, Phase::Open { .. }) {
                 client.reopen(partition).await.map_err(LeaderError::Refused)?;
             }
         }

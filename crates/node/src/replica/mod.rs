@@ -38,6 +38,7 @@ mod delay;
 pub(crate) mod delete;
 mod departure;
 mod eviction;
+mod footprint;
 pub(crate) mod holding;
 pub(crate) mod lead;
 pub(crate) mod local;

@@ -33,7 +33,7 @@ pub(super) fn schemata(rows: &mut Rows, catalog: &Catalog) {
 pub(super) fn tables(rows: &mut Rows, catalog: &Catalog) {
     for it in tables_and_views(catalog) {
         row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
-            table_type: if it.kind == Kind::View { "VIEW" } else if it.is_temporary() { "LOCAL TEMPORARY" } else { "BASE TABLE" },
+            table_type: if it.kind != Kind::Table { "VIEW" } else if it.is_temporary() { "LOCAL TEMPORARY" } else { "BASE TABLE" },
             is_insertable_into: yes_or_no(it.takes_rows()), is_typed: "NO");
     }
 }

@@ -59,6 +59,7 @@ pub(crate) fn rows(relation: &Relation, catalog: &Catalog) -> Vec<Row> {
         "pg_index" => relations::pg_index,
         "pg_constraint" => relations::pg_constraint,
         "pg_tables" => relations::pg_tables,
+        "pg_matviews" => relations::pg_matviews,
         "pg_views" => relations::pg_views,
         "pg_indexes" => relations::pg_indexes,
         "pg_stat_user_tables" => relations::pg_stat_user_tables,

@@ -14,13 +14,14 @@ pub(super) fn pg_class(rows: &mut Rows, catalog: &Catalog) {
         let (kind, method) = match it.kind {
             Kind::Table => ("r", TREFOIL),
             Kind::View => ("v", 0),
+            Kind::Materialized => ("m", TREFOIL),
             Kind::Index => ("i", BTREE),
         };
         let has_key = it.has_key();
         row!(rows, oid: it.oid, relname: &*it.name, relnamespace: it.schema, relowner: OWNER,
             relam: method, reltuples: -1.0, relhasindex: has_key, relkind: kind,
             relpersistence: if it.is_temporary() { "t" } else { "p" }, relhasrules: it.view().is_some(),
-            relnatts: it.columns.len(), relispopulated: true,
+            relnatts: it.columns.len(), relispopulated: it.is_populated(),
             relreplident: if has_key { "d" } else { "n" }, reloptions: it.options().map(array));
     }
 }
@@ -72,6 +73,13 @@ pub(super) fn pg_views(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::View) {
         row!(rows, schemaname: it.schema_name(), viewname: &*it.name, viewowner: FIRST_USER,
             definition: it.view().map(|view| &*view.text));
+    }
+}
+
+pub(super) fn pg_matviews(rows: &mut Rows, catalog: &Catalog) {
+    for it in catalog.relations().filter(|it| it.kind == Kind::Materialized) {
+        row!(rows, schemaname: it.schema_name(), matviewname: &*it.name, matviewowner: FIRST_USER,
+            hasindexes: false, ispopulated: it.is_populated(), definition: it.view().map(|view| &*view.text));
     }
 }
 

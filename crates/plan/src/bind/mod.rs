@@ -20,6 +20,7 @@ mod from;
 mod gaps;
 mod grouping;
 mod guard;
+mod materialized;
 pub mod names;
 mod nearest;
 mod query;
@@ -84,6 +85,8 @@ pub(super) fn bind(
         random_ctes: Vec::new(),
         recursions: Vec::new(),
         views: Vec::new(),
+        aggregate_part: planner.aggregate_part(),
+        raw_time: None,
         bound: Vec::new(),
         subquery_name: String::new(),
         size: 0,
@@ -121,6 +124,10 @@ struct Binder<'a> {
     recursions: Vec<String>,
     /// The views around it, outermost first.
     views: Vec<Arc<trefoil_model::Table>>,
+    /// What the first use of a materialized view stands for, until that has been bound.
+    aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
+    /// The time to which the next table is narrowed, since it is a continuous aggregate's raw table.
+    raw_time: Option<trefoil_model::TimeRange>,
     /// Bound expressions that stand in syntax trees: see [`Binder::embed`].
     bound: Vec<Expr>,
     /// The name of the column of the last subquery that was used as a value.

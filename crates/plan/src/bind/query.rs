@@ -253,7 +253,7 @@ impl Binder<'_> {
     }
 
     /// PostgreSQL gives one branch after another. That is kept to if each has a certain order, as one row has.
-    fn union_all(&mut self, mut branches: Vec<Relation>) -> Result<Relation> {
+    pub(super) fn union_all(&mut self, mut branches: Vec<Relation>) -> Result<Relation> {
         let width = branches[0].columns.len();
         if branches.iter().any(|branch| branch.columns.len() != width) {
             return Err(error(
@@ -293,7 +293,8 @@ impl Binder<'_> {
             .iter_mut()
             .zip(columns.split_off(width))
             .for_each(|(key, column)| key.expr = column.expr);
-        Ok(Relation { plan: union(plans)?, columns, order })
+        let plan = <[_; 1]>::try_from(plans).map_or_else(union, |[only]| Ok(only))?;
+        Ok(Relation { plan, columns, order })
     }
 
     /// PostgreSQL joins two branches at a time. So an integer that meets a `real` before any double is

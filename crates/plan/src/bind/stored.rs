@@ -47,22 +47,41 @@ impl Binder<'_> {
         as_then: Option<&ViewSource>,
     ) -> Result<Stored> {
         let table = entry.table.clone();
-        let shown = match as_then {
+        let shown: Vec<_> = match as_then {
             None => table.declared().into_iter().map(|(at, it)| (at, it.name)).collect(),
             Some(source) if table.columns.starts_with(&source.stored) => source.columns.clone(),
             Some(_) => return Err(is_another(&table)),
         };
-        let Some(view) = table.view() else { return self.declared(name, entry, shown) };
-        let mut relation = self.view(&table, view)?;
-        let column = |(at, name): (usize, String)| {
-            let own = relation.columns.get(at - 1).ok_or_else(|| is_another(&table))?;
-            Ok(Named { name, expr: own.expr.clone() })
-        };
-        relation.columns = shown.into_iter().map(column).collect::<Result<_>>()?;
-        Ok(Stored::without_key(relation))
+        if let Some(materialized) = table.materialized() {
+            return self.materialized(name, (&entry, materialized), &shown);
+        } else if let Some(view) = table.view() {
+            return self.view_as(&table, view, &shown, 1).map(Stored::without_key);
+        }
+        let rows = self.declared(name, entry, shown)?;
+        match self.raw_time.take() {
+            Some(time) => self.only_at(rows, &time.into()),
+            None => Ok(rows),
+        }
     }
 
-    fn declared(
+    /// A view's query, with the columns that are `shown`. The `first` of its own has this position in the view.
+    pub(super) fn view_as(
+        &mut self,
+        table: &Arc<Table>,
+        view: &View,
+        shown: &[(usize, String)],
+        first: usize,
+    ) -> Result<Relation> {
+        let mut relation = self.view(table, view)?;
+        let column = |(at, name): &(usize, String)| {
+            let own = relation.columns.get(at - first).ok_or_else(|| is_another(table))?;
+            Ok(Named { name: name.clone(), expr: own.expr.clone() })
+        };
+        relation.columns = shown.iter().map(column).collect::<Result<_>>()?;
+        Ok(relation)
+    }
+
+    pub(super) fn declared(
         &mut self,
         name: &str,
         entry: Arc<TableEntry>,

@@ -2,6 +2,7 @@
 //!
 //! They are computed when scanned, and need no majority, since that is when they are wanted most.
 
+mod aggregates;
 mod cancel;
 mod clocks;
 mod computed;
@@ -81,6 +82,9 @@ impl SystemTables for System {
             }),
             "tables" => computed(replicas::table_columns, move || {
                 std::future::ready(replicas::tables(&tables, &catalog))
+            }),
+            "continuous_aggregates" => computed(aggregates::columns, move || {
+                std::future::ready(aggregates::buckets(&tables))
             }),
             "trash" => {
                 computed(trash::columns, move || trash::trash(cluster.clone(), catalog.clone()))

@@ -59,6 +59,7 @@ pub(crate) enum Report {
         columns: Bytes,
         tables: Option<Vec<Arc<Table>>>,
         sources: Vec<trefoil_model::ViewSource>,
+        bucketing: Option<Result<trefoil_model::Bucketing>>,
     },
     /// How the node can build the query's template, if it can.
     Rehearsed(Option<Rehearsal>),

@@ -16,7 +16,7 @@ use trefoil_pgcatalog::Database;
 use trefoil_plan::joins::Rewrites;
 use trefoil_plan::logical::{Named, Needs, Planner};
 use trefoil_plan::statement::{self, Admitted, Wanted};
-use trefoil_plan::{deletion, pg_catalog, table};
+use trefoil_plan::{bucketing, deletion, pg_catalog, table};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::from_datafusion;
 use trefoil_sql::statement::{discreet, long_names, parse_query, with_cut_names};
@@ -139,8 +139,8 @@ impl Planning<'_> {
         if let Some((types, columns)) = self.if_of_catalog(admitted, declared, describe).await? {
             let parameters = encode_types(&types.into_iter().map(Some).collect::<Vec<_>>())?;
             let columns = encode_schema(&columns)?;
-            let (tables, sources) = Default::default();
-            return self.report(Report::Described { parameters, columns, tables, sources }).await;
+            let (tables, sources, bucketing) = Default::default();
+            return self.report(Report::Described { parameters, columns, tables, sources, bucketing }).await;
         }
         let Planned { mut plan, snapshot, first_uses, mut named } =
             self.plan(admitted, declared, None).await?;
@@ -152,11 +152,12 @@ impl Planning<'_> {
         if types != declared {
             plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
         }
+        let bucketing = (!self.settings.plan_cache).then(|| bucketing::of(&plan, &planner));
         let plan = planner.analyze(plan).map_err(from_datafusion)?;
         let columns = encode_schema(&admitted.wanted.schema(&plan))?;
         let (parameters, sources) = (encode_types(&types)?, std::mem::take(&mut named.sources));
         let tables = if is_constant { Some(Vec::new()) } else { template::tables_of(&plan, named) };
-        self.report(Report::Described { parameters, columns, tables, sources }).await
+        self.report(Report::Described { parameters, columns, tables, sources, bucketing }).await
     }
 
     async fn run(

@@ -92,7 +92,9 @@ impl Session {
                 | Alteration::SetSchema(_)
                 | Alteration::Column { edit: ColumnEdit::Rename(_), .. }
         );
-        if table.view().is_some() && !is_of_names {
+        let is_of_columns =
+            matches!(alteration, Alteration::AddColumn { .. } | Alteration::Column { .. });
+        if !is_of_names && (table.view().is_some() || table.query().is_some() && is_of_columns) {
             return Err(
                 ErrorKind::WrongObjectType.error(format!("\"{}\" is not a table", table.name))
             );

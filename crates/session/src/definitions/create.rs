@@ -8,8 +8,9 @@ use trefoil_catalog::Redefinition;
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{
     ColumnEdit, Declared, Edit, ErrorKind, Namespace, Result, SqlType, TEMPORARY, Table,
-    TableDefinition, View, ViewSource, cut_name,
+    TableDefinition, TableId, View, ViewSource, cut_name,
 };
+use trefoil_query::PreparedQuery;
 use trefoil_scalar::{Type, Zone, text};
 use trefoil_sql::Query;
 use trefoil_sql::lexer::{Lexer, Token};
@@ -42,7 +43,7 @@ pub(super) fn schema(
 
 impl Session {
     /// The name that a new table gets, which must be free.
-    fn free_name(&self, snapshot: &Snapshot, written: &TableName) -> Result<TableName> {
+    pub(super) fn free_name(&self, snapshot: &Snapshot, written: &TableName) -> Result<TableName> {
         let name = self.new_name(snapshot, written)?;
         // The catalog's own check knows of no longer name that this one stands for.
         match snapshot.catalog.table_in(schema_of(&name), written, snapshot.stamp) {
@@ -68,7 +69,7 @@ impl Session {
         self.redefine(created).await
     }
 
-    async fn create_unseen(&self, table: &Table) -> Result<Uncommitted> {
+    pub(super) async fn create_unseen(&self, table: &Table) -> Result<Uncommitted> {
         let created = Uncommitted::create(self.engine.cluster(), table).await;
         self.variables.settings.recency.note_write();
         created
@@ -124,12 +125,48 @@ impl Session {
         if !with_data {
             return self.redefine(created).await.map(|()| done);
         }
+        let rows = self.fill_unseen(name, &created, (query, parameters, &settings)).await?;
+        self.redefine(created).await.map(|()| Outcome::Counted("SELECT", rows))
+    }
+
+    /// Saves a query's rows in the table that some changes would show, and returns their number.
+    pub(super) async fn fill_unseen(
+        &self,
+        name: TableName,
+        created: &Uncommitted,
+        (query, parameters, settings): (&Query, Vec<ScalarValue>, &Settings),
+    ) -> Result<u64> {
         // The query must not see the new table, which could hide one that it reads.
         let load = self.load_unseen(&name, created.list()).await?;
         let target = Target { table: name, columns: Vec::new(), conflict: None };
-        let rows = insert::query(load, &self.engine, &settings, &target, query, parameters).await;
-        let rows = rows.map_err(super::uncommitted::never_seen)?;
-        self.redefine(created).await.map(|()| Outcome::Counted("SELECT", rows as u64))
+        let rows = insert::query(load, &self.engine, settings, &target, query, parameters).await;
+        Ok(rows.map_err(super::uncommitted::never_seen)? as u64)
+    }
+
+    /// A query as a view keeps it, and the tables that its names mean now.
+    pub(super) async fn view_of(
+        &self,
+        snapshot: &Snapshot,
+        query: &Query,
+    ) -> Result<(View, Vec<(String, TableId)>, PreparedQuery)> {
+        // Its names must mean the same tables here as they do to the planner.
+        let settings = Settings { snapshot: Some(snapshot.id()), plan_cache: false, ..self.variables.settings.clone() };
+        let mut prepared = self.engine.prepare(query, &[], &settings).await?;
+        if !prepared.parameters.is_empty() {
+            return Err(ErrorKind::InvalidQuery.error("a view cannot have parameters"));
+        }
+        if query.text.len() > MAX_VIEW_BYTES || prepared.schema.fields().len() > MAX_VIEW_COLUMNS {
+            let most = format!("{} KiB and {MAX_VIEW_COLUMNS} columns", MAX_VIEW_BYTES >> 10);
+            return Err(ErrorKind::TooLarge.error(format!("a view has at most {most}")));
+        }
+        prepared.sources.iter_mut().for_each(|source| note_used_columns(source, &query.text));
+        let Settings { time_zone: zone, conventions, .. } = settings;
+        let (text, date_order) = (query.text.to_string(), conventions.date_order);
+        let ids = Vec::from_iter(prepared.sources.iter().filter_map(|it| {
+            Some((it.table.clone(), snapshot.catalog.table_at(&it.table, snapshot.stamp)?.id))
+        }));
+        let sources = std::mem::take(&mut prepared.sources);
+        Ok((View { text, sources, zone, date_order }, ids, prepared))
     }
 
     pub(super) async fn create_view(
@@ -140,23 +177,14 @@ impl Session {
         names: &[String],
         query: &Query,
     ) -> Result<Uncommitted> {
-        let settings = Settings { plan_cache: false, ..self.variables.settings.clone() };
-        let mut prepared = self.engine.prepare(query, &[], &settings).await?;
-        if !prepared.parameters.is_empty() {
-            return Err(ErrorKind::InvalidQuery.error("a view cannot have parameters"));
-        }
-        if query.text.len() > MAX_VIEW_BYTES || prepared.schema.fields().len() > MAX_VIEW_COLUMNS {
-            let most = format!("{} KiB and {MAX_VIEW_COLUMNS} columns", MAX_VIEW_BYTES >> 10);
-            return Err(ErrorKind::TooLarge.error(format!("a view has at most {most}")));
-        }
-        prepared.sources.iter_mut().for_each(|source| note_used_columns(source, &query.text));
+        let (view, sources, prepared) = self.view_of(snapshot, query).await?;
         let is_temporary = |it: &ViewSource| {
             snapshot
                 .catalog
                 .table_at(&it.table, snapshot.stamp)
                 .is_some_and(|it| it.table.schema() == TEMPORARY)
         };
-        let name = match (prepared.sources.iter().any(is_temporary), name.schema.as_deref()) {
+        let name = match (view.sources.iter().any(is_temporary), name.schema.as_deref()) {
             (false, _) => self.new_name(snapshot, name)?,
             (true, None | Some(TEMPORARY)) => TableName::new(TEMPORARY, cut_name(name)),
             (true, Some(_)) => {
@@ -165,12 +193,7 @@ impl Session {
             }
         };
         let columns = columns_of(&prepared.schema, names)?;
-        let Settings { time_zone: zone, conventions, .. } = settings;
-        let (text, date_order) = (query.text.to_string(), conventions.date_order);
-        let sources = Vec::from_iter(prepared.sources.iter().filter_map(|it| {
-            Some((it.table.clone(), snapshot.catalog.table_at(&it.table, snapshot.stamp)?.id))
-        }));
-        let view = View { text, sources: prepared.sources, zone, date_order };
+        let conventions = self.variables.settings.conventions;
         if or_replace && find(snapshot, conventions.search_path, &name).is_ok() {
             let old = self.find_as(snapshot, &name, Some(Noun::View))?;
             let edit = Redefinition::Edit(old.id, Edit::Query(view, columns));
@@ -186,12 +209,12 @@ impl Session {
     }
 }
 
-fn schema_of(name: &TableName) -> &str {
+pub(super) fn schema_of(name: &TableName) -> &str {
     name.schema.as_deref().expect("a new table's name has been given its schema")
 }
 
 /// The columns of a query's answer, of which the first have other `names`.
-fn columns_of(answer: &Schema, names: &[String]) -> Result<Vec<Declared>> {
+pub(super) fn columns_of(answer: &Schema, names: &[String]) -> Result<Vec<Declared>> {
     if names.len() > answer.fields().len() {
         return Err(ErrorKind::Syntax.error("more columns are named than the query has"));
     }

@@ -6,6 +6,7 @@
 mod alter;
 mod create;
 mod drop;
+mod materialized;
 mod names;
 mod uncommitted;
 
@@ -15,8 +16,9 @@ use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_sql::statement::{Definition, Noun};
 
+pub(crate) use self::materialized::policy_answer;
 pub(crate) use self::names::find;
-pub(crate) use self::uncommitted::Uncommitted;
+pub(crate) use self::uncommitted::{Uncommitted, never_seen};
 use crate::{Access, Outcome, Session};
 
 /// How often a statement is decided, if others keep changing what it depends on.
@@ -61,6 +63,9 @@ impl Session {
         let changes = match definition {
             Definition::CreateTableAs { .. } => {
                 return Box::pin(self.create_table_as(snapshot, definition, parameters)).await;
+            }
+            Definition::Materialize { name, action } => {
+                return Box::pin(self.materialize(snapshot, (name, action), parameters, done)).await;
             }
             Definition::CreateView { name, or_replace, columns, query } => {
                 self.create_view(snapshot, name, *or_replace, columns, query).await?

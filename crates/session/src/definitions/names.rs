@@ -68,11 +68,15 @@ impl Session {
         noun: Option<Noun>,
     ) -> Result<Arc<TableEntry>> {
         let entry = find(snapshot, self.search_path(), name)?;
-        let wanted = match (noun, entry.table.view()) {
-            (Some(Noun::Table), Some(_)) => "table",
-            (Some(Noun::View), None) => "view",
-            _ => return Ok(entry),
+        let wanted = match noun {
+            Some(Noun::Table) => "table",
+            Some(Noun::View) => "view",
+            Some(Noun::MaterializedView) => "materialized view",
+            None => return Ok(entry),
         };
+        if entry.table.noun() == wanted {
+            return Ok(entry);
+        }
         Err(ErrorKind::WrongObjectType.error(format!("\"{name}\" is not a {wanted}")))
     }
 
@@ -103,7 +107,7 @@ impl Session {
         let catalog = self.engine.cluster().catalog();
         let Snapshot { stamp, catalog } =
             self.variables.settings.view(Snapshot { stamp: catalog.changed, catalog });
-        let views = catalog.tables_at(stamp).filter(|it| it.table.view().is_some());
+        let views = catalog.tables_at(stamp).filter(|it| it.table.query().is_some());
         let names = Vec::from_iter(views.map(|it| it.table.own_name()));
         !names.is_empty() && statement.has_name(|name| names.contains(&name))
     }

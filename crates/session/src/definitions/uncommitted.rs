@@ -158,7 +158,7 @@ impl Uncommitted {
             Redefinition::Show { table, schema, name } => {
                 about("CREATE", table, Some(full_name(schema, name)))
             }
-            Redefinition::Drop(table) => about("DROP", table, None),
+            Redefinition::Drop(table) | Redefinition::Supersede(table, _) => about("DROP", table, None),
             Redefinition::Edit(table, _) => about("ALTER", table, None),
             Redefinition::Tie(..) => None,
             Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
@@ -170,7 +170,7 @@ impl Uncommitted {
 }
 
 /// Whatever becomes of a change that no client can see, the statement has had no effect.
-pub(super) fn never_seen(error: Error) -> Error {
+pub(crate) fn never_seen(error: Error) -> Error {
     match error.kind {
         ErrorKind::OutcomeUnknown => ErrorKind::Unavailable.error(error.message),
         _ => error,

@@ -11,6 +11,7 @@
 
 mod batch;
 mod binary;
+mod buckets;
 mod builder;
 mod collisions;
 mod conflict;
@@ -36,6 +37,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub(super) use batch::Batch;
+pub(crate) use buckets::store_buckets;
 use chrono::DateTime;
 pub use conform::convert;
 pub use copy::CopyIn;
@@ -565,6 +567,14 @@ fn find_table(
     Ok((entry.id, entry.table.clone().as_written()))
 }
 
+/// Fails if a table's rows come from its query.
+pub(super) fn check_not_materialized(table: &Table) -> Result<()> {
+    let Some(_) = table.materialized() else { return Ok(()) };
+    Err(ErrorKind::WrongObjectType
+        .error(format!("cannot change materialized view \"{}\"", table.name))
+        .with_hint("Change the tables that it reads."))
+}
+
 /// Checks that whole rows can be copied to `target`.
 pub(super) fn check_target(
     snapshot: &Snapshot,
@@ -572,6 +582,7 @@ pub(super) fn check_target(
     target: &Target,
 ) -> Result<()> {
     let (_, table) = find_table(snapshot, settings.conventions.search_path, &target.table)?;
+    check_not_materialized(&table)?;
     copied_columns(&table, &target.columns).map(drop)
 }
 

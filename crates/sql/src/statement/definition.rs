@@ -29,9 +29,21 @@ pub(super) fn table(lexer: &mut Lexer, name: &str) -> Result<Table> {
 
 /// Reads the options that may follow.
 pub(super) fn options(lexer: &mut Lexer, definition: &mut TableDefinition) -> Result<()> {
+    options_and(lexer, definition, |_, _| Ok(false))
+}
+
+/// The same, where an option may be one that `other` reads, which says whether it has.
+pub(super) fn options_and(
+    lexer: &mut Lexer,
+    definition: &mut TableDefinition,
+    mut other: impl FnMut(&mut Lexer, &mut TableDefinition) -> Result<bool>,
+) -> Result<()> {
     if lexer.keywords("with") {
         let mut seen = Vec::new();
         lexer.group(|lexer| {
+            if other(lexer, definition)? {
+                return Ok(());
+            }
             let name = lexer.name()?;
             lexer.expect_symbol(b'=')?;
             let outcome = if seen.contains(&name) {

@@ -10,6 +10,7 @@ mod definition;
 mod grammar;
 mod listing;
 mod long_names;
+mod materialized;
 mod modification;
 mod named;
 mod objects;
@@ -28,6 +29,7 @@ pub use alteration::Alteration;
 pub use conflict::{Arbiter, Conflict};
 pub use copy::{CopyFormat, Delimited, Quoting};
 pub use long_names::{long_names, with_cut_names};
+pub use materialized::{Materialization, NewMaterializedView};
 pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Named};
 pub use objects::{Definition, Noun};
 pub use placeholders::number_placeholders;
@@ -111,9 +113,9 @@ pub enum Command {
 impl Command {
     /// Whether it creates a table or a view.
     pub fn creates(&self) -> bool {
-        use Definition::{CreateTableAs, CreateView};
+        use Definition::{CreateTableAs, CreateView, Materialize};
         match self {
-            Self::Define(it) => matches!(**it, CreateTableAs { .. } | CreateView { .. }),
+            Self::Define(it) => matches!(**it, CreateTableAs { .. } | CreateView { .. } | Materialize { action: Materialization::Create(_), .. }),
             other => matches!(other, Self::CreateTable { .. }),
         }
     }

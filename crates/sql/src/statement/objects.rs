@@ -3,6 +3,7 @@
 use trefoil_model::{ErrorKind, Result, TEMPORARY, TableDefinition, cut_name};
 
 use super::alteration::{self, Alteration};
+use super::materialized::{self, Materialization};
 use super::query::Allowance;
 use super::table_name::{dotted, of_parts};
 use super::{Command, TableName, definition, table_name};
@@ -28,6 +29,10 @@ pub enum Definition {
         or_replace: bool,
         columns: Vec<String>,
         query: Query,
+    },
+    Materialize {
+        name: TableName,
+        action: Materialization,
     },
     Alter {
         noun: Noun,
@@ -72,6 +77,8 @@ pub enum Noun {
     Table,
     /// `VIEW`.
     View,
+    /// `MATERIALIZED VIEW`.
+    MaterializedView,
 }
 
 impl Definition {
@@ -81,6 +88,7 @@ impl Definition {
             Self::CreateTableAs { name, .. }
             | Self::CreateView { name, .. }
             | Self::CreateIndex { name, .. }
+            | Self::Materialize { name, .. }
             | Self::Alter { name, .. }
             | Self::Comment { name, .. } => std::slice::from_ref(name),
             Self::Drop { names, .. } => names,
@@ -90,13 +98,25 @@ impl Definition {
 
     /// The query that it runs.
     pub fn query(&self) -> Option<&Query> {
-        if let Self::CreateTableAs { query, .. } = self { Some(query) } else { None }
+        match self {
+            Self::CreateTableAs { query, .. }
+            | Self::Materialize { action: Materialization::Store(query), .. } => Some(query),
+            _ => None,
+        }
+    }
+
+    /// The function that it calls, if it is written as a `SELECT`.
+    pub fn function(&self) -> Option<&'static str> {
+        match *self {
+            Self::Materialize { action: Materialization::Policy { function, .. }, .. } => Some(function),
+            _ => None,
+        }
     }
 
     /// The same statement, running another query.
     pub(super) fn with_query(&self, other: Query) -> Self {
         let mut changed = self.clone();
-        if let Self::CreateTableAs { query, .. } = &mut changed {
+        if let Self::CreateTableAs { query, .. } | Self::Materialize { action: Materialization::Store(query), .. } = &mut changed {
             *query = other;
         }
         changed
@@ -112,6 +132,14 @@ impl Definition {
             Self::Alter { noun: Noun::View, .. } => "ALTER VIEW",
             Self::Drop { noun: Noun::Table, .. } => "DROP TABLE",
             Self::Drop { noun: Noun::View, .. } => "DROP VIEW",
+            Self::Alter { noun: Noun::MaterializedView, .. } => "ALTER MATERIALIZED VIEW",
+            Self::Drop { noun: Noun::MaterializedView, .. } => "DROP MATERIALIZED VIEW",
+            Self::Materialize { action, .. } => match action {
+                Materialization::Create(_) => "CREATE MATERIALIZED VIEW",
+                Materialization::Refresh(_) => "REFRESH MATERIALIZED VIEW",
+                Materialization::Store(_) => "CALL",
+                Materialization::Policy { .. } => "SELECT",
+            },
             Self::Comment { .. } => "COMMENT",
             Self::CreateSchema { .. } => "CREATE SCHEMA",
             Self::DropSchemas { .. } => "DROP SCHEMA",
@@ -127,6 +155,7 @@ pub(super) fn parse(
     allowance: &mut Allowance,
 ) -> Result<Option<Command>> {
     let definition = match verb {
+        _ if let Some(definition) = materialized::parse(verb, lexer, allowance)? => definition,
         "create" if lexer.keywords("schema") => {
             let if_not_exists = lexer.keywords("if not exists");
             let name = cut_name(&lexer.name()?).into();
@@ -165,7 +194,11 @@ pub(super) fn parse(
 }
 
 fn noun(lexer: &mut Lexer) -> Option<Noun> {
-    lexer.any_of(&["table", "view"]).map(|it| if it == "view" { Noun::View } else { Noun::Table })
+    Some(match lexer.any_of(&["table", "view", "materialized view"])? {
+        "table" => Noun::Table,
+        "view" => Noun::View,
+        _ => Noun::MaterializedView,
+    })
 }
 
 pub(super) fn cascade(lexer: &mut Lexer) -> bool {
@@ -178,7 +211,7 @@ fn create(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Option<Command
     let is_temporary = lexer.any_of(&["temporary", "temp"]).is_some();
     // That only allows PostgreSQL to lose the rows.
     lexer.keywords("unlogged");
-    let Some(noun) = noun(lexer).filter(|&it| it == Noun::View || !or_replace) else {
+    let Some(noun) = noun(lexer).filter(|&it| it == Noun::View || it == Noun::Table && !or_replace) else {
         return Ok(None);
     };
     let if_not_exists = noun == Noun::Table && lexer.keywords("if not exists");
@@ -207,14 +240,14 @@ fn create(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Option<Command
             let with_data = ending != Some("with no data");
             Definition::CreateTableAs { name, if_not_exists, options, columns, query, with_data }
         }
-        (Noun::View, None) => Definition::CreateView { name, or_replace, columns, query },
+        (_, None) => Definition::CreateView { name, or_replace, columns, query },
         (_, Some(ending)) => return Err(unsupported(&ending.to_uppercase())),
     };
     Ok(Some(Command::Define(definition.into())))
 }
 
 /// Reads the rest of a statement, which is a query and perhaps some words after it.
-fn query_and_ending<'a>(lexer: &mut Lexer<'a>) -> Result<(&'a str, Option<&'static str>)> {
+pub(super) fn query_and_ending<'a>(lexer: &mut Lexer<'a>) -> Result<(&'a str, Option<&'static str>)> {
     const ENDINGS: &[&str] = &[
         "with data",
         "with no data",

@@ -1,0 +1,202 @@
+//! Keeps the [`Holdings`] of each continuous aggregate true, whatever happens to it or to its raw table.
+//!
+//! The holdings are part of the aggregate's definition. So a backup has them, and a cached plan ends when they change.
+
+#[cfg(test)]
+mod model;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{
+    Continuous, ErrorKind, Holdings, Result, Stamp, Table, TableId, TableKind, TimeRange, TimeSet,
+};
+
+use crate::{Catalog, TableEntry};
+
+/// A change to which buckets are held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Upkeep {
+    /// Opens the buckets of these times in all of a raw table's aggregates, for a write that is about to come.
+    Reopen(TableId, TimeSet),
+    /// Has the job that has drawn this number fill some buckets of an aggregate.
+    Begin(TableId, u64, TimeRange),
+    /// Says that the job has stored them all.
+    Finish(TableId, u64),
+}
+
+/// Where a write or a deletion falls.
+#[derive(Clone, Debug, Default)]
+pub struct Footprint {
+    /// The times of its rows, and perhaps more.
+    pub times: TimeSet,
+    /// The stamp at which it was worked out, if it rests on what was read.
+    pub read: Option<Stamp>,
+    /// Whether it only removes rows.
+    pub deletes: bool,
+}
+
+impl Catalog {
+    /// A continuous aggregate's raw table at `stamp`. One that was restored without it has none.
+    pub fn raw_table_of(&self, aggregate: &Table, stamp: Stamp) -> Option<&Arc<TableEntry>> {
+        let source = aggregate.query()?.sources.first()?;
+        self.table_at(&source.table, stamp).filter(|entry| {
+            let table = &entry.table;
+            table.columns.starts_with(&source.stored)
+                && table.declaration.kind == TableKind::Readings
+                && table.materialized().is_none()
+        })
+    }
+
+    /// The aggregates that follow a table's writes, or once did.
+    fn followers(&self, raw: TableId) -> impl Iterator<Item = (&TableEntry, &Continuous)> {
+        let all = self.tables.values().filter_map(|it| Some((&**it, it.table.continuous()?)));
+        all.filter(move |(_, it)| it.source == Some(raw))
+    }
+
+    fn aggregates_of(&self, raw: TableId) -> impl Iterator<Item = (&TableEntry, &Holdings)> {
+        self.followers(raw).filter(|it| it.1.is_following).map(|it| (it.0, &it.1.holdings))
+    }
+
+    /// Whether the [`Footprint`]s of a table's writes matter.
+    pub fn watches_writes(&self, table: TableId) -> bool {
+        self.aggregates_of(table).next().is_some()
+            || self.tables.get(&table).is_some_and(|it| it.table.continuous().is_some())
+    }
+
+    /// `None` if writes of these times may be logged with this stamp, by a catalog that has every change below it.
+    /// Otherwise they need a new one, once the times that this returns have been [reopened](Upkeep::Reopen).
+    pub fn to_reopen(&self, table: TableId, times: &TimeSet, stamp: Stamp) -> Option<TimeSet> {
+        let agrees = |it: &Continuous| match it.is_following {
+            true => it.holdings.was_open_at(times, stamp),
+            false => it.switched < stamp,
+        };
+        self.followers(table).any(|it| !agrees(it.1)).then(|| {
+            let closed = Vec::from_iter(self.aggregates_of(table).map(|it| it.1.closed_among(times)));
+            closed.iter().flat_map(TimeSet::iter).collect()
+        })
+    }
+
+    /// Fails if no aggregate could take a write into account, or if it would spoil one's stored buckets.
+    pub fn check_footprint(&self, table: TableId, write: &Footprint, stamp: Stamp) -> Result<()> {
+        if let Some(own) = self.tables.get(&table).and_then(|it| it.table.continuous())
+            && !write.times.is_empty()
+            && !write.read.is_some_and(|read| own.holdings.may_store(&write.times, read, stamp))
+        {
+            let error = ErrorKind::Conflict.error("the aggregate's buckets have changed meanwhile");
+            return Err(error.with_hint("Run the statement again."));
+        }
+        let is_too_late = |it: &Holdings| !write.times.intersect(&it.finals()).is_empty();
+        match self.aggregates_of(table).find(|it| !write.deletes && is_too_late(it.1)) {
+            None => Ok(()),
+            Some((view, _)) => Err(ErrorKind::TimeOutOfRange
+                .error(format!(
+                    "some rows belong to buckets of \"{}\" whose other rows have expired",
+                    view.table.name
+                ))
+                .with_hint("Those buckets cannot be computed again. Leave the rows out.")),
+        }
+    }
+
+    /// The buckets of an aggregate that are within its own retention.
+    pub fn retained_buckets(&self, aggregate: &Table, stamp: Stamp) -> TimeSet {
+        let time = TimeRange { last: i64::MAX, ..self.accepted_times(aggregate, stamp) };
+        aggregate.continuous().map(|it| it.holdings.buckets_within(time)).unwrap_or_default()
+    }
+
+    /// An aggregate that still needs a window of its raw table, because it has yet to store its buckets, or
+    /// because one of those reaches into the retention and may get more rows.
+    pub fn aggregate_that_needs(
+        &self,
+        raw: &TableEntry,
+        window: TimeRange,
+        stamp: Stamp,
+    ) -> Option<&Table> {
+        let needs = |&(view, holdings): &(&TableEntry, &Holdings)| {
+            let buckets = holdings.buckets_of(&window.into());
+            let wanted = buckets.intersect(&self.retained_buckets(&view.table, stamp));
+            let writable = self.accepted_times(&raw.table, stamp).into();
+            !wanted.without(&holdings.held().without(&writable)).is_empty()
+        };
+        self.aggregates_of(raw.id).find(needs).map(|it| &*it.0.table)
+    }
+
+    pub(crate) fn keep_up(&mut self, stamp: Stamp, step: &Upkeep) {
+        match *step {
+            Upkeep::Reopen(raw, ref times) => {
+                for id in Vec::from_iter(self.aggregates_of(raw).map(|it| it.0.id)) {
+                    self.change_aggregate(id, |_, it| it.holdings.reopen(stamp, times));
+                }
+            }
+            Upkeep::Begin(id, job, time) => {
+                self.change_aggregate(id, |_, it| it.holdings.begin(stamp, job, time));
+            }
+            Upkeep::Finish(id, job) => self.change_aggregate(id, |_, it| {
+                if it.is_following {
+                    it.holdings.finish(stamp, job);
+                }
+            }),
+        }
+    }
+
+    /// Brings every aggregate in line with whatever has just been changed.
+    pub(crate) fn reconcile_aggregates(&mut self, stamp: Stamp) {
+        let aggregates = self.tables.values().filter(|it| it.table.continuous().is_some());
+        for id in Vec::from_iter(aggregates.map(|it| it.id)) {
+            self.change_aggregate(id, |this, it| this.reconcile(&this.tables[&id], it, stamp));
+        }
+    }
+
+    fn reconcile(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
+        let Continuous { holdings, source, switched, is_following, .. } = aggregate;
+        if entry.restoring.is_some() {
+            // It may come from a backup, with another cluster's ids and stamps.
+            (*source, *switched, *is_following) = Default::default();
+            return holdings.forget_stamps_below(Stamp(i64::MAX));
+        }
+        let raw = self.raw_table_of(&entry.table, stamp).filter(|_| entry.dropped.is_none());
+        let Some(raw) = raw else {
+            if std::mem::take(is_following) {
+                *switched = stamp;
+            }
+            return;
+        };
+        let windows = TimeSet::from_iter(raw.windows.values().map(|it| it.time));
+        if !*is_following || *source != Some(raw.id) || *switched < self.barrier() {
+            (*source, *switched, *is_following) = (Some(raw.id), stamp, true);
+            holdings.start_over(stamp, &windows);
+        }
+        let restored = raw.trash.restored_at(stamp).filter_map(|first| raw.windows.get(&first));
+        let restored = TimeSet::from_iter(restored.map(|it| it.time));
+        if !restored.is_empty() {
+            holdings.thaw(stamp, &restored);
+        }
+        holdings.reopen(stamp, &entry.trash.expired_at(stamp).collect());
+        holdings.follow_windows(stamp, &windows);
+    }
+
+    fn change_aggregate(&mut self, id: TableId, change: impl FnOnce(&Self, &mut Continuous)) {
+        let Some(before) = self.tables.get(&id).and_then(|it| it.table.continuous()) else { return };
+        let mut after = before.clone();
+        change(self, &mut after);
+        if after != *before
+            && let Some(entry) = self.tables.get_mut(&id).map(Arc::make_mut)
+            && let Some(aggregate) = Arc::make_mut(&mut entry.table).continuous_mut()
+        {
+            *aggregate = after;
+        }
+    }
+}
+
+impl TableEntry {
+    /// Gives the definition that a snapshot sees the holdings that it may go by. Those of a former declaration are out of date.
+    pub(crate) fn date_holdings(&self, then: &mut Arc<Table>, stamp: Stamp) {
+        let Some(Continuous { holdings, .. }) = self.table.continuous() else { return };
+        let is_former = !Arc::ptr_eq(&then.declaration, &self.table.declaration);
+        if let Some(holdings) = holdings.as_of(stamp).or_else(|| is_former.then(|| holdings.clone()))
+            && let Some(aggregate) = Arc::make_mut(then).continuous_mut()
+        {
+            aggregate.holdings = holdings;
+        }
+    }
+}

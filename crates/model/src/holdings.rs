@@ -1,0 +1,248 @@
+//! Which of its buckets a continuous aggregate holds in its own partitions.
+//!
+//! ```text
+//!         begin              finish               its rows expire
+//!   Open ───────▶ Filling ───────────▶ Held ─────────────────────▶ final
+//!     ▲              │                  │                            │
+//!     └──────────────┴──────────────────┘ a write is about to come   │
+//!     └──────────────────────────────────────────────────────────────┘ its rows are restored
+//! ```
+//!
+//! A query reads the held buckets from the aggregate's partitions, and computes the others from the raw rows.
+//! Each step is a change of the catalog, and so has a stamp. A write to the raw table is logged only if its buckets
+//! were open at its own stamp. So the raw rows of a bucket that is held have not changed since its filling began.
+//! Whatever is stored for any other bucket means nothing, and the next filling deletes it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::timeline::Timeline;
+use crate::{Grid, Stamp, TimeRange, TimeSet};
+
+/// Stands for any stamp that is far below the horizon, so that neighbouring pieces become one.
+const LONG_AGO: Stamp = Stamp(0);
+/// Beyond this many pieces, a timeline gives up detail.
+const MANY_PIECES: usize = 1024;
+/// A query computes at most about so many separate ranges.
+const MAX_COMPUTED: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Bucket {
+    Open,
+    /// By the job that has drawn this number.
+    Filling(u64),
+    Held,
+}
+
+/// What has become of the raw table's windows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Raw {
+    Kept,
+    Absent,
+    /// They have expired while their buckets were held, which makes those final.
+    Gone,
+}
+
+/// The state of every bucket. Each state comes with the stamp since which it has lasted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// The buckets.
+    pub grid: Grid,
+    buckets: Timeline<(Bucket, Stamp)>,
+    raw: Timeline<(Raw, Stamp)>,
+    /// The stamp of the last change.
+    changed: Stamp,
+    /// What it was until each of the rare changes after which an earlier snapshot cannot turn to the raw rows instead.
+    former: Vec<(Stamp, Holdings)>,
+}
+
+impl Holdings {
+    /// It holds nothing, and takes the raw table to have rows at any time.
+    pub fn new(grid: Grid) -> Self {
+        let buckets = Timeline::always((Bucket::Open, LONG_AGO));
+        let raw = Timeline::always((Raw::Kept, LONG_AGO));
+        Self { grid, buckets, raw, changed: LONG_AGO, former: Vec::new() }
+    }
+
+    /// The buckets that have any of these times.
+    pub fn buckets_of(&self, times: &TimeSet) -> TimeSet {
+        let widened = |TimeRange { first, last }| TimeRange {
+            first: self.grid.bucket(first).first,
+            last: self.grid.bucket(last).last,
+        };
+        times.iter().map(widened).collect()
+    }
+
+    /// The buckets that have no other times than these.
+    pub fn buckets_within(&self, time: TimeRange) -> TimeSet {
+        let time = TimeSet::from(time);
+        time.without(&self.buckets_of(&TimeSet::all().without(&time)))
+    }
+
+    /// The buckets that are stored, and right.
+    pub fn held(&self) -> TimeSet {
+        self.buckets.times_where(|it| it.0 == Bucket::Held)
+    }
+
+    /// The buckets that can no longer be computed, since some of their raw rows have expired.
+    pub fn finals(&self) -> TimeSet {
+        self.buckets_of(&self.raw.times_where(|it| it.0 == Raw::Gone))
+    }
+
+    /// The buckets that are computed from raw rows, or could be.
+    pub fn live(&self) -> TimeSet {
+        self.buckets_of(&self.raw.times_where(|it| it.0 == Raw::Kept)).without(&self.finals())
+    }
+
+    /// The buckets that clients may delete: the final ones, and empty ones among them.
+    pub fn deletable(&self) -> TimeSet {
+        self.held().without(&self.live())
+    }
+
+    /// The buckets that a query reads as they are stored, and those that it computes.
+    pub fn stored_and_computed(&self) -> (TimeSet, TimeSet) {
+        let (held, finals) = (self.held(), self.finals());
+        let avoids = |times: &TimeSet, gap: TimeRange| TimeSet::from(gap).intersect(times).is_empty();
+        let computed = self.live().without(&held).coarsened(1, |gap| avoids(&held, gap));
+        let computed = computed.coarsened(MAX_COMPUTED, |gap| avoids(&finals, gap));
+        (held.without(&computed), computed)
+    }
+
+    /// The buckets that are not held, and have been left alone since this stamp.
+    pub fn waiting_since(&self, stamp: Stamp) -> TimeSet {
+        self.buckets.times_where(|(state, since)| state != Bucket::Held && since <= stamp)
+    }
+
+    /// What a snapshot at `stamp` may go by, if that is not this itself.
+    pub fn as_of(&self, stamp: Stamp) -> Option<Self> {
+        (stamp < self.changed).then_some(())?;
+        let later = self.former.iter().find(|it| stamp < it.0).map_or(self, |it| &it.1);
+        let (mut then, all) = (later.without_history(), &TimeSet::all());
+        then.buckets.update(all, |it| if it.1 > stamp { (Bucket::Open, LONG_AGO) } else { it });
+        then.raw.update(all, |it| if it.1 > stamp { (Raw::Kept, LONG_AGO) } else { it });
+        Some(then)
+    }
+
+    fn without_history(&self) -> Self {
+        Self { buckets: self.buckets.clone(), raw: self.raw.clone(), ..Self::new(self.grid) }
+    }
+
+    /// Whether it still knows which of its states began before `stamp`.
+    fn remembers(&self, stamp: Stamp) -> bool {
+        stamp > self.changed.horizon()
+    }
+
+    /// Whether a write to the raw rows of these times may have this stamp, by holdings that have every change below it.
+    /// Being open now is not enough, since a query in between may have read a bucket as held.
+    pub fn was_open_at(&self, times: &TimeSet, stamp: Stamp) -> bool {
+        let is_open = |(_, (state, since))| state == Bucket::Open && since < stamp;
+        let are_open = |it: &TimeSet| it.iter().flat_map(|it| self.buckets.within(it)).all(is_open);
+        let gone = || self.raw.times_where(|(raw, since)| raw == Raw::Gone && since < stamp);
+        self.remembers(stamp)
+            && (are_open(times) || are_open(&times.without(&self.buckets_of(&gone()))))
+    }
+
+    /// Those of some times that must be [reopened](Self::reopen) before they are written.
+    pub fn closed_among(&self, times: &TimeSet) -> TimeSet {
+        times.without(&self.buckets.times_where(|it| it.0 == Bucket::Open)).without(&self.finals())
+    }
+
+    /// Whether a write to its own partitions may have this stamp, given the one at which it was worked out. That
+    /// keeps out the late writes of a job whose buckets another has taken over.
+    pub fn may_store(&self, times: &TimeSet, read: Stamp, stamp: Stamp) -> bool {
+        let is_free = |(state, since)| match state {
+            Bucket::Open => since < stamp,
+            Bucket::Filling(_) => since < read,
+            Bucket::Held => false,
+        };
+        let others = times.without(&self.buckets.times_where(is_free));
+        let may_delete = |it: &Self| others.without(&it.deletable()).is_empty();
+        self.remembers(read) && may_delete(self) && self.as_of(read).iter().all(may_delete)
+    }
+
+    /// Whether a job still has some of its buckets, and no other job has had any of them.
+    pub fn is_filled_by(&self, job: u64, time: TimeRange) -> bool {
+        let mut closed = self.buckets.within(time).filter(|it| it.1.0 != Bucket::Open).peekable();
+        closed.peek().is_some() && closed.all(|it| it.1.0 == Bucket::Filling(job))
+    }
+
+    /// Gives a job those buckets of some time that are not held.
+    pub fn begin(&mut self, stamp: Stamp, job: u64, time: TimeRange) {
+        self.step(stamp, &self.buckets_within(time), |it| it != Bucket::Held, Bucket::Filling(job));
+    }
+
+    /// Holds the buckets that a job still has.
+    pub fn finish(&mut self, stamp: Stamp, job: u64) {
+        self.step(stamp, &TimeSet::all(), |it| it == Bucket::Filling(job), Bucket::Held);
+    }
+
+    /// Opens the buckets of some times, but for final ones.
+    pub fn reopen(&mut self, stamp: Stamp, times: &TimeSet) {
+        let mut buckets = self.buckets_of(times);
+        if self.buckets.pieces() > MANY_PIECES {
+            let pieces = self.buckets.within(TimeRange::default()).map(|it| it.0);
+            buckets = pieces.filter(|&piece| times.iter().any(|it| it.overlaps(piece))).collect();
+        }
+        self.step(stamp, &buckets.without(&self.finals()), |it| it != Bucket::Open, Bucket::Open);
+    }
+
+    fn step(&mut self, stamp: Stamp, buckets: &TimeSet, from: impl Fn(Bucket) -> bool, to: Bucket) {
+        let buckets = buckets.intersect(&self.buckets.times_where(|it| from(it.0)));
+        if !buckets.is_empty() {
+            self.buckets.update(&buckets, |_| (to, stamp));
+            self.note_change(stamp);
+        }
+    }
+
+    /// Takes note of the times for which the raw table now has windows.
+    pub fn follow_windows(&mut self, stamp: Stamp, windows: &TimeSet) {
+        let new = windows.intersect(&self.raw.times_where(|it| it.0 == Raw::Absent));
+        let lost = self.raw.times_where(|it| it.0 == Raw::Kept).without(windows);
+        if new.is_empty() && lost.is_empty() {
+            return;
+        }
+        self.raw.update(&new, |_| (Raw::Kept, LONG_AGO));
+        // Its writes would otherwise reopen it a bucket at a time.
+        self.reopen(stamp, &new);
+        self.raw.update(&lost, |_| (Raw::Absent, stamp));
+        self.raw.update(&lost.intersect(&self.held()), |_| (Raw::Gone, stamp));
+
+        let (gone, empty) = (self.raw.times_where(|it| it.0 == Raw::Gone), self.deletable());
+        let is_empty = |gap| TimeSet::from(gap).without(&empty).is_empty();
+        let bridges = gone.coarsened(MANY_PIECES / 2, is_empty).without(&gone);
+        self.raw.update(&bridges, |_| (Raw::Gone, stamp));
+        self.note_change(stamp);
+    }
+
+    /// Takes note that the raw table has these windows back from its trash.
+    pub fn thaw(&mut self, stamp: Stamp, windows: &TimeSet) {
+        self.keep_former(stamp);
+        self.raw.update(windows, |_| (Raw::Kept, LONG_AGO));
+        self.reopen(stamp, windows);
+    }
+
+    /// Trusts no bucket that can be computed again, since writes to either table may have been missed or lost.
+    pub fn start_over(&mut self, stamp: Stamp, windows: &TimeSet) {
+        self.keep_former(stamp);
+        self.follow_windows(stamp, windows);
+        self.reopen(stamp, &TimeSet::all());
+    }
+
+    fn keep_former(&mut self, stamp: Stamp) {
+        self.former.push((stamp, self.without_history()));
+        self.note_change(stamp);
+    }
+
+    fn note_change(&mut self, stamp: Stamp) {
+        self.forget_stamps_below(stamp.horizon().horizon());
+        self.changed = stamp;
+    }
+
+    /// Takes all that happened before a stamp to have happened long ago.
+    pub fn forget_stamps_below(&mut self, stamp: Stamp) {
+        let (kept, all) = (|since| if since < stamp { LONG_AGO } else { since }, &TimeSet::all());
+        self.buckets.update(all, |(state, since)| (state, kept(since)));
+        self.raw.update(all, |(raw, since)| (raw, kept(since)));
+        self.former.retain(|it| it.0 >= stamp);
+        self.changed = kept(self.changed);
+    }
+}

@@ -1,0 +1,95 @@
+//! Views whose rows are stored. To its replicas, such a view is a table like any other.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Grid, Holdings, Stamp, Table, TableId, TableKind, TimeRange, View};
+
+/// What makes a table a materialized view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Materialized {
+    /// Its query. The table's first columns are those of the answer.
+    pub view: View,
+    /// False while it is `WITH NO DATA`.
+    pub is_populated: bool,
+    /// If it keeps itself up to date.
+    pub continuous: Option<Continuous>,
+}
+
+/// A materialized view that groups one table's rows by buckets of time, and always equals its query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuous {
+    /// The other keys of its groups.
+    pub keys: Vec<GroupKey>,
+    /// Which buckets are stored.
+    pub holdings: Holdings,
+    /// The raw table whose writes it follows, or last did.
+    pub source: Option<TableId>,
+    /// The stamp at which it began to follow them, or stopped.
+    pub switched: Stamp,
+    /// Whether it follows them now. One in the trash does not.
+    pub is_following: bool,
+}
+
+/// A column of a continuous aggregate by which it groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupKey {
+    /// Its position in the view.
+    pub column: usize,
+    /// If it is just a tag of the raw table, its position there. Any other may be null, and has a hidden tag with its text.
+    pub tag: Option<usize>,
+}
+
+/// How a query that can be a continuous aggregate groups its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bucketing {
+    /// The buckets.
+    pub grid: Grid,
+    /// The column of its answer that has their starts.
+    pub column: usize,
+    /// The other keys.
+    pub keys: Vec<GroupKey>,
+}
+
+/// Some of a continuous aggregate's rows, for the server's own queries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AggregatePart {
+    /// The buckets of this time, computed from the raw rows.
+    Computed(TimeRange),
+    /// Those that are [deletable](Holdings::deletable).
+    Deletable,
+    /// All the others.
+    Live,
+}
+
+impl Table {
+    /// What makes it a materialized view, if it is one.
+    pub fn materialized(&self) -> Option<&Materialized> {
+        self.declaration.materialized.as_ref()
+    }
+
+    /// Its query, if it is a view of either kind.
+    pub fn query(&self) -> Option<&View> {
+        self.view().or(self.materialized().map(|it| &it.view))
+    }
+
+    /// The same, to be changed.
+    pub fn query_mut(&mut self) -> Option<&mut View> {
+        let declaration = Arc::make_mut(&mut self.declaration);
+        match &mut declaration.kind {
+            TableKind::View(view) => Some(view),
+            _ => declaration.materialized.as_mut().map(|it| &mut it.view),
+        }
+    }
+
+    /// What makes it a continuous aggregate, if it is one.
+    pub fn continuous(&self) -> Option<&Continuous> {
+        self.materialized()?.continuous.as_ref()
+    }
+
+    /// The same, to be changed.
+    pub fn continuous_mut(&mut self) -> Option<&mut Continuous> {
+        Arc::make_mut(&mut self.declaration).materialized.as_mut()?.continuous.as_mut()
+    }
+}

@@ -1,0 +1,55 @@
+//! Finds where a write falls, for the [continuous aggregates](trefoil_model::Holdings) that must hear of it first.
+
+use trefoil_catalog::{Catalog, Change, Footprint, Partition, Upkeep};
+use trefoil_model::{ErrorKind, Expectation, OnConflict, Parts, Result, TableId, TimeRange, TimeSet};
+
+use super::lead::{LARGE_WRITE, Payload};
+use crate::catalog::client::CatalogClient;
+use crate::runtime::threads::blocking;
+
+/// Enough for corrections that come with fresh rows not to seem to touch all that lies between them.
+const MAX_RANGES: usize = 64;
+
+impl Payload {
+    /// It looks at the rows only if the table has a use for that. All of the window is right as well.
+    pub(super) async fn footprint(&self, partition: &Partition, catalog: &Catalog) -> Footprint {
+        let found = match self {
+            Self::Install(_) => Some(Footprint::default()),
+            Self::Delete(delete) => Some(Footprint {
+                times: delete.rows.time.intersect(partition.time).into(),
+                read: Some(delete.counted.0),
+                deletes: true,
+            }),
+            Self::Rows(..) if !catalog.watches_writes(partition.table) => None,
+            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => of_rows(parts),
+            Self::Rows(_, parts) => {
+                let parts = parts.clone();
+                blocking(move || of_rows(&parts)).await
+            }
+        };
+        found.unwrap_or_else(|| Footprint { times: partition.time.into(), ..Footprint::default() })
+    }
+}
+
+impl CatalogClient {
+    pub(super) async fn reopen_buckets(&self, table: TableId, times: TimeSet) -> Result<()> {
+        let outcome = self.change(Change::Upkeep(Upkeep::Reopen(table, times))).await;
+        // Whatever has become of that, the write has not been logged.
+        outcome.map_err(|error| ErrorKind::Unavailable.error(error.message))
+    }
+}
+
+fn of_rows(parts: &Parts) -> Option<Footprint> {
+    let mut all = Footprint::default();
+    for part in parts.iter() {
+        let (mut times, rule) = part.times_and_rule()?;
+        times.dedup();
+        let times = times.into_iter().map(|time| TimeRange { first: time, last: time });
+        all.times = TimeSet::from_iter(all.times.iter().chain(times)).coarsened(MAX_RANGES, |_| true);
+        all.deletes = matches!(rule, OnConflict::DeleteAsRead(_));
+        if let Some(Expectation::AsRead(stamp)) = rule.expectation() {
+            all.read = Some(stamp);
+        }
+    }
+    Some(all)
+}

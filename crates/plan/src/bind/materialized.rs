@@ -1,0 +1,84 @@
+//! Materialized views. A plain one is read like a table. A continuous aggregate is the union of the buckets that it
+//! [holds](trefoil_model::Holdings), and of its query on the raw rows of the others.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, lit};
+use trefoil_catalog::TableEntry;
+use trefoil_model::{AggregatePart, ErrorKind, Materialized, TimeRange, TimeSet};
+use trefoil_sql::failure::into_datafusion;
+
+use super::stored::Stored;
+use super::{Binder, Relation, filter};
+
+impl Binder<'_> {
+    /// The rows of a materialized view, with the columns at these positions under these names.
+    pub(super) fn materialized(
+        &mut self,
+        name: &str,
+        (entry, materialized): (&Arc<TableEntry>, &Materialized),
+        shown: &[(usize, String)],
+    ) -> Result<Stored> {
+        let snapshot = self.planner.snapshot.expect("the view was found in it");
+        let has_raw_table = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp).is_some();
+        let part = self.aggregate_part.take_if(|it| it.0 == entry.id).map(|it| it.1);
+        let none = TimeSet::default();
+        let (stored, computed) = match (part, materialized.continuous.as_ref().map(|it| &it.holdings)) {
+            (Some(AggregatePart::Computed(time)), _) => (none, time.into()),
+            (_, None) if materialized.is_populated => (TimeSet::all(), none),
+            (_, None) => {
+                let message =
+                    format!("materialized view \"{}\" has not been populated", entry.table.name);
+                let error = ErrorKind::NotPopulated.error(message);
+                return Err(into_datafusion(error.with_hint("Run REFRESH MATERIALIZED VIEW.")));
+            }
+            (Some(AggregatePart::Deletable), Some(holdings)) => (holdings.deletable(), none),
+            (part, Some(holdings)) => {
+                let (stored, computed) = match has_raw_table {
+                    true => holdings.stored_and_computed(),
+                    false => (holdings.held(), none),
+                };
+                (stored.without(&part.map(|_| holdings.deletable()).unwrap_or_default()), computed)
+            }
+        };
+
+        let mut branches = Vec::new();
+        if computed.is_empty() || !stored.is_empty() {
+            let rows = self.declared(name, entry.clone(), shown.into())?;
+            let rows = self.only_at(rows, &stored)?;
+            if computed.is_empty() {
+                // What a query may leave out of its `GROUP BY` must not depend on what is stored.
+                return Ok(Stored { key: Vec::new(), ..rows });
+            }
+            branches.push(rows.relation);
+        }
+        for time in computed.iter() {
+            self.raw_time = materialized.continuous.as_ref().map(|_| time);
+            let rows = self.view_as(&entry.table, &materialized.view, shown, 0)?;
+            branches.push(Relation { order: Vec::new(), ..rows });
+        }
+        self.union_all(branches).map(Stored::without_key)
+    }
+
+    /// A table's rows of some times.
+    pub(super) fn only_at(&self, mut rows: Stored, times: &TimeSet) -> Result<Stored> {
+        let time = &rows.identity[0].expr;
+        let DataType::Timestamp(_, zone) = self.type_of(time)? else {
+            unreachable!("a stored key begins with the time");
+        };
+        let at = |micros| lit(ScalarValue::TimestampMicrosecond(Some(micros), zone.clone()));
+        let outside = |gap: TimeRange| time.clone().lt(at(gap.first)).or(time.clone().gt(at(gap.last)));
+        let mut conditions: Vec<Expr> = times.gaps().map(outside).collect();
+        match times.hull() {
+            None => conditions.push(lit(false)),
+            Some(TimeRange { first, last }) => {
+                conditions.extend((first > i64::MIN).then(|| time.clone().gt_eq(at(first))));
+                conditions.extend((last < i64::MAX).then(|| time.clone().lt_eq(at(last))));
+            }
+        }
+        rows.relation.plan = filter(rows.relation.plan, conditions)?;
+        Ok(rows)
+    }
+}

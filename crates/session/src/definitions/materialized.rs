@@ -1,0 +1,215 @@
+//! Creating and refreshing materialized views.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int32Array};
+use datafusion::common::ScalarValue;
+use trefoil_catalog::Redefinition;
+use trefoil_cluster::{Answer, Settings, Snapshot};
+use trefoil_model::{
+    AggregatePart, Bucketing, Continuous, Declared, ErrorKind, Holdings, Materialized, Result,
+    SqlType, TEMPORARY, Table, TableChanges, TableDefinition, TimeRange, View,
+};
+use trefoil_plan::bucketing::refusal;
+use trefoil_sql::Query;
+use trefoil_sql::lexer::Lexer;
+use trefoil_sql::statement::{Alteration, Materialization, NewMaterializedView, Noun, TableName};
+
+use super::create::{columns_of, schema_of};
+use super::{MAX_TRIES, Uncommitted};
+use crate::upkeep::{Filler, rows_of, sql_name};
+use crate::{Outcome, Session, answer_of};
+
+/// By default, a window of a continuous aggregate has so many buckets: 30 days of ten minutes.
+const BUCKETS_IN_A_WINDOW: u32 = 4320;
+const LONGEST_WINDOW: Duration = Duration::from_secs(360 * 86_400);
+/// A stored bucket must not depend on who reads it.
+const OF_THE_CONNECTION: [&str; 6] =
+    ["current_user", "session_user", "current_role", "user", "current_schema", "current_setting"];
+
+/// What a function that adds or removes a policy returns. In TimescaleDB that is the number of a job.
+pub(crate) fn policy_answer(function: &str) -> Answer {
+    let job = Int32Array::from(vec![function.starts_with("add").then_some(1000)]);
+    answer_of([(function, Arc::new(job) as ArrayRef)])
+}
+
+impl Session {
+    pub(super) async fn materialize(
+        &mut self,
+        snapshot: &Snapshot,
+        (name, action): (&TableName, &Materialization),
+        parameters: Vec<ScalarValue>,
+        done: Outcome,
+    ) -> Result<Outcome> {
+        let aggregate = |this: &Self| {
+            let entry = Some(this.find_as(snapshot, name, None)?);
+            entry.filter(|it| it.table.continuous().is_some()).ok_or_else(|| {
+                ErrorKind::WrongObjectType.error(format!("\"{name}\" is not a continuous aggregate"))
+            })
+        };
+        match action {
+            Materialization::Create(view) => match self.free_name(snapshot, name) {
+                Err(error) if view.if_not_exists && error.kind == ErrorKind::DuplicateTable => {}
+                name => {
+                    let rows = self.create_materialized(snapshot, name?, view).await?;
+                    return Ok(rows.map_or(done, |rows| Outcome::Counted("SELECT", rows)));
+                }
+            },
+            Materialization::Refresh(with_data) => {
+                let mut tries = if self.defers() { 1 } else { MAX_TRIES };
+                while let Err(error) = self.refresh(name, *with_data).await {
+                    tries -= 1;
+                    if tries == 0 || error.kind != ErrorKind::Conflict {
+                        return Err(error);
+                    }
+                }
+            }
+            Materialization::Store(query) => {
+                let (id, settings) = (aggregate(self)?.id, &self.variables.settings);
+                let ends = rows_of(self.engine.run(query, parameters, settings).await?).await?;
+                let end = |at: usize| match ends.first()?[at] {
+                    ScalarValue::TimestampMicrosecond(time, _) => time,
+                    _ => None,
+                };
+                let last = end(1).map_or(i64::MAX, |it| it.saturating_sub(1));
+                let time = TimeRange { first: end(0).unwrap_or(i64::MIN), last };
+                Filler::new(&self.engine, &self.loads, id).fill_now(time).await?;
+            }
+            Materialization::Policy { function, retention } => {
+                match *retention {
+                    None => _ = aggregate(self)?,
+                    retention => {
+                        let id = self.find_as(snapshot, name, None)?.id;
+                        let options = TableChanges { retention, ..TableChanges::default() };
+                        let changes = self.alter(id, &[Alteration::Options(options)]).await?;
+                        self.redefine(changes).await?;
+                    }
+                }
+                return Ok(Outcome::Rows(policy_answer(function)));
+            }
+        }
+        Ok(done)
+    }
+
+    /// Returns how many rows it has stored, if it was to store any.
+    async fn create_materialized(
+        &mut self,
+        snapshot: &Snapshot,
+        name: TableName,
+        new: &NewMaterializedView,
+    ) -> Result<Option<u64>> {
+        let (view, sources, prepared) = self.view_of(snapshot, &new.query).await?;
+        let tables = Vec::from_iter(sources.iter().map(|it| &*snapshot.catalog.tables[&it.1].table));
+        if schema_of(&name) == TEMPORARY || tables.iter().any(|it| it.schema() == TEMPORARY) {
+            let message = "a materialized view cannot be temporary, or read what is";
+            return Err(ErrorKind::Unsupported.error(message));
+        }
+        let columns = columns_of(&prepared.schema, &new.columns)?;
+        let stored = TableDefinition { name: str::to_owned(&name), ..new.options.clone() };
+        let (mut stored, continuous) = match new.is_continuous {
+            true => continuous(stored, columns, (&view, &tables), prepared.bucketing)?,
+            false => (stored.with_declared(columns)?, None),
+        };
+        let is_populated = new.with_data || new.is_continuous;
+        stored.declaration.materialized = Some(Materialized { view, is_populated, continuous });
+        let table = Table::new(stored)?.moved(schema_of(&name), &name);
+        let mut created = self.create_unseen(&table).await?;
+        let mut rows = None;
+        if new.with_data && !new.is_continuous {
+            let settings = self.variables.settings_for(&new.query.text);
+            let query = (&new.query, Vec::new(), &*self.at_held_snapshot(settings));
+            rows = Some(self.fill_unseen(name, &created, query).await?);
+        }
+        let id = created.list()[0].table().expect("it shows the view");
+        created.append(vec![Redefinition::Tie(id, sources)].into());
+        self.redefine(created).await.map(|()| rows)
+    }
+
+    /// Fills a copy of a plain materialized view, which then takes its place at one stamp.
+    async fn refresh(&mut self, name: &TableName, with_data: bool) -> Result<()> {
+        let snapshot = self.fresh_snapshot().await?;
+        let old = self.find_as(&snapshot, name, Some(Noun::MaterializedView))?;
+        if old.table.continuous().is_some() {
+            if !with_data {
+                return Err(ErrorKind::Unsupported.error("a continuous aggregate cannot be emptied"));
+            }
+            let filler = Filler::new(&self.engine, &self.loads, old.id);
+            return filler.fill_now(TimeRange::default()).await;
+        }
+        let mut copy = Table::clone(&old.table);
+        let materialized = Arc::make_mut(&mut copy.declaration).materialized.iter_mut();
+        materialized.for_each(|it| it.is_populated = with_data);
+        let mut changes = Uncommitted::from(vec![Redefinition::Supersede(old.id, old.table.clone())]);
+        changes.append(self.create_unseen(&copy).await?);
+        if with_data {
+            let settings = Settings {
+                aggregate_part: Some((old.id, AggregatePart::Computed(TimeRange::default()))),
+                plan_cache: false,
+                ..self.at_held_snapshot(self.variables.settings_for("")).into_owned()
+            };
+            let query = Query::new(&format!("SELECT * FROM {}", sql_name(&copy)));
+            let name = TableName::new(copy.schema(), copy.own_name());
+            self.fill_unseen(name, &changes, (&query, Vec::new(), &settings)).await?;
+        }
+        self.redefine(changes).await
+    }
+}
+
+/// The table that stores a continuous aggregate. By default it is sharded and sorted like its raw table, as far as it has the same tags.
+fn continuous(
+    mut stored: TableDefinition,
+    mut columns: Vec<Declared>,
+    (view, sources): (&View, &[&Table]),
+    bucketing: Option<Result<Bucketing>>,
+) -> Result<(TableDefinition, Option<Continuous>)> {
+    if sources.iter().any(|it| it.query().is_some()) {
+        return Err(refusal("of a view or of another aggregate"));
+    }
+    let mut words = Lexer::new(&view.text);
+    while !words.rest().is_empty() {
+        if let Some(word) = words.any_of(&OF_THE_CONNECTION) {
+            return Err(refusal(&format!("with {word}")));
+        }
+        words.next()?;
+    }
+    let (Some(Bucketing { grid, column: time, mut keys }), [raw]) = (bucketing.transpose()?, sources)
+    else {
+        return Err(refusal("of anything but one table"));
+    };
+    keys.sort_by_key(|key| raw.tags.iter().position(|&it| Some(it) == key.tag).unwrap_or(usize::MAX));
+
+    let shown = columns.len();
+    stored.primary_key = vec![columns[time].name.clone()];
+    for key in &keys {
+        if key.tag.is_none() {
+            let name = format!("trefoil_key_{}", key.column + 1);
+            columns.push(Declared::new(name, SqlType::named("text")));
+        } else if let Some(ty) = key.tag.and_then(|tag| raw.converted(tag)) {
+            columns[key.column].ty = ty.clone();
+        }
+        let at = if key.tag.is_some() { key.column } else { columns.len() - 1 };
+        stored.primary_key.push(columns[at].name.clone());
+    }
+    let own_name = |&at: &usize| {
+        let own = keys.iter().find(|key| key.tag == Some(at)).map(|key| key.column);
+        Some(columns[own.or((at == raw.time).then_some(time))?].name.clone())
+    };
+    let has_all_tags = raw.tags.iter().all(|tag| own_name(tag).is_some());
+    if has_all_tags && stored.layouts.is_empty() {
+        let order = |it: &trefoil_model::Layout| it.order.iter().filter_map(own_name).collect();
+        stored.layouts = raw.layouts.iter().map(|it| (it.name.clone(), order(it))).collect();
+    }
+    if has_all_tags && stored.shards.is_none() && stored.shard_by.is_empty() {
+        stored.shards = Some(raw.shards);
+        stored.shard_by = raw.shard_by.iter().filter_map(own_name).collect();
+    }
+    let window = Duration::from_micros(grid.width as u64).saturating_mul(BUCKETS_IN_A_WINDOW);
+    stored.time_window.get_or_insert(window.min(LONGEST_WINDOW).max(raw.time_window));
+
+    let hidden = shown..columns.len();
+    let mut stored = stored.with_declared(columns)?;
+    stored.declaration.columns.extend(hidden.map(|at| (at, None)));
+    let (holdings, (source, switched, is_following)) = (Holdings::new(grid), Default::default());
+    Ok((stored, Some(Continuous { keys, holdings, source, switched, is_following })))
+}

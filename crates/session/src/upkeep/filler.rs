@@ -1,0 +1,236 @@
+//! Computes and stores buckets of one continuous aggregate.
+//!
+//! A *job* has the catalog give it some buckets, deletes what is stored for them, and stores its query's rows a
+//! piece at a time. Each piece may have a snapshot of its own, since a write in between takes its bucket from the job.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use datafusion::common::ScalarValue;
+use futures::TryStreamExt;
+use trefoil_catalog::{Change, TableEntry, Upkeep};
+use trefoil_cluster::{Answer, Distribute, Settings, Snapshot, recency};
+use trefoil_model::{
+    AggregatePart, Deletion, Error, ErrorKind, GroupKey, Result, Table, TableId, TimeRange, TimeSet,
+};
+use trefoil_query::Engine;
+use trefoil_scalar::quote_name;
+use trefoil_sql::Query;
+use trefoil_sql::failure::from_datafusion;
+
+use crate::Budget;
+use crate::write::store_buckets;
+
+/// A job takes more of the raw table's windows than the last, if that was quicker than this.
+const QUICK_JOB: Duration = Duration::from_secs(1);
+const MAX_WINDOWS: usize = 64;
+/// About how many rows a piece should have, and the most buckets that it may.
+const PIECE_ROWS: usize = 64 << 10;
+const PIECE_BUCKETS: i64 = 4096;
+
+/// Works on one aggregate.
+pub(crate) struct Filler {
+    engine: Arc<Engine>,
+    loads: Budget,
+    id: TableId,
+}
+
+#[derive(Clone, Copy)]
+struct Job {
+    number: u64,
+    time: TimeRange,
+}
+
+/// A fresh snapshot, with the aggregate and its raw table in it.
+struct Look {
+    snapshot: Snapshot,
+    aggregate: Arc<Table>,
+    raw: Arc<TableEntry>,
+}
+
+impl Filler {
+    pub fn new(engine: &Arc<Engine>, loads: &Budget, id: TableId) -> Self {
+        Self { engine: engine.clone(), loads: loads.clone(), id }
+    }
+
+    /// Stores the buckets of some time that have ended, but for those that others write or store meanwhile.
+    pub async fn fill_now(&self, time: TimeRange) -> Result<()> {
+        let wanted = |aggregate: &Table, snapshot: &Snapshot| {
+            let holdings = &aggregate.continuous()?.holdings;
+            let ended = TimeRange { last: time.last.min(snapshot.now()), ..time };
+            Some(holdings.buckets_within(ended).without(&holdings.held()))
+        };
+        // Whatever it has done, no answer has changed.
+        let outcome = self.fill(wanted, Duration::MAX).await;
+        outcome.map_err(crate::definitions::never_seen).map_err(recency::for_unpinned)
+    }
+
+    /// Stores the buckets that are `wanted`, oldest first. It begins no job after its `turn`.
+    pub async fn fill(
+        &self,
+        wanted: impl FnOnce(&Table, &Snapshot) -> Option<TimeSet>,
+        turn: Duration,
+    ) -> Result<()> {
+        let Some(Look { snapshot, aggregate, raw }) = self.look().await? else { return Ok(()) };
+        let grid = aggregate.continuous().expect("it was looked at").holdings.grid;
+        let ends = Vec::from_iter(raw.windows.values().map(|it| grid.bucket(it.time.last).last));
+        let retained = snapshot.catalog.retained_buckets(&aggregate, snapshot.stamp);
+        let wanted = wanted(&aggregate, &snapshot).unwrap_or_default().intersect(&retained);
+        let (turn_began, mut windows) = (Instant::now(), 1);
+        for mut left in Vec::from_iter(wanted.iter()) {
+            while let Some(&end) = ends.iter().filter(|&&end| end >= left.first).take(windows).last()
+                && !left.is_empty()
+                && turn_began.elapsed() < turn
+            {
+                let time = TimeRange { last: end.min(left.last), ..left };
+                let began = Instant::now();
+                match Box::pin(self.run(Job { number: rand::random(), time })).await {
+                    Err(error) if error.kind == ErrorKind::Conflict => {}
+                    outcome => outcome?,
+                }
+                windows = if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
+                left.first = time.last + 1;
+            }
+        }
+        Ok(())
+    }
+
+    async fn look(&self) -> Result<Option<Look>> {
+        let snapshot = self.engine.cluster().snapshot(None).await?;
+        let Snapshot { stamp, catalog } = &snapshot;
+        let aggregate = catalog.tables.get(&self.id).map(|it| it.table.clone());
+        let aggregate = aggregate.filter(|it| it.continuous().is_some_and(|it| it.is_following));
+        let raw = aggregate.as_ref().and_then(|it| catalog.raw_table_of(it, *stamp)).cloned();
+        Ok(aggregate.zip(raw).map(|(aggregate, raw)| Look { snapshot, aggregate, raw }))
+    }
+
+    /// What is worked out at a later snapshot would pass for the work of a job that has taken over by then.
+    async fn look_for(&self, job: Job) -> Result<Look> {
+        let is_own = |look: &Look| {
+            let aggregate = look.aggregate.continuous();
+            aggregate.is_some_and(|it| it.holdings.is_filled_by(job.number, job.time))
+        };
+        self.look().await?.filter(is_own).ok_or_else(taken_over)
+    }
+
+    async fn run(&self, job: Job) -> Result<()> {
+        let cluster = self.engine.cluster();
+        cluster.change(Change::Upkeep(Upkeep::Begin(self.id, job.number, job.time))).await?;
+        let look = self.look_for(job).await?;
+        let stale = Deletion { time: job.time, ..Deletion::default() };
+        cluster.delete(cluster.count_to_delete(&look.snapshot, self.id, stale).await?).await?;
+
+        let look = self.look_for(job).await?;
+        let (key, grid) = (look.key_to_cut_by(), look.aggregate.continuous().map(|it| it.holdings.grid));
+        let (census, grid) = (self.census(&look, job.time, key).await?, grid.ok_or_else(taken_over)?);
+        let (mut left, mut at_once) = (&census[..], 1);
+        while !left.is_empty() {
+            let some = left.split_off(..at_once.min(left.len())).expect("there are as many");
+            let times = TimeSet::from_iter(some.iter().map(|it| it.1)).hull().unwrap_or(job.time);
+            let (mut first, mut most) = (grid.bucket(times.first).first, 1);
+            while first <= times.last {
+                let last = first.saturating_add(grid.width.saturating_mul(PIECE_BUCKETS) - 1);
+                let time = TimeRange { first, last: grid.bucket(last.min(times.last)).last };
+                let values = key.map(|key| (key, [&some[0].0, &some[some.len() - 1].0]));
+                most = most.max(self.store_piece(job, time, values).await?);
+                first = time.last + 1;
+            }
+            at_once = (at_once * PIECE_ROWS / most).clamp(1, 16 * at_once);
+        }
+        cluster.change(Change::Upkeep(Upkeep::Finish(self.id, job.number))).await
+    }
+
+    /// The values of a key among the raw rows of some time, in order, each with the times of its rows. Without a key, there is one for all.
+    async fn census(
+        &self,
+        look: &Look,
+        time: TimeRange,
+        key: Option<GroupKey>,
+    ) -> Result<Vec<(ScalarValue, TimeRange)>> {
+        let raw = &look.raw.table_as_of(look.snapshot.stamp);
+        let (table, at) = (sql_name(raw), column_name(raw, raw.time));
+        let (value, by) = match key.and_then(|it| it.tag) {
+            Some(tag) => (column_name(raw, tag), "GROUP BY 1 ORDER BY 1"),
+            None => ("0".into(), ""),
+        };
+        let sql = format!(
+            "SELECT {value}, min({at}), max({at}) FROM {table} WHERE {at} BETWEEN $1 AND $2 {by}"
+        );
+        let ends = [time.first, time.last];
+        let ends = ends.map(|it| ScalarValue::TimestampMicrosecond(Some(it), Some("+00:00".into())));
+        let answer = self.engine.run(&Query::new(&sql), ends.into(), &look.settings()).await?;
+        let value = |row: Vec<ScalarValue>| {
+            use ScalarValue::TimestampMicrosecond as Time;
+            let [value, Time(first, _), Time(last, _)] = &row[..] else { return None };
+            Some((value.clone(), TimeRange { first: (*first)?, last: (*last)? }))
+        };
+        Ok(rows_of(answer).await?.into_iter().filter_map(value).collect())
+    }
+
+    /// Stores the groups of some buckets whose key lies between two values, and returns how many there are.
+    async fn store_piece(
+        &self,
+        job: Job,
+        time: TimeRange,
+        values: Option<(GroupKey, [&ScalarValue; 2])>,
+    ) -> Result<usize> {
+        let look = self.look_for(job).await?;
+        let table = &look.snapshot.catalog.tables[&self.id].table_as_of(look.snapshot.stamp);
+        let keys = table.continuous().iter().flat_map(|it| it.keys.clone()).collect::<Vec<_>>();
+        // A tag is never null, and has at most 4 KiB.
+        let hidden = keys.iter().filter(|it| it.tag.is_none()).map(|key| {
+            format!(", coalesce('=' || CAST({} AS text), '')", column_name(table, key.column))
+        });
+        let mut sql = format!("SELECT *{} FROM {}", String::from_iter(hidden), sql_name(table));
+        let mut parameters = Vec::new();
+        if let Some((key, values)) = values {
+            sql += &format!(" WHERE {} BETWEEN $1 AND $2", column_name(table, key.column));
+            parameters.extend(values.map(ScalarValue::clone));
+        }
+        let aggregate_part = Some((self.id, AggregatePart::Computed(time)));
+        let settings = Settings { aggregate_part, ..look.settings() };
+        let answer = self.engine.run(&Query::new(&sql), parameters, &settings).await?;
+        let target = (&look.snapshot, self.id, table);
+        store_buckets(&**self.engine.cluster(), self.loads.reservation(), target, answer).await
+    }
+}
+
+impl Look {
+    fn settings(&self) -> Settings {
+        let (snapshot, distribute) = (Some(self.snapshot.id()), Distribute::Off);
+        // Nobody will ask for the same again.
+        Settings { snapshot, distribute, plan_cache: false, tiles: false, ..Settings::default() }
+    }
+
+    /// Best is one by which the raw table is sharded, so that a piece reads few partitions.
+    fn key_to_cut_by(&self) -> Option<GroupKey> {
+        let keys = &self.aggregate.continuous()?.keys;
+        let mut tags = self.raw.table.shard_by.iter().chain(&self.raw.table.tags);
+        tags.find_map(|&tag| keys.iter().find(|it| it.tag == Some(tag))).copied()
+    }
+}
+
+fn taken_over() -> Error {
+    ErrorKind::Conflict.error("the buckets have been written or stored by others")
+}
+
+/// A table's name, as a query writes it.
+pub(crate) fn sql_name(table: &Table) -> String {
+    format!("{}.{}", quote_name(table.schema()), quote_name(table.own_name()))
+}
+
+fn column_name(table: &Table, at: usize) -> String {
+    quote_name(&table.declared_at(at).expect("the columns of a key are never dropped").name).to_string()
+}
+
+/// All of a short answer.
+pub(crate) async fn rows_of(mut answer: Answer) -> Result<Vec<Vec<ScalarValue>>> {
+    let mut rows = Vec::new();
+    while let Some(batch) = answer.batches.try_next().await? {
+        for row in 0..batch.num_rows() {
+            let values = batch.columns().iter().map(|it| ScalarValue::try_from_array(it, row));
+            rows.push(values.collect::<Result<_, _>>().map_err(from_datafusion)?);
+        }
+    }
+    Ok(rows)
+}

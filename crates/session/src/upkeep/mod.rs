@@ -1,0 +1,66 @@
+//! Stores the buckets of continuous aggregates, in the background.
+//!
+//! No answer depends on this, since a query computes whichever buckets are not [held](trefoil_model::Holdings). It
+//! makes queries cheap, and lets raw rows expire. So it waits until a bucket's late rows are likely to have come.
+//! One of the catalog's voters does it. If two believe that they should, the catalog keeps them apart.
+
+mod filler;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_cluster::{Cluster, Snapshot};
+use trefoil_model::{Table, TimeRange, TimeSet};
+use trefoil_query::Engine;
+use trefoil_sql::failure::contain;
+
+pub(crate) use self::filler::{Filler, rows_of, sql_name};
+use crate::Budget;
+
+const ROUND: Duration = Duration::from_secs(2);
+/// How long after its end a bucket is stored.
+const SETTLING: Duration = Duration::from_secs(600);
+/// How long one that was reopened, or that a job has left unfinished, waits. That bounds what corrections can cost.
+const PAUSE: Duration = Duration::from_secs(300);
+/// The same if its raw rows are waiting to expire.
+const URGENT_PAUSE: Duration = Duration::from_secs(3);
+/// How long one aggregate is worked on before the next has its turn.
+const TURN: Duration = Duration::from_secs(30);
+
+/// Runs for as long as its node does.
+pub async fn keep_aggregates(engine: Arc<Engine>, loads: Budget) -> Infallible {
+    let cluster = engine.cluster();
+    loop {
+        tokio::time::sleep(ROUND).await;
+        for (&id, entry) in &cluster.catalog().tables {
+            if entry.table.continuous().is_some_and(|it| it.is_following)
+                && is_in_charge(&**cluster, id.0 as usize)
+                && let Err(error) = contain(Filler::new(&engine, &loads, id).fill(due, TURN)).await
+            {
+                tracing::warn!("cannot store buckets of \"{}\" yet: {error}", entry.table.name);
+            }
+        }
+    }
+}
+
+/// Whether this is the first voter that answers, counting from an aggregate's own place among them.
+fn is_in_charge(cluster: &dyn Cluster, place: usize) -> bool {
+    let voters = &cluster.catalog().voters;
+    let in_turn = voters.iter().cycle().skip(place % voters.len().max(1)).take(voters.len());
+    let me = cluster.node();
+    in_turn.map(|it| it.node).find(|&it| it == me || !cluster.is_suspect(it)) == Some(me)
+}
+
+/// The buckets that should be stored now.
+fn due(aggregate: &Table, snapshot: &Snapshot) -> Option<TimeSet> {
+    let Snapshot { stamp, catalog } = snapshot;
+    let (holdings, raw) = (&aggregate.continuous()?.holdings, catalog.raw_table_of(aggregate, *stamp)?);
+    let waiting = |end: i64, pause| {
+        let before = holdings.buckets_within(TimeRange { last: end - 1, ..TimeRange::default() });
+        holdings.waiting_since(stamp.minus(pause)).intersect(&before)
+    };
+    let settled = waiting(snapshot.now() - SETTLING.as_micros() as i64, PAUSE);
+    let expiring = waiting(catalog.accepted_times(&raw.table, *stamp).first, URGENT_PAUSE);
+    Some(settled.iter().chain(expiring.iter()).collect())
+}

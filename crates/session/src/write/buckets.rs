@@ -1,0 +1,66 @@
+//! Writes a continuous aggregate's own rows. No client is behind them, and they need not be saved all or nothing.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::TryStreamExt;
+use trefoil_cluster::{Answer, Cluster, Snapshot};
+use trefoil_model::{Assignment, Gathered, OnConflict, PART_BYTES, Result, Rows, Table, TableId};
+use trefoil_scalar::{TimeStyle, Zone};
+use trefoil_sql::failure::from_arrow;
+use trefoil_sql::off_the_reactor;
+
+use super::Reservation;
+use super::conform::conform;
+use super::declared::Rules;
+use super::ingest::batch_bytes;
+
+/// Saves an answer that has all of a table's stored columns, and was computed at a snapshot. Returns the number of its rows.
+pub(crate) async fn store_buckets(
+    cluster: &dyn Cluster,
+    mut memory: Reservation,
+    (snapshot, id, table): (&Snapshot, TableId, &Arc<Table>),
+    mut answer: Answer,
+) -> Result<usize> {
+    let (mut batches, mut bytes, mut saved) = (Vec::new(), 0, 0);
+    loop {
+        let batch = answer.batches.try_next().await?;
+        let has_ended = batch.is_none();
+        bytes += batch.as_ref().map_or(0, batch_bytes);
+        batches.extend(batch.filter(|it| it.num_rows() > 0));
+        if !batches.is_empty() && (has_ended || bytes > PART_BYTES) {
+            memory.grow_to(bytes).await?;
+            let rows = off_the_reactor(bytes, || gathered(&batches, table, snapshot))?;
+            saved += cluster.write(snapshot, id, rows).await?.rows;
+            (batches, bytes) = Default::default();
+            memory.release();
+        }
+        if has_ended {
+            return Ok(saved);
+        }
+    }
+}
+
+fn gathered(batches: &[RecordBatch], table: &Arc<Table>, snapshot: &Snapshot) -> Result<Gathered> {
+    let style = TimeStyle { zone: Zone::UTC, order: Default::default() };
+    let rules = Rules::of(table, style);
+    let stored = |batch: &RecordBatch| {
+        let column = |(at, array)| {
+            let array = rules.as_ref().map_or(Ok(Arc::clone(array)), |it| it.array(at, array));
+            let array = array.and_then(|it| conform(&it, table, at, style));
+            Ok((&table.columns[at].name, array.map_err(|(_, error)| error)?))
+        };
+        let columns: Result<Vec<_>> = batch.columns().iter().enumerate().map(column).collect();
+        RecordBatch::try_from_iter(columns?).map_err(from_arrow)
+    };
+    let batches: Result<Vec<_>> = batches.iter().map(stored).collect();
+    let mut rows = Rows::from_batches(table, &batches?)?;
+    // Its leader tells by this stamp whether the job still had the buckets.
+    let assignments = table.values.iter().map(|_| Assignment::New).collect();
+    rows.on_conflict = OnConflict::UpdateAsRead(snapshot.stamp, assignments);
+    if rows.is_one_part() {
+        return Ok(rows.into());
+    }
+    let mut all = Gathered::default();
+    all.push(table, &rows).map(|()| all)
+}

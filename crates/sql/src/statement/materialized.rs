@@ -1,0 +1,196 @@
+//! The statements about materialized views, and TimescaleDB's functions for continuous aggregates and retention.
+
+use std::time::Duration;
+
+use trefoil_model::{ErrorKind, Result, TableChanges, TableDefinition, cut_name};
+
+use super::objects::{query_and_ending, unsupported};
+use super::query::Allowance;
+use super::{Alteration, Definition, Noun, TableName, definition, table_name};
+use crate::lexer::{Lexer, Token};
+use crate::{Query, literal};
+
+const POLICIES: &[&str] = &[
+    "add_continuous_aggregate_policy",
+    "remove_continuous_aggregate_policy",
+    "add_retention_policy",
+    "remove_retention_policy",
+];
+/// They only allow TimescaleDB to give older answers, or say how it stores them.
+const MOOT_OPTIONS: [&str; 5] =
+    ["materialized_only", "create_group_indexes", "finalized", "compress", "enable_columnstore"];
+
+/// What such a statement does.
+#[derive(Clone, Debug)]
+pub enum Materialization {
+    /// `CREATE MATERIALIZED VIEW`.
+    Create(Box<NewMaterializedView>),
+    /// `REFRESH MATERIALIZED VIEW`, and whether that is `WITH DATA`.
+    Refresh(bool),
+    /// `CALL refresh_continuous_aggregate`, with a query for the start and the end of its time.
+    Store(Query),
+    /// `SELECT` of a function that adds or removes a policy.
+    Policy {
+        /// Its name.
+        function: &'static str,
+        /// The retention that it sets, if it is about that.
+        retention: Option<Option<Duration>>,
+    },
+}
+
+/// What follows the name in a `CREATE MATERIALIZED VIEW`.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "fields are named after their SQL")]
+pub struct NewMaterializedView {
+    pub if_not_exists: bool,
+    /// The names of its first columns.
+    pub columns: Vec<String>,
+    pub is_continuous: bool,
+    pub options: TableDefinition,
+    pub query: Query,
+    pub with_data: bool,
+}
+
+/// Parses what follows a statement's first word, if it is one of these.
+pub(super) fn parse(
+    verb: &str,
+    lexer: &mut Lexer,
+    allowance: &mut Allowance,
+) -> Result<Option<Definition>> {
+    let (name, action) = match verb {
+        "create" if lexer.keywords("materialized view") => create(lexer, allowance)?,
+        "refresh" if lexer.keywords("materialized view") => {
+            lexer.keywords("concurrently");
+            let name = table_name(lexer)?;
+            let with_data = lexer.any_of(&["with data", "with no data"]) != Some("with no data");
+            (name, Materialization::Refresh(with_data))
+        }
+        "call" if lexer.keywords("refresh_continuous_aggregate") => {
+            let [name, start, end] =
+                arguments(lexer, ["continuous_aggregate", "window_start", "window_end"])?;
+            let time = |text: &str| match Lexer::new(text).keywords("interval") {
+                true => format!("now() - ({text})"),
+                false => format!("CAST(({text}) AS timestamptz)"),
+            };
+            let query = format!("SELECT {} AS first, {} AS last", time(start), time(end));
+            (relation(name)?, Materialization::Store(allowance.parse(&query)?))
+        }
+        "select" if let Some(function) = policy(lexer) => {
+            let (name, retention) = match function {
+                "add_retention_policy" => {
+                    let [name, after] = arguments(lexer, ["relation", "drop_after"])?;
+                    (name, Some(Some(literal::duration(&constant(after, "interval")?, "s")?)))
+                }
+                "remove_retention_policy" => (arguments(lexer, ["relation"])?[0], Some(None)),
+                _ => (arguments(lexer, ["continuous_aggregate"])?[0], None),
+            };
+            (relation(name)?, Materialization::Policy { function, retention })
+        }
+        "alter" => return moot_alteration(lexer),
+        _ => return Ok(None),
+    };
+    Ok(Some(Definition::Materialize { name, action }))
+}
+
+fn create(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<(TableName, Materialization)> {
+    let if_not_exists = lexer.keywords("if not exists");
+    let name = table_name(lexer)?;
+    let columns = match lexer.peek()? {
+        Token::Symbol(b'(') => lexer.group(|lexer| Ok(cut_name(&lexer.name()?).to_owned()))?,
+        _ => Vec::new(),
+    };
+    let (mut options, mut is_continuous) = (TableDefinition::default(), false);
+    definition::options_and(lexer, &mut options, |lexer, options| {
+        match timescale_option(lexer)? {
+            Some((name, value)) if name == "continuous" => is_continuous = literal::boolean(&value)?,
+            Some((name, value)) if name == "chunk_interval" => {
+                options.time_window = Some(literal::duration(&value, "s")?);
+            }
+            Some((name, _)) => check_is_moot(&name)?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    })?;
+    lexer.expect_keywords("as")?;
+    let (query, with_data) = match query_and_ending(lexer)? {
+        (text, None | Some("with data")) => (allowance.parse(text)?, true),
+        (text, Some("with no data")) => (allowance.parse(text)?, false),
+        (_, Some(ending)) => return Err(unsupported(&ending.to_uppercase())),
+    };
+    let view =
+        NewMaterializedView { if_not_exists, columns, is_continuous, options, query, with_data };
+    Ok((name, Materialization::Create(view.into())))
+}
+
+/// `ALTER MATERIALIZED VIEW name SET (timescaledb....)`, which changes nothing.
+fn moot_alteration(lexer: &mut Lexer) -> Result<Option<Definition>> {
+    let ahead = &mut { *lexer };
+    let name = ahead.keywords("materialized view").then(|| table_name(ahead)).transpose()?;
+    let Some(name) = name.filter(|_| ahead.keywords("set")) else { return Ok(None) };
+    let Ok(options) = ahead.group(timescale_option) else { return Ok(None) };
+    options.iter().flatten().try_for_each(|(name, _)| check_is_moot(name))?;
+    *lexer = *ahead;
+    let alterations = vec![Alteration::Options(TableChanges::default())];
+    Ok(Some(Definition::Alter { noun: Noun::MaterializedView, name, if_exists: false, alterations }))
+}
+
+/// Reads `timescaledb.name = value`, if that comes next.
+fn timescale_option(lexer: &mut Lexer) -> Result<Option<(String, String)>> {
+    if lexer.any_of(&["timescaledb", "tsdb"]).is_none() {
+        return Ok(None);
+    }
+    let name = lexer.expect_symbol(b'.').and_then(|()| lexer.name())?;
+    Ok(Some((name, if lexer.symbol(b'=') { lexer.value()? } else { "true".into() })))
+}
+
+fn check_is_moot(option: &str) -> Result<()> {
+    match MOOT_OPTIONS.contains(&option) {
+        true => Ok(()),
+        false => Err(unsupported(&format!("setting timescaledb.{} here", cut_name(option)))),
+    }
+}
+
+/// Reads the name of a function for policies, if it is being called.
+fn policy(lexer: &mut Lexer) -> Option<&'static str> {
+    let mut ahead = *lexer;
+    let Token::Word(word) = ahead.next().ok()? else { return None };
+    let function = POLICIES.iter().find(|it| word.eq_ignore_ascii_case(it))?;
+    (ahead.peek() == Ok(Token::Symbol(b'('))).then(|| *lexer = ahead).map(|()| *function)
+}
+
+/// The texts of a call's first arguments, which have these names. Any others are passed over.
+fn arguments<'a, const N: usize>(lexer: &mut Lexer<'a>, names: [&str; N]) -> Result<[&'a str; N]> {
+    let given = lexer.group(|lexer| {
+        let mut ahead = *lexer;
+        let name = ahead.name().ok().filter(|_| ahead.operator(&[("=>", ()), (":=", ())]).is_some());
+        name.iter().for_each(|_| *lexer = ahead);
+        Ok((name, lexer.list_item()?))
+    })?;
+    let mut texts = [""; N];
+    for (at, name) in names.into_iter().enumerate() {
+        let named = given.iter().find(|it| it.0.as_deref() == Some(name));
+        let missing = || ErrorKind::UndefinedFunction.error(format!("argument {name} is missing"));
+        texts[at] = named.or(given.get(at).filter(|it| it.0.is_none())).ok_or_else(missing)?.1;
+    }
+    Ok(texts)
+}
+
+/// The text of a literal, which may be marked as of a type.
+fn constant(argument: &str, ty: &str) -> Result<String> {
+    let lexer = &mut Lexer::new(argument);
+    lexer.keywords(ty);
+    let start = *lexer;
+    let Token::Text(text) = lexer.next()? else {
+        return Err(start.expected("a text in single quotes"));
+    };
+    if lexer.operator(&[("::", ())]).is_some() {
+        lexer.expect_keywords(ty)?;
+    }
+    lexer.expect_end().map(|()| text.into_owned())
+}
+
+fn relation(argument: &str) -> Result<TableName> {
+    let text = constant(argument, "regclass")?;
+    let lexer = &mut Lexer::new(&text);
+    table_name(lexer).and_then(|name| lexer.expect_end().map(|()| name))
+}
