@@ -351,6 +351,7 @@ impl Catalog {
             restoring: None,
             columns_added: Vec::new(),
             former_declarations: Vec::new(),
+            copy_of: None,
         };
         Ok(Arc::make_mut(self.tables.entry(entry.id).or_insert(entry.into())))
     }

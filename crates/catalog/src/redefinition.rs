@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId,
-    cut_name, full_name,
+    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId, cut_name,
+    full_name,
 };
 
 use crate::{Catalog, TableEntry};
@@ -41,8 +41,8 @@ pub enum Redefinition {
     /// Keeps a view on the tables that these names meant when its text was read. Until it is committed,
     /// others do not see it, and so rename and drop tables without regard to it.
     Tie(TableId, Vec<(String, TableId)>),
-    /// Takes away a materialized view, which must still have this definition, for a refreshed copy that is shown next.
-    Supersede(TableId, Arc<Table>),
+    /// Takes away a materialized view, which must still have this definition, for the refreshed copy with the second id, which is shown next.
+    Supersede(TableId, Arc<Table>, TableId),
 }
 
 impl Redefinition {
@@ -52,7 +52,7 @@ impl Redefinition {
             Self::Show { table, .. }
             | Self::Drop(table)
             | Self::Edit(table, _)
-            | Self::Supersede(table, _)
+            | Self::Supersede(table, ..)
             | Self::Tie(table, _) => Some(*table),
             Self::CreateSchema(_) | Self::DropSchema(_) => None,
         }
@@ -131,10 +131,11 @@ impl Catalog {
         };
         match change {
             Redefinition::Show { table: id, .. } => check_sources(table(id)?.query()),
-            Redefinition::Supersede(id, expected) => {
+            Redefinition::Supersede(id, expected, _) => {
                 let entry = self.tables.get(id).filter(|it| it.dropped.is_none());
                 entry.filter(|it| it.table == *expected).map(drop).ok_or_else(|| {
-                    let message = format!("\"{}\" was refreshed or changed meanwhile", expected.name);
+                    let message =
+                        format!("\"{}\" was refreshed or changed meanwhile", expected.name);
                     ErrorKind::Conflict.error(message).with_hint("Run the statement again.")
                 })
             }
@@ -151,12 +152,11 @@ impl Catalog {
                     let is_gone = |at| entry.table.declared_at(at).is_none();
                     let read = view.query().into_iter().flat_map(|it| &it.sources);
                     let mut used = read.filter(|it| it.table == name).flat_map(|it| &it.used);
-                    entry.name_at(stamp).is_some() && !used.any(|&at| is_gone(at))
+                    !used.any(|&at| is_gone(at))
                 };
-                match sources
-                    .iter()
-                    .find(|(name, id)| !self.tables.get(id).is_some_and(|it| is_whole(name, it)))
-                {
+                match sources.iter().find(|(name, id)| {
+                    !self.tied_to(*id, stamp).is_some_and(|it| is_whole(name, it))
+                }) {
                     Some((name, _)) => Err(ErrorKind::UndefinedTable.error(format!(
                         "table \"{name}\", or a column of it, was dropped meanwhile"
                     ))),
@@ -188,11 +188,14 @@ impl Catalog {
                     *dropped = Some(dropped.map_or(stamp, |earlier| earlier.min(stamp)));
                 }
             }
-            Redefinition::Supersede(table, _) => {
+            Redefinition::Supersede(table, _, copy) => {
                 self.make_one(stamp, &Redefinition::Drop(*table))?;
                 // Only snapshots can still want it.
                 let entry = Arc::make_mut(self.table_mut(*table)?);
                 Arc::make_mut(&mut entry.table).trash_retention = Some(Stamp::HORIZON_LAG);
+                let first = entry.first_id();
+                Arc::make_mut(self.tables.get_mut(copy).ok_or_else(was_lost)?).copy_of =
+                    Some(first);
             }
             Redefinition::Edit(table, edit) => self.edit(stamp, *table, edit)?,
             Redefinition::CreateSchema(name) => {
@@ -204,11 +207,17 @@ impl Catalog {
         Ok(())
     }
 
+    /// The table that has this [first id](TableEntry::first_id) at `stamp`.
+    fn tied_to(&self, id: TableId, stamp: Stamp) -> Option<&Arc<TableEntry>> {
+        let own = self.tables.get(&id).filter(|it| it.name_at(stamp).is_some());
+        own.or_else(|| self.tables_at(stamp).find(|it| it.copy_of == Some(id)))
+    }
+
     fn tie(&mut self, stamp: Stamp, id: TableId, sources: &[(String, TableId)]) -> Result<()> {
         let before = self.tables.get(&id).ok_or_else(was_lost)?.table.clone();
         let after = following(&before, |old| {
             let (_, table) = sources.iter().find(|it| it.0 == old)?;
-            let name = self.tables.get(table).and_then(|it| it.name_at(stamp));
+            let name = self.tied_to(*table, stamp).and_then(|it| it.name_at(stamp));
             Some(name.map_or_else(|| format!("{old} (dropped)"), Into::into))
         });
         if after.declaration != before.declaration {
@@ -236,6 +245,11 @@ impl Catalog {
 }
 
 impl TableEntry {
+    /// Its id, or that which it had before it was ever refreshed.
+    pub fn first_id(&self) -> TableId {
+        self.copy_of.unwrap_or(self.id)
+    }
+
     /// Gives it another definition, and keeps what earlier snapshots need of the last one.
     pub(crate) fn redefine(&mut self, stamp: Stamp, table: Table) {
         let before = std::mem::replace(&mut self.table, table.into());

@@ -125,6 +125,9 @@ pub struct TableEntry {
     /// The declarations that it has lately had, oldest first, each with the stamp at which it was replaced.
     #[serde(default, deserialize_with = "since_15")]
     pub former_declarations: Vec<(Stamp, Arc<trefoil_model::Declaration>)>,
+    /// If it is a materialized view that has been refreshed, the id that it was created with.
+    #[serde(default, deserialize_with = "since_15")]
+    pub copy_of: Option<TableId>,
 }
 
 /// The partitions of one table for one span of time.

@@ -187,7 +187,10 @@ impl Catalog {
 
 impl Trash {
     /// The times of the windows that expired at just this stamp.
-    pub(crate) fn expired_at(&self, stamp: Stamp) -> impl Iterator<Item = trefoil_model::TimeRange> {
+    pub(crate) fn expired_at(
+        &self,
+        stamp: Stamp,
+    ) -> impl Iterator<Item = trefoil_model::TimeRange> {
         self.windows.values().filter(move |it| it.at == stamp).map(|it| it.window.time)
     }
 

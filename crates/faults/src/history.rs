@@ -34,6 +34,8 @@ pub enum Event {
     Fault(Fault),
     Changed(crate::changes::Sent),
     Looked(crate::changes::Looked),
+    Did(crate::derived::Done),
+    Saw(crate::derived::Sight),
     /// A node ended, or logged a panic, without being made to.
     Died {
         node: usize,

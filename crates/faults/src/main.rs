@@ -6,6 +6,7 @@
 
 mod changes;
 mod check;
+mod derived;
 mod health;
 mod history;
 mod lanes;
@@ -51,6 +52,10 @@ struct Options {
     /// Also delete rows and alter a table, with one more client on each node and a table of their own
     #[arg(long)]
     changes: bool,
+
+    /// Also use a continuous aggregate, ordinary tables, updates, views and transactions, likewise
+    #[arg(long)]
+    derived: bool,
 
     /// How long to go on for
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
@@ -201,6 +206,9 @@ async fn load(
     let mut clients = workload.start().await?;
     if options.changes {
         workload.start_changers(&mut clients, options.patience).await?;
+    }
+    if options.derived {
+        workload.start_derivers(&mut clients, options.patience).await?;
     }
     faults.await?;
     workload.stop(clients).await?;

@@ -79,7 +79,8 @@ pub async fn serve(
     let shared = Shared { engine, logins, loads, messages };
     let flight = flight::serve(shared.clone(), listeners.flight, Handle::current());
     let flight = AbortOnDropHandle::new(intake.spawn(flight));
-    let upkeep = trefoil_session::keep_aggregates(shared.engine.clone(), Budget::clone(&shared.loads));
+    let upkeep =
+        trefoil_session::keep_aggregates(shared.engine.clone(), Budget::clone(&shared.loads));
     let _upkeep = AbortOnDropHandle::new(tokio::spawn(upkeep));
     tokio::select! {
         never = postgres::serve(shared.clone(), shared.listen(listeners.postgres)?) => match never {},

@@ -101,7 +101,8 @@ impl Holdings {
     /// The buckets that a query reads as they are stored, and those that it computes.
     pub fn stored_and_computed(&self) -> (TimeSet, TimeSet) {
         let (held, finals) = (self.held(), self.finals());
-        let avoids = |times: &TimeSet, gap: TimeRange| TimeSet::from(gap).intersect(times).is_empty();
+        let avoids =
+            |times: &TimeSet, gap: TimeRange| TimeSet::from(gap).intersect(times).is_empty();
         let computed = self.live().without(&held).coarsened(1, |gap| avoids(&held, gap));
         let computed = computed.coarsened(MAX_COMPUTED, |gap| avoids(&finals, gap));
         (held.without(&computed), computed)

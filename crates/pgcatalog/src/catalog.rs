@@ -195,7 +195,10 @@ impl Relation {
 
     /// A table's options, each as `name=value` and as `CREATE TABLE` would take it.
     pub fn options(&self) -> Option<Vec<String>> {
-        let table = self.table.as_ref().filter(|_| matches!(self.kind, Kind::Table | Kind::Materialized))?;
+        let table = self
+            .table
+            .as_ref()
+            .filter(|_| matches!(self.kind, Kind::Table | Kind::Materialized))?;
         let table =
             (table.declaration.kind == TableKind::Readings).then(|| table.clone().as_written())?;
         let names = |columns: &[usize]| {

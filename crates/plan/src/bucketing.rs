@@ -38,7 +38,8 @@ pub fn of(plan: &LogicalPlan, planner: &Planner) -> Result<Bucketing> {
     let ([aggregate], TableKind::Readings) = (&aggregates[..], &table.declaration.kind) else {
         return Err(needs_buckets());
     };
-    let outputs = Vec::from_iter(plan.schema().columns().into_iter().map(|it| origin(it.into(), plan)));
+    let outputs =
+        Vec::from_iter(plan.schema().columns().into_iter().map(|it| origin(it.into(), plan)));
     let (mut buckets, mut keys) = (None, Vec::new());
     for (key, own) in aggregate.group_expr.iter().zip(aggregate.schema.columns()) {
         if matches!(key, Expr::GroupingSet(_)) {
@@ -98,9 +99,9 @@ fn check(expr: &Expr, schema: &DFSchema, planner: &Planner) -> Result<()> {
     use Expr::{Exists, InSubquery, ScalarFunction, ScalarSubquery, SetComparison};
     if has(&|it| matches!(it, Exists(_) | InSubquery(_) | ScalarSubquery(_) | SetComparison(_))) {
         Err(refusal("with a subquery"))
-    } else if has(&|it| {
-        matches!(it, ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable)
-    }) {
+    } else if has(
+        &|it| matches!(it, ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable),
+    ) {
         Err(refusal("with a function such as now() or random()"))
     } else if has(&|it| depends_on_zone(it, schema, planner)) {
         Err(refusal("that depends on a time zone")
@@ -116,13 +117,13 @@ fn depends_on_zone(expr: &Expr, schema: &DFSchema, planner: &Planner) -> bool {
             || matches!(ty, DataType::List(item) if is_zoned(item.data_type()))
     }
     let zoned = |it: &Expr| it.get_type(schema).is_ok_and(|ty| is_zoned(&ty));
-    let has_no_days = |it| {
-        matches!(value_of(it, planner), Some(ScalarValue::IntervalMonthDayNano(Some(it))) if it.months == 0 && it.days == 0)
-    };
-    let is_epoch = |it| value_of(it, planner).is_some_and(|it| it.to_string().eq_ignore_ascii_case("epoch"));
+    let has_no_days = |it| matches!(value_of(it, planner), Some(ScalarValue::IntervalMonthDayNano(Some(it))) if it.months == 0 && it.days == 0);
+    let is_epoch =
+        |it| value_of(it, planner).is_some_and(|it| it.to_string().eq_ignore_ascii_case("epoch"));
     match (expr, called(expr)) {
         (Expr::Cast(cast), _) => {
-            zoned(expr) != zoned(&cast.expr) && cast.expr.as_literal().is_none_or(|it| !it.is_null())
+            zoned(expr) != zoned(&cast.expr)
+                && cast.expr.as_literal().is_none_or(|it| !it.is_null())
         }
         (_, None) => false,
         (_, Some(("time_bucket" | "date_bin", [_, _, rest @ ..]))) => {

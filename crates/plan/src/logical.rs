@@ -30,7 +30,8 @@ use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, TableId, View, ViewSource,
+    AggregatePart, Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, TableId, View,
+    ViewSource,
 };
 use trefoil_pgcatalog::{DATABASE, is_catalog_relation};
 use trefoil_scan::states::ZoneStates;

@@ -202,7 +202,8 @@ impl Engine {
         let order = Order::Query(query.text.clone(), settings.clone().into(), task);
         let place = self.workers.place().await?;
         let mut job = self.workers.start(place, order, Some(statement.into())).await?;
-        let Some(Report::Described { parameters, columns, tables, sources, bucketing }) = job.next().await?
+        let Some(Report::Described { parameters, columns, tables, sources, bucketing }) =
+            job.next().await?
         else {
             return Err(out_of_turn());
         };
@@ -210,8 +211,12 @@ impl Engine {
         let parameters = worker::decode_schema(&parameters)?;
         let parameters = parameters.fields().iter().map(|it| it.data_type().clone()).collect();
         let sources = if declaration.is_none() { sources } else { Vec::new() };
-        let prepared =
-            PreparedQuery { parameters, schema: worker::decode_schema(&columns)?, sources, bucketing };
+        let prepared = PreparedQuery {
+            parameters,
+            schema: worker::decode_schema(&columns)?,
+            sources,
+            bucketing,
+        };
         if let Some((declaration, tables)) = declaration.zip(tables) {
             self.plans.describe(declaration, tables, &prepared);
         }

@@ -40,7 +40,8 @@ impl Session {
         let is_update = !statement.assignments.is_empty();
         let settings = &Box::pin(self.settings_to_modify(statement, &parameters)).await?;
         if !is_update
-            && let Some(outcome) = self.delete_series(statement, parameters.clone(), settings).await?
+            && let Some(outcome) =
+                self.delete_series(statement, parameters.clone(), settings).await?
         {
             return Ok(outcome);
         }
@@ -81,7 +82,8 @@ impl Session {
             plan_cache: false,
             ..settings.clone()
         };
-        let live = self.engine.run(&statement.rows, parameters.into(), &of(AggregatePart::Live)).await?;
+        let live =
+            self.engine.run(&statement.rows, parameters.into(), &of(AggregatePart::Live)).await?;
         if live.batches.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await? {
             let name = &entry.table.name;
             return Err(ErrorKind::WrongObjectType
@@ -156,8 +158,7 @@ impl Session {
         let noun = settings.aggregate_part.map_or(Noun::Table, |_| Noun::MaterializedView);
         let entry = self.find_as(&snapshot, &delete.table, Some(noun))?;
         let (id, table) = (entry.id, &entry.table);
-        let settings =
-            Settings { snapshot: Some(snapshot.id()), ..settings.clone() };
+        let settings = Settings { snapshot: Some(snapshot.id()), ..settings.clone() };
 
         let (mut rows, is_exact) =
             self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;

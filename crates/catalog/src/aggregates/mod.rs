@@ -72,7 +72,8 @@ impl Catalog {
             false => it.switched < stamp,
         };
         self.followers(table).any(|it| !agrees(it.1)).then(|| {
-            let closed = Vec::from_iter(self.aggregates_of(table).map(|it| it.1.closed_among(times)));
+            let closed =
+                Vec::from_iter(self.aggregates_of(table).map(|it| it.1.closed_among(times)));
             closed.iter().flat_map(TimeSet::iter).collect()
         })
     }
@@ -176,7 +177,9 @@ impl Catalog {
     }
 
     fn change_aggregate(&mut self, id: TableId, change: impl FnOnce(&Self, &mut Continuous)) {
-        let Some(before) = self.tables.get(&id).and_then(|it| it.table.continuous()) else { return };
+        let Some(before) = self.tables.get(&id).and_then(|it| it.table.continuous()) else {
+            return;
+        };
         let mut after = before.clone();
         change(self, &mut after);
         if after != *before
@@ -193,7 +196,8 @@ impl TableEntry {
     pub(crate) fn date_holdings(&self, then: &mut Arc<Table>, stamp: Stamp) {
         let Some(Continuous { holdings, .. }) = self.table.continuous() else { return };
         let is_former = !Arc::ptr_eq(&then.declaration, &self.table.declaration);
-        if let Some(holdings) = holdings.as_of(stamp).or_else(|| is_former.then(|| holdings.clone()))
+        if let Some(holdings) =
+            holdings.as_of(stamp).or_else(|| is_former.then(|| holdings.clone()))
             && let Some(aggregate) = Arc::make_mut(then).continuous_mut()
         {
             aggregate.holdings = holdings;

@@ -5,6 +5,7 @@
 mod answers;
 mod calls;
 mod changes;
+mod derived;
 mod power_cuts;
 mod recoveries;
 mod retries;
@@ -50,6 +51,8 @@ pub enum Violation {
     WrongRows,
     /// A statement said that it had written or deleted more rows than it had, or fewer.
     WrongCount,
+    /// A bucket of a continuous aggregate differs from its raw rows.
+    StaleAggregate,
     UndocumentedError,
     BadInputAccepted,
     /// A request failed while another node was being restarted gracefully.
@@ -91,6 +94,7 @@ pub fn check(history: &[Event]) -> Report {
     retries::check(history, &mut report);
     stamps::check(history, &mut report);
     changes::check(&power_cuts::without_due_refusals(history), &mut report);
+    derived::check(history, &mut report);
     for event in history {
         let (violation, at, detail) = match event {
             Event::Died { node, at, how } => {

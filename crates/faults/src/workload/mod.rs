@@ -3,6 +3,7 @@
 mod changer;
 mod client;
 mod connection;
+mod deriver;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

@@ -1,7 +1,9 @@
 //! Finds where a write falls, for the [continuous aggregates](trefoil_model::Holdings) that must hear of it first.
 
 use trefoil_catalog::{Catalog, Change, Footprint, Partition, Upkeep};
-use trefoil_model::{ErrorKind, Expectation, OnConflict, Parts, Result, TableId, TimeRange, TimeSet};
+use trefoil_model::{
+    ErrorKind, Expectation, OnConflict, Parts, Result, TableId, TimeRange, TimeSet,
+};
 
 use super::lead::{LARGE_WRITE, Payload};
 use crate::catalog::client::CatalogClient;
@@ -45,7 +47,8 @@ fn of_rows(parts: &Parts) -> Option<Footprint> {
         let (mut times, rule) = part.times_and_rule()?;
         times.dedup();
         let times = times.into_iter().map(|time| TimeRange { first: time, last: time });
-        all.times = TimeSet::from_iter(all.times.iter().chain(times)).coarsened(MAX_RANGES, |_| true);
+        all.times =
+            TimeSet::from_iter(all.times.iter().chain(times)).coarsened(MAX_RANGES, |_| true);
         all.deletes = matches!(rule, OnConflict::DeleteAsRead(_));
         if let Some(Expectation::AsRead(stamp)) = rule.expectation() {
             all.read = Some(stamp);

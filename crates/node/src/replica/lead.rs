@@ -454,7 +454,8 @@ impl Replica {
                 taken += i64::from(payload.stamps());
                 let checked = stamped.clone().and_then(|(term, first)| {
                     payload.check(catalog)?;
-                    let fits = catalog.copy.get().check_footprint(partition.table, &footprint, first);
+                    let fits =
+                        catalog.copy.get().check_footprint(partition.table, &footprint, first);
                     fits.map(|()| (term, first)).map_err(LeaderError::Refused)
                 });
                 let append = |(term, first): (Term, Stamp)| {

@@ -209,8 +209,11 @@ impl Binder<'_> {
         let qualifier = alias.map_or(name.clone(), |alias| folded(&alias.name));
         let within = self.views.last().cloned();
         let by_position = alias.is_some_and(|alias| !alias.columns.is_empty());
-        let found =
-            self.planner.find(&reference, within.as_ref().and_then(|it| it.view()), by_position)?;
+        let found = self.planner.find(
+            &reference,
+            within.as_ref().and_then(|it| it.query()),
+            by_position,
+        )?;
         let (schema, table) = match found {
             Found::Users(entry, as_then) => {
                 let schema = reference.schema().unwrap_or(entry.table.schema()).to_owned();

@@ -25,24 +25,30 @@ impl Binder<'_> {
         let has_raw_table = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp).is_some();
         let part = self.aggregate_part.take_if(|it| it.0 == entry.id).map(|it| it.1);
         let none = TimeSet::default();
-        let (stored, computed) = match (part, materialized.continuous.as_ref().map(|it| &it.holdings)) {
-            (Some(AggregatePart::Computed(time)), _) => (none, time.into()),
-            (_, None) if materialized.is_populated => (TimeSet::all(), none),
-            (_, None) => {
-                let message =
-                    format!("materialized view \"{}\" has not been populated", entry.table.name);
-                let error = ErrorKind::NotPopulated.error(message);
-                return Err(into_datafusion(error.with_hint("Run REFRESH MATERIALIZED VIEW.")));
-            }
-            (Some(AggregatePart::Deletable), Some(holdings)) => (holdings.deletable(), none),
-            (part, Some(holdings)) => {
-                let (stored, computed) = match has_raw_table {
-                    true => holdings.stored_and_computed(),
-                    false => (holdings.held(), none),
-                };
-                (stored.without(&part.map(|_| holdings.deletable()).unwrap_or_default()), computed)
-            }
-        };
+        let (stored, computed) =
+            match (part, materialized.continuous.as_ref().map(|it| &it.holdings)) {
+                (Some(AggregatePart::Computed(time)), _) => (none, time.into()),
+                (_, None) if materialized.is_populated => (TimeSet::all(), none),
+                (_, None) => {
+                    let message = format!(
+                        "materialized view \"{}\" has not been populated",
+                        entry.table.name
+                    );
+                    let error = ErrorKind::NotPopulated.error(message);
+                    return Err(into_datafusion(error.with_hint("Run REFRESH MATERIALIZED VIEW.")));
+                }
+                (Some(AggregatePart::Deletable), Some(holdings)) => (holdings.deletable(), none),
+                (part, Some(holdings)) => {
+                    let (stored, computed) = match has_raw_table {
+                        true => holdings.stored_and_computed(),
+                        false => (holdings.held(), none),
+                    };
+                    (
+                        stored.without(&part.map(|_| holdings.deletable()).unwrap_or_default()),
+                        computed,
+                    )
+                }
+            };
 
         let mut branches = Vec::new();
         if computed.is_empty() || !stored.is_empty() {
@@ -69,7 +75,8 @@ impl Binder<'_> {
             unreachable!("a stored key begins with the time");
         };
         let at = |micros| lit(ScalarValue::TimestampMicrosecond(Some(micros), zone.clone()));
-        let outside = |gap: TimeRange| time.clone().lt(at(gap.first)).or(time.clone().gt(at(gap.last)));
+        let outside =
+            |gap: TimeRange| time.clone().lt(at(gap.first)).or(time.clone().gt(at(gap.last)));
         let mut conditions: Vec<Expr> = times.gaps().map(outside).collect();
         match times.hull() {
             None => conditions.push(lit(false)),

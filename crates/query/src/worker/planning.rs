@@ -140,7 +140,9 @@ impl Planning<'_> {
             let parameters = encode_types(&types.into_iter().map(Some).collect::<Vec<_>>())?;
             let columns = encode_schema(&columns)?;
             let (tables, sources, bucketing) = Default::default();
-            return self.report(Report::Described { parameters, columns, tables, sources, bucketing }).await;
+            return self
+                .report(Report::Described { parameters, columns, tables, sources, bucketing })
+                .await;
         }
         let Planned { mut plan, snapshot, first_uses, mut named } =
             self.plan(admitted, declared, None).await?;

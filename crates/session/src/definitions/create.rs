@@ -150,7 +150,11 @@ impl Session {
         query: &Query,
     ) -> Result<(View, Vec<(String, TableId)>, PreparedQuery)> {
         // Its names must mean the same tables here as they do to the planner.
-        let settings = Settings { snapshot: Some(snapshot.id()), plan_cache: false, ..self.variables.settings.clone() };
+        let settings = Settings {
+            snapshot: Some(snapshot.id()),
+            plan_cache: false,
+            ..self.variables.settings.clone()
+        };
         let mut prepared = self.engine.prepare(query, &[], &settings).await?;
         if !prepared.parameters.is_empty() {
             return Err(ErrorKind::InvalidQuery.error("a view cannot have parameters"));
@@ -163,7 +167,10 @@ impl Session {
         let Settings { time_zone: zone, conventions, .. } = settings;
         let (text, date_order) = (query.text.to_string(), conventions.date_order);
         let ids = Vec::from_iter(prepared.sources.iter().filter_map(|it| {
-            Some((it.table.clone(), snapshot.catalog.table_at(&it.table, snapshot.stamp)?.id))
+            Some((
+                it.table.clone(),
+                snapshot.catalog.table_at(&it.table, snapshot.stamp)?.first_id(),
+            ))
         }));
         let sources = std::mem::take(&mut prepared.sources);
         Ok((View { text, sources, zone, date_order }, ids, prepared))
@@ -203,7 +210,7 @@ impl Session {
         let stored = TableDefinition { name: str::to_owned(&name), ..Default::default() };
         let table = Table::new(stored.with_view(view, columns))?;
         let mut created = self.create_unseen(&table.moved(schema_of(&name), &name)).await?;
-        let id = created.list()[0].table().expect("it shows the view");
+        let id = created.new_table();
         created.append(vec![Redefinition::Tie(id, sources)].into());
         Ok(created)
     }

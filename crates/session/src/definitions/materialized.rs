@@ -45,7 +45,8 @@ impl Session {
         let aggregate = |this: &Self| {
             let entry = Some(this.find_as(snapshot, name, None)?);
             entry.filter(|it| it.table.continuous().is_some()).ok_or_else(|| {
-                ErrorKind::WrongObjectType.error(format!("\"{name}\" is not a continuous aggregate"))
+                ErrorKind::WrongObjectType
+                    .error(format!("\"{name}\" is not a continuous aggregate"))
             })
         };
         match action {
@@ -100,7 +101,9 @@ impl Session {
         new: &NewMaterializedView,
     ) -> Result<Option<u64>> {
         let (view, sources, prepared) = self.view_of(snapshot, &new.query).await?;
-        let tables = Vec::from_iter(sources.iter().map(|it| &*snapshot.catalog.tables[&it.1].table));
+        let tables =
+            sources.iter().filter_map(|it| snapshot.catalog.table_at(&it.0, snapshot.stamp));
+        let tables = Vec::from_iter(tables.map(|it| &*it.table));
         if schema_of(&name) == TEMPORARY || tables.iter().any(|it| it.schema() == TEMPORARY) {
             let message = "a materialized view cannot be temporary, or read what is";
             return Err(ErrorKind::Unsupported.error(message));
@@ -121,7 +124,7 @@ impl Session {
             let query = (&new.query, Vec::new(), &*self.at_held_snapshot(settings));
             rows = Some(self.fill_unseen(name, &created, query).await?);
         }
-        let id = created.list()[0].table().expect("it shows the view");
+        let id = created.new_table();
         created.append(vec![Redefinition::Tie(id, sources)].into());
         self.redefine(created).await.map(|()| rows)
     }
@@ -132,7 +135,9 @@ impl Session {
         let old = self.find_as(&snapshot, name, Some(Noun::MaterializedView))?;
         if old.table.continuous().is_some() {
             if !with_data {
-                return Err(ErrorKind::Unsupported.error("a continuous aggregate cannot be emptied"));
+                return Err(
+                    ErrorKind::Unsupported.error("a continuous aggregate cannot be emptied")
+                );
             }
             let filler = Filler::new(&self.engine, &self.loads, old.id);
             return filler.fill_now(TimeRange::default()).await;
@@ -140,8 +145,10 @@ impl Session {
         let mut copy = Table::clone(&old.table);
         let materialized = Arc::make_mut(&mut copy.declaration).materialized.iter_mut();
         materialized.for_each(|it| it.is_populated = with_data);
-        let mut changes = Uncommitted::from(vec![Redefinition::Supersede(old.id, old.table.clone())]);
-        changes.append(self.create_unseen(&copy).await?);
+        let created = self.create_unseen(&copy).await?;
+        let supersede = Redefinition::Supersede(old.id, old.table.clone(), created.new_table());
+        let mut changes = Uncommitted::from(vec![supersede]);
+        changes.append(created);
         if with_data {
             let settings = Settings {
                 aggregate_part: Some((old.id, AggregatePart::Computed(TimeRange::default()))),
@@ -173,11 +180,14 @@ fn continuous(
         }
         words.next()?;
     }
-    let (Some(Bucketing { grid, column: time, mut keys }), [raw]) = (bucketing.transpose()?, sources)
+    let (Some(Bucketing { grid, column: time, mut keys }), [raw]) =
+        (bucketing.transpose()?, sources)
     else {
         return Err(refusal("of anything but one table"));
     };
-    keys.sort_by_key(|key| raw.tags.iter().position(|&it| Some(it) == key.tag).unwrap_or(usize::MAX));
+    keys.sort_by_key(|key| {
+        raw.tags.iter().position(|&it| Some(it) == key.tag).unwrap_or(usize::MAX)
+    });
 
     let shown = columns.len();
     stored.primary_key = vec![columns[time].name.clone()];

@@ -65,7 +65,8 @@ impl Session {
                 return Box::pin(self.create_table_as(snapshot, definition, parameters)).await;
             }
             Definition::Materialize { name, action } => {
-                return Box::pin(self.materialize(snapshot, (name, action), parameters, done)).await;
+                return Box::pin(self.materialize(snapshot, (name, action), parameters, done))
+                    .await;
             }
             Definition::CreateView { name, or_replace, columns, query } => {
                 self.create_view(snapshot, name, *or_replace, columns, query).await?
@@ -86,7 +87,9 @@ impl Session {
                 self.drop_tables(snapshot, *noun, names, *if_exists, *cascade)?.into()
             }
             Definition::CreateIndex { name, columns } => {
-                let table = &self.find_as(snapshot, name, Some(Noun::Table))?.table;
+                let stored = self.find_as(snapshot, name, Some(Noun::MaterializedView));
+                let table =
+                    &stored.or_else(|_| self.find_as(snapshot, name, Some(Noun::Table)))?.table;
                 columns.iter().try_for_each(|column| table.declared_named(column).map(drop))?;
                 return Ok(done);
             }

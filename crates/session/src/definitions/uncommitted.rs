@@ -77,6 +77,11 @@ impl Uncommitted {
         self.0.iter().map(|(change, _)| change.clone()).collect()
     }
 
+    /// The first table that they show.
+    pub fn new_table(&self) -> TableId {
+        self.shown().next().expect("they create a table").0
+    }
+
     pub fn append(&mut self, later: Self) {
         self.0.extend(later.0);
     }
@@ -158,7 +163,9 @@ impl Uncommitted {
             Redefinition::Show { table, schema, name } => {
                 about("CREATE", table, Some(full_name(schema, name)))
             }
-            Redefinition::Drop(table) | Redefinition::Supersede(table, _) => about("DROP", table, None),
+            Redefinition::Drop(table) | Redefinition::Supersede(table, ..) => {
+                about("DROP", table, None)
+            }
             Redefinition::Edit(table, _) => about("ALTER", table, None),
             Redefinition::Tie(..) => None,
             Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),

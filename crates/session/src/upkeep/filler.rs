@@ -78,7 +78,8 @@ impl Filler {
         let wanted = wanted(&aggregate, &snapshot).unwrap_or_default().intersect(&retained);
         let (turn_began, mut windows) = (Instant::now(), 1);
         for mut left in Vec::from_iter(wanted.iter()) {
-            while let Some(&end) = ends.iter().filter(|&&end| end >= left.first).take(windows).last()
+            while let Some(&end) =
+                ends.iter().filter(|&&end| end >= left.first).take(windows).last()
                 && !left.is_empty()
                 && turn_began.elapsed() < turn
             {
@@ -88,7 +89,8 @@ impl Filler {
                     Err(error) if error.kind == ErrorKind::Conflict => {}
                     outcome => outcome?,
                 }
-                windows = if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
+                windows =
+                    if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
                 left.first = time.last + 1;
             }
         }
@@ -121,8 +123,10 @@ impl Filler {
         cluster.delete(cluster.count_to_delete(&look.snapshot, self.id, stale).await?).await?;
 
         let look = self.look_for(job).await?;
-        let (key, grid) = (look.key_to_cut_by(), look.aggregate.continuous().map(|it| it.holdings.grid));
-        let (census, grid) = (self.census(&look, job.time, key).await?, grid.ok_or_else(taken_over)?);
+        let (key, grid) =
+            (look.key_to_cut_by(), look.aggregate.continuous().map(|it| it.holdings.grid));
+        let (census, grid) =
+            (self.census(&look, job.time, key).await?, grid.ok_or_else(taken_over)?);
         let (mut left, mut at_once) = (&census[..], 1);
         while !left.is_empty() {
             let some = left.split_off(..at_once.min(left.len())).expect("there are as many");
@@ -157,7 +161,8 @@ impl Filler {
             "SELECT {value}, min({at}), max({at}) FROM {table} WHERE {at} BETWEEN $1 AND $2 {by}"
         );
         let ends = [time.first, time.last];
-        let ends = ends.map(|it| ScalarValue::TimestampMicrosecond(Some(it), Some("+00:00".into())));
+        let ends =
+            ends.map(|it| ScalarValue::TimestampMicrosecond(Some(it), Some("+00:00".into())));
         let answer = self.engine.run(&Query::new(&sql), ends.into(), &look.settings()).await?;
         let value = |row: Vec<ScalarValue>| {
             use ScalarValue::TimestampMicrosecond as Time;
@@ -220,7 +225,8 @@ pub(crate) fn sql_name(table: &Table) -> String {
 }
 
 fn column_name(table: &Table, at: usize) -> String {
-    quote_name(&table.declared_at(at).expect("the columns of a key are never dropped").name).to_string()
+    quote_name(&table.declared_at(at).expect("the columns of a key are never dropped").name)
+        .to_string()
 }
 
 /// All of a short answer.

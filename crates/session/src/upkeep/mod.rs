@@ -55,7 +55,8 @@ fn is_in_charge(cluster: &dyn Cluster, place: usize) -> bool {
 /// The buckets that should be stored now.
 fn due(aggregate: &Table, snapshot: &Snapshot) -> Option<TimeSet> {
     let Snapshot { stamp, catalog } = snapshot;
-    let (holdings, raw) = (&aggregate.continuous()?.holdings, catalog.raw_table_of(aggregate, *stamp)?);
+    let (holdings, raw) =
+        (&aggregate.continuous()?.holdings, catalog.raw_table_of(aggregate, *stamp)?);
     let waiting = |end: i64, pause| {
         let before = holdings.buckets_within(TimeRange { last: end - 1, ..TimeRange::default() });
         holdings.waiting_since(stamp.minus(pause)).intersect(&before)

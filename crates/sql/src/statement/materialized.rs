@@ -102,7 +102,9 @@ fn create(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<(TableName, Ma
     let (mut options, mut is_continuous) = (TableDefinition::default(), false);
     definition::options_and(lexer, &mut options, |lexer, options| {
         match timescale_option(lexer)? {
-            Some((name, value)) if name == "continuous" => is_continuous = literal::boolean(&value)?,
+            Some((name, value)) if name == "continuous" => {
+                is_continuous = literal::boolean(&value)?
+            }
             Some((name, value)) if name == "chunk_interval" => {
                 options.time_window = Some(literal::duration(&value, "s")?);
             }
@@ -131,7 +133,12 @@ fn moot_alteration(lexer: &mut Lexer) -> Result<Option<Definition>> {
     options.iter().flatten().try_for_each(|(name, _)| check_is_moot(name))?;
     *lexer = *ahead;
     let alterations = vec![Alteration::Options(TableChanges::default())];
-    Ok(Some(Definition::Alter { noun: Noun::MaterializedView, name, if_exists: false, alterations }))
+    Ok(Some(Definition::Alter {
+        noun: Noun::MaterializedView,
+        name,
+        if_exists: false,
+        alterations,
+    }))
 }
 
 /// Reads `timescaledb.name = value`, if that comes next.
@@ -162,7 +169,8 @@ fn policy(lexer: &mut Lexer) -> Option<&'static str> {
 fn arguments<'a, const N: usize>(lexer: &mut Lexer<'a>, names: [&str; N]) -> Result<[&'a str; N]> {
     let given = lexer.group(|lexer| {
         let mut ahead = *lexer;
-        let name = ahead.name().ok().filter(|_| ahead.operator(&[("=>", ()), (":=", ())]).is_some());
+        let name =
+            ahead.name().ok().filter(|_| ahead.operator(&[("=>", ()), (":=", ())]).is_some());
         name.iter().for_each(|_| *lexer = ahead);
         Ok((name, lexer.list_item()?))
     })?;

@@ -115,7 +115,12 @@ impl Command {
     pub fn creates(&self) -> bool {
         use Definition::{CreateTableAs, CreateView, Materialize};
         match self {
-            Self::Define(it) => matches!(**it, CreateTableAs { .. } | CreateView { .. } | Materialize { action: Materialization::Create(_), .. }),
+            Self::Define(it) => matches!(
+                **it,
+                CreateTableAs { .. }
+                    | CreateView { .. }
+                    | Materialize { action: Materialization::Create(_), .. }
+            ),
             other => matches!(other, Self::CreateTable { .. }),
         }
     }

@@ -108,7 +108,9 @@ impl Definition {
     /// The function that it calls, if it is written as a `SELECT`.
     pub fn function(&self) -> Option<&'static str> {
         match *self {
-            Self::Materialize { action: Materialization::Policy { function, .. }, .. } => Some(function),
+            Self::Materialize { action: Materialization::Policy { function, .. }, .. } => {
+                Some(function)
+            }
             _ => None,
         }
     }
@@ -116,7 +118,9 @@ impl Definition {
     /// The same statement, running another query.
     pub(super) fn with_query(&self, other: Query) -> Self {
         let mut changed = self.clone();
-        if let Self::CreateTableAs { query, .. } | Self::Materialize { action: Materialization::Store(query), .. } = &mut changed {
+        if let Self::CreateTableAs { query, .. }
+        | Self::Materialize { action: Materialization::Store(query), .. } = &mut changed
+        {
             *query = other;
         }
         changed
@@ -211,7 +215,8 @@ fn create(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Option<Command
     let is_temporary = lexer.any_of(&["temporary", "temp"]).is_some();
     // That only allows PostgreSQL to lose the rows.
     lexer.keywords("unlogged");
-    let Some(noun) = noun(lexer).filter(|&it| it == Noun::View || it == Noun::Table && !or_replace) else {
+    let Some(noun) = noun(lexer).filter(|&it| it == Noun::View || it == Noun::Table && !or_replace)
+    else {
         return Ok(None);
     };
     let if_not_exists = noun == Noun::Table && lexer.keywords("if not exists");
@@ -247,7 +252,9 @@ fn create(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Option<Command
 }
 
 /// Reads the rest of a statement, which is a query and perhaps some words after it.
-pub(super) fn query_and_ending<'a>(lexer: &mut Lexer<'a>) -> Result<(&'a str, Option<&'static str>)> {
+pub(super) fn query_and_ending<'a>(
+    lexer: &mut Lexer<'a>,
+) -> Result<(&'a str, Option<&'static str>)> {
     const ENDINGS: &[&str] = &[
         "with data",
         "with no data",

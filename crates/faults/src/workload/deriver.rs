@@ -1,0 +1,131 @@
+//! The clients of `--derived`. Each keeps to one node, and [acts and looks](crate::derived) in turn.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::{Connection, PIN_LIFE, RETRY_PAUSE, Workload};
+use crate::derived::{Act, Done, Sight, Subject, Tally, create};
+use crate::history::{Call, Event, Failure, Question, SECOND, Snapshot};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+struct Shared {
+    workload: Arc<Workload>,
+    schema: String,
+    subjects: Vec<Subject>,
+    serial: AtomicU64,
+    /// The stamps of earlier looks at the buckets.
+    pins: Mutex<Vec<(Instant, i64)>>,
+}
+
+struct Deriver {
+    shared: Arc<Shared>,
+    node: usize,
+    connection: Option<Connection>,
+}
+
+impl Workload {
+    /// Creates their tables, and starts one on each node. When the workload stops, each looks at everything once more.
+    pub async fn start_derivers(
+        self: &Arc<Self>,
+        clients: &mut JoinSet<Result<()>>,
+        patience: Duration,
+    ) -> Result<()> {
+        let schema = format!("derived_{}", chrono::Utc::now().timestamp());
+        let failed = |it: Failure| anyhow!("cannot create the derived tables: {}", it.message);
+        let connection = Connection::open(&self.url(1), patience).await.map_err(failed)?;
+        for statement in create(&schema, self.nodes()) {
+            connection.query(&statement).await.map_err(failed)?;
+        }
+        let tallies = [Tally::Aggregated, Tally::Updated, Tally::Keyless].map(Subject::Tally);
+        let others = self.nodes().flat_map(|node| [Subject::Swapped(node), Subject::Buckets]);
+        let (subjects, pins) = (others.chain(tallies).collect(), Mutex::default());
+        let shared =
+            Arc::new(Shared { workload: self.clone(), schema, subjects, serial: 1.into(), pins });
+        for node in self.nodes() {
+            let rng = SmallRng::seed_from_u64(self.seed ^ (node as u64) << 32);
+            clients.spawn(
+                Deriver { shared: shared.clone(), node, connection: None }.run(rng, patience),
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Deriver {
+    async fn run(mut self, mut rng: SmallRng, patience: Duration) -> Result<()> {
+        let Shared { workload, subjects, serial, pins, .. } = &*self.shared.clone();
+        let recorder = &workload.recorder;
+        while !workload.stopping() {
+            let serial = serial.fetch_add(1, Relaxed);
+            let act = Act::choose(self.node, (recorder.now() / SECOND) as u32, serial, &mut rng);
+            let sql = act.sql(serial, &mut rng);
+            if let Some((connection, start)) = self.begin(Snapshot::Fresh).await {
+                let reply = connection.execute(&sql).await;
+                let call = self.end(connection, start, reply.as_ref().err());
+                recorder.record(&Event::Did(Done { act, rows: reply.unwrap_or(0), call }))?;
+            }
+            pins.lock().retain(|(taken, _)| taken.elapsed() < PIN_LIFE);
+            let pin = pins.lock().choose(&mut rng).map(|it| Snapshot::Pinned(it.1));
+            if let Some(pin) = pin.filter(|_| rng.random_ratio(1, 4)) {
+                self.look(Subject::Buckets, pin).await?;
+            }
+            self.look(*subjects.choose(&mut rng).expect("there are some"), Snapshot::Fresh).await?;
+            sleep(Duration::from_millis(rng.random_range(0..100))).await;
+        }
+        for &subject in subjects {
+            let deadline = Instant::now() + patience;
+            while !self.look(subject, Snapshot::Fresh).await? {
+                if Instant::now() > deadline {
+                    let detail = format!("node {} answers no look at {subject:?}", self.node);
+                    return recorder.record(&Event::Stuck { at: recorder.now(), detail });
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether it was answered.
+    async fn look(&mut self, subject: Subject, snapshot: Snapshot) -> Result<bool> {
+        let Some((connection, start)) = self.begin(snapshot).await else { return Ok(false) };
+        let reply = connection.query(&subject.sql()).await;
+        let call = self.end(connection, start, reply.as_ref().err());
+        let rows = reply.iter().flatten().map(|row| (0..row.len()).map(|at| row.get(at)).collect());
+        let rows = Vec::from_iter(rows);
+        let sight =
+            Sight::of(subject, &rows, call).with_context(|| format!("{subject:?} is {rows:?}"))?;
+        if let (Some(stamp), Subject::Buckets, Snapshot::Fresh) = (sight.stamp, subject, snapshot) {
+            self.shared.pins.lock().push((Instant::now(), stamp));
+        }
+        self.shared.workload.recorder.record(&Event::Saw(sight)).map(|()| reply.is_ok())
+    }
+
+    /// Begins a call, unless nothing can be sent.
+    async fn begin(&mut self, snapshot: Snapshot) -> Option<(Connection, u64)> {
+        let Shared { workload, schema, .. } = &*self.shared;
+        if self.connection.is_none() {
+            let connection = Connection::open(&workload.url(self.node), CALL_TIMEOUT).await.ok()?;
+            connection.query(&format!("SET search_path = {schema}")).await.ok()?;
+            self.connection = Some(connection);
+        }
+        let mut connection = self.connection.take()?;
+        connection.prepare_for(&Question { snapshot, ..Question::default() }).await.ok()?;
+        Some((connection, workload.recorder.now()))
+    }
+
+    fn end(&mut self, connection: Connection, start: u64, failure: Option<&Failure>) -> Call {
+        self.connection = failure.is_none_or(|it| it.code.is_some()).then_some(connection);
+        let (end, failure) = (self.shared.workload.recorder.now(), failure.cloned());
+        Call { node: self.node, start, end, failure, ..Call::default() }
+    }
+}
