@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import beside, panels, rules, trial
+from differential import aggregates, beside, panels, rules, trial
 from differential.table import LAYOUTS
 from harness import eventually, listing, wait_until
 
@@ -73,6 +73,15 @@ def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, 
     counts = outcome.counts
     assert counts["queries beside PostgreSQL: equal"] > 0.95 * beside.StructureTrial.QUERIES
     assert counts["queries that return rows"] > 0.75 * beside.StructureTrial.QUERIES
+
+
+def test_continuous_aggregates_give_the_oracles_answer_whichever_buckets_are_stored(unstarted):
+    cluster = trial.start(unstarted())
+    outcome = aggregates.AggregateTrial([node.url for node in cluster.nodes], seed=1).run()
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+    assert outcome.counts["queries that return rows"] > 0.6 * aggregates.AggregateTrial.QUERIES
+    assert outcome.counts["aggregates read with stored buckets"] > 0.3 * aggregates.AggregateTrial.QUERIES
 
 
 def test_shapes_that_mislead_an_optimiser_give_postgresqls_answer_and_delete_its_rows(unstarted):

@@ -33,7 +33,7 @@ def create(db, query=STATISTICS, options="", window="25 minutes"):
 
 def rows(db, query):
     """As text, which tells all floats apart."""
-    return sorted(map(repr, db.execute(query).fetchall()))
+    return sorted(repr(tuple(row)) for row in db.execute(query))
 
 
 def assert_current(db, query=STATISTICS, table="r"):
@@ -148,7 +148,7 @@ def test_rows_that_come_back_from_the_trash_count_again_and_purged_ones_are_not_
 
     before = rows(db, "TABLE ten")
     expire(db)
-    db.execute("PURGE WINDOWS OF r")
+    db.execute("PURGE TRASH OF r")
     db.execute("ALTER TABLE r RESET (retention)")
     assert refusal(db, late) == "22008"
     store(db)

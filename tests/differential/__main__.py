@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
-from . import beside, expressions, panels, rules, trial
+from . import aggregates, beside, expressions, panels, rules, trial
 
 #: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
 TRIALS_IN_A_CLUSTER = 4
@@ -29,12 +29,14 @@ def main():
     parser.add_argument("--only-rules", action="store_true", help="only shapes that mislead an optimiser")
     parser.add_argument("--only-expressions", action="store_true", help="only scalar expressions")
     parser.add_argument("--only-deletes", action="store_true", help="only DELETEs by such shapes")
+    parser.add_argument("--only-aggregates", action="store_true", help="only continuous aggregates")
     options = parser.parse_args()
 
     sizes = {
         panels.PanelTrial: panels.QUERIES_IN_A_TRIAL,
         panels.GeneralPanelTrial: panels.QUERIES_IN_A_TRIAL,
         panels.NestedPanelTrial: panels.QUERIES_IN_A_TRIAL,
+        aggregates.AggregateTrial: aggregates.AggregateTrial.QUERIES,
         trial.Trial: trial.QUERIES_IN_A_TRIAL,
         beside.StructureTrial: beside.StructureTrial.QUERIES,
         rules.RuleTrial: rules.RuleTrial.QUERIES,
@@ -45,6 +47,7 @@ def main():
     only += [rules.RuleTrial] * options.only_rules
     only += [expressions.ExpressionTrial] * options.only_expressions
     only += [rules.DeleteTrial] * options.only_deletes
+    only += [aggregates.AggregateTrial] * options.only_aggregates
     kinds = only or list(sizes)
     sizes[rules.DeleteTrial] = rules.DeleteTrial.QUERIES
     each = sum(sizes[kind] for kind in kinds)

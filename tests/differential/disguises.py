@@ -4,20 +4,37 @@ from random import Random
 
 import psycopg
 
-from .table import Table
+from .table import LAYOUTS, Table, moment
 
-KINDS = ["view", "copy"]
+KINDS = ["view", "copy", "aggregate"]
+
+
+def continuous(bucket: str) -> str:
+    """The options of a continuous aggregate that can be read by a trial's layouts."""
+    return f"WITH (timescaledb.continuous, layouts = '{', '.join(f'{it} ({bucket})' for it in LAYOUTS)}')"
 
 
 def make(connection: psycopg.Connection, table: Table) -> None:
-    """Makes the schemas, and a view of the table."""
+    """Makes the schemas, a view of the table, and a view of an aggregate with a group for each row."""
     for kind in KINDS:
         connection.execute(f"CREATE SCHEMA {table.name}_{kind}")
     connection.execute(f"CREATE VIEW {table.name}_view.{table.name} AS TABLE {table.name}")
+    columns = [it.name if it in table.key else f"first({it.name}, time) AS {it.name}" for it in table.declared]
+    schema, key = f"{table.name}_aggregate", ", ".join(it.name for it in table.key)
+    connection.execute(
+        f"CREATE MATERIALIZED VIEW {schema}.groups {continuous('bucket')} AS "
+        f"SELECT time_bucket('{table.span // 9 + 1} microseconds', time) AS bucket, {', '.join(columns)} "
+        f"FROM {table.name} GROUP BY 1, {key}; CREATE VIEW {schema}.{table.name} AS "
+        f"SELECT {', '.join(it.name for it in table.declared)} FROM {schema}.groups"
+    )
 
 
 def copy(connection: psycopg.Connection, table: Table) -> None:
-    """Replaces the copy, which has no key, and whose columns have been dropped and renamed."""
+    """Replaces the copy, which has no key, and whose columns have been dropped and renamed.
+
+    Also stores the earlier half of the aggregate."""
+    middle = moment(table.times[len(table.times) // 2])
+    connection.execute(f"CALL refresh_continuous_aggregate('{table.name}_aggregate.groups', NULL, %s)", [middle])
     name, columns = f"{table.name}_copy.{table.name}", [it.name for it in table.declared]
     # Each is stored under the name of the one before it.
     stored = ["gone", *columns[:-1]]

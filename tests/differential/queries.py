@@ -47,6 +47,23 @@ def generate(random, table, stamp, zone):
     return bound(text, maker, select.ordered)
 
 
+def bucketed(random, table):
+    """An aggregate of the table by buckets of one width and by other keys, and the name of its first column."""
+    maker = _Maker(random, table, table.times[-1], "UTC")
+    source = maker.stored(conditions=(0, 0, 1))
+    time = source.columns[table.declared.index(table.time)]
+    width = max(1, table.span // random.choice([2, 7, 40]))
+    keys = [Expr(either(f"date_bin('{width} microseconds', {time}, timestamptz '1960-01-01 00:00Z')",
+        f"make_timestamptz(epoch_us({time}) - (epoch_us({time}) + 315619200000000) % {width})"), "time")]
+    keys += [maker.expression([column]) for column in maker.some(source.columns, 0, 3)]
+    calls = [maker.aggregate(source.columns, source.rows, True) for _ in range(random.randint(1, 4))]
+    items, columns = maker.listed([*map(as_group, keys), *calls])
+    sql = f"SELECT {items} FROM {source} GROUP BY {commas(range(1, len(keys) + 1))}"
+    if maker.chance(0.15):
+        sql += f" HAVING {maker.test([maker.aggregate(source.columns, source.rows)])}"
+    return bound(sql, maker, False), columns[0]
+
+
 def bound(text, maker, ordered):
     """The query that `text` is, with those of the maker's parameters that it uses."""
     sql, oracle_sql = ours(text), theirs(text)

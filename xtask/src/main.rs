@@ -55,6 +55,7 @@ const OTHER_FAULT_RUNS: &[&str] = &[
     "--seed 5 --duration 1s \
      --faults replace-disks,misplace-disk,restart-container,restore-stopped",
     "--seed 6 --duration 1s --changes --faults kill,isolate,wipe,lose-replies",
+    "--seed 9 --duration 40s --derived --faults kill,kill-all,pause,isolate,wipe,lose-replies",
     "--seed 7 --duration 1s --faults resume",
     "--seed 8 --duration 1s --nodes 6 --faults lose-zone",
     "--seed 4 --duration 1s --nodes 4 --faults restore,recover,readdress",

@@ -8,12 +8,14 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::history::Call;
+use crate::history::{Call, Snapshot};
 
 /// The rows of each generation of a swapped table.
 pub const SWAPPED_ROWS: u64 = 20;
 /// The keys of `tickets`, which are there from the start.
 const TICKETS: u32 = 5000;
+/// What a table without a key is sorted by.
+const HIDDEN_TIME: &str = "trefoil_row";
 const STATISTICS: &str = "SELECT time_bucket('3 seconds', time) AS bucket, site, count(*) AS n, \
     avg(value) AS mean, stddev(value) AS deviation, max(value) AS most FROM raw GROUP BY 1, 2";
 
@@ -63,6 +65,7 @@ pub struct Done {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sight {
     pub subject: Subject,
+    pub snapshot: Snapshot,
     pub stamp: Option<i64>,
     /// A tally. Or the rows and the least and the greatest generation, of the view and then of the materialized view.
     pub numbers: Vec<u64>,
@@ -74,27 +77,38 @@ pub struct Sight {
 
 /// The statements that make everything, in a schema of its own.
 pub fn create(schema: &str, nodes: impl Iterator<Item = usize>) -> Vec<String> {
+    let [by_bucket, by_key, by_row] = ["bucket", "k", HIDDEN_TIME].map(layouts);
     let shared = [
         format!("CREATE SCHEMA {schema}; SET search_path = {schema}"),
         "CREATE TABLE raw (time timestamptz, site int, serial bigint, value float8, \
          PRIMARY KEY (time, site, serial)) WITH (shards = 2, time_window = '5 s', retention = '15 s')"
             .into(),
-        format!("CREATE MATERIALIZED VIEW statistics WITH (timescaledb.continuous, shards = 2) AS {STATISTICS}"),
-        "CREATE TABLE counter (k int PRIMARY KEY, n bigint); INSERT INTO counter VALUES (0, 0)".into(),
-        "CREATE TABLE notes (note text); CREATE TABLE claims (k int PRIMARY KEY, owner bigint)".into(),
-        "CREATE TABLE tickets (k int PRIMARY KEY, number int)".into(),
+        format!("CREATE MATERIALIZED VIEW statistics WITH (timescaledb.continuous, shards = 2, {by_bucket}) AS {STATISTICS}"),
+        format!("CREATE TABLE counter (k int PRIMARY KEY, n bigint) WITH ({by_key})"),
+        format!("CREATE TABLE notes (note text) WITH ({by_row})"),
+        format!("CREATE TABLE claims (k int PRIMARY KEY, owner bigint) WITH ({by_key})"),
+        format!("CREATE TABLE tickets (k int PRIMARY KEY, number int) WITH ({by_key})"),
         format!("INSERT INTO tickets SELECT n, n FROM generate_series(0, {TICKETS}) n"),
+        "INSERT INTO counter VALUES (0, 0)".into(),
     ];
     let own = nodes.map(|node| {
-        let copy = format!("CREATE MATERIALIZED VIEW copy_{node} AS TABLE view_{node}");
+        let copy =
+            format!("CREATE MATERIALIZED VIEW copy_{node} WITH ({by_row}) AS TABLE view_{node}");
         format!("{}; {copy}", next_generation(node, 0))
     });
     shared.into_iter().chain(own).collect()
 }
 
+/// A cluster counts as whole only if each partition has three layouts.
+fn layouts(column: &str) -> String {
+    format!("layouts = 'one ({column}), two ({column}), three ({column})'")
+}
+
 fn next_generation(node: usize, generation: u64) -> String {
+    let layouts = layouts(HIDDEN_TIME);
     format!(
-        "CREATE TABLE next_{node} AS SELECT {generation} AS generation FROM generate_series(1, {SWAPPED_ROWS}); \
+        "CREATE TABLE next_{node} WITH ({layouts}) AS \
+         SELECT {generation} AS generation FROM generate_series(1, {SWAPPED_ROWS}); \
          CREATE OR REPLACE VIEW view_{node} AS TABLE next_{node}; DROP TABLE IF EXISTS table_{node}; \
          ALTER TABLE next_{node} RENAME TO table_{node}"
     )
@@ -178,7 +192,12 @@ impl Subject {
 
 impl Sight {
     /// `None` if a row makes no sense.
-    pub fn of(subject: Subject, rows: &[Vec<Option<&str>>], call: Call) -> Option<Self> {
+    pub fn of(
+        subject: Subject,
+        snapshot: Snapshot,
+        rows: &[Vec<Option<&str>>],
+        call: Call,
+    ) -> Option<Self> {
         let (mut stamp, mut numbers) = (None, Vec::new());
         let mut sides = [BTreeMap::<i64, Vec<&str>>::new(), BTreeMap::new()];
         for row in rows {
@@ -199,6 +218,6 @@ impl Sight {
             (bucket, rows.join("; "))
         };
         let [aggregate, raw] = sides.map(|side| side.into_iter().map(joined).collect());
-        Some(Self { subject, stamp, numbers, aggregate, raw, call })
+        Some(Self { subject, snapshot, stamp, numbers, aggregate, raw, call })
     }
 }

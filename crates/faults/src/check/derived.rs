@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use super::recoveries::SNAPSHOT_TOO_OLD;
 use super::{Report, Violation};
-use crate::derived::{Act, Done, SWAPPED_ROWS, Sight, Subject};
-use crate::history::{Call, Event, Outcome, Recovery};
+use crate::derived::{Act, Done, Race, SWAPPED_ROWS, Sight, Subject};
+use crate::history::{Call, Event, Outcome, Recovery, Snapshot};
 
 const READ_ERRORS: &[&str] = &["57P03", "53000"];
 /// A row may pass out of the retention while its statement waits, and an update may keep meeting others.
 const WRITE_ERRORS: &[&str] = &["57P03", "53000", "53100", "40003", "22008", CONFLICT];
 const CONFLICT: &str = "40001";
+const DUPLICATE_KEY: &str = "23505";
 const NEEDED: [&str; 6] = [
     "derived: Raise saved",
     "derived: Race saved",
@@ -20,38 +22,27 @@ const NEEDED: [&str; 6] = [
 ];
 
 pub fn check(history: &[Event], report: &mut Report) {
-    let (mut acts, mut sights, mut recoveries) = (Vec::new(), Vec::new(), Vec::new());
+    let recoveries = Vec::from_iter(history.iter().filter_map(|event| match event {
+        Event::ForcedRecovery(recovery) => Some(recovery),
+        _ => None,
+    }));
+    let (mut acts, mut sights) = (Vec::new(), Vec::new());
     for (line, event) in (1..).zip(history) {
-        let (call, errors) = match event {
-            Event::Did(done) => (&acts.push_mut(done).call, WRITE_ERRORS),
-            Event::Saw(sight) => (&sights.push_mut((line, sight)).1.call, READ_ERRORS),
-            Event::ForcedRecovery(recovery) => {
-                recoveries.push(recovery);
-                continue;
+        let (call, errors, due) = match event {
+            Event::Did(done @ Done { act, call, .. }) => {
+                acts.push(done);
+                let is_claim = matches!(act, Act::Race(Race::InsertKey, _));
+                (call, WRITE_ERRORS, is_claim.then_some(DUPLICATE_KEY))
+            }
+            Event::Saw(sight @ Sight { snapshot, call, .. }) => {
+                sights.push((line, sight));
+                let has_ended =
+                    *snapshot != Snapshot::Fresh && recoveries.iter().any(|it| it.start < call.end);
+                (call, READ_ERRORS, has_ended.then_some(SNAPSHOT_TOO_OLD))
             }
             _ => continue,
         };
-        if code_of(call).is_some_and(|code| !errors.contains(&code)) {
-            report
-                .add(Violation::UndocumentedError, format_args!("line {line}: {:?}", call.failure));
-        }
-    }
-    if acts.is_empty() {
-        return;
-    }
-    let is_kept = |it: &Done| {
-        let may_lose = |by: &&Recovery| by.may_lose(&it.call, [Recovery::OTHER_TABLES].into_iter());
-        it.call.outcome() == Outcome::Saved && !recoveries.iter().any(may_lose)
-    };
-    acts.retain(|it| it.call.outcome() != Outcome::Refused && code_of(&it.call) != Some(CONFLICT));
-
-    let mut winners = BTreeMap::new();
-    for done in acts.iter().filter(|it| is_kept(it)) {
-        let kind = format!("{:?}", done.act);
-        count(report, &format!("{} saved", kind.split('(').next().unwrap_or_default()), 1);
-        if let (Act::Race(race, number), 1..) = (done.act, done.rows)
-            && winners.insert((race, number), ()).is_some()
-        {
+        if code_of(call).is_some_and(|code| !errors.contains(&code) && Some(code) != due) {
             report.add(Violation::WrongCount, format_args!("{race:?} of {number} succeeded twice"));
         }
     }
@@ -120,7 +111,7 @@ fn code_of(call: &Call) -> Option<&str> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::derived::{Race, Tally};
+    use crate::derived::Tally;
 
     #[test]
     fn each_wrong_sight_is_found() {
@@ -129,7 +120,15 @@ mod tests {
         let saw = |subject, numbers: &[u64], stored: &str| {
             let rows = |last: &str| vec![(0, "a".into()), (3, last.into())];
             let (numbers, aggregate, raw) = (numbers.into(), rows(stored), rows("b"));
-            Event::Saw(Sight { subject, stamp: Some(1), numbers, aggregate, raw, call: call(5) })
+            Event::Saw(Sight {
+                subject,
+                snapshot: Snapshot::Fresh,
+                stamp: Some(1),
+                numbers,
+                aggregate,
+                raw,
+                call: call(5),
+            })
         };
         let (tally, claim) = (Subject::Tally(Tally::Aggregated), Act::Race(Race::InsertKey, 1));
         for (event, expected) in [

@@ -94,7 +94,7 @@ pub fn check(history: &[Event]) -> Report {
     retries::check(history, &mut report);
     stamps::check(history, &mut report);
     changes::check(&power_cuts::without_due_refusals(history), &mut report);
-    derived::check(history, &mut report);
+    derived::check(&power_cuts::without_due_refusals(history), &mut report);
     for event in history {
         let (violation, at, detail) = match event {
             Event::Died { node, at, how } => {

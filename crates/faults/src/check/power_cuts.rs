@@ -10,6 +10,7 @@ fn query(event: &Event) -> Option<(Snapshot, Option<i64>, &Call)> {
     match event {
         Event::Read(read) => Some((read.question.snapshot, read.answer.stamp, &read.call)),
         Event::Looked(looked) => Some((looked.look.snapshot, looked.stamp, &looked.call)),
+        Event::Saw(sight) => Some((sight.snapshot, sight.stamp, &sight.call)),
         _ => None,
     }
 }

@@ -102,8 +102,8 @@ impl Deriver {
         let call = self.end(connection, start, reply.as_ref().err());
         let rows = reply.iter().flatten().map(|row| (0..row.len()).map(|at| row.get(at)).collect());
         let rows = Vec::from_iter(rows);
-        let sight =
-            Sight::of(subject, &rows, call).with_context(|| format!("{subject:?} is {rows:?}"))?;
+        let sight = Sight::of(subject, snapshot, &rows, call)
+            .with_context(|| format!("{subject:?} is {rows:?}"))?;
         if let (Some(stamp), Subject::Buckets, Snapshot::Fresh) = (sight.stamp, subject, snapshot) {
             self.shared.pins.lock().push((Instant::now(), stamp));
         }
