@@ -148,7 +148,7 @@ def test_rows_that_come_back_from_the_trash_count_again_and_purged_ones_are_not_
 
     before = rows(db, "TABLE ten")
     expire(db)
-    db.execute("PURGE TRASH OF r")
+    db.execute(f"PURGE TRASH OF {db.execute('SELECT current_schema()').fetchone()[0]}.r")
     db.execute("ALTER TABLE r RESET (retention)")
     assert refusal(db, late) == "22008"
     store(db)

@@ -19,8 +19,9 @@ def make(connection: psycopg.Connection, table: Table) -> None:
     for kind in KINDS:
         connection.execute(f"CREATE SCHEMA {table.name}_{kind}")
     connection.execute(f"CREATE VIEW {table.name}_view.{table.name} AS TABLE {table.name}")
-    columns = [it.name if it in table.key else f"first({it.name}, time) AS {it.name}" for it in table.declared]
-    schema, key = f"{table.name}_aggregate", ", ".join(it.name for it in table.key)
+    keys = {it.name: it.name for it in table.tags} | {"time": "time + interval '0 s'"}
+    columns = [f"{keys.get(it.name, f'first({it.name}, time)')} AS {it.name}" for it in table.declared]
+    schema, key = f"{table.name}_aggregate", ", ".join(keys.values())
     connection.execute(
         f"CREATE MATERIALIZED VIEW {schema}.groups {continuous('bucket')} AS "
         f"SELECT time_bucket('{table.span // 9 + 1} microseconds', time) AS bucket, {', '.join(columns)} "

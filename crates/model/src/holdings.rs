@@ -216,6 +216,9 @@ impl Holdings {
 
     /// Takes note that the raw table has these windows back from its trash.
     pub fn thaw(&mut self, stamp: Stamp, windows: &TimeSet) {
+        if windows.is_empty() {
+            return;
+        }
         self.keep_former(stamp);
         self.raw.update(windows, |_| (Raw::Kept, LONG_AGO));
         self.reopen(stamp, windows);

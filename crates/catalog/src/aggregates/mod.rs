@@ -155,6 +155,11 @@ impl Catalog {
             (*source, *switched, *is_following) = Default::default();
             return holdings.forget_stamps_below(Stamp(i64::MAX));
         }
+        // Also while it is in the trash, since nothing later tells these windows from new ones.
+        if let Some(raw) = source.and_then(|id| self.tables.get(&id)) {
+            let restored = raw.trash.restored_at(stamp).filter_map(|first| raw.windows.get(&first));
+            holdings.thaw(stamp, &restored.map(|it| it.time).collect());
+        }
         let raw = self.raw_table_of(&entry.table, stamp).filter(|_| entry.dropped.is_none());
         let Some(raw) = raw else {
             if std::mem::take(is_following) {
@@ -166,11 +171,6 @@ impl Catalog {
         if !*is_following || *source != Some(raw.id) || *switched < self.barrier() {
             (*source, *switched, *is_following) = (Some(raw.id), stamp, true);
             holdings.start_over(stamp, &windows);
-        }
-        let restored = raw.trash.restored_at(stamp).filter_map(|first| raw.windows.get(&first));
-        let restored = TimeSet::from_iter(restored.map(|it| it.time));
-        if !restored.is_empty() {
-            holdings.thaw(stamp, &restored);
         }
         holdings.reopen(stamp, &entry.trash.expired_at(stamp).collect());
         holdings.follow_windows(stamp, &windows);

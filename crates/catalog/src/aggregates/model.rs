@@ -178,7 +178,7 @@ impl World {
             }
             22..24 => self.change(Change::RestoreTable { table: VIEW, name: "v".into() }),
             24 if rng.random_bool(0.3) => self.change(Change::RestoreWindows(TABLE)),
-            25..35 => {
+            25..35 if self.catalog.tables[&VIEW].dropped.is_none() => {
                 let stamp = self.stamp();
                 self.snapshots.push((stamp, vec![self.catalog.clone()]));
                 let earlier = rng.random_range(0..self.snapshots.len());

@@ -43,6 +43,25 @@ pub fn check(history: &[Event], report: &mut Report) {
             _ => continue,
         };
         if code_of(call).is_some_and(|code| !errors.contains(&code) && Some(code) != due) {
+            report.add(Violation::UndocumentedError, format_args!("line {line}: {:?}", call.failure));
+        }
+    }
+    if acts.is_empty() {
+        return;
+    }
+    let is_kept = |it: &Done| {
+        let may_lose = |by: &&Recovery| by.may_lose(&it.call, [Recovery::OTHER_TABLES].into_iter());
+        it.call.outcome() == Outcome::Saved && !recoveries.iter().any(may_lose)
+    };
+    acts.retain(|it| it.call.outcome() != Outcome::Refused && !matches!(code_of(&it.call), Some(CONFLICT | DUPLICATE_KEY)));
+
+    let mut winners = BTreeMap::new();
+    for done in acts.iter().filter(|it| is_kept(it)) {
+        let kind = format!("{:?}", done.act);
+        count(report, &format!("{} saved", kind.split('(').next().unwrap_or_default()), 1);
+        if let (Act::Race(race, number), 1..) = (done.act, done.rows)
+            && winners.insert((race, number), ()).is_some()
+        {
             report.add(Violation::WrongCount, format_args!("{race:?} of {number} succeeded twice"));
         }
     }
