@@ -15,6 +15,7 @@ mod epoch;
 #[cfg(test)]
 mod example;
 mod fork;
+mod layouts;
 mod placement;
 mod proxies;
 mod redefinition;
@@ -33,6 +34,7 @@ mod time;
 mod trash;
 mod users;
 mod watermarks;
+mod windows;
 
 pub use aggregates::{Footprint, Upkeep};
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};

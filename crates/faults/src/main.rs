@@ -57,6 +57,10 @@ struct Options {
     #[arg(long)]
     derived: bool,
 
+    /// Also keep giving the table other layouts
+    #[arg(long)]
+    layouts: bool,
+
     /// How long to go on for
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     duration: Duration,
@@ -209,6 +213,9 @@ async fn load(
     }
     if options.derived {
         workload.start_derivers(&mut clients, options.patience).await?;
+    }
+    if options.layouts {
+        clients.spawn(workload.clone().keep_changing_layouts());
     }
     faults.await?;
     workload.stop(clients).await?;

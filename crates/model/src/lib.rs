@@ -16,10 +16,12 @@ mod grouping;
 mod holdings;
 mod id;
 mod inventory;
+mod layout;
 mod materialized;
 mod name;
 mod problem;
 mod report;
+mod rights;
 mod rows;
 mod sharding;
 mod stamp;
@@ -48,12 +50,14 @@ pub use id::{
     WriteId,
 };
 pub use inventory::{InventoryItem, InventoryKind};
+pub use layout::{ColumnSet, Layout, NamedLayout};
 pub use materialized::{AggregatePart, Bucketing, Continuous, GroupKey, Materialized};
 pub use name::{MAX_NAME_BYTES, NAME_BYTES, check_name, cut_name, find_named};
 pub use problem::{Problem, Severity};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };
+pub use rights::{Grantee, Holder, Policy, Privilege, Rights, RightsEdit, Scope};
 pub use rows::{
     Assignment, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Expectation, Gathered, Keys,
     MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, Nulls, OnConflict,
@@ -63,7 +67,7 @@ pub use rows::{
 pub use sharding::{ShardKey, ShardMap};
 pub use stamp::{SnapshotId, Stamp};
 pub use table::{
-    Column, ColumnRole, ColumnType, Layout, MAX_COLUMNS, Table, TableChanges, TableDefinition,
+    Column, ColumnRole, ColumnType, MAX_COLUMNS, Table, TableChanges, TableDefinition,
 };
 pub use tag_test::{Evaluator, TagTest};
 pub use timeline::TimeSet;

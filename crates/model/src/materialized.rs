@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Grid, Holdings, Stamp, Table, TableId, TableKind, TimeRange, View};
+use crate::{Grid, Holdings, Scope, Stamp, Table, TableId, TableKind, TagSet, TimeRange, View};
 
 /// What makes a table a materialized view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,16 @@ pub enum AggregatePart {
     Deletable,
     /// All the others.
     Live,
+}
+
+impl Continuous {
+    /// The groups of just the raw rows in a scope, if no group can have others too.
+    pub fn scope_like(&self, raw: &Scope) -> Option<Scope> {
+        let own = |(&tag, set): (&usize, &TagSet)| {
+            Some((self.keys.iter().find(|it| it.tag == Some(tag))?.column, set.clone()))
+        };
+        raw.0.iter().map(|sets| sets.iter().map(own).collect()).collect::<Option<_>>().map(Scope)
+    }
 }
 
 impl Table {

@@ -15,7 +15,9 @@ use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_cluster::{Counted, Phase, Settings};
-use trefoil_model::{AggregatePart, Deletion, ErrorKind, Result, Table, Tag, stored_name};
+use trefoil_model::{
+    AggregatePart, Deletion, ErrorKind, Privilege, Result, Table, Tag, stored_name,
+};
 use trefoil_query::Running;
 use trefoil_scalar::Type;
 use trefoil_sql::Query;
@@ -72,10 +74,18 @@ impl Session {
         statement: &Modification,
         parameters: &[ScalarValue],
     ) -> Result<Settings> {
-        let settings = self.variables.settings.clone();
-        let entry = self.find_as(&self.fresh_snapshot().await?, &statement.table, None)?;
+        let (settings, snapshot) = (self.variables.settings.clone(), self.fresh_snapshot().await?);
+        let entry = self.find_as(&snapshot, &statement.table, None)?;
         if entry.table.continuous().is_none() || !statement.assignments.is_empty() {
             return check_not_materialized(&entry.table).map(|()| settings);
+        }
+        self.require_on(&entry.table, privilege_for(statement))?;
+        if let Some(raw) = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp)
+            && raw.table.declaration.rights.has_row_security
+            && self.require_on(&raw.table, Privilege::Delete)?.is_some()
+        {
+            let message = format!("permission denied: \"{}\" has row policies", raw.table.name);
+            return Err(ErrorKind::Forbidden.error(message));
         }
         let of = |part| Settings {
             aggregate_part: Some((entry.id, part)),
@@ -103,8 +113,8 @@ impl Session {
         parameters: Vec<ScalarValue>,
         settings: &Settings,
     ) -> Result<usize> {
-        let load =
-            self.load_at(self.engine.cluster().snapshot_to_write().await?, &statement.table)?;
+        let snapshot = self.engine.cluster().snapshot_to_write().await?;
+        let load = self.load_at(snapshot, &statement.table, privilege_for(statement))?;
         if settings.aggregate_part.is_none() {
             check_not_materialized(load.table())?;
         }
@@ -158,7 +168,13 @@ impl Session {
         let noun = settings.aggregate_part.map_or(Noun::Table, |_| Noun::MaterializedView);
         let entry = self.find_as(&snapshot, &delete.table, Some(noun))?;
         let (id, table) = (entry.id, &entry.table);
-        let settings = Settings { snapshot: Some(snapshot.id()), ..settings.clone() };
+        let clearance = self.cleared_settings().clearance.clone();
+        let settings = Settings { snapshot: Some(snapshot.id()), clearance, ..settings.clone() };
+        if self.require_on(table, privilege_for(delete))?.is_some()
+            || settings.clearance.scope(id).is_some()
+        {
+            return Err(ErrorKind::Unsupported.error("each row must be held against the policies"));
+        }
 
         let (mut rows, is_exact) =
             self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;
@@ -217,6 +233,14 @@ impl Session {
             *rows = Deletion::of_nothing();
         }
         Ok(())
+    }
+}
+
+fn privilege_for(statement: &Modification) -> Privilege {
+    match statement.assignments.is_empty() {
+        true if statement.is_truncate => Privilege::Truncate,
+        true => Privilege::Delete,
+        false => Privilege::Update,
     }
 }
 

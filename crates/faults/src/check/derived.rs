@@ -43,7 +43,8 @@ pub fn check(history: &[Event], report: &mut Report) {
             _ => continue,
         };
         if code_of(call).is_some_and(|code| !errors.contains(&code) && Some(code) != due) {
-            report.add(Violation::UndocumentedError, format_args!("line {line}: {:?}", call.failure));
+            report
+                .add(Violation::UndocumentedError, format_args!("line {line}: {:?}", call.failure));
         }
     }
     if acts.is_empty() {
@@ -53,7 +54,10 @@ pub fn check(history: &[Event], report: &mut Report) {
         let may_lose = |by: &&Recovery| by.may_lose(&it.call, [Recovery::OTHER_TABLES].into_iter());
         it.call.outcome() == Outcome::Saved && !recoveries.iter().any(may_lose)
     };
-    acts.retain(|it| it.call.outcome() != Outcome::Refused && !matches!(code_of(&it.call), Some(CONFLICT | DUPLICATE_KEY)));
+    acts.retain(|it| {
+        it.call.outcome() != Outcome::Refused
+            && !matches!(code_of(&it.call), Some(CONFLICT | DUPLICATE_KEY))
+    });
 
     let mut winners = BTreeMap::new();
     for done in acts.iter().filter(|it| is_kept(it)) {

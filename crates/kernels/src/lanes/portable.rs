@@ -64,6 +64,8 @@ impl Simd for Portable {
         xor32 = a ^ b,
         left32 = a << b,
         right32 = a >> b,
+        min32 = a.min(b),
+        max32 = a.max(b),
     );
 
     #[inline(always)]
@@ -120,6 +122,15 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn compress(self, mask: u16, a: Self::Wide, out: &mut [f64; LANES]) {
+        let mut len = 0;
+        for (lane, &bits) in a.iter().enumerate() {
+            out[len % LANES] = f64::from_bits(bits);
+            len += usize::from(mask >> lane & 1);
+        }
+    }
+
+    #[inline(always)]
     fn total(self, a: Self::Wide) -> f64 {
         a.into_iter().map(f64::from_bits).sum()
     }
@@ -132,6 +143,16 @@ impl Simd for Portable {
     #[inline(always)]
     fn signs(self, a: Self::Wide) -> Self::Wide {
         a.map(|bits| (bits as i64 >> 63) as u64)
+    }
+
+    #[inline(always)]
+    fn upper(self, a: Self::Wide) -> Self::Wide {
+        a.map(|bits| bits >> 32)
+    }
+
+    #[inline(always)]
+    fn integer_total(self, a: Self::Wide) -> i64 {
+        a.into_iter().fold(0, u64::wrapping_add) as i64
     }
 
     #[inline(always)]
@@ -152,6 +173,11 @@ impl Simd for Portable {
     #[inline(always)]
     fn extended(self, a: Self::Narrow) -> Self::Wide {
         a.map(|integer| i64::from(integer) as u64)
+    }
+
+    #[inline(always)]
+    fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
+        from_fn(|lane| b[lane] ^ (a[lane] ^ b[lane]) & -(by[lane] & 1))
     }
 
     #[inline(always)]

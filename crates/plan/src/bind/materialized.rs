@@ -21,6 +21,7 @@ impl Binder<'_> {
         (entry, materialized): (&Arc<TableEntry>, &Materialized),
         shown: &[(usize, String)],
     ) -> Result<Stored> {
+        self.planner.clearance.check_not_withheld(entry).map_err(into_datafusion)?;
         let snapshot = self.planner.snapshot.expect("the view was found in it");
         let has_raw_table = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp).is_some();
         let part = self.aggregate_part.take_if(|it| it.0 == entry.id).map(|it| it.1);
