@@ -36,6 +36,7 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
             "an upgrade is under way: once every node runs the new release, run FINISH UPGRADE";
         problems.push(Severity::Warning.problem("upgrade_unfinished", unfinished.to_owned()));
     }
+    problems.extend(catalog.aggregate_problems());
     problems.extend(catalog.usage().problem());
     problems.sort_by_key(|problem| problem.severity);
     problems

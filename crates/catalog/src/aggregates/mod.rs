@@ -9,10 +9,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    Continuous, ErrorKind, Holdings, Result, Stamp, Table, TableId, TableKind, TimeRange, TimeSet,
+    Continuous, ErrorKind, Holdings, Problem, Result, Severity, Stamp, Table, TableId, TableKind,
+    TimeRange, TimeSet,
 };
 
 use crate::{Catalog, TableEntry};
+
+/// An hour, in microseconds.
+const OVERDUE: i64 = 3_600_000_000;
 
 /// A change to which buckets are held.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +111,7 @@ impl Catalog {
 
     /// An aggregate that still needs a window of its raw table, because it has yet to store its buckets, or
     /// because one of those reaches into the retention and may get more rows.
-    pub fn aggregate_that_needs(
+    pub(crate) fn aggregate_that_needs(
         &self,
         raw: &TableEntry,
         window: TimeRange,
@@ -120,6 +124,23 @@ impl Catalog {
             !wanted.without(&holdings.held().without(&writable)).is_empty()
         };
         self.aggregates_of(raw.id).find(needs).map(|it| &*it.0.table)
+    }
+
+    /// The aggregates that have kept a window from expiring for an hour. Each attempt at its buckets changes the catalog.
+    pub fn aggregate_problems(&self) -> impl Iterator<Item = Problem> {
+        self.tables.values().filter_map(|raw| {
+            let oldest = raw.windows.values().next().filter(|_| raw.table.retention.is_some())?.time;
+            let view = self.aggregate_that_needs(raw, oldest, self.changed)?;
+            let end = view.continuous()?.holdings.buckets_of(&oldest.into()).hull()?.last;
+            let kept = self.accepted_times(&raw.table, self.changed).first;
+            (end.saturating_add(OVERDUE) < kept).then(|| {
+                let message = format!(
+                    "rows of \"{}\" cannot expire until \"{}\" has stored their buckets. If that lasts, a node's log says why",
+                    raw.table.name, view.name
+                );
+                Severity::Warning.problem("aggregate_behind", message)
+            })
+        })
     }
 
     pub(crate) fn keep_up(&mut self, stamp: Stamp, step: &Upkeep) {

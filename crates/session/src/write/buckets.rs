@@ -62,5 +62,5 @@ fn gathered(batches: &[RecordBatch], table: &Arc<Table>, snapshot: &Snapshot) ->
         return Ok(rows.into());
     }
     let mut all = Gathered::default();
-    all.push(table, &rows).map(|()| all)
+    all.push(&rows).map(|()| all)
 }
