@@ -91,6 +91,21 @@ def test_a_grant_opens_one_table_or_view_and_a_view_keeps_its_tables_policies(se
         secure.sql(f"REVOKE ALL ON {name} FROM {name}; GRANT SELECT ON {name}_v TO {name}")
 
 
+def test_a_stored_view_applies_its_tables_policies_or_is_refused(secure, maker):
+    name, continuous = maker.name, "WITH (timescaledb.continuous) AS SELECT time_bucket('5 minutes', time)"
+    restrict(secure, name)
+    secure.sql(f"""CREATE MATERIALIZED VIEW {name}_t {continuous}, turbine, sum(kw) AS kw FROM {name} GROUP BY 1, 2;
+        CREATE MATERIALIZED VIEW {name}_s {continuous}, site, sum(kw) AS kw FROM {name} GROUP BY 1, 2;
+        CREATE VIEW {name}_v AS TABLE {name}; CREATE MATERIALIZED VIEW {name}_m AS TABLE {name}_v;
+        CREATE VIEW {name}_w AS TABLE {name}_m; GRANT ALL ON {name}_t, {name}_s, {name}_m, {name}_w TO {name}""")
+    for _ in ["computed", "stored"]:
+        assert maker.run("postgres", f"SELECT sum(kw) FROM {name}_t") == [(2190,)]
+        for statement in [*(f"SELECT sum(kw) FROM {name}_{it}" for it in "smw"), f"DELETE FROM {name}_t"]:
+            with refused("42501"):
+                maker.run("postgres", statement)
+        secure.sql(f"REFRESH MATERIALIZED VIEW {name}_t; REFRESH MATERIALIZED VIEW {name}_s")
+
+
 def test_a_change_reaches_prepared_statements_and_pinned_snapshots_and_binds_a_reader(secure, maker):
     name, count = maker.name, f"SELECT count(*) FROM {maker.name}"
     secure.sql(f"{FLEET.format(name)}; GRANT writer TO {name}")

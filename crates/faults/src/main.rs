@@ -6,6 +6,7 @@
 
 mod changes;
 mod check;
+mod derived;
 mod health;
 mod history;
 mod lanes;
@@ -51,6 +52,10 @@ struct Options {
     /// Also delete rows and alter a table, with one more client on each node and a table of their own
     #[arg(long)]
     changes: bool,
+
+    /// Also use a continuous aggregate, ordinary tables, updates, views and transactions, likewise
+    #[arg(long)]
+    derived: bool,
 
     /// Also keep giving the table other layouts
     #[arg(long)]
@@ -205,6 +210,9 @@ async fn load(
     let mut clients = workload.start().await?;
     if options.changes {
         workload.start_changers(&mut clients, options.patience).await?;
+    }
+    if options.derived {
+        workload.start_derivers(&mut clients, options.patience).await?;
     }
     if options.layouts {
         clients.spawn(workload.clone().keep_changing_layouts());
