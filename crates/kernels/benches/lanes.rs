@@ -39,7 +39,7 @@ fn block(rng: &mut StdRng) -> Block {
             }
         }
         packer.push(&integers);
-        takes.push(Take { len: integers.len() as u32, count: integers.len() as u32 });
+        takes.push(Take { sequence: lane as u32, count: integers.len() as u32 });
     }
     packer.finish(&mut pack);
     Block { pack, takes, gaps }
@@ -68,11 +68,17 @@ fn main() {
         let (mut sequences, mut rows) = (Sequences::default(), vec![Row::default(); ROWS]);
         let (mut masks, mut counts, mut keys, mut places) =
             (vec![], vec![], vec![], Places::default());
+        let mut heads = Heads::default();
         time("unpack", &mut || {
             let mut pack = Unpacker::new(&pack).unwrap();
             let scales: [i32; LANES] = std::array::from_fn(|lane| 1 + lane as i32 % 2);
             sequences.clear();
-            assert_eq!(isa.take(&mut pack, &takes, (&scales, Float64), 0, &mut sequences), Some(0));
+            isa.read_heads(&pack, &[std::array::from_fn(|at| takes[at].count as i32)], &mut heads)
+                .unwrap();
+            assert_eq!(
+                isa.take((&mut pack, &mut heads), &takes, (&scales, Float64), 0, &mut sequences),
+                Some(0)
+            );
         });
         places.set(0, 0..ROWS as u32);
         time("place", &mut || {

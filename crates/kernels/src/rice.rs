@@ -274,14 +274,14 @@ fn choose_parameter(residuals: &[u64]) -> (Option<u32>, bool) {
 /// Goes through the sequences of a pack, reading or skipping each.
 #[derive(Clone)]
 pub struct Unpacker<'a> {
-    heads: &'a [u8],
-    widths: [u32; 2],
+    pub(crate) heads: &'a [u8],
+    pub(crate) widths: [u32; 2],
     pub(crate) unary: &'a [u8],
     pub(crate) low: &'a [u8],
     /// Positions in those three streams.
-    head_at: usize,
+    pub(crate) head_at: usize,
     pub(crate) unary_at: usize,
-    low_at: usize,
+    pub(crate) low_at: usize,
     /// The unary parts from `unary_at` on that belong to values which were skipped.
     pub(crate) skipped: usize,
     /// The residuals of the sequences so far.
@@ -300,6 +300,16 @@ pub(crate) struct Head {
 }
 
 impl Head {
+    #[inline(always)]
+    pub(crate) fn new(code: u32, width: u32, low_at: usize) -> Self {
+        Self {
+            predictor: PREDICTORS[code as usize % 4],
+            k: (code >> 2).checked_sub(1),
+            width,
+            low_at,
+        }
+    }
+
     /// How many a sequence of `len` values has.
     #[inline(always)]
     pub(crate) fn unary_parts(&self, len: usize) -> usize {
@@ -380,12 +390,12 @@ impl<'a> Unpacker<'a> {
         let word = load(self.heads, self.head_at);
         let code = (word & mask(self.widths[0])) as u32;
         let width = (word >> self.widths[0] & mask(self.widths[1])) as u32;
-        let (predictor, k) = (PREDICTORS[code as usize % 4], (code >> 2).checked_sub(1));
-        let (residuals, low_at) = (len - predictor.unpredicted(), self.low_at);
+        let head = Head::new(code, width, self.low_at);
+        let residuals = len - head.predictor.unpredicted();
         self.head_at += (self.widths[0] + self.widths[1]) as usize;
-        self.low_at += width.saturating_sub(1) as usize + residuals * k.unwrap_or(0) as usize;
+        self.low_at += width.saturating_sub(1) as usize + residuals * head.k.unwrap_or(0) as usize;
         self.residuals += residuals;
-        Head { predictor, k, width, low_at }
+        head
     }
 
     /// Gives `visit` the exceptions among some residuals, each with its position in those.

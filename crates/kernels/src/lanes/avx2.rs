@@ -80,7 +80,7 @@ impl Simd for Avx2 {
         plus32 = _mm256_add_epi32, minus32 = _mm256_sub_epi32,
         and32 = _mm256_and_si256, or32 = _mm256_or_si256, xor32 = _mm256_xor_si256,
         left32 = _mm256_sllv_epi32, right32 = _mm256_srav_epi32,
-        min32 = _mm256_min_epi32, max32 = _mm256_max_epi32,
+        min32 = _mm256_min_epi32, max32 = _mm256_max_epi32, times32 = _mm256_mullo_epi32,
     );
 
     as_arrays!();
@@ -193,6 +193,19 @@ impl Simd for Avx2 {
             let [a, b, signs]: [[__m256; 2]; 3] =
                 transmute([a, b, self.left32(by, self.splat32(31))]);
             each!(at in 0 1 => _mm256_blendv_ps(b[at], a[at], signs[at]))
+        }
+    }
+
+    #[inline(always)]
+    fn running32(self, a: Self::Narrow) -> Self::Narrow {
+        unsafe {
+            let [low, high]: Self::Narrow = each!(at in 0 1 => {
+                let pairs = _mm256_add_epi32(a[at], _mm256_slli_si256::<4>(a[at]));
+                let fours = _mm256_add_epi32(pairs, _mm256_slli_si256::<8>(pairs));
+                let lasts = _mm256_shuffle_epi32::<0xff>(fours);
+                _mm256_add_epi32(fours, _mm256_permute2x128_si256::<0x08>(lasts, lasts))
+            });
+            [low, _mm256_add_epi32(high, _mm256_permutevar8x32_epi32(low, _mm256_set1_epi32(7)))]
         }
     }
 

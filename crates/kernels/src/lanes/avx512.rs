@@ -59,7 +59,7 @@ impl Simd for Avx512 {
         plus32 = _mm512_add_epi32, minus32 = _mm512_sub_epi32,
         and32 = _mm512_and_si512, or32 = _mm512_or_si512, xor32 = _mm512_xor_si512,
         left32 = _mm512_sllv_epi32, right32 = _mm512_srav_epi32,
-        min32 = _mm512_min_epi32, max32 = _mm512_max_epi32,
+        min32 = _mm512_min_epi32, max32 = _mm512_max_epi32, times32 = _mm512_mullo_epi32,
     );
 
     as_arrays!();
@@ -144,6 +144,17 @@ impl Simd for Avx512 {
     fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
         unsafe {
             [_mm512_mask_mov_epi32(b[0], _mm512_test_epi32_mask(by[0], _mm512_set1_epi32(1)), a[0])]
+        }
+    }
+
+    #[inline(always)]
+    fn running32(self, a: Self::Narrow) -> Self::Narrow {
+        unsafe {
+            let (zero, [mut a]) = (_mm512_setzero_si512(), a);
+            a = _mm512_add_epi32(a, _mm512_alignr_epi32::<15>(a, zero));
+            a = _mm512_add_epi32(a, _mm512_alignr_epi32::<14>(a, zero));
+            a = _mm512_add_epi32(a, _mm512_alignr_epi32::<12>(a, zero));
+            [_mm512_add_epi32(a, _mm512_alignr_epi32::<8>(a, zero))]
         }
     }
 

@@ -9,16 +9,17 @@ use std::ops::Range;
 
 use trefoil_model::ColumnType;
 
+use super::heads::Heads;
 use super::places::{Bits, Places};
 use super::simd::Simd;
-use super::unpack::{Residuals, Start};
+use super::unpack::Residuals;
 use super::{LANES, Row, lanes_in};
 use crate::rice::{Predictor, Unpacker};
-use crate::scale::{Meaning, Scale, float, ladder};
+use crate::scale::{Meaning, float, ladder};
 
 /// While distances are below this, no step of a predictor can overflow.
 const MAX_DISTANCE: i32 = 1 << 28;
-/// A decimal's integer is then below 2^51, where a double holds it as [`Scale`] does.
+/// A decimal's integer is then below 2^51, where a double holds it as a [scale](crate::scale) does.
 const MAX_FIRST_DECIMAL: u64 = 1 << 50;
 
 /// A cell as a lane has it, where every float is a double.
@@ -27,11 +28,11 @@ pub fn number(ty: ColumnType, cell: u64) -> u64 {
     if ty == ColumnType::Float32 { float(ty, cell).to_bits() } else { cell }
 }
 
-/// The first `count` values of a sequence that has `len`, at least one. If that is none, it is passed over.
-#[derive(Clone, Copy, Debug)]
+/// The first `count` values, at least one, of the sequence at a position among some [`Heads`].
+#[derive(Clone, Copy, Debug, Default)]
 #[allow(missing_docs)]
 pub struct Take {
-    pub len: u32,
+    pub sequence: u32,
     pub count: u32,
 }
 
@@ -44,7 +45,9 @@ pub struct Sequences {
     starts: [i32; LANES],
     firsts: Row,
     predictors: [i32; LANES],
-    scales: [Option<(Scale, ColumnType)>; LANES],
+    /// Positions on the ladder of a type, plus one.
+    scales: [u32; LANES],
+    ty: Option<ColumnType>,
     /// The lanes whose integers stand for floats' bits, for themselves, and for decimals that were floats.
     singles: u16,
     plain: u16,
@@ -61,10 +64,10 @@ impl Sequences {
     }
 
     /// A lane mostly has the scale that it had before.
-    #[cold]
-    fn set_scale(&mut self, lane: usize, scale: Scale, ty: ColumnType) {
-        let bit = 1 << lane;
-        self.scales[lane] = Some((scale, ty));
+    #[inline(never)]
+    fn set_scale(&mut self, lane: usize, position: i32, ty: ColumnType) -> Option<()> {
+        let (bit, scale) = (1 << lane, ladder(ty).get(position as usize)?);
+        self.scales[lane] = position as u32 + 1;
         for lanes in [&mut self.singles, &mut self.plain, &mut self.rounded] {
             *lanes &= !bit;
         }
@@ -78,6 +81,7 @@ impl Sequences {
                 }
             }
         }
+        Some(())
     }
 
     /// Decodes one lane by itself, in 64 bits.
@@ -85,7 +89,8 @@ impl Sequences {
     fn decode_far(&self, lane: usize, places: &Places, rows: Range<usize>, out: &mut [Row]) {
         let predictor = Predictor::ALL[self.predictors[lane] as usize];
         let first = self.firsts.0[lane] as i64;
-        let (scale, ty) = self.scales[lane].expect("it has one");
+        let ty = self.ty.expect("it has one");
+        let scale = ladder(ty)[self.scales[lane] as usize - 1];
         let (mut before, mut last) = (first, first);
         let own = places.of_lane(lane, rows.end);
         for (row, &residual) in own.zip(&self.residuals.all[self.starts[lane] as usize..]) {
@@ -110,11 +115,11 @@ static POWERS: [[f64; 3]; 10] = {
 };
 
 kernel!(
-    /// Takes the next sequences of a pack, each with the position of its scale on the type's ladder. Those that are
-    /// not passed over go into the lanes from `lane` on. It gives the lanes whose values are too far apart for
-    /// that, or nothing if the pack is malformed.
+    /// Puts some sequences of a pack, which come after any that it has given, into the lanes from `lane` on. All its
+    /// sequences have the position of their scale on the type's ladder. It gives the lanes whose values are too
+    /// far apart for that, or nothing if the pack is malformed.
     pub fn take(
-        pack: &mut Unpacker,
+        pack: (&mut Unpacker, &mut Heads),
         takes: &[Take],
         scales: (&[i32], ColumnType),
         lane: usize,
@@ -125,40 +130,47 @@ kernel!(
 #[inline(always)]
 fn take<S: Simd>(
     simd: S,
-    pack: &mut Unpacker,
+    (pack, heads): (&mut Unpacker, &mut Heads),
     takes: &[Take],
     (scales, ty): (&[i32], ColumnType),
     first_lane: usize,
     into: &mut Sequences,
 ) -> Option<u16> {
-    let (mut starts, mut len, mut all_highs, ladder) = ([Start::NONE; LANES], 0, 0, ladder(ty));
-    for (take, &scale) in takes.iter().zip(scales) {
-        let (values, count) = (take.len as usize, take.count as usize);
-        if count > 0 {
-            starts[len] = Start::next(pack, values, count, &mut all_highs)?;
-            let scale = *ladder.get(scale as usize)?;
-            if into.scales[first_lane + len] != Some((scale, ty)) {
-                into.set_scale(first_lane + len, scale, ty);
-            }
-            len += 1;
-        } else if len > 0 {
-            all_highs += pack.next_head(values).unary_parts(values);
-        } else {
-            pack.skip(values);
-        }
+    let Some((first, last)) = takes.first().zip(takes.last()) else { return Some(0) };
+    let first = heads.start(first.sequence as usize, 1)?.highs().start;
+    let end = heads.start(last.sequence as usize, last.count as usize)?.highs().end;
+    pack.skipped += first - std::mem::replace(&mut heads.highs_passed, end);
+    let found = into.residuals.find_highs(simd, pack, end - first, end - first)?;
+    if into.ty.replace(ty) != Some(ty) {
+        into.scales = [0; LANES];
     }
-    let Some(last) = starts[..len].last() else { return Some(0) };
-    let (highs, mut refused) = (into.residuals.find_highs(simd, pack, all_highs, last)?, 0);
-    for (lane, start) in (first_lane..LANES).zip(&starts[..len]) {
-        (into.starts[lane], into.firsts.0[lane]) = (into.residuals.len as i32, start.first as u64);
+    let mut values = 0;
+    for (lane, take) in (first_lane..LANES).zip(takes) {
+        let scale = scales[take.sequence as usize];
+        if u64::from(into.scales[lane]) != u64::from(scale as u32) + 1 {
+            into.set_scale(lane, scale, ty)?;
+        }
+        values += take.count as usize;
+    }
+    into.residuals.reserve(values);
+
+    let (all, highs) = (&mut into.residuals.all[..], &into.residuals.highs[found..]);
+    let (mut len, mut refused) = (into.residuals.len, 0u16);
+    for (lane, take) in (first_lane..LANES).zip(takes) {
+        let start = heads.start(take.sequence as usize, take.count as usize)?;
+        (into.starts[lane], into.firsts.0[lane]) = (len as i32, start.first as u64);
         into.predictors[lane] = start.predictor as i32;
-        let fits = start.first.unsigned_abs() < MAX_FIRST_DECIMAL
-            || (into.plain | into.singles) >> lane & 1 == 1;
-        match fits && into.residuals.append(simd, pack, start, highs)? {
-            true => into.lanes |= 1 << lane,
-            false => refused |= 1 << lane,
+        let streams = [&highs[start.highs().start - first..], &heads.low[start.low_at / 8..]];
+        if !start.decode(simd, pack, streams, &mut all[len..])?
+            || start.first.unsigned_abs() >= MAX_FIRST_DECIMAL
+                && (into.plain | into.singles) >> lane & 1 == 0
+        {
+            refused |= 1 << lane;
         }
+        len += take.count as usize;
     }
+    into.lanes |= u16::MAX >> (LANES - takes.len()) << first_lane & !refused;
+    into.residuals.len = len;
     Some(refused)
 }
 

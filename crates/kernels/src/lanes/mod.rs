@@ -44,6 +44,7 @@ mod avx512;
 mod decode;
 mod fold;
 mod gather;
+mod heads;
 mod places;
 mod portable;
 mod simd;
@@ -58,12 +59,13 @@ use std::sync::OnceLock;
 pub use arithmetic::Arithmetic;
 pub use decode::{Sequences, Take, number};
 pub use fold::{Band, INTEGER_PARTS, Order, Portions, Reduction};
+pub use heads::Heads;
 pub use places::Places;
 pub use stretch::Stretch;
 pub use sums::{SQUARE_PARTS, SUM_PARTS, Sums};
 pub use trefoil_exact::Step;
-pub use unpack::SmallIntegers;
 pub(crate) use unpack::read_start;
+pub use unpack::{Small, SmallIntegers};
 
 /// How many sequences lie side by side.
 pub const LANES: usize = 16;

@@ -66,6 +66,7 @@ impl Simd for Portable {
         right32 = a >> b,
         min32 = a.min(b),
         max32 = a.max(b),
+        times32 = a.wrapping_mul(b),
     );
 
     #[inline(always)]
@@ -178,6 +179,15 @@ impl Simd for Portable {
     #[inline(always)]
     fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
         from_fn(|lane| b[lane] ^ (a[lane] ^ b[lane]) & -(by[lane] & 1))
+    }
+
+    #[inline(always)]
+    fn running32(self, a: Self::Narrow) -> Self::Narrow {
+        let mut total = 0i32;
+        a.map(|it| {
+            total = total.wrapping_add(it);
+            total
+        })
     }
 
     #[inline(always)]

@@ -81,6 +81,9 @@ pub trait Simd: Copy {
     /// Each lane shifted by its own count, which is below 32. A shift to the right keeps the sign.
     fn left32(self, a: Self::Narrow, by: Self::Narrow) -> Self::Narrow;
     fn right32(self, a: Self::Narrow, by: Self::Narrow) -> Self::Narrow;
+    fn times32(self, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow;
+    /// In each lane, the sum of it and all before it.
+    fn running32(self, a: Self::Narrow) -> Self::Narrow;
     fn min32(self, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow;
     fn max32(self, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow;
     /// `a` in the lanes where `by` is odd, and `b` in the others.

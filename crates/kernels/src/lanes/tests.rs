@@ -55,19 +55,22 @@ fn lanes_have_the_numbers_that_were_packed() {
         let end = rng.random_range(1..=len);
         let (first, split) = (rng.random_range(0..end), rng.random_range(0..=runs.len()));
         let scales = Vec::from_iter(runs.iter().map(|it| it.2 as i32));
-        let takes = Vec::from_iter(runs.iter().map(|(rows, _, _, is_wanted)| Take {
-            len: rows.len() as u32,
+        let takes = (0..).zip(&runs).map(|(sequence, (rows, _, _, is_wanted))| Take {
+            sequence,
             count: if *is_wanted { rows.partition_point(|&row| row < end) as u32 } else { 0 },
-        }));
-        let taken = Vec::from_iter(runs.iter().zip(&takes).filter(|it| it.1.count > 0));
+        });
+        let takes = Vec::from_iter(takes.filter(|it| it.count > 0));
+        let taken = Vec::from_iter(takes.iter().map(|it| (&runs[it.sequence as usize], it)));
+        let lens = std::array::from_fn(|at| runs.get(at).map_or(0, |it| it.0.len() as i32));
         for isa in Isa::all().filter(|_| !taken.is_empty()) {
-            let mut pack = Unpacker::new(&bytes).unwrap();
-            let (mut refused, mut lane) = (0, 0);
+            let (mut pack, mut heads) = (Unpacker::new(&bytes).unwrap(), Heads::default());
+            let (mut refused, split) = (0, split.min(takes.len()));
+            isa.read_heads(&pack, &[lens], &mut heads).unwrap();
             sequences.clear();
-            for some in [0..split, split..runs.len()] {
-                let (takes, scales) = (&takes[some.clone()], (&scales[some], ty));
-                refused |= isa.take(&mut pack, takes, scales, lane, &mut sequences).unwrap();
-                lane += takes.iter().filter(|it| it.count > 0).count();
+            for some in [0..split, split..takes.len()] {
+                let (pack, takes) = ((&mut pack, &mut heads), &takes[some.clone()]);
+                refused |=
+                    isa.take(pack, takes, (&scales, ty), some.start, &mut sequences).unwrap();
             }
             let (mut masks, mut expected) = (vec![0; end], Vec::new());
             for (lane, ((rows, integers, scale, _), take)) in taken.iter().enumerate() {
@@ -118,14 +121,13 @@ fn a_damaged_pack_never_panics() {
             else {
                 continue;
             };
-            SmallIntegers::default().read_with(isa, &mut pack.clone(), 48, true);
-            isa.take(
-                &mut pack,
-                &[Take { len: 48, count: 48 }; 3],
-                (&[1; 3], Float64),
-                0,
-                &mut sequences,
-            );
+            SmallIntegers::default().read_with(isa, &mut pack.clone(), 48, Small::Counts(-1));
+            let (lens, mut heads) =
+                (std::array::from_fn(|at| if at < 3 { 48 } else { 0 }), Heads::default());
+            if isa.read_heads(&pack, &[lens], &mut heads).is_some() {
+                let takes = [0, 1, 2].map(|sequence| Take { sequence, count: 48 });
+                isa.take((&mut pack, &mut heads), &takes, (&[1; 3], Float64), 0, &mut sequences);
+            }
             let mut places = Places::default();
             (0..3).for_each(|lane| places.set(lane, 0..48));
             isa.present(&mut places, 0..48, 0, &mut Vec::new());
@@ -147,8 +149,10 @@ fn small_integers_and_counts_are_those_that_were_packed() {
         packer.finish(&mut bytes);
         for isa in Isa::all() {
             let mut pack = Unpacker::new(&bytes).unwrap();
-            assert_eq!(small.read_with(isa, &mut pack, len, false).unwrap(), integers);
-            assert_eq!(small.read_with(isa, &mut pack, len, true).unwrap(), counts);
+            assert_eq!(small.read_with(isa, &mut pack, len, Small::Steps(7)).unwrap(), integers);
+            let steps = small.totals().array_windows().map(|[a, b]| b.wrapping_sub(*a));
+            assert_eq!((small.totals()[0], &Vec::from_iter(steps)), (7, &integers));
+            assert_eq!(small.read_with(isa, &mut pack, len, Small::Counts(-1)).unwrap(), counts);
         }
     }
 }

@@ -15,11 +15,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use clap::Parser;
 use cpu_time::ThreadTime;
+use trefoil_kernels::lanes::Isa;
 use trefoil_model::{
     Filter, Layout, LogIndex, LogPosition, ReplicaStats, Stamp, Term, TimeRange, WriteId,
 };
@@ -89,10 +90,16 @@ struct Arguments {
     /// Instead of scanning, time first sights, of merged rows and of those that are only flushed
     #[arg(long)]
     sights: bool,
+    /// The instructions to use, if not the quickest: `avx2` or `portable`
+    #[arg(long)]
+    vectors: Option<String>,
 }
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    if let Some(name) = &arguments.vectors {
+        Isa::all().find(|it| it.name() == name).context("this processor lacks those")?.choose();
+    }
     if let Some(seconds) = arguments.live {
         return live::measure(&arguments, seconds);
     }

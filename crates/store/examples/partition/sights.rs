@@ -26,27 +26,34 @@ pub fn measure(view: &View, fleet: &Fleet, arguments: &Arguments) -> Result<()> 
     let cache = Cache::new(crate::CACHE_BYTES).without_tiles();
     let times = [between(0, merged), between(merged, arguments.seconds)];
     let site = &fleet.sites[fleet.turbines[fleet.turbines.len() / 2].site].name;
-    let sensors = || fleet.sensors.iter().step_by(SENSOR_STRIDE);
     let only = |tag, name: &str| (position(tag), TagSet::of([name.into()]));
-    let mut filters = Vec::new();
-    for (site, time) in [None, Some(site)].into_iter().flat_map(|it| times.map(|at| (it, at))) {
-        for sensor in sensors() {
-            let tags =
-                site.map(|it| only("site", it)).into_iter().chain([only("sensor", &sensor.name)]);
-            let filter = Filter { time, tags: tags.collect(), ..Filter::default() };
-            let batches = view.scan(NOW, &filter, &[0])?.into_iter().flatten();
-            let rows = batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<usize>>()?;
-            filters.push((filter, rows));
+    let sensors =
+        Vec::from_iter(fleet.sensors.iter().step_by(SENSOR_STRIDE).map(|it| Some(&it.name)));
+    let mut queries = Vec::new();
+    for (site, sensors) in [(None, &sensors[..]), (Some(site), &sensors[..]), (Some(site), &[None])]
+    {
+        for time in times {
+            let query = |sensor: &Option<&String>| {
+                let tags = [site.map(|it| only("site", it)), sensor.map(|it| only("sensor", it))];
+                let filter = Filter {
+                    time,
+                    tags: tags.into_iter().flatten().collect(),
+                    ..Filter::default()
+                };
+                let batches = view.scan(NOW, &filter, &[0])?.into_iter().flatten();
+                let rows = batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<usize>>()?;
+                Ok((filter, rows, Duration::MAX))
+            };
+            queries.push(sensors.iter().map(query).collect::<Result<Vec<_>>>()?);
         }
     }
 
     let panels = panels().into_iter().filter(|it| it.0.starts_with(&arguments.query));
-    let with_times =
-        |(name, grouping)| (name, Aggregate::from(grouping), vec![Duration::MAX; filters.len()]);
-    let mut panels = Vec::from_iter(panels.map(with_times));
+    let mut panels =
+        Vec::from_iter(panels.map(|(name, it)| (name, Aggregate::from(it), queries.clone())));
     for _ in 0..arguments.repeats {
-        for (_, aggregate, quickest) in &mut panels {
-            for ((filter, _), quickest) in filters.iter().zip(quickest) {
+        for (_, aggregate, queries) in &mut panels {
+            for (filter, _, quickest) in queries.iter_mut().flatten() {
                 let mut time = Duration::ZERO;
                 timed(&mut time, || {
                     let mut work = view.aggregate(NOW, filter, aggregate, Some(&cache))?;
@@ -57,14 +64,16 @@ pub fn measure(view: &View, fleet: &Fleet, arguments: &Arguments) -> Result<()> 
             }
         }
     }
-    println!("  {:<28}{:>10}{:>10}{:>20}", "ns a row", "merged", "flushed", "the same of a site");
-    for (name, _, quickest) in panels {
+    let titles = ["a sensor", "of one site", "all of one site"].map(|it| format!("{it:>20}"));
+    println!("  {:<28}{}", "ns a row, merged and flushed", titles.concat());
+    for (name, _, queries) in panels {
         print!("  {name:<28}");
-        for (times, filters) in
-            quickest.chunks(sensors().len()).zip(filters.chunks(sensors().len()))
-        {
-            let rows = filters.iter().map(|it| it.1).sum::<usize>();
-            print!("{:>10.2}", times.iter().sum::<Duration>().as_nanos() as f64 / rows as f64);
+        for some in queries {
+            let (rows, time) = (some.iter().map(|it| it.1), some.iter().map(|it| it.2));
+            print!(
+                "{:>10.2}",
+                time.sum::<Duration>().as_nanos() as f64 / rows.sum::<usize>() as f64
+            );
         }
         println!();
     }
@@ -75,11 +84,12 @@ fn panels() -> Vec<(&'static str, Grouping)> {
     use Function::{Last, Max, Mean, Min};
     let value = position("value");
     let chart = |seconds: i64, functions: &[Function]| Grouping {
+        tags: [position("sensor")].into(),
         grid: Some(Grid { width: seconds * SECOND, origin: 0 }),
         measures: functions.iter().map(|&it| Measure::of(it, value)).collect(),
         ..Grouping::default()
     };
-    let by = |tag, rest| Grouping { tags: [position(tag)].into(), ..rest };
+    let by = |tag, rest| Grouping { tags: [position(tag), position("sensor")].into(), ..rest };
     let above = ValueSet { column: value, keys: [[rank(20.0), i64::MAX]].into() };
     let condition = Condition { on_values: [above].into(), ..Condition::default() };
     vec![

@@ -8,6 +8,7 @@ use trefoil_kernels::lanes::{Isa, LANES, Row};
 use trefoil_model::Result;
 
 use super::bands::Bands;
+use crate::segment::deal;
 
 /// So many wait at most, or so many once the strips have moved on to later intervals.
 const MAX_VALUES: usize = 256 << 10;
@@ -66,10 +67,13 @@ impl Backlog {
 
     /// Gives `add` each cell and its values, in order of cells. Very many come in several calls.
     pub fn drain(&mut self, mut add: impl FnMut(u32, &[f64]) -> Result<()>) -> Result<()> {
-        // A strip's pieces are in order already, which this sort makes use of.
-        self.pieces.sort_by_key(|piece| piece[0]);
-        let (mut own, mut pieces) =
-            (Vec::with_capacity(self.len.min(MANY_VALUES)), self.pieces.drain(..).peekable());
+        let cells = self.pieces.iter().map(|piece| piece[0] as usize);
+        let Some((first, last)) = cells.clone().min().zip(cells.clone().max()) else {
+            return Ok(());
+        };
+        let (mut own, mut order) = (Vec::with_capacity(self.len.min(MANY_VALUES)), Vec::new());
+        deal(cells.map(|cell| cell - first), last - first + 1, (&mut self.ends, &mut order));
+        let mut pieces = order.iter().map(|&at| self.pieces[at as usize]).peekable();
         while let Some([cell, start, end]) = pieces.next() {
             own.extend_from_slice(&self.values[start as usize..end as usize]);
             let joins = |&[next, start, end]: &[u32; 3]| {
@@ -80,6 +84,7 @@ impl Backlog {
                 own.clear();
             }
         }
+        self.pieces.clear();
         (self.len, self.latest) = (0, 0);
         Ok(())
     }

@@ -18,12 +18,12 @@ const MAX_SPARSENESS: usize = 32;
 const MAX_TICKS: usize = 8192;
 
 /// Ticks of one length, of which none has two of a vector's times.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Beat {
     pub step: i64,
     /// That of the first time.
     pub first_tick: i64,
-    /// The least and the greatest distance of a time from the start of its tick.
+    /// Bounds on the distance of a time from the start of its tick.
     pub phases: [i64; 2],
     /// Where its jumps are, among those of its page.
     pub jumps: Range<u32>,
@@ -71,7 +71,14 @@ impl Beat {
             (beat.phases, tick) =
                 ([beat.phases[0].min(phase), beat.phases[1].max(phase)], tick + 1);
         }
-        Some(Self { jumps: before as u32..jumps.len() as u32, ..beat })
+        // Most of a site's machines then have the very same beat.
+        if beat.phases[1] - beat.phases[0] > step / 2 {
+            beat.phases = [0, step - 1];
+        }
+        if jumps.len() > before {
+            beat.jumps = before as u32..jumps.len() as u32;
+        }
+        Some(beat)
     }
 }
 

@@ -12,13 +12,16 @@ use trefoil_kernels::lanes::{LANES, Places};
 use trefoil_model::{Grid, Result, TimeRange};
 
 use super::beat::{Beat, Jump, tick_at, times_before};
-use super::keys::{Gap, Keys, Place, VectorRef};
+use super::keys::{Keys, Place, VectorRef};
 use super::read::Source;
 use super::vectors::Page;
 use super::{Index, malformed};
 
 /// A vector's first time is in one of so many rows.
 const MAX_FIRST_ROW: i64 = 4096;
+
+/// What each of a run's gaps keeps, and one less than it skips.
+type Gaps<'a> = [&'a [i32]; 2];
 
 /// What the rows of a strip stand for. Runs can share a strip if they agree in this.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -30,7 +33,7 @@ pub struct Axis {
 }
 
 /// One vector, as far as a range of time wants it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Clock {
     pub axis: Axis,
     /// The row of its first time.
@@ -60,6 +63,7 @@ pub struct Clocks {
     pub times: usize,
     /// What was worked out for the last vector, which mostly holds for the next.
     last_page: (Range<u32>, u32),
+    last_beat: Option<(Beat, u32)>,
     period: Period,
     window: Window,
 }
@@ -85,7 +89,7 @@ impl Clocks {
         self.pages.clear();
         self.positions.clear();
         self.short.clear();
-        (self.times, self.last_page, self.period, self.window) = Default::default();
+        (self.times, self.last_page, self.last_beat, self.period, self.window) = Default::default();
     }
 
     /// Adds that of one of the vectors of the block at hand, and gives its position. The segment and the time stay
@@ -109,6 +113,7 @@ impl Clocks {
         VectorRef { len, place }: VectorRef,
         time: TimeRange,
     ) -> Result<Clock> {
+        let last = self.last_beat.take();
         let (page, start, beat) = match place {
             Place::Regular { first, step, .. } => (None, 0, Some(Beat::regular(first, step))),
             Place::Inline(start) => {
@@ -127,6 +132,10 @@ impl Clocks {
                 (Some(page), start, own.beats[at].clone())
             }
         };
+        self.last_beat = beat.clone().map(|beat| (beat, len));
+        if let Some(like) = self.all.last().filter(|_| last.is_some() && last == self.last_beat) {
+            return Ok(Clock { page, start: start as u32, ..like.clone() });
+        }
         let mut clock = Clock { page, start: start as u32, ..Clock::default() };
         let Some(Beat { step, first_tick, phases, jumps }) = beat else {
             let times = &self.times_of(&clock)[..len as usize];
@@ -230,12 +239,12 @@ impl Clocks {
     pub fn place(
         &self,
         clock: &Clock,
-        mut gaps: &[Gap],
+        mut gaps: Gaps,
         (places, lane): (&mut Places, usize),
     ) -> u32 {
         let (mut start, end, lane) = (0, clock.end, lane % LANES);
-        if let [Gap { kept: 0, skipped }, later @ ..] = gaps {
-            (start, gaps) = (*skipped, later);
+        if let [[0, kept @ ..], [more, skipped @ ..]] = gaps {
+            (start, gaps) = (*more as u32 + 1, [kept, skipped]);
         }
         if start >= end {
             return 0;
@@ -244,6 +253,17 @@ impl Clocks {
             let ahead = clock.ahead;
             return mark((gaps, start..end), (places, lane), |position| ahead + position);
         }
+        self.place_among_jumps(clock, (gaps, start), (places, lane))
+    }
+
+    #[inline(never)]
+    fn place_among_jumps(
+        &self,
+        clock: &Clock,
+        (gaps, start): (Gaps, u32),
+        (places, lane): (&mut Places, usize),
+    ) -> u32 {
+        let (end, lane) = (clock.end, lane % LANES);
         // Of the many jumps that corrections give a vector, only the last few matter to most runs.
         let jumps = self.jumps_of(clock);
         let later = jumps.iter().rposition(|it| it.position <= start).map_or(0, |at| at + 1);
@@ -264,22 +284,22 @@ impl Clocks {
 /// positions that leaves.
 #[inline(always)]
 fn mark(
-    (gaps, Range { start, end }): (&[Gap], Range<u32>),
+    ([kept, skipped], Range { start, end }): (Gaps, Range<u32>),
     (places, lane): (&mut Places, usize),
     row_at: impl Fn(u32) -> u32,
 ) -> u32 {
     places.set(lane, row_at(start)..row_at(end - 1) + 1);
     let (mut at, mut count) = (start, end - start);
-    for gap in gaps {
-        at += gap.kept;
+    for (&kept, &more) in kept.iter().zip(skipped) {
+        at += kept as u32;
         if at >= end {
             break;
         }
         let mut skipped = 1;
-        if gap.skipped == 1 {
+        if more == 0 {
             places.leave_out_one(lane, row_at(at));
         } else {
-            skipped = gap.skipped.min(end - at);
+            skipped = (more as u32 + 1).min(end - at);
             places.leave_out(lane, row_at(at)..row_at(at + skipped - 1) + 1);
         }
         (at, count) = (at + skipped, count - skipped);

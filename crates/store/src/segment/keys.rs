@@ -14,7 +14,7 @@
 
 use std::ops::Range;
 
-use trefoil_kernels::lanes::SmallIntegers;
+use trefoil_kernels::lanes::{LANES, Small, SmallIntegers};
 use trefoil_kernels::rice::{Packer, Unpacker};
 use trefoil_kernels::varint::{Cursor, put_section, put_unsigned};
 
@@ -87,15 +87,60 @@ pub struct Keys {
     pub restamped: Vec<(u32, i64)>,
     /// When each row of the replaced runs was replaced.
     pub untils: Vec<i64>,
+    /// The runs as they are decoded, from which [`list_runs`](Self::list_runs) fills in the first two of these.
+    pub columns: RunColumns,
     scratch: [Vec<i64>; 2],
+    small: [SmallIntegers; 2],
+}
+
+/// The fields of a block's runs and of their gaps, each by itself.
+#[derive(Default)]
+pub struct RunColumns {
+    pub len: usize,
     series: SmallIntegers,
-    small: [SmallIntegers; 4],
-    /// The rows that are kept and skipped before each gap, both in one word.
-    totals: Vec<u64>,
+    vectors: SmallIntegers,
+    gap_counts: SmallIntegers,
+    /// What each gap keeps, and one less than it skips.
+    kept: SmallIntegers,
+    skipped: SmallIntegers,
+    /// With zeros after the last.
+    lens: Vec<[i32; LANES]>,
+    replaced: SmallIntegers,
+}
+
+impl RunColumns {
+    #[inline]
+    pub fn series(&self) -> &[i32] {
+        self.series.totals()
+    }
+
+    /// Positions in [`Keys::vectors`].
+    #[inline]
+    pub fn vectors(&self) -> &[i32] {
+        self.vectors.values()
+    }
+
+    #[inline]
+    pub fn lens(&self) -> &[[i32; LANES]] {
+        &self.lens
+    }
+
+    /// The positions of the runs that have been replaced, in order.
+    #[inline]
+    pub fn replaced(&self) -> &[i32] {
+        self.replaced.values()
+    }
+
+    /// Where each run's gaps begin and the last one's end, what each gap keeps, and one less than it skips.
+    #[inline]
+    pub fn gaps(&self) -> [&[i32]; 3] {
+        [self.gap_counts.totals(), self.kept.values(), self.skipped.values()]
+    }
 }
 
 impl Keys {
     pub fn clear(&mut self) {
+        self.columns.len = 0;
         self.runs.clear();
         self.gaps.clear();
         self.vectors.clear();
@@ -175,7 +220,7 @@ impl Keys {
         put_section(out, &bytes);
     }
 
-    /// Replaces them by the keys of a block that has so many `rows`, and series below a bound. If none
+    /// Replaces its vectors and its columns by those of a block that has so many `rows`, and series below a bound. If none
     /// of its series is wanted, that leaves no runs.
     pub fn decode(
         &mut self,
@@ -186,27 +231,18 @@ impl Keys {
         self.clear();
         let mut bytes = Cursor(bytes);
         let [runs, vectors, replaced] = [bytes.size()?, bytes.size()?, bytes.size()?];
-        let (mut series, unit) = (bytes.size()? as u32, bytes.unsigned()? as i64);
+        let (series, unit) = (bytes.size()? as u32, bytes.unsigned()? as i64);
         let fits = (1..=rows as usize).contains(&runs) && vectors <= runs && replaced <= runs;
         let mut pack = Unpacker::new(bytes.0).filter(|_| fits)?;
 
-        // The series of all runs but the first.
-        let (first, later) = (series, self.series.read(&mut pack, runs - 1)?);
-        let mut greatest = first;
-        for step in &mut *later {
-            series = series.wrapping_add(*step as u32);
-            (*step, greatest) = (series as i32, greatest.max(series));
-        }
-        (greatest < series_bound).then_some(())?;
-        if !(is_wanted(first) || later.iter().any(|&series| is_wanted(series as u32))) {
-            return Some(());
-        }
-        self.runs.push(Run { series: first, ..Run::default() });
-        self.runs.extend(later.iter().map(|&it| Run { series: it as u32, ..Run::default() }));
-        self.decode_vectors(&mut pack, vectors, origin, unit)?;
-        self.decode_runs(&mut pack, rows)?;
-        for &run in &*self.series.read(&mut pack, replaced)? {
-            self.runs.get_mut(run as usize)?.is_replaced = true;
+        self.columns.series.read(&mut pack, runs - 1, Small::Steps(series as i32))?;
+        let all = self.columns.series().iter().map(|&series| series as u32);
+        all.clone().fold(true, |fit, series| fit & (series < series_bound)).then_some(())?;
+        if all.into_iter().any(is_wanted) {
+            self.decode_vectors(&mut pack, vectors, origin, unit)?;
+            self.decode_runs(&mut pack, runs, rows)?;
+            self.columns.replaced.read(&mut pack, replaced, Small::Plain)?;
+            self.columns.len = runs;
         }
         Some(())
     }
@@ -218,8 +254,8 @@ impl Keys {
         origin: i64,
         unit: i64,
     ) -> Option<()> {
-        let ([lens, codes, ..], [firsts, steps]) = (&mut self.small, &mut self.scratch);
-        let lens = &*lens.read(pack, count)?;
+        let ([lens, codes], [firsts, steps]) = (&mut self.small, &mut self.scratch);
+        let lens = lens.read(pack, count, Small::Plain)?;
         let (mut inline, mut inline_times, mut fits) = (0u32, 0u32, true);
         for &len in lens {
             let is_inline = (len as u32) < MIN_PAGED as u32;
@@ -227,7 +263,7 @@ impl Keys {
             inline_times += if is_inline { len as u32 } else { 0 };
             fits &= (1..=MAX_TIMES as i32).contains(&len);
         }
-        let codes = &*codes.read(pack, count - inline as usize).filter(|_| fits)?;
+        let codes = codes.read(pack, count - inline as usize, Small::Plain).filter(|_| fits)?;
         let regular = codes.iter().map(|&code| code as u32 % 2).sum::<u32>();
         pack.read((regular + inline) as usize, firsts)?;
         pack.read((regular + inline_times - inline) as usize, steps)?;
@@ -235,8 +271,10 @@ impl Keys {
         let mut codes = codes.iter().map(|&code| code as u32);
         let mut firsts = firsts.iter().map(|it| origin.wrapping_add(it.wrapping_mul(unit)));
         let mut steps = steps.iter().map(|it| it.checked_mul(unit).filter(|&step| step > 0));
-        for &len in lens {
-            let place = if len < MIN_PAGED as i32 {
+        self.vectors.resize(count, VectorRef { len: 0, place: Place::Paged(0) });
+        for (vector, &len) in self.vectors.iter_mut().zip(lens) {
+            vector.len = len as u32;
+            vector.place = if len < MIN_PAGED as i32 {
                 let (start, mut time) = (self.times.len(), firsts.next()?);
                 self.times.push(time);
                 for _ in 1..len {
@@ -254,49 +292,69 @@ impl Keys {
                     Place::Regular { number: code / 2, first, step }
                 }
             };
-            self.vectors.push(VectorRef { len: len as u32, place });
         }
         Some(())
     }
 
-    /// Fills in runs that have only their series.
-    fn decode_runs(&mut self, pack: &mut Unpacker, rows: u32) -> Option<()> {
+    fn decode_runs(&mut self, pack: &mut Unpacker, runs: usize, rows: u32) -> Option<()> {
         /// No vector is as long as this, and the gaps of a block cannot add up to 32 bits with it.
-        const MAX_COUNT: u32 = 2 * MAX_TIMES as u32 - 1;
-        let (runs, [vectors, counts, kept, skipped]) = (&mut self.runs[..], &mut self.small);
-        if self.vectors.len() > 1 {
-            for (&vector, run) in vectors.read(pack, runs.len())?.iter().zip(&mut *runs) {
-                run.vector = vector as u32;
-            }
+        const COUNTS: Small = Small::Counts(2 * MAX_TIMES as i32 - 1);
+        let RunColumns { vectors, gap_counts, kept, skipped, lens, .. } = &mut self.columns;
+        match self.vectors.len() {
+            ..2 => vectors.set_to_zeros(runs),
+            _ => _ = vectors.read(pack, runs, Small::Plain)?,
         }
-        let (counts, count) =
-            (&*counts.read_counts(pack, runs.len())?, |it: i32| it as u32 & MAX_COUNT);
-        let gaps = counts.iter().map(|&it| count(it)).sum::<u32>() as usize;
+        gap_counts.read(pack, runs, COUNTS)?;
+        let gaps = gap_counts.totals()[runs] as usize;
         // A row lies between any two gaps of a run.
         (gaps / 2 <= rows as usize).then_some(())?;
-        let all = kept.read_counts(pack, gaps)?.iter().zip(&*skipped.read_counts(pack, gaps)?);
-        self.gaps.extend(
-            all.map(|(&kept, &skipped)| Gap { kept: count(kept), skipped: count(skipped) + 1 }),
-        );
-        // With these, no run needs a loop of its own.
-        self.totals.resize(self.totals.len().max(gaps + 1), 0);
-        let (totals, mut total) = (&mut self.totals[..], 0);
-        for (own, gap) in totals[1..].iter_mut().zip(&self.gaps) {
-            total += u64::from(gap.kept) | u64::from(gap.skipped) << 32;
-            *own = total;
-        }
+        kept.read(pack, gaps, COUNTS)?;
+        skipped.read(pack, gaps, COUNTS)?;
 
-        let (vectors, mut row, mut end, mut before) = (&self.vectors[..], 0u32, 0, 0);
-        for (run, &gaps) in runs.iter_mut().zip(counts) {
-            run.gaps = end..end + count(gaps);
-            end = run.gaps.end;
-            let own = totals[end as usize] - std::mem::replace(&mut before, totals[end as usize]);
-            let len = vectors.get(run.vector as usize)?.len.checked_sub((own >> 32) as u32)?;
-            (len > 0 && len >= own as u32).then_some(())?;
-            (run.row, run.len) = (row, len);
+        lens.clear();
+        lens.resize(runs.div_ceil(LANES), [0; LANES]);
+        let (all, skipped) = (&self.vectors[..], skipped.totals());
+        let (mut before, mut left) = (0, i64::from(rows));
+        let each = vectors.values().iter().zip(&gap_counts.totals()[1..]);
+        for (len, (&vector, &end)) in lens.as_flattened_mut().iter_mut().zip(each) {
+            let lacking = skipped[end as usize].wrapping_add(end);
+            *len = all.get(vector as usize)?.len as i32 - lacking.wrapping_sub(before);
+            (before, left) = (lacking, left - i64::from(Some(*len).filter(|&len| len > 0)?));
+        }
+        (left == 0).then_some(())
+    }
+
+    /// Fills in its runs and their gaps, once it has [decoded](Self::decode) them.
+    pub fn list_runs(&mut self) -> Option<()> {
+        let (columns, mut row, mut fits) = (&self.columns, 0, true);
+        if columns.len == 0 {
+            return Some(());
+        }
+        let ([ends, kept, skipped], all_kept) = (columns.gaps(), columns.kept.totals());
+        let gaps = kept.iter().zip(skipped);
+        self.gaps
+            .extend(gaps.map(|(&kept, &more)| Gap { kept: kept as u32, skipped: more as u32 + 1 }));
+        self.runs.resize(columns.len, Run::default());
+        let (series, vectors, lens) =
+            (columns.series(), columns.vectors(), columns.lens.as_flattened());
+        for (at, run) in self.runs.iter_mut().enumerate() {
+            let (gaps, len) = (ends[at] as u32..ends[at + 1] as u32, lens[at] as u32);
+            fits &= all_kept[gaps.end as usize].wrapping_sub(all_kept[gaps.start as usize]) as u32
+                <= len;
+            *run = Run {
+                series: series[at] as u32,
+                vector: vectors[at] as u32,
+                gaps,
+                row,
+                len,
+                is_replaced: false,
+            };
             row += len;
         }
-        (row == rows).then_some(())
+        for &run in columns.replaced() {
+            self.runs.get_mut(run as usize)?.is_replaced = true;
+        }
+        fits.then_some(())
     }
 
     /// Fills in the visibilities, after the keys.

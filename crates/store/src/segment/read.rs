@@ -141,7 +141,7 @@ impl Reader {
         predicate: &Predicate,
         wanted: Wanted,
     ) -> Result<bool> {
-        let found = self.source.next_keys(index, predicate, wanted.visibilities, &mut self.keys)?;
+        let found = self.source.next_keys(index, predicate, Some(wanted), &mut self.keys)?;
         Ok(found.map(|after_keys| self.after_keys = after_keys).is_some())
     }
 
@@ -225,12 +225,12 @@ impl Source {
     }
 
     /// Moves on to the next block, unless there is none, and decodes its keys. Says where the bytes after
-    /// those are.
+    /// those are. Runs are listed only for a reader `of_rows`.
     pub fn next_keys(
         &mut self,
         index: &Index,
         predicate: &Predicate,
-        with_visibilities: bool,
+        of_rows: Option<Wanted>,
         keys: &mut Keys,
     ) -> Result<Option<Range<usize>>> {
         let Some(&at) = self.blocks.get(self.next) else { return Ok(None) };
@@ -241,7 +241,9 @@ impl Source {
             let known = (block.bounds.time.first, block.rows, index.series_bound);
             keys.decode(bytes.section()?, known, |series| predicate.wants(series))?;
             let visibilities = bytes.section()?;
-            if with_visibilities && !keys.runs.is_empty() {
+            let Some(wanted) = of_rows else { return Some(()) };
+            keys.list_runs()?;
+            if wanted.visibilities && !keys.runs.is_empty() {
                 keys.decode_visibilities(visibilities)
             } else {
                 Some(())

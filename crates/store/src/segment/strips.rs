@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use trefoil_kernels::lanes::{
-    Isa, LANES, Places, Sequences, SmallIntegers, Take, lanes_in, number,
+    Heads, Isa, LANES, Places, Sequences, Small, SmallIntegers, Take, lanes_in, number,
 };
 use trefoil_kernels::rice::Unpacker;
 use trefoil_kernels::varint::Cursor;
@@ -17,7 +17,7 @@ use trefoil_model::{Result, TimeRange};
 use super::clocks::{Axis, Clocks, rows_within};
 use super::column::{Decoder, Pick};
 use super::hidden::Hidden;
-use super::keys::{Keys, Run};
+use super::keys::Keys;
 use super::read::Source;
 use super::{Index, Segment, malformed};
 use crate::predicate::Predicate;
@@ -38,8 +38,7 @@ pub struct StripReader {
     keys: Keys,
     /// The position of the clock of each of the block's vectors, once a run has wanted it.
     own_clocks: Vec<u32>,
-    /// For each of the block's runs so far, and then some more.
-    takes: Vec<Take>,
+    wanted: Vec<[u32; 2]>,
     columns: Vec<Column>,
     decoder: Decoder,
     strips: Strips,
@@ -50,6 +49,7 @@ struct Column {
     /// Where it is in the source, unless it was added to the table after the segment was written.
     bytes: Option<(usize, Range<usize>)>,
     scales: SmallIntegers,
+    heads: Heads,
     /// The runs that were last decoded by themselves.
     cells: ValueColumn,
 }
@@ -97,8 +97,8 @@ impl StripReader {
         self.source = Some(Source::open(&segment.index, &segment.file.path, blocks, like)?);
         let mut old = std::mem::take(&mut self.columns).into_iter();
         self.columns.extend(like.iter().map(|cells| {
-            let scales = old.next().map(|it| it.scales).unwrap_or_default();
-            Column { bytes: None, scales, cells: cells.emptied() }
+            let (scales, heads) = old.next().map(|it| (it.scales, it.heads)).unwrap_or_default();
+            Column { bytes: None, scales, heads, cells: cells.emptied() }
         }));
         self.strips.strip.set_values(like);
         Ok(())
@@ -112,17 +112,18 @@ impl StripReader {
         predicate: &Predicate,
         visit: Visit,
     ) -> Result<bool> {
-        let Self { source: Some(source), keys, own_clocks, takes, columns, decoder, strips } = self
+        let Self { source: Some(source), keys, own_clocks, wanted, columns, decoder, strips } =
+            self
         else {
             return Ok(false);
         };
         let index = &*of.data.index;
-        let Some(after_keys) = source.next_keys(index, predicate, false, keys)? else {
+        let Some(after_keys) = source.next_keys(index, predicate, None, keys)? else {
             strips.finish(of, predicate, visit)?;
             (self.source, strips.hidden) = (None, None);
             return Ok(false);
         };
-        if keys.runs.is_empty() {
+        if keys.columns.len == 0 {
             return Ok(true);
         }
         if strips.clocks.times > MAX_HELD_TIMES {
@@ -131,32 +132,32 @@ impl StripReader {
         for column in &mut *columns {
             column.bytes = source.fetch_value(index, column.cells.value, &after_keys)?;
         }
-        let (source, keys) = (&*source, &*keys);
-        let mut packs = Vec::with_capacity(columns.len());
+        let (source, mut packs) = (&*source, Vec::with_capacity(columns.len()));
         for column in columns {
-            packs
-                .push(column.open(source, keys.runs.len()).ok_or_else(|| malformed(&source.path))?);
+            packs.push(column.open(source, keys).ok_or_else(|| malformed(&source.path))?);
         }
         own_clocks.clear();
         own_clocks.resize(keys.vectors.len(), NO_CLOCK);
-        takes.resize(takes.len().max(keys.runs.len()), Take { len: 0, count: 0 });
-        let mut block = Block { index, source, keys, predicate, own_clocks, takes, next: 0 };
-
-        // The runs that the packs have passed.
-        let mut passed = 0;
-        while let Some(clock) = block.next_wanted(&mut strips.clocks)? {
+        let mut rest = wanted_runs(
+            (index, source, keys),
+            predicate,
+            (own_clocks, &mut strips.clocks),
+            wanted,
+        )?;
+        while let Some(&[_, clock]) = rest.first() {
             let axis = strips.clocks.all[clock as usize].axis;
             let chosen = strips.gathering_for(axis, (of, predicate), visit)?;
-            let gathering = &mut strips.gathering[chosen];
+            let (gathering, mut takes) = (&mut strips.gathering[chosen], [Take::default(); LANES]);
             let lane = gathering.len;
-            block.fill(gathering, &mut strips.clocks)?;
-            let some = std::mem::replace(&mut passed, block.next)..block.next;
-            for (pack, gathered) in packs.iter_mut().zip(&mut gathering.columns) {
-                let Some(pack) = pack else { continue };
-                let runs = (&keys.runs[..], some.start, &block.takes[some.clone()]);
-                pack.take(runs, (gathered, lane), decoder)
-                    .ok_or_else(|| malformed(&source.path))?;
-            }
+            let mut take = || {
+                rest = gathering.fill(rest, (keys, &strips.clocks), &mut takes)?;
+                for (pack, gathered) in packs.iter_mut().zip(&mut gathering.columns) {
+                    let Some(pack) = pack else { continue };
+                    pack.take((keys, &takes[lane..gathering.len]), (gathered, lane), decoder)?;
+                }
+                Some(())
+            };
+            take().ok_or_else(|| malformed(&source.path))?;
             if gathering.len == LANES {
                 strips.emit(chosen, (of, predicate), visit)?;
             }
@@ -165,113 +166,130 @@ impl StripReader {
     }
 }
 
-/// The runs of the block at hand, as they are given their lanes.
-struct Block<'a> {
-    index: &'a Index,
-    source: &'a Source,
-    keys: &'a Keys,
-    predicate: &'a Predicate,
-    own_clocks: &'a mut [u32],
-    takes: &'a mut [Take],
-    /// The first run that has no take.
-    next: usize,
+/// The positions of the live runs of the block at hand that may have wanted rows, and of their clocks.
+#[inline(never)]
+fn wanted_runs<'a>(
+    block @ (.., keys): (&Index, &Source, &Keys),
+    predicate: &Predicate,
+    (own_clocks, clocks): (&mut [u32], &mut Clocks),
+    out: &'a mut Vec<[u32; 2]>,
+) -> Result<&'a [[u32; 2]]> {
+    let (runs, mut len) = (&keys.columns, 0);
+    out.resize(runs.len, [0; 2]);
+    let all = &mut out[..];
+    for (at, (&series, &vector)) in runs.series().iter().zip(runs.vectors()).enumerate() {
+        all[len] = [at as u32, vector as u32];
+        len += usize::from(predicate.wants(series as u32));
+    }
+    out.truncate(len);
+    let mut are_all_wanted = runs.replaced().is_empty();
+    for [_, vector] in &mut *out {
+        let own = &mut own_clocks[*vector as usize];
+        if *own == NO_CLOCK {
+            *own = clocks.open(block, keys.vectors[*vector as usize], predicate.time)?;
+            are_all_wanted &= clocks.all[*own as usize].end > 0;
+        }
+        *vector = *own;
+    }
+    if !are_all_wanted {
+        let is_live = |run: u32| runs.replaced().binary_search(&(run as i32)).is_err();
+        out.retain(|&[run, clock]| clocks.all[clock as usize].end > 0 && is_live(run));
+    }
+    Ok(out)
 }
 
-impl Block<'_> {
-    /// Passes over runs until one may have wanted rows, and gives the position of its clock.
-    #[inline(always)]
-    fn next_wanted(&mut self, clocks: &mut Clocks) -> Result<Option<u32>> {
-        let Self { index, source, keys, predicate, .. } = *self;
-        while let Some(run) = keys.runs.get(self.next) {
-            if predicate.wants(run.series) && !run.is_replaced {
-                let own = &mut self.own_clocks[run.vector as usize];
-                if *own == NO_CLOCK {
-                    let vector = keys.vectors[run.vector as usize];
-                    *own = clocks.open((index, source, keys), vector, predicate.time)?;
-                }
-                if clocks.all[*own as usize].end > 0 {
-                    return Ok(Some(*own));
-                }
-            }
-            self.takes[self.next] = Take { len: run.len, count: 0 };
-            self.next += 1;
-        }
-        Ok(None)
-    }
-
-    /// Gives runs the lanes of a strip, until it is full or one of them is on another axis.
-    #[inline]
-    fn fill(&mut self, strip: &mut Gathering, clocks: &mut Clocks) -> Result<()> {
-        while strip.len < LANES
-            && let Some(at) = self.next_wanted(clocks)?
-            && let clock = &clocks.all[at as usize]
-            && clock.axis == strip.axis
+impl Gathering {
+    /// Gives lanes to some runs, each with its clock, until it is full or one is on another axis. Says what to take
+    /// for each lane, and gives the runs that are left, unless the keys are malformed.
+    #[inline(never)]
+    fn fill<'a>(
+        &mut self,
+        mut runs: &'a [[u32; 2]],
+        (keys, clocks): (&Keys, &Clocks),
+        takes: &mut [Take; LANES],
+    ) -> Option<&'a [[u32; 2]]> {
+        let (series, lens) = (keys.columns.series(), keys.columns.lens().as_flattened());
+        let ([ends, kept, skipped], mut lane, mut last) = (keys.columns.gaps(), self.len, NO_CLOCK);
+        while lane < LANES
+            && let &[[run, own], ref later @ ..] = runs
         {
-            let (run, lane) = (&self.keys.runs[self.next], strip.len % LANES);
-            let count = clocks.place(clock, self.keys.gaps_of(run), (&mut strip.places, lane));
-            self.takes[self.next] = Take { len: run.len, count };
-            self.next += 1;
-            if count > 0 {
-                (strip.series[lane], strip.clocks[lane], strip.len) = (run.series, at, lane + 1);
-                let [early, late] = strip.phases;
-                strip.phases = [early.min(clock.phases[0]), late.max(clock.phases[1])];
+            let (at, clock) = (run as usize, &clocks.all[own as usize]);
+            if std::mem::replace(&mut last, own) != own {
+                if clock.axis != self.axis {
+                    break;
+                }
+                self.phases =
+                    [self.phases[0].min(clock.phases[0]), self.phases[1].max(clock.phases[1])];
             }
+            let gaps = ends[at] as usize..ends[at + 1] as usize;
+            let count = clocks.place(
+                clock,
+                [&kept[gaps.clone()], &skipped[gaps]],
+                (&mut self.places, lane),
+            );
+            (count <= lens[at] as u32).then_some(())?;
+            (self.series[lane], self.clocks[lane]) = (series[at] as u32, own);
+            takes[lane] = Take { sequence: run, count };
+            (runs, lane) = (later, lane + usize::from(count > 0));
         }
-        Ok(())
+        self.len = lane;
+        Some(runs)
     }
 }
 
 /// One value of the block at hand, as its runs are taken.
 struct Pack<'a> {
     bytes: &'a [u8],
-    /// With the scale of each run, unless it has oddities.
-    unpacker: Option<(Unpacker<'a>, &'a [i32])>,
-    cells: &'a mut ValueColumn,
+    /// Unless it has oddities.
+    unpacker: Option<Unpacker<'a>>,
+    column: &'a mut Column,
 }
 
 impl Column {
     /// There is nothing if it is malformed.
     #[inline]
-    fn open<'a>(&'a mut self, source: &'a Source, runs: usize) -> Option<Option<Pack<'a>>> {
+    fn open<'a>(&'a mut self, source: &'a Source, keys: &Keys) -> Option<Option<Pack<'a>>> {
         let Some((part, bytes)) = self.bytes.clone() else { return Some(None) };
         let (bytes, mut unpacker) = (source.bytes(part, bytes), None);
         let mut rest = Cursor(bytes);
         if rest.section()?.is_empty() {
-            let mut pack = Unpacker::new(rest.0)?;
-            let scales = &*self.scales.read(&mut pack, runs)?;
-            unpacker = Some((pack, scales));
+            let pack = unpacker.insert(Unpacker::new(rest.0)?);
+            self.scales.read(pack, keys.columns.len, Small::Plain)?;
+            Isa::chosen().read_heads(pack, keys.columns.lens(), &mut self.heads)?;
         }
-        Some(Some(Pack { bytes, unpacker, cells: &mut self.cells }))
+        Some(Some(Pack { bytes, unpacker, column: self }))
     }
 }
 
 impl Pack<'_> {
-    /// Puts those that are wanted of its next runs, which begin with the `first`, into the lanes from one on.
+    /// Puts the starts of some of its later runs into the lanes from one on.
     #[inline]
     fn take(
         &mut self,
-        (runs, first, takes): (&[Run], usize, &[Take]),
+        (keys, takes): (&mut Keys, &[Take]),
         (gathered, lane): (&mut Gathered, usize),
         decoder: &mut Decoder,
     ) -> Option<()> {
-        let mut refused = u16::MAX;
-        if let Some((pack, scales)) = &mut self.unpacker {
-            let scales = (&scales[first..], self.cells.ty);
-            refused = Isa::chosen().take(pack, takes, scales, lane, &mut gathered.sequences)?;
+        let (Column { scales, heads, cells, .. }, mut refused) = (&mut *self.column, u16::MAX);
+        if let Some(pack) = &mut self.unpacker {
+            let scales = (scales.values(), cells.ty);
+            refused =
+                Isa::chosen().take((pack, heads), takes, scales, lane, &mut gathered.sequences)?;
         }
-        if refused == 0 {
+        if refused == 0 || takes.is_empty() {
             return Some(());
         }
-        let (taken, mut picks) = ((first..).zip(takes).filter(|it| it.1.count > 0), Vec::new());
-        for (lane, (run, take)) in (lane..).zip(taken).filter(|it| refused >> it.0 & 1 == 1) {
+        let mut picks = Vec::new();
+        for (lane, take) in (lane..).zip(takes).filter(|it| refused >> it.0 & 1 == 1) {
             gathered.others |= 1 << lane;
-            picks.push(Pick { run, rows: 0..take.count as usize });
+            picks.push(Pick { run: take.sequence as usize, rows: 0..take.count as usize });
         }
-        if !picks.is_empty() {
-            self.cells.clear();
-            decoder.decode(self.bytes, runs, &picks, self.cells)?;
-            gathered.cells.extend((0..self.cells.bits.len()).map(|it| self.cells.number(it)));
+        if keys.runs.is_empty() {
+            keys.list_runs()?;
         }
+        cells.clear();
+        decoder.decode(self.bytes, &keys.runs, &picks, cells)?;
+        gathered.cells.extend((0..cells.bits.len()).map(|it| cells.number(it)));
         Some(())
     }
 }
@@ -385,8 +403,7 @@ impl Strips {
 /// Gives a strip the spans of some ticks, unless it has them still.
 #[inline]
 fn set_spans(strip: &mut Strip, Axis { step, origin }: Axis, phases: [i64; 2], rows: Range<usize>) {
-    // Strips whose times are all over their ticks then have the same spans.
-    let [early, late] = if phases[1] - phases[0] > step / 2 { [0, step - 1] } else { phases };
+    let [early, late] = phases;
     let span = |row: usize| {
         let tick = origin.wrapping_add(step.wrapping_mul(row as i64));
         TimeRange { first: tick.wrapping_add(early), last: tick.wrapping_add(late) }
