@@ -36,6 +36,11 @@ PANELS = {
         interpolate(max(value)) FROM {rows} AND value > 2 GROUP BY 1, 2 ORDER BY 1, 2""": "",
     """SELECT date_bin('4 s', time), model, approx_median(value), count(DISTINCT value), count(DISTINCT turbine)
         FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2""": "",
+    "SELECT turbine, avg(value), approx_median(value) FROM {rows} GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 2": "",
+    "SELECT turbine, min(value) FILTER (WHERE model <> 'm1') FROM {rows} GROUP BY 1 ORDER BY 2, 1 LIMIT 1 OFFSET 1": "",
+    "SELECT turbine, max(value) FILTER (WHERE model <> 'm1') FROM {rows} GROUP BY 1 ORDER BY 2 DESC, 1 DESC LIMIT 1": "",
+    "SELECT turbine, count(*) FROM {rows} GROUP BY 1 ORDER BY 2, 1 LIMIT 1": "",
+    "SELECT model, count(DISTINCT turbine), count(DISTINCT site) FROM {rows} GROUP BY 1 ORDER BY 2, 1 LIMIT 2": "",
     """SELECT b, site, sum(m), stddev(m) FROM (SELECT date_bin('2 s', time) AS b, site, turbine, avg(value) AS m
         FROM {rows} GROUP BY 1, 2, 3) AS means GROUP BY 1, 2 ORDER BY 1, 2""": "",
 }

@@ -55,6 +55,8 @@ pub struct GroupedTable {
     pub grouping: Arc<Grouping>,
     /// Whether those hold the steps from row to row.
     pub steps: Option<Steps>,
+    /// The only ones that a template needs, if it ranks them.
+    pub best: Option<trefoil_store::Best>,
     /// The columns of the groups.
     pub schema: SchemaRef,
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_dialect::bounded::Footprint;
 use trefoil_model::{Error, Filter, Grouping, PartitionId, Result, Stamp, Tag, Threshold};
 use trefoil_router::{Load, Quote};
-use trefoil_store::{Known, Reads, Totals};
+use trefoil_store::{Known, Reads, Shortening, Totals};
 
 /// Which rows to read, and what to make of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +25,13 @@ pub(crate) enum Work {
     /// Run DataFusion's operators over them, and send the batches that come out.
     Fragment(Fragment),
     /// Have the store aggregate them, and send the totals with the [`Summary`].
-    Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool, known: Option<Known> },
+    Totals {
+        grouping: Arc<Grouping>,
+        shortcuts: bool,
+        tiles: bool,
+        known: Option<Known>,
+        shortening: Shortening,
+    },
     /// Send totals that only say which of the known buckets have changed.
     Changes { grouping: Arc<Grouping>, known: Known },
 }

@@ -43,8 +43,8 @@ mod version;
 mod write;
 
 pub use aggregate::{
-    Accumulator, Aggregate, Aggregation, Branch, Cache, Compiled, Known, Outline, Totals, Whole,
-    declined,
+    Accumulator, Aggregate, Aggregation, Best, Branch, Cache, Compiled, Known, Outline, Shortening,
+    Totals, Whole, declined,
 };
 pub use audit::Scrub;
 pub use files::checkpoint::{Checkpoint, MANIFEST_NAME, still_to_copy};

@@ -16,6 +16,7 @@ pub mod inline;
 mod keys;
 mod latest;
 mod outer;
+pub mod ranking;
 pub mod rows;
 mod steps;
 
@@ -235,7 +236,10 @@ impl<'a> Request<'a> {
         scan: &TableScan,
     ) -> Result<Arc<LogicalPlan>> {
         let (rows, grouping) = (rows.clone(), Arc::new(self.grouping));
-        GroupedTable { rows, grouping, steps: None, schema }.scan_for(scan)?.build().map(Arc::new)
+        GroupedTable { rows, grouping, steps: None, best: None, schema }
+            .scan_for(scan)?
+            .build()
+            .map(Arc::new)
     }
 
     /// The columns of the answer.

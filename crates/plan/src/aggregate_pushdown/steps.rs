@@ -211,7 +211,7 @@ impl<'a> Found<'a> {
     fn groups(&self, rows: &UserTable, schema: Schema) -> Result<LogicalPlanBuilder> {
         let (grouping, steps) =
             (Arc::new(self.request.grouping.clone()), Some(Steps { keys: self.keys }));
-        GroupedTable { rows: rows.clone(), grouping, steps, schema: schema.into() }
+        GroupedTable { rows: rows.clone(), grouping, steps, best: None, schema: schema.into() }
             .scan_for(self.scan)
     }
 

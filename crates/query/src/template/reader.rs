@@ -148,8 +148,9 @@ impl Reader<'_> {
             .proceed(Some(route.stamp), std::slice::from_ref(&route), Some(Kind::Totals))
             .await?;
         let count = count.clone();
-        let count =
-            pools.run_as(class, async move { route.replicas.clone().groups(&route, &count).await });
+        let count = pools.run_as(class, async move {
+            route.replicas.clone().groups(&route, &count, None).await
+        });
         Ok(count.await?.is_some_and(|it| {
             it.batch.column(0).as_primitive::<Int64Type>().value(0) as u64 <= FEW_ROWS
         }))
@@ -256,7 +257,8 @@ async fn read(
 ) -> Result<Option<(RecordBatch, Option<Groups>)>> {
     match leaf {
         Leaf::Groups(table) => {
-            let groups = route.groups(&table.grouping, table.steps, &table.schema).await?;
+            let groups =
+                route.groups(&table.grouping, (table.steps, table.best), &table.schema).await?;
             Ok(groups.map(|groups| (groups.batch.clone(), Some(groups))))
         }
         Leaf::Scan(scan) => Ok(Some((Box::pin(scan.read(route, execution, tables)).await?, None))),

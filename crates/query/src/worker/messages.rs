@@ -101,7 +101,7 @@ pub(super) enum Question {
     Proceed(Option<Stamp>, Vec<StatsId>, Option<Kind>),
     Readings(Vec<StatsId>),
     EstimateRows(StatsId, Filter),
-    Groups(StatsId, Arc<Grouping>),
+    Groups(StatsId, Arc<Grouping>, Option<trefoil_store::Best>),
     SystemColumns(SystemTable),
     /// The replies are batches, and then `None`.
     SystemRows(SystemTable),

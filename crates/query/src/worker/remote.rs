@@ -31,6 +31,7 @@ use trefoil_scan::route::{
     CancellationId, Groups, Reading, Replicas, Route, ScanStats, StatsId, Target, batches,
 };
 use trefoil_sql::failure::{from_arrow, from_datafusion, into_datafusion};
+use trefoil_store::Best;
 use trefoil_wire::{Caller, Replies};
 
 use super::columns::{decode_batch, decode_schema, encode_scalars};
@@ -205,10 +206,11 @@ impl Replicas for Remote {
         self: Arc<Self>,
         route: &'a Route,
         grouping: &'a Arc<Grouping>,
+        best: Option<Best>,
     ) -> BoxFuture<'a, Result<Option<Groups>>> {
         Box::pin(async move {
             let groups: Option<Bytes> =
-                self.ask(Question::Groups(id_of(route), grouping.clone())).await?;
+                self.ask(Question::Groups(id_of(route), grouping.clone(), best)).await?;
             let Some(groups) = groups else { return Ok(None) };
             let pool = &self.worker.states.runtime.memory_pool;
             let memory = MemoryConsumer::new("an aggregate's groups").register(pool);

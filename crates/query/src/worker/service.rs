@@ -167,9 +167,9 @@ impl NodeService {
             Question::EstimateRows(route, filter) => {
                 one(served.route(route)?.estimate_rows(&filter).await)
             }
-            Question::Groups(route, grouping) => {
+            Question::Groups(route, grouping, best) => {
                 let groups =
-                    self.dispatcher.clone().groups(&*served.route(route)?, &grouping).await?;
+                    self.dispatcher.clone().groups(&*served.route(route)?, &grouping, best).await?;
                 one(groups.map(|groups| encode_batch(&groups.batch)).transpose()?)
             }
             Question::SystemColumns(table) => one(served

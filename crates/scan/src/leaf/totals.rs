@@ -56,7 +56,7 @@ impl TotalsExec {
     }
 
     async fn fetch(&self) -> Result<Option<usize>> {
-        let groups = self.route.groups(&self.grouping, self.steps, &self.schema()).await?;
+        let groups = self.route.groups(&self.grouping, (self.steps, None), &self.schema()).await?;
         Ok(groups.map(|groups| self.groups.get_or_init(|| groups).batch.num_rows()))
     }
 }

@@ -48,6 +48,8 @@ pub(super) struct Directory {
     lists: Mutex<HashMap<u64, Weak<List>>>,
     /// Whether any value of a list passes a test, by the list's id and the test's digest.
     outcomes: Cache<(u64, u128), bool>,
+    /// Whether no value is in two of some lists, by their ids.
+    pub are_apart: Cache<Vec<u64>, bool>,
     /// When each partition that has lately been listed may be listed again.
     paused: Mutex<HashMap<PartitionId, Instant>>,
     /// When each table was last listed ahead.
@@ -80,6 +82,7 @@ impl Default for Directory {
             listings: Cache::new("tag_listings", share, bytes / 4, 4 << 10),
             lists: Mutex::default(),
             outcomes: Cache::new("tests_of_listings", share, bytes / 128, OUTCOME_BYTES),
+            are_apart: Cache::new("listings_apart", share, bytes / 128, LISTING_BYTES as u64),
             paused: Mutex::default(),
             listed_ahead: Mutex::default(),
         }

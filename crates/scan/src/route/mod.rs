@@ -31,6 +31,7 @@ mod routed;
 mod sample;
 mod savings;
 mod sharing;
+mod shortening;
 mod stats;
 mod steps;
 mod target;

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use tokio::runtime::Handle;
 use trefoil_model::{ErrorKind, Filter, Grouping, Result};
-use trefoil_store::Totals;
+use trefoil_store::{Best, Shortening, Totals};
 
 use super::buckets::Refresh;
 use super::calls;
@@ -23,9 +23,15 @@ use crate::pools;
 use crate::serve::reserve;
 
 impl Dispatcher {
-    async fn plain_groups(self: &Arc<Self>, route: &Route, of: &Arc<Grouping>) -> Result<Groups> {
+    async fn plain_groups(
+        self: &Arc<Self>,
+        route: &Route,
+        of: &Arc<Grouping>,
+        best: Option<Best>,
+    ) -> Result<Groups> {
         let mut refresh = self.buckets.refresh(route, of, &self.cluster.catalog());
-        let totals = self.totals(route, of, refresh.as_mut()).await?;
+        let shortening = self.shortening(route, of, best).await;
+        let totals = self.totals(route, (of, shortening), refresh.as_mut()).await?;
         self.finish(route, of, totals, refresh).await
     }
 
@@ -36,7 +42,7 @@ impl Dispatcher {
         // To find out only with the answer would waste all the work of a first sight.
         if route.targets.len() > 1 && self.hints.get(key).is_none() {
             let census = with_outer(of, |outer| outer.is_census = true);
-            let claims = self.totals(route, &census, None).await?;
+            let claims = self.totals(route, (&census, Shortening::default()), None).await?;
             sharing = sharing.corrected(of, &claims).unwrap_or(sharing);
             self.hints.put(key, &sharing);
         }
@@ -47,7 +53,8 @@ impl Dispatcher {
                 false => with_outer(of, |outer| outer.shared = shared.to_vec()),
             };
             let mut refresh = self.buckets.refresh(route, of, &self.cluster.catalog());
-            let totals = self.totals(route, &asked, refresh.as_mut()).await?;
+            let totals =
+                self.totals(route, (&asked, Shortening::default()), refresh.as_mut()).await?;
             let Some(corrected) = sharing.corrected(of, &totals) else {
                 return self.finish(route, of, totals, refresh).await;
             };
@@ -55,7 +62,7 @@ impl Dispatcher {
             sharing = corrected;
         }
         let (table, aggregate) = (route.entry.table.clone(), self.scanner.compile(of)?);
-        let inner = self.plain_groups(route, &Arc::new(of.inner())).await?;
+        let inner = self.plain_groups(route, &Arc::new(of.inner()), None).await?;
         let are_few = inner.batch.num_rows() <= FEW_GROUPS;
         let fold = async move {
             let totals = Totals::folding(&inner.batch, &table, &aggregate)?;
@@ -68,7 +75,7 @@ impl Dispatcher {
     async fn totals(
         self: &Arc<Self>,
         route: &Route,
-        grouping: &Arc<Grouping>,
+        (grouping, shortening): (&Arc<Grouping>, Shortening),
         mut refresh: Option<&mut Refresh<'_>>,
     ) -> Result<Vec<Totals>> {
         loop {
@@ -76,9 +83,13 @@ impl Dispatcher {
             let asks_first = refresh.as_deref().is_some_and(Refresh::asks_for_changes);
             let work = match refresh.as_deref().and_then(Refresh::known) {
                 Some(known) if asks_first => Work::Changes { grouping: asked, known },
-                known => {
-                    Work::Totals { grouping: asked, shortcuts: *shortcuts, tiles: *tiles, known }
-                }
+                known => Work::Totals {
+                    grouping: asked,
+                    shortcuts: *shortcuts,
+                    tiles: *tiles,
+                    known,
+                    shortening,
+                },
             };
             let fetch = Fetch {
                 dispatcher: self.clone(),
@@ -130,11 +141,12 @@ impl Replicas for Dispatcher {
         self: Arc<Self>,
         route: &'a Route,
         grouping: &'a Arc<Grouping>,
+        best: Option<Best>,
     ) -> BoxFuture<'a, Result<Option<Groups>>> {
         Box::pin(async move {
             let groups = match grouping.outer {
                 Some(_) => Box::pin(self.outer_groups(route, grouping)).await,
-                None => self.plain_groups(route, grouping).await,
+                None => self.plain_groups(route, grouping, best).await,
             };
             match groups {
                 Err(error) if error.kind == ErrorKind::TooLarge => Ok(None),

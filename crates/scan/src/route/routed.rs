@@ -14,6 +14,7 @@ use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
 use trefoil_router::{FilterFingerprint, Quote};
 use trefoil_sql::failure::from_datafusion;
+use trefoil_store::Best;
 
 use super::stats::ScanStats;
 use super::steps::Steps;
@@ -80,13 +81,14 @@ impl Route {
     }
 
     /// The groups of the scan's rows, or their `steps`, under `schema`, unless the store cannot give them.
+    /// If only the `best` are wanted, any others may be missing.
     pub async fn groups(
         &self,
         grouping: &Arc<Grouping>,
-        steps: Option<Steps>,
+        (steps, best): (Option<Steps>, Option<Best>),
         schema: &SchemaRef,
     ) -> Result<Option<Groups>> {
-        let Some(groups) = self.replicas.clone().groups(self, grouping).await? else {
+        let Some(groups) = self.replicas.clone().groups(self, grouping, best).await? else {
             return Ok(None);
         };
         let batch =
@@ -133,6 +135,7 @@ pub trait Replicas: fmt::Debug + Send + Sync {
         self: Arc<Self>,
         route: &'a Route,
         grouping: &'a Arc<Grouping>,
+        best: Option<Best>,
     ) -> BoxFuture<'a, Result<Option<Groups>>>;
 
     /// What a scan's fragment makes of these partitions, in batches that may be coded.

@@ -103,7 +103,13 @@ impl Formulas {
             if all.is_empty() { Arc::default() } else { self.0.get_or_load(all, load)? };
         let outer = grouping.outer.as_ref().map(|it| self.compile(&it.grouping, states));
         let outer = outer.transpose()?.map(Arc::new);
-        Ok(Aggregate { grouping: grouping.clone(), formulas, known: None, outer })
+        Ok(Aggregate {
+            grouping: grouping.clone(),
+            formulas,
+            known: None,
+            shortening: Default::default(),
+            outer,
+        })
     }
 }
 

@@ -22,7 +22,7 @@ use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, Grouping, PartitionId, Result, Threshold};
 use trefoil_router::{Class, Load, Starvation};
 use trefoil_sql::failure::{contain, from_datafusion};
-use trefoil_store::{Aggregate, Cache, Known, Totals, View};
+use trefoil_store::{Aggregate, Cache, Known, Shortening, Totals, View};
 
 use super::aggregations::SingleFlight;
 use super::formula::Formulas;
@@ -112,12 +112,17 @@ impl Scanner {
     pub(crate) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
         tag_tests::prepare(&read.scan.filter, &self.states);
         match read.scan.work.clone() {
-            Work::Totals { grouping, shortcuts, tiles, known } => {
+            Work::Totals { grouping, shortcuts, tiles, known, shortening } => {
                 let total = async move {
                     let request = self.scheduler.request();
                     self.end(
                         &request,
-                        self.total(&read, &request, grouping, (shortcuts, tiles, known)),
+                        self.total(
+                            &read,
+                            &request,
+                            grouping,
+                            (shortcuts, tiles, known, shortening),
+                        ),
                     )
                     .await
                 };
@@ -182,10 +187,10 @@ impl Scanner {
         read: &Read,
         request: &Request,
         grouping: Arc<Grouping>,
-        (shortcuts, tiles, known): (bool, bool, Option<Known>),
+        (shortcuts, tiles, known, shortening): (bool, bool, Option<Known>, Shortening),
     ) -> Result<Summary, Failure> {
         let cache = self.cache_for(shortcuts, tiles);
-        let aggregate = Aggregate { known, ..self.compile(&grouping)? };
+        let aggregate = Aggregate { known, shortening, ..self.compile(&grouping)? };
         let memory = MemoryConsumer::new("an aggregate's totals").register(self.memory()).into();
         let (scan, loans) = (read.scan.clone(), self.loans.clone());
         let single_flight = self.single_flight[pools::class() as usize].clone();

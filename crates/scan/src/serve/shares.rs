@@ -8,6 +8,7 @@
 //! A long window has hundreds of dormant replicas. Those that it takes in whole have their totals remembered. Any
 //! other may have to read files even to be planned, and then holds a dictionary, for which it takes a loan.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -188,22 +189,21 @@ impl Question {
         }
     }
 
-    /// Totals that are to be remembered as `whole` must have the known buckets too.
+    /// Totals that are to be remembered as `whole` must lack nothing.
     fn plan(&self, view: &View, is_whole: bool) -> Result<Aggregation> {
         let Scan { stamp, filter, .. } = &*self.scan;
-        let known = self.aggregate.known.clone().filter(|_| !is_whole);
-        view.aggregate(
-            *stamp,
-            filter,
-            &Aggregate { known, ..self.aggregate.clone() },
-            self.cache.as_ref(),
-        )
+        let mut aggregate = Cow::Borrowed(&self.aggregate);
+        if is_whole {
+            let Aggregate { known, shortening, .. } = aggregate.to_mut();
+            (*known, *shortening) = Default::default();
+        }
+        view.aggregate(*stamp, filter, &aggregate, self.cache.as_ref())
     }
 
     /// The answer of a replica whose whole totals these are.
     fn of_whole(&self, view: &View, mut totals: Totals) -> Totals {
         totals.changed = view.changed_since(self.aggregate.known.as_ref());
-        totals
+        totals.shortened(self.aggregate.shortening)
     }
 }
 

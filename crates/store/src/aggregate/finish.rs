@@ -78,17 +78,26 @@ pub fn measures(
     sheet: &Sheet,
     cells: &[usize],
 ) -> Result<Vec<ArrayRef>> {
-    let column = |&measure: &Measure| {
-        let needed = Part::needed_by(table, aggregate, measure)?;
-        let own = parts.iter().zip(&sheet.columns).filter(|(part, _)| needed.contains(part));
-        let states: Vec<&Column> = own.map(|(_, column)| column).collect();
-        if let [Column::Calls(call, states)] = &states[..] {
-            return calls::finish(&*aggregate.formulas[*call], states, cells);
-        }
-        let ty = needed.first().map_or(ColumnType::Int64, |part| part.ty);
-        finish(measure, ty, &sheet.rows, &states, cells)
-    };
+    let column = |&it: &Measure| measure(table, aggregate, (parts, it), sheet, cells);
     aggregate.grouping.measures.iter().map(column).collect()
+}
+
+/// One of those.
+pub fn measure(
+    table: &Table,
+    aggregate: &Aggregate,
+    (parts, measure): (&[Part], Measure),
+    sheet: &Sheet,
+    cells: &[usize],
+) -> Result<ArrayRef> {
+    let needed = Part::needed_by(table, aggregate, measure)?;
+    let own = parts.iter().zip(&sheet.columns).filter(|(part, _)| needed.contains(part));
+    let states: Vec<&Column> = own.map(|(_, column)| column).collect();
+    if let [Column::Calls(call, states)] = &states[..] {
+        return calls::finish(&*aggregate.formulas[*call], states, cells);
+    }
+    let ty = needed.first().map_or(ColumnType::Int64, |part| part.ty);
+    finish(measure, ty, &sheet.rows, &states, cells)
 }
 
 impl Cells {

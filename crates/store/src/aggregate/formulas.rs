@@ -13,6 +13,7 @@ use trefoil_kernels::lanes::Arithmetic;
 use trefoil_model::{Error, ErrorKind, Grouping, Result, TimeRange};
 
 use super::known::Known;
+use super::shortening::Shortening;
 
 /// A grouping, with its formulas ready to run.
 #[derive(Clone)]
@@ -23,6 +24,8 @@ pub struct Aggregate {
     pub formulas: Arc<[Box<dyn Compiled>]>,
     /// Buckets that the asker has already.
     pub known: Option<Known>,
+    /// What its totals may lack.
+    pub shortening: Shortening,
     /// That of [`Grouping::outer`].
     pub outer: Option<Arc<Aggregate>>,
 }
@@ -47,7 +50,13 @@ impl Aggregate {
 /// For a grouping that has no formulas.
 impl From<Grouping> for Aggregate {
     fn from(grouping: Grouping) -> Self {
-        Self { grouping: Arc::new(grouping), formulas: Arc::new([]), known: None, outer: None }
+        Self {
+            grouping: Arc::new(grouping),
+            formulas: Arc::new([]),
+            known: None,
+            shortening: Shortening::default(),
+            outer: None,
+        }
     }
 }
 

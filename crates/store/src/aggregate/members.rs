@@ -40,8 +40,10 @@ impl Members {
     }
 
     pub fn count(&self) -> u64 {
-        let mut tidied = self.clone();
-        tidied.tidy();
+        let mut tidied = std::borrow::Cow::Borrowed(self);
+        if !self.0.is_sorted_by(|a, b| a[1] < b[0]) {
+            tidied.to_mut().tidy();
+        }
         tidied.0.iter().map(|[first, last]| u64::from(last - first) + 1).sum()
     }
 

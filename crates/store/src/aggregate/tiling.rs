@@ -149,7 +149,10 @@ impl Tiling {
         let (stamp, now, wanted) =
             (question.effective_stamp(), question.now(), question.filter.time);
         cache.put(key, Window { stamp, now, wanted, needs, slabs, core });
-        all.sheet.compact(aggregate)?;
+        // Of a ranking, only a few cells will be sent.
+        if aggregate.shortening.best.is_none() {
+            all.sheet.compact(aggregate)?;
+        }
         Ok(all)
     }
 }

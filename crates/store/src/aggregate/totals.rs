@@ -69,9 +69,14 @@ impl Totals {
         resolved: &Resolved,
     ) -> Self {
         let (grid, version) = (question.grouping().grid, &*question.version);
-        let mut totals = Self::of_groups(partial, cells, grid, (&resolved.groups, version));
-        totals.cells.iter_mut().for_each(|it| it.members = resolved.names_of_members(version));
-        totals
+        let (shortening, groups) = (question.aggregate.shortening, &*resolved.groups);
+        let best = shortening.best.filter(|_| partial.intervals.len() == 1);
+        let cells = best.and_then(|it| it.of(&cells, partial, question, groups)).unwrap_or(cells);
+        let mut totals = Self::of_groups(partial, cells, grid, (groups, version));
+        if let Some(cells) = totals.cells.as_mut().filter(|_| !shortening.counts_members) {
+            cells.members = resolved.names_of_members(version);
+        }
+        totals.shortened(shortening)
     }
 
     /// The same, for cells that count no members.

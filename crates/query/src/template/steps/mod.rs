@@ -204,6 +204,11 @@ impl Steps {
             LogicalPlan::SubqueryAlias(alias) => return self.add(&alias.input, states),
             _ => {
                 plan.inputs().into_iter().try_for_each(|input| self.add(input, states))?;
+                if let (LogicalPlan::Sort(sort), Some(Leaf::Groups(groups))) =
+                    (plan, self.leaves.last_mut())
+                {
+                    groups.best = groups.best.or_else(|| aggregate_pushdown::ranking::best(sort));
+                }
                 let footprint = bounded::step(self.steps.last()?.1.successor(), plan)?;
                 let step = match plan.expressions().iter().any(has_placeholder) {
                     true => Step::Generic(plan.clone()),
