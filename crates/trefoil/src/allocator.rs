@@ -18,6 +18,8 @@ use tikv_jemallocator::Jemalloc;
 
 /// glibc maps a buffer of this size by itself, however it has tuned itself since the start.
 const LARGE_BYTES: usize = 32 << 20;
+/// A buffer of up to this size is resized by a copy.
+const COPIED_BYTES: usize = 16 << 10;
 /// Stands for every arena in a control's name.
 const ALL_ARENAS: u32 = 4096;
 /// Threads of a lower priority get an arena for each so many cores.
@@ -69,7 +71,10 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, buffer: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         match (is_large(layout.size()), is_large(bytes)) {
             (true, true) => unsafe { System.realloc(buffer, layout, bytes) },
-            (false, false) => unsafe { Jemalloc.realloc(buffer, layout, bytes) },
+            // jemalloc would first look up the block's size, in memory that is seldom near the processor.
+            (false, false) if layout.size() > COPIED_BYTES => unsafe {
+                Jemalloc.realloc(buffer, layout, bytes)
+            },
             _ => unsafe {
                 let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
                 if !moved.is_null() {

@@ -92,7 +92,7 @@ pub fn compiled(grouping: &Grouping) -> Aggregate {
         Box::new(Named(text.clone(), ty))
     };
     let formulas = grouping.formulas.iter().map(compile).collect();
-    Aggregate { grouping: Arc::new(grouping.clone()), formulas, known: None, outer: None }
+    Aggregate { formulas, ..grouping.clone().into() }
 }
 
 pub fn by(tags: Vec<usize>, grid: Option<Grid>, measures: Vec<Measure>) -> Grouping {
