@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_model::{
-    Client, Error, ErrorKind, Holder, Privilege, Result, Role, Scope, Table, TableId,
+    Client, Error, ErrorKind, Holder, Privilege, Result, Role, Scope, Stamp, Table, TableId,
 };
 
 /// The client's user, if that still exists.
@@ -67,6 +67,44 @@ struct Limits {
     granted: Option<BTreeSet<TableId>>,
     /// The rows that it sees of each table that hides some, however it comes to read that.
     scopes: BTreeMap<TableId, Scope>,
+    /// The materialized views in which rows that are hidden from it may count.
+    withheld: BTreeSet<TableId>,
+}
+
+impl Limits {
+    /// A continuous aggregate gets the scope of its raw table, if it groups by all the tags of that. Any other stored view is withheld.
+    fn extend_to_stored_views(&mut self, catalog: &Catalog) {
+        for entry in catalog.tables.values().filter(|it| it.table.materialized().is_some()) {
+            // Renames pass a dropped view by.
+            let stamp = Stamp(entry.dropped.map_or(i64::MAX, |it| it.0 - 1));
+            if !self.hides_rows_behind(&entry.table, catalog, stamp) {
+                continue;
+            }
+            let own_scope = entry.table.continuous().and_then(|aggregate| {
+                aggregate
+                    .scope_like(self.scopes.get(&catalog.raw_table_of(&entry.table, stamp)?.id)?)
+            });
+            match own_scope {
+                Some(scope) => _ = self.scopes.entry(entry.id).or_insert(scope),
+                None => _ = self.withheld.insert(entry.id),
+            }
+        }
+    }
+
+    /// Whether a view reads a table that has a scope, through any other views, or one whose policies are unknown since it is gone.
+    fn hides_rows_behind(&self, view: &Arc<Table>, catalog: &Catalog, stamp: Stamp) -> bool {
+        let (mut views, mut seen) = (vec![view.clone()], BTreeSet::new());
+        while let Some(view) = views.pop() {
+            for source in view.query().iter().flat_map(|it| &it.sources) {
+                let entry = catalog.table_at(&source.table, stamp);
+                let Some(entry) = entry.filter(|it| !self.scopes.contains_key(&it.id)) else {
+                    return true;
+                };
+                views.extend(seen.insert(entry.id).then(|| entry.table_as_of(stamp)));
+            }
+        }
+        false
+    }
 }
 
 impl Clearance {
@@ -79,10 +117,14 @@ impl Clearance {
         let all = || catalog.tables.values().map(|it| (it.id, &it.table.declaration.rights));
         let granted = || all().filter(|it| it.1.allow(user, Privilege::Select)).map(|it| it.0);
         let scopes = all().filter_map(|(id, it)| Some((id, it.scope(user, Privilege::Select)?)));
-        let limits = Limits {
+        let mut limits = Limits {
             granted: user.role.is_none().then(|| granted().collect()),
             scopes: scopes.collect(),
+            withheld: BTreeSet::new(),
         };
+        if !limits.scopes.is_empty() {
+            limits.extend_to_stored_views(catalog);
+        }
         Self((limits != Limits::default()).then(|| limits.into()))
     }
 
@@ -94,6 +136,16 @@ impl Clearance {
         }
     }
 
+    /// Fails for a materialized view that cannot apply the policies of the tables that it reads, however a query comes to it.
+    pub fn check_not_withheld(&self, entry: &TableEntry) -> Result<()> {
+        match self.0.as_ref().is_some_and(|it| it.withheld.contains(&entry.id)) {
+            true => {
+                Err(denied(&entry.table).with_hint("Rows that policies keep from you count in it."))
+            }
+            false => Ok(()),
+        }
+    }
+
     /// The rows of a table that it sees, unless those are all.
     pub fn scope(&self, table: TableId) -> Option<&Scope> {
         self.0.as_ref()?.scopes.get(&table)
@@ -101,7 +153,8 @@ impl Clearance {
 
     /// Whether it may read every row of a table.
     pub fn covers(&self, entry: &TableEntry) -> bool {
-        self.check_may_name(entry).is_ok() && self.scope(entry.id).is_none()
+        self.check_may_name(entry).and(self.check_not_withheld(entry)).is_ok()
+            && self.scope(entry.id).is_none()
     }
 
     /// Fails unless it may read every row of every table, which `what` may count or quote.

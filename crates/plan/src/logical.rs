@@ -30,7 +30,8 @@ use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Clearance, Settings, Snapshot};
 use trefoil_model::{
-    Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, View, ViewSource,
+    AggregatePart, Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, TableId, View,
+    ViewSource,
 };
 use trefoil_pgcatalog::{DATABASE, is_catalog_relation};
 use trefoil_scan::states::ZoneStates;
@@ -99,7 +100,7 @@ pub struct Planner<'a> {
     settings: Option<&'a Settings>,
     /// How dates and names are read.
     pub conventions: Conventions,
-    clearance: Clearance,
+    pub(super) clearance: Clearance,
     /// Whether the plan is for a template, and so must not depend on the snapshot's time.
     is_generic: bool,
     /// Whether the plan will be run, so that subqueries which can fail need guards.
@@ -165,6 +166,11 @@ impl<'a> Planner<'a> {
     /// Who is connected, if only that connection will use the plan.
     pub fn user(&self) -> Option<&str> {
         Some(self.settings?.client.as_ref().map_or(FIRST_USER, |client| &client.user))
+    }
+
+    /// See [`Settings::aggregate_part`].
+    pub(super) fn aggregate_part(&self) -> Option<(TableId, AggregatePart)> {
+        self.settings?.aggregate_part
     }
 
     /// What the names that were met so far call for, even if planning then failed.
@@ -270,7 +276,7 @@ impl<'a> Planner<'a> {
     }
 
     fn note_view(&self, table: &Arc<Table>) {
-        self.named.borrow_mut().views.extend(table.view().map(|_| table.clone()));
+        self.named.borrow_mut().views.extend(table.query().map(|_| table.clone()));
     }
 
     fn note_source(&self, written: (Option<String>, String), table: &Arc<Table>, uses_all: bool) {

@@ -77,6 +77,11 @@ impl Uncommitted {
         self.0.iter().map(|(change, _)| change.clone()).collect()
     }
 
+    /// The first table that they show.
+    pub fn new_table(&self) -> TableId {
+        self.shown().next().expect("they create a table").0
+    }
+
     pub fn append(&mut self, later: Self) {
         self.0.extend(later.0);
     }
@@ -158,7 +163,9 @@ impl Uncommitted {
             Redefinition::Show { table, schema, name } => {
                 about("CREATE", table, Some(full_name(schema, name)))
             }
-            Redefinition::Drop(table) => about("DROP", table, None),
+            Redefinition::Drop(table) | Redefinition::Supersede(table, ..) => {
+                about("DROP", table, None)
+            }
             Redefinition::Edit(table, _) => about("ALTER", table, None),
             Redefinition::Tie(..) => None,
             Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
@@ -170,7 +177,7 @@ impl Uncommitted {
 }
 
 /// Whatever becomes of a change that no client can see, the statement has had no effect.
-pub(super) fn never_seen(error: Error) -> Error {
+pub(crate) fn never_seen(error: Error) -> Error {
     match error.kind {
         ErrorKind::OutcomeUnknown => ErrorKind::Unavailable.error(error.message),
         _ => error,
