@@ -37,6 +37,30 @@ pub enum Size {
     Staged,
 }
 
+impl Size {
+    /// Whether a plan of this size can do with one lane, once the replicas send only so many rows.
+    pub fn allows_one_lane_for(self, rows: u64) -> bool {
+        self != Self::Staged || rows < STAGED_ROWS
+    }
+
+    /// Whether it is worth trying if a plan of this size has a part that is [local](trefoil_scan::leaf::localize).
+    pub fn may_be_local(self, plan: &LogicalPlan) -> bool {
+        let is_foreign = |node: &LogicalPlan| match node {
+            LogicalPlan::TableScan(scan) => Ok(UserTable::of(scan).is_none()),
+            other => Ok(other.inputs().is_empty()),
+        };
+        let suits = |node: &LogicalPlan| {
+            let has_key = match node {
+                LogicalPlan::Join(join) => !join.on.is_empty(),
+                LogicalPlan::Aggregate(it) => !it.group_expr.is_empty() && self != Self::Staged,
+                other => matches!(other, LogicalPlan::Window(_)),
+            };
+            Ok(has_key && !node.exists(is_foreign)?)
+        };
+        plan.exists(suits).unwrap_or(false)
+    }
+}
+
 /// The size of a plan whose scans have been routed.
 pub fn of(plan: &LogicalPlan, distribute: Distribute) -> Size {
     let any = |test: fn(&LogicalPlan) -> bool| plan.exists(|node| Ok(test(node))).unwrap_or(true);

@@ -35,7 +35,7 @@ use trefoil_plan::table::{self, UserTable};
 use trefoil_plan::top_n::TopNByTime;
 use trefoil_plan::{aggregate_pushdown, low_memory, subqueries, tag_lookup};
 use trefoil_router::{Class, Kind};
-use trefoil_scan::leaf::TotalsExec;
+use trefoil_scan::leaf::{TotalsExec, localize};
 use trefoil_scan::memory;
 use trefoil_scan::operators::{coded, with_stand_ins};
 use trefoil_scan::pools::{self, ScanPools};
@@ -80,6 +80,8 @@ struct Attempt {
     task: Arc<TaskContext>,
     /// If its rows have random values, the columns that [tell them apart](with_key_to_draws).
     key: Option<Vec<usize>>,
+    /// Whether the replicas run any of its joins or windows.
+    is_local: bool,
 }
 
 /// The error of a plan that has turned out too large to run in the node. It then goes to a worker,
@@ -205,8 +207,8 @@ impl Execution {
             self.host.route(&table.entry, filter, None, table.stamp, false)
         });
         let mut sizes = Sizes::default();
-        for ((name, ..), route) in scans.iter().zip(try_join_all(routes).await?) {
-            sizes.note(name.table(), route.rows);
+        for ((name, filter, table), route) in scans.iter().zip(try_join_all(routes).await?) {
+            sizes.note(name.table(), (&table.entry.table, filter), route.rows);
         }
         Ok(sizes)
     }
@@ -295,6 +297,10 @@ impl Execution {
         let stamp = self.snapshot.as_ref().map(|snapshot| snapshot.stamp);
         let kind = Some(kind).filter(|_| self.wanted != Wanted::Plan);
         let class = self.host.proceed(stamp, &routes, kind).await?;
+        if let Some((plan, is_local)) = self.local_plan(&plan, size, &routes).await {
+            let task = self.states.task.clone();
+            return Ok(Attempt { routes, class, staging: None, plan, task, key, is_local });
+        }
         let mut size = if self.one_lane || size == Size::Streamed { Size::Narrow } else { size };
         let nodes = if size == Size::Staged { self.host.stage_nodes().await? } else { Vec::new() };
         let mut staging = match nodes.len() {
@@ -324,7 +330,21 @@ impl Execution {
             physical = state.query_planner().create_physical_plan(&plan, state).await;
         }
         let plan = if staging.is_some() { physical } else { physical.and_then(with_stand_ins) };
-        Ok(Attempt { routes, class, staging, plan: plan.map_err(from_datafusion)?, task, key })
+        Ok(Attempt { routes, class, staging, plan: plan.map_err(from_datafusion)?, task, key, is_local: false })
+    }
+
+    /// A plan of one lane, and whether the replicas finish any of its joins, windows or groups. There is none if
+    /// that is out of the question, or leaves the lane too much to do.
+    async fn local_plan(&self, plan: &LogicalPlan, size: Size, routes: &[Arc<Route>]) -> Option<(Arc<dyn ExecutionPlan>, bool)> {
+        (!self.one_lane && self.distribute != Distribute::On && size.may_be_local(plan)).then_some(())?;
+        let (state, plan) = (&self.states.narrow, joins::with_distinct_keys(plan.clone()).ok()?);
+        let physical = state.query_planner().create_physical_plan(&plan, state).await.ok()?;
+        let local = localize(&physical, routes, &self.states.task).await;
+        let (plan, is_local) = match local.filter(|it| size.allows_one_lane_for(it.rows_sent)) {
+            Some(local) => (local.plan, true),
+            None => matches!(size, Size::Narrow | Size::Streamed).then_some((physical, false))?,
+        };
+        Some((with_stand_ins(plan).ok()?, is_local))
     }
 
     fn allows_many_rows(&self, plan: &LogicalPlan) -> bool {
@@ -482,7 +502,7 @@ impl Cursor {
         let nodes = staging.as_ref().map(|staging| staging.nodes.clone());
         host.refresh(routes).await?;
         let can_do_with_less = memory::is_for_spilling(&error)
-            || error.kind == ErrorKind::OutOfMemory && low_memory::helps(&self.plan);
+            || error.kind == ErrorKind::OutOfMemory && (self.attempt.is_local || low_memory::helps(&self.plan));
         let is_crowded = can_do_with_less && !self.execution.one_lane;
         let has_sent = self.sent.rows() > 0;
         let is_interrupted = routes.iter().any(|route| route.stats.get().interrupted);

@@ -90,6 +90,8 @@ pub(crate) type BatchBody = fn(&[Argument], usize) -> Result<ArrayRef>;
 
 pub(crate) type QuickBody = fn(&[Argument], usize) -> Option<ArrayRef>;
 
+pub(crate) type RunStarts = fn(&[Argument], &Context) -> Option<Vec<usize>>;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Body {
     /// Computes one row, and is not asked if an argument is null.
@@ -120,6 +122,8 @@ pub struct Function {
     pub(crate) body: Body,
     /// Gives the same results as a body of one row, for those batches that it has a quicker way for.
     pub(crate) quick: Option<QuickBody>,
+    /// Finds the rows whose result may differ from that of the row before, if that is quicker than to work it out.
+    pub(crate) run_starts: Option<RunStarts>,
 }
 
 impl Function {
@@ -136,6 +140,7 @@ impl Function {
             returns: Parameter::named(returns),
             body,
             quick: None,
+            run_starts: None,
         }
     }
 
@@ -243,7 +248,8 @@ impl Function {
         rows: usize,
         output: &DataType,
     ) -> Result<ArrayRef> {
-        let starts = run_starts(arguments, rows)?;
+        let starts = self.run_starts.and_then(|find| find(arguments, context));
+        let starts = starts.map_or_else(|| run_starts(arguments, rows), Ok)?;
         let readers: Vec<_> = arguments.iter().map(|argument| reader(&argument.values)).collect();
         let mut values = vec![Value::Null; arguments.len()];
         let (mut results, mut bytes) = (Vec::with_capacity(starts.len()), 0);

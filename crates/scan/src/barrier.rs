@@ -13,6 +13,8 @@
 //! loses or repeats the rows that have no match. So that side can be read only *once*.
 //!
 //! And a union reads all its branches at once. Where memory is short, they are read *in turn*.
+//!
+//! One more kind marks the top of what a replica runs in *pieces*.
 
 use std::fmt;
 use std::sync::Arc;
@@ -60,6 +62,8 @@ pub enum BarrierKind {
     Once,
     /// It has no rule of its own, and is only in plans for little memory.
     InTurn,
+    /// It has no rule either, and is only in fragments that have a local plan.
+    Pieces,
 }
 
 impl PhysicalOptimizerRule for BarrierKind {
@@ -68,7 +72,7 @@ impl PhysicalOptimizerRule for BarrierKind {
             Self::Forget => forget(plan.transform_up(limit_before_projecting)?.data, true),
             Self::Reserve => self.below_each::<WindowAggExec>(plan),
             Self::Once => self.below_each::<NestedLoopJoinExec>(plan),
-            Self::InTurn => Ok(plan),
+            Self::InTurn | Self::Pieces => Ok(plan),
         }
     }
 
@@ -78,6 +82,7 @@ impl PhysicalOptimizerRule for BarrierKind {
             Self::Reserve => "reserve_for_windows",
             Self::Once => "read_once",
             Self::InTurn => "read_in_turn",
+            Self::Pieces => "in_pieces",
         }
     }
 
@@ -124,7 +129,11 @@ fn over(plan: Plan, input: Plan) -> Result<Plan> {
 
 /// Whether it is a barrier that does nothing once the plan is made.
 pub(crate) fn only_forgets(plan: &Plan) -> bool {
-    plan.downcast_ref::<BarrierExec>().is_some_and(|barrier| barrier.kind == BarrierKind::Forget)
+    kind_of(plan) == Some(BarrierKind::Forget)
+}
+
+pub(crate) fn kind_of(plan: &Plan) -> Option<BarrierKind> {
+    Some(plan.downcast_ref::<BarrierExec>()?.kind)
 }
 
 fn makes_grouping_sets(plan: &Plan) -> bool {
@@ -151,7 +160,7 @@ impl BarrierKind {
     pub fn above(self, input: Plan) -> Plan {
         let known = PlanProperties::clone(input.properties());
         let properties = Arc::new(match self {
-            Self::Forget => known.with_eq_properties(EquivalenceProperties::new(input.schema())),
+            Self::Forget | Self::Pieces => known.with_eq_properties(EquivalenceProperties::new(input.schema())),
             Self::InTurn => known
                 .with_eq_properties(EquivalenceProperties::new(input.schema()))
                 .with_partitioning(Partitioning::UnknownPartitioning(1)),
@@ -292,6 +301,7 @@ impl PhysicalExtensionCodec for BarrierCodec {
             ([0], [input]) => Ok(BarrierKind::Forget.above(input.clone())),
             ([1], [input]) => Ok(BarrierKind::Reserve.above(input.clone())),
             ([2], [input]) => Ok(BarrierKind::Once.above(input.clone())),
+            ([4], [input]) => Ok(BarrierKind::Pieces.above(input.clone())),
             _ => internal_err!("a relay does not decode"),
         }
     }

@@ -37,6 +37,26 @@ pub(crate) struct Fragment {
     /// Whether it must run even if there is no block to read.
     pub needs_empty_input: bool,
     pub footprint: Footprint,
+    /// If it has this, its scans read these rows in place of the request's.
+    pub local: Option<Arc<Local>>,
+}
+
+/// The scans of a plan that is local to each partition, and the columns by which it may be run in pieces.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Local {
+    pub sides: Vec<Side>,
+    pub is_by_time: bool,
+    pub tags: Vec<usize>,
+    /// About what it takes to read one partition.
+    pub price: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Side {
+    pub filter: Filter,
+    pub columns: Vec<usize>,
+    /// Whether an operator may keep all its rows.
+    pub is_kept: bool,
 }
 
 /// A request to scan some of one node's replicas.

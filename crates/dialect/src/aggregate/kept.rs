@@ -1,43 +1,59 @@
 //! The values that an exact percentile keeps. Readings have few distinct values, so once there are
 //! many, each that repeats is kept once with its count.
 
-use serde::{Deserialize, Serialize};
+use std::hash::Hash;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::keys::Listed;
 
-/// Counting costs a sort, so so many keys are simply listed.
-const MIN_COUNTED: usize = 1 << 18;
-/// After counting, the list may grow to so many times what is left.
+/// So many keys are listed before they are counted, so that one group's table is in the cache meanwhile.
+const MIN_LISTED: usize = 1024;
+/// After counting, the list may grow to so many times what is left of it.
 const GROWTH: usize = 4;
+/// The table has room for some keys, and for one in so many of all. Those that find none stay listed.
+const LEAST_ROOM: usize = 512;
+const KEYS_PER_ENTRY: usize = 8;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(bound = "K: Listed")]
+#[derive(Clone, Debug)]
 pub(super) struct Kept<K> {
-    #[serde(serialize_with = "K::write_list", deserialize_with = "K::read_list")]
     keys: Vec<K>,
-    /// More keys, each with how often it has come.
-    counted: Vec<(K, usize)>,
-    /// How many entries both had after they were last counted.
-    settled: usize,
+    counted: Option<Box<Counted<K>>>,
     /// The memory that all the keys point to.
     heap_bytes: usize,
 }
 
+#[derive(Clone, Debug)]
+struct Counted<K> {
+    /// More keys, each with how often it has come.
+    counts: HashMap<K, usize>,
+    /// The sum of those.
+    total: usize,
+    /// How many keys the last counting left in the list.
+    left: usize,
+}
+
 impl<K> Default for Kept<K> {
     fn default() -> Self {
-        Self { keys: Vec::new(), counted: Vec::new(), settled: 0, heap_bytes: 0 }
+        Self { keys: Vec::new(), counted: None, heap_bytes: 0 }
     }
 }
 
-impl<K: Listed + Clone + Ord> Kept<K> {
+impl<K> Default for Counted<K> {
+    fn default() -> Self {
+        Self { counts: HashMap::default(), total: 0, left: 0 }
+    }
+}
+
+impl<K: Listed + Clone + Ord + Hash> Kept<K> {
     pub fn len(&self) -> usize {
-        self.keys.len() + self.counted.iter().map(|(_, count)| count).sum::<usize>()
+        self.keys.len() + self.counted.as_ref().map_or(0, |it| it.total)
     }
 
     pub fn bytes(&self) -> usize {
-        self.keys.capacity() * size_of::<K>()
-            + self.counted.capacity() * size_of::<(K, usize)>()
-            + self.heap_bytes
+        let entries = self.counted.as_ref().map_or(0, |it| it.counts.capacity() * 8 / 7);
+        self.keys.capacity() * size_of::<K>() + entries * (size_of::<(K, usize)>() + 1) + self.heap_bytes
     }
 
     #[inline]
@@ -45,52 +61,104 @@ impl<K: Listed + Clone + Ord> Kept<K> {
         let start = self.keys.len();
         self.keys.extend(keys);
         self.heap_bytes += self.keys[start..].iter().map(K::heap_bytes).sum::<usize>();
-        if self.keys.len() + self.counted.len() >= MIN_COUNTED.max(GROWTH * self.settled) {
+        if self.keys.len() >= MIN_LISTED
+            && self.keys.len() >= GROWTH * self.counted.as_ref().map_or(0, |it| it.left)
+        {
             self.count();
         }
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.heap_bytes += other.counted.iter().map(|(key, _)| key.heap_bytes()).sum::<usize>();
-        self.counted.extend_from_slice(&other.counted);
+        self.add_counts(other.counts().map(|(key, count)| (key.clone(), count)));
         self.extend(other.keys.iter().cloned());
     }
 
     /// The key that would be at `index` if all were sorted.
     pub fn select(&mut self, mut index: usize) -> &K {
-        if self.counted.is_empty() {
-            return self.keys.select_nth_unstable(index).1;
-        }
-        self.count();
-        let mut below = 0;
-        for (key, count) in &self.counted {
-            below += self.keys[below..].partition_point(|it| it < key);
-            if index < below {
-                break;
-            } else if index < below + count {
-                return key;
+        let counts = self.counted.iter().flat_map(|it| &it.counts);
+        let mut counts = Vec::from_iter(counts.map(|(key, &count)| (key, count)));
+        let (mut counts, mut keys) = (&mut counts[..], &mut self.keys[..]);
+        // Each round halves the counted keys, and drops the listed ones on the wrong side of their median.
+        while !counts.is_empty() {
+            let (lower, &mut (median, count), upper) = counts.select_nth_unstable(counts.len() / 2);
+            let mut listed_below = 0;
+            for at in 0..keys.len() {
+                let is_below = keys[at] < *median;
+                keys.swap(listed_below, at);
+                listed_below += usize::from(is_below);
             }
-            index -= count;
+            let below = listed_below + lower.iter().map(|it| it.1).sum::<usize>();
+            if index < below {
+                (counts, keys) = (lower, &mut keys[..listed_below]);
+            } else if index < below + count {
+                return median;
+            } else {
+                (counts, keys, index) = (upper, &mut keys[listed_below..], index - below - count);
+            }
         }
-        &self.keys[index]
+        keys.select_nth_unstable(index).1
     }
 
-    /// Sorts both lists, and moves each repeat of a key from the first to the second.
+    fn counts(&self) -> impl Iterator<Item = (&K, usize)> {
+        self.counted.iter().flat_map(|it| &it.counts).map(|(key, &count)| (key, count))
+    }
+
+    fn add_counts(&mut self, counts: impl Iterator<Item = (K, usize)>) {
+        for (key, count) in counts {
+            let counted = self.counted.get_or_insert_default();
+            let bytes = key.heap_bytes();
+            let known = counted.counts.entry(key).or_insert(0);
+            self.heap_bytes += if *known == 0 { bytes } else { 0 };
+            *known += count;
+            counted.total += count;
+        }
+    }
+
+    /// Moves the listed keys into the table, as far as it has room.
     #[cold]
     fn count(&mut self) {
-        self.keys.sort_unstable();
-        let repeated = self.keys.chunk_by(K::eq).filter(|same| same.len() > 1);
-        self.counted.extend(repeated.map(|same| (same[0].clone(), same.len() - 1)));
-        self.keys.dedup();
-        self.counted.sort_by(|a, b| a.0.cmp(&b.0));
-        self.counted.dedup_by(|next, kept| {
-            let is_same = next.0 == kept.0;
-            kept.1 += if is_same { next.1 } else { 0 };
-            is_same
+        let (room, listed) = (LEAST_ROOM + self.len() / KEYS_PER_ENTRY, self.keys.len());
+        let Counted { counts, total, left } = &mut **self.counted.get_or_insert_default();
+        self.keys.retain(|key| {
+            if let Some(count) = counts.get_mut(key) {
+                *count += 1;
+                self.heap_bytes -= key.heap_bytes();
+                return false;
+            }
+            counts.len() >= room || counts.insert(key.clone(), 1).is_some()
         });
-        self.settled = self.keys.len() + self.counted.len();
-        let all = self.keys.iter().chain(self.counted.iter().map(|(key, _)| key));
-        self.heap_bytes = all.map(K::heap_bytes).sum();
+        *left = self.keys.len();
+        *total += listed - *left;
+    }
+}
+
+/// The form in which it travels.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "K: Listed")]
+struct Lists<K> {
+    /// The counted keys, and then the listed ones.
+    #[serde(serialize_with = "K::write_list", deserialize_with = "K::read_list")]
+    keys: Vec<K>,
+    counts: Vec<usize>,
+}
+
+impl<K: Listed + Clone + Ord + Hash> Serialize for Kept<K> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let (mut keys, counts): (Vec<_>, _) = self.counts().map(|(key, count)| (key.clone(), count)).unzip();
+        keys.extend_from_slice(&self.keys);
+        Lists { keys, counts }.serialize(to)
+    }
+}
+
+impl<'de, K: Listed + Clone + Ord + Hash> Deserialize<'de> for Kept<K> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (Lists::<K> { mut keys, counts }, mut kept) = (Lists::deserialize(from)?, Self::default());
+        if !counts.is_empty() {
+            kept.counted.get_or_insert_default().counts.reserve(counts.len());
+        }
+        kept.add_counts(keys.drain(..counts.len().min(keys.len())).zip(counts));
+        kept.heap_bytes += keys.iter().map(K::heap_bytes).sum::<usize>();
+        Ok(Self { keys, ..kept })
     }
 }
 

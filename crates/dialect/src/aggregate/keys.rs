@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt::Debug;
+use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,7 +20,7 @@ use crate::has_spellings;
 
 /// Turns one type's values into keys and back. Equal keys are equal values, bit for bit.
 pub trait Keys: Debug + Send + Sync + 'static {
-    type Key: Clone + Debug + Ord + Send + Sync + Listed;
+    type Key: Clone + Debug + Ord + Hash + Send + Sync + Listed;
     type Column;
 
     fn read(&self, array: &ArrayRef) -> Result<Self::Column>;

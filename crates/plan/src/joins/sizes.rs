@@ -1,12 +1,15 @@
 //! Which side of a join is the small one, judged from the replicas' estimates of its scans.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use datafusion::common::JoinType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, TableScan};
 use serde::{Deserialize, Serialize};
+use trefoil_model::{Filter, Table};
 
+use crate::aggregate_pushdown::inline;
 use crate::inputs::MAX_ROWS;
 use crate::table::{UserTable, scans_of};
 
@@ -14,16 +17,32 @@ use crate::table::{UserTable, scans_of};
 const RATIO: u64 = 4;
 /// A guess at the groups of an aggregate by tags and buckets, for want of statistics.
 const GROUPS: u64 = 10_000;
+/// A value of the last tag that has under one row in so many is taken to be one that few machines have.
+const SENSORS: u64 = 512;
+/// A side that reads so many times the rows of a small table is not run twice to prune that.
+const DEARER: u64 = 64;
 
-/// About how many rows pass the filter of each scan, by the name that it has in the plan.
+/// About how many rows pass the filter of each scan, by the name that it has in the plan. With that is a hash of its
+/// table and filter, but for the last tag.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Sizes(BTreeMap<String, u64>);
+pub struct Sizes(BTreeMap<String, (u64, u64)>);
 
 impl Sizes {
     /// Records the estimate for the scan with this name.
-    pub fn note(&mut self, scan: &str, rows: u64) {
+    pub fn note(&mut self, scan: &str, (table, filter): (&Table, &Filter), rows: u64) {
+        let mut filter = filter.clone();
+        filter.tags.retain(|column, _| Some(column) != table.tags.last() || table.tags.len() == 1);
         let known = self.0.entry(scan.into()).or_default();
-        *known = rows.max(*known);
+        *known = (rows.max(known.0), BuildHasherDefault::<DefaultHasher>::new().hash_one((&table.name, filter)));
+    }
+
+    /// Whether running a much smaller side first is likely to spare the other more than that costs.
+    pub(super) fn repays_pruning(&self, small: &LogicalPlan, large: &LogicalPlan, is_on_time: bool) -> bool {
+        let (own, other) = (self.rows_read(small), self.rows_read(large));
+        let hash = |plan| Some(self.0.get(inline::scan_under(plan)?.table_name.table())?.1);
+        // Such as one sensor of some turbines and all their sensors, which have the same turbines and times.
+        let are_twins = is_on_time && hash(small).is_some() && hash(small) == hash(large) && other / SENSORS <= own;
+        !are_twins && (other > MAX_ROWS as u64 || own / DEARER <= other)
     }
 
     /// Whether a plan gives few rows, and either gives or reads far fewer than another.
@@ -82,7 +101,7 @@ impl Sizes {
     fn rows_read(&self, plan: &LogicalPlan) -> u64 {
         match plan {
             LogicalPlan::TableScan(scan) => {
-                self.0.get(scan.table_name.table()).map_or(u64::MAX, |it| *it)
+                self.0.get(scan.table_name.table()).map_or(u64::MAX, |it| it.0)
             }
             _ => {
                 plan.inputs().into_iter().map(|it| self.rows_read(it)).fold(0, u64::saturating_add)

@@ -101,6 +101,7 @@ pub(super) enum Question {
     Proceed(Option<Stamp>, Vec<StatsId>, Option<Kind>),
     Readings(Vec<StatsId>),
     EstimateRows(StatsId, Filter),
+    Apart(Vec<StatsId>, Vec<usize>),
     Groups(StatsId, Arc<Grouping>),
     SystemColumns(SystemTable),
     /// The replies are batches, and then `None`.

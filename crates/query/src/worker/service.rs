@@ -167,6 +167,9 @@ impl NodeService {
             Question::EstimateRows(route, filter) => {
                 one(served.route(route)?.estimate_rows(&filter).await)
             }
+            Question::Apart(routes, tags) => {
+                one(self.dispatcher.clone().apart(&served.routes(&routes)?, tags).await)
+            }
             Question::Groups(route, grouping) => {
                 let groups =
                     self.dispatcher.clone().groups(&*served.route(route)?, &grouping).await?;

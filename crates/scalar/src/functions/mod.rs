@@ -82,7 +82,11 @@ impl Table {
 
     /// Gives all the signatures that a name has so far a quicker way for some batches.
     fn quick(&mut self, name: &str, body: QuickBody) {
-        self.0.get_mut(name).into_iter().flatten().for_each(|it| it.quick = Some(body));
+        self.named(name).for_each(|it| it.quick = it.quick.or(Some(body)));
+    }
+
+    fn named(&mut self, name: &str) -> impl Iterator<Item = &mut Function> {
+        self.0.get_mut(name).into_iter().flatten()
     }
 
     /// Signatures that only steer the choice, and are computed by the one that takes `types`.

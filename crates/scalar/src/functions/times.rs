@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{Float64Type, TimestampMicrosecondType};
+use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::datatypes::{Float64Type, IntervalMonthDayNanoType, TimestampMicrosecondType};
 use trefoil_model::{ErrorKind, Result};
 
 use super::Table;
+use crate::column::reader;
 use crate::function::Context;
 use crate::time::*;
 use crate::{Argument, Type, Value};
 
 pub(super) fn add_to(table: &mut Table) {
     operators(table);
+    table.quick("+", |arguments, _| shifted(arguments, 1));
+    table.quick("-", |arguments, _| shifted(arguments, -1));
     fields(table);
     constructors(table);
     table.strict(
@@ -201,10 +204,46 @@ fn fields(table: &mut Table) {
         let zone = calendar_named(&a[2], cx)?;
         Ok(unit_for(a[0].text(), cx.result, |unit| truncate(unit, a[1].int(), zone))??.into())
     });
+    table.named("date_trunc").for_each(|it| it.run_starts = Some(new_periods));
     table.strict("date_trunc(text, interval) interval", |a, cx| {
         Ok(unit_for(a[0].text(), cx.result, |unit| truncate_interval(unit, a[1].interval()))?
             .into())
     });
+}
+
+/// For `date_trunc`: the rows that are in another local hour than the row before, or minute if that is the unit.
+fn new_periods(arguments: &[Argument], cx: &Context) -> Option<Vec<usize>> {
+    let constant = |at: usize| arguments[at].is_constant.then(|| reader(&arguments[at].values)(0));
+    let unit = unit_for(constant(0)?.text(), cx.result, Some).ok().filter(|&it| it >= Unit::Minute)?;
+    let length = if unit == Unit::Minute { unit } else { Unit::Hour }.micros()?;
+    let zone = if arguments.len() > 2 { calendar_named(&constant(2)?, cx).ok()? } else { zone_of(cx, 1) };
+    let times = ordinary_times(&arguments[1]).filter(|times| times.null_count() == 0)?;
+    let (mut starts, mut period) = (Vec::new(), 0..0);
+    for (row, &time) in times.values().iter().enumerate() {
+        if !period.contains(&time) {
+            let offset = zone.offset_at(time);
+            let start = time - (time + offset).rem_euclid(length);
+            let is_even = [start, start + length - 1].map(|end| zone.offset_at(end)) == [offset; 2];
+            period = if is_even { start..start + length } else { time..time + 1 };
+            starts.push(row);
+        }
+    }
+    Some(starts)
+}
+
+/// Times plus so many times a constant interval, if that has no months or days.
+fn shifted(arguments: &[Argument], factor: i64) -> Option<ArrayRef> {
+    let [times, by] = arguments else { return None };
+    let by = by.values.as_primitive_opt::<IntervalMonthDayNanoType>().filter(|_| by.is_constant)?.value(0);
+    let times = ordinary_times(times).filter(|_| (by.months, by.days, by.nanoseconds % 1000) == (0, 0, 0))?;
+    let later = times.unary::<_, TimestampMicrosecondType>(|time| time + factor * (by.nanoseconds / 1000));
+    Some(Arc::new(later.with_data_type(times.data_type().clone())))
+}
+
+/// A column of times, if all are within two thousand years of 1970, and so far from the ends of their type.
+fn ordinary_times(argument: &Argument) -> Option<&TimestampMicrosecondArray> {
+    let times = argument.values.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| !argument.is_constant)?;
+    (times.values().iter().fold(0, |all, time| all | time.unsigned_abs()) < 1 << 56).then_some(times)
 }
 
 fn field(a: &[Value], cx: &Context) -> Result<Value<'static>> {

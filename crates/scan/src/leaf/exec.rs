@@ -1,5 +1,6 @@
 //! The leaf as one of DataFusion's operators.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, NodeId, Stamp, TimeRange};
 use trefoil_sql::failure::into_datafusion;
 
-use crate::messages::{Fragment, Scan, Work};
+use crate::messages::{Fragment, Local, Scan, Work};
 use crate::operators::coded;
 use crate::route::{Replicas, Route, ScanStats, StatsId, Target};
 use crate::serve::{footprint, fragment, relabel, unordered};
@@ -48,6 +49,7 @@ pub struct LeafExec {
     table: String,
     source: Arc<Source>,
     fragment: Arc<dyn ExecutionPlan>,
+    local: Option<Arc<Local>>,
     lanes: Vec<Vec<Target>>,
     rows: u64,
     /// The position of the table's time, and the times that it may have. A stage's leaf does not know.
@@ -75,12 +77,40 @@ impl LeafExec {
             source: Arc::new(source),
             properties: unordered(fragment.schema(), lanes),
             fragment,
+            local: None,
             lanes: targets,
             rows: route.rows,
             time: Some((route.entry.table.time, route.times)),
             replicas: route.replicas.clone(),
             stats: route.stats.clone(),
         }
+    }
+
+    /// A leaf of one lane for a local plan, whose scans have these routes. It goes where the dearest would.
+    pub(super) fn local(local: Local, zone: Arc<str>, fragment: Arc<dyn ExecutionPlan>, routes: &[&Route]) -> Self {
+        let (mut routes, mut seen) = (routes.to_vec(), BTreeSet::new());
+        routes.sort_by_key(|route| std::cmp::Reverse(route.price));
+        let targets = routes.iter().flat_map(|it| &it.targets).filter(|it| seen.insert(it.partition));
+        let source = Source { stamp: routes[0].stamp, filter: Filter::default(), columns: Vec::new(), zone };
+        Self {
+            local: Some(Arc::new(local)),
+            lanes: vec![targets.cloned().collect()],
+            rows: routes.iter().map(|route| route.rows).fold(0, u64::saturating_add),
+            time: None,
+            ..Self::new(source, fragment, routes[0], 1)
+        }
+    }
+
+    pub(super) fn is_local(&self) -> bool {
+        self.local.is_some()
+    }
+
+    pub(super) fn is_of(&self, route: &Route) -> bool {
+        Arc::ptr_eq(&self.stats, &route.stats)
+    }
+
+    pub(super) fn source(&self) -> &Source {
+        &self.source
     }
 
     /// About how many rows it reads.
@@ -142,6 +172,7 @@ impl LeafExec {
             zone: zone.clone(),
             needs_empty_input: self.needs_empty_input(),
             footprint: footprint::of(&self.fragment).ok_or_else(unbounded)?,
+            local: self.local.clone(),
         });
         let scan = Scan { stamp: *stamp, filter: filter.clone(), work };
         let batches = self.replicas.clone().fetch(scan, targets, self.stats.clone());
@@ -169,11 +200,12 @@ impl DisplayAs for LeafExec {
         nodes.sort_unstable();
         nodes.dedup();
         write!(f, "LeafExec: table={}, partitions={partitions}, nodes={nodes:?}", self.table)?;
-        let mut operator = Some(&self.fragment);
-        while let Some(next) = operator {
-            f.write_str("\n  | ")?;
+        let mut operators = vec![(0, &self.fragment)];
+        while let Some((indent, next)) = operators.pop() {
+            write!(f, "\n  | {:indent$}", "")?;
             next.fmt_as(format, f)?;
-            operator = next.children().pop();
+            let indent = indent + if next.children().len() > 1 { 2 } else { 0 };
+            operators.extend(next.children().into_iter().rev().map(|input| (indent, input)));
         }
         Ok(())
     }
@@ -260,7 +292,7 @@ impl PhysicalExtensionCodec for LeafCodec {
         let Shipped { table, source, fragment, lanes, rows, stats } =
             postcard::from_bytes(bytes)
                 .map_err(|error| internal_datafusion_err!("a leaf does not decode: {error}"))?;
-        let fragment = fragment::decode(&fragment, task, None, 1)?;
+        let fragment = fragment::decode(&fragment, task, &[], 1)?;
         Ok(Arc::new(LeafExec {
             table,
             source,
@@ -268,6 +300,7 @@ impl PhysicalExtensionCodec for LeafCodec {
             fragment,
             lanes,
             rows,
+            local: None,
             time: None,
             replicas: self.0.clone(),
             stats: ScanStats::copy_of(stats),

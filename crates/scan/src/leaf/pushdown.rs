@@ -46,7 +46,7 @@ impl PhysicalOptimizerRule for PushIntoLeaves {
     }
 }
 
-fn push(plan: &Plan) -> Result<Option<Plan>> {
+pub(super) fn push(plan: &Plan) -> Result<Option<Plan>> {
     let [input] = plan.children()[..] else { return Ok(None) };
     let Some(leaf) = input.downcast_ref::<LeafExec>() else { return Ok(None) };
     let below = leaf.fragment().clone();

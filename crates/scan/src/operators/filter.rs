@@ -5,17 +5,19 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::compute::BatchCoalescer;
+use arrow::compute::{BatchCoalescer, filter_record_batch};
 use datafusion::common::Result;
+use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use trefoil_dialect::bounded::expanded_bytes;
 
 use super::coded::Batches;
-use super::stand_in::{Plan, StandIn};
+use super::stand_in::{self, Plan, StandIn};
+use super::words;
 
 const BATCH_BYTES: usize = 4 << 20;
 
@@ -30,6 +32,30 @@ pub(crate) fn with_bounded_filters(plan: Plan) -> Result<Plan> {
         Ok(Transformed::yes(StandIn::plan(Arc::new(filter.with_batch_size(1)?), run)))
     };
     Ok(plan.transform_up(replace)?.data)
+}
+
+/// The same local plan, in which filters leave tags [coded](super::coded). They gather nothing, since their rows go no further than
+/// the next operator.
+pub(crate) fn with_coded_filters(plan: Plan) -> Result<Plan> {
+    let replace = |plan: Plan| match plan.is::<FilterExec>() && plan.fetch().is_none() {
+        true => Ok(Transformed::yes(StandIn::plan(plan, run_coded))),
+        false => Ok(Transformed::no(plan)),
+    };
+    Ok(plan.transform_up(replace)?.data)
+}
+
+fn run_coded(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
+    let (input, original) = (stand_in::execute(plan.children()[0], lane, task)?, plan.clone());
+    let sift = move |batch: Result<RecordBatch>| {
+        let (filter, mut batch) = (original.downcast_ref::<FilterExec>().expect("it is one"), batch?);
+        let passes = words::evaluate(filter.predicate(), &batch, &filter.input().schema())?;
+        if let Some(columns) = filter.projection() {
+            batch = batch.project(columns)?;
+        }
+        Ok(filter_record_batch(&batch, as_boolean_array(&passes)?)?)
+    };
+    let batches = input.map(sift).try_filter(|batch| std::future::ready(batch.num_rows() > 0));
+    Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches)))
 }
 
 fn run(filter: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {

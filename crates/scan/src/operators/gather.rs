@@ -33,10 +33,20 @@ pub(super) fn run(
     task: Arc<TaskContext>,
     work: impl FnOnce(RecordBatch) -> Result<Output> + Send + 'static,
 ) -> Result<Batches> {
-    let (original, schema) = (original.clone(), original.schema());
-    let mut input = stand_in::execute(original.children()[0], lane, task.clone())?;
+    run_chain(std::slice::from_ref(original), lane, task, work)
+}
+
+/// The same for a chain of operators, of which the first has the input.
+pub(super) fn run_chain(
+    chain: &[Plan],
+    lane: usize,
+    task: Arc<TaskContext>,
+    work: impl FnOnce(RecordBatch) -> Result<Output> + Send + 'static,
+) -> Result<Batches> {
+    let (chain, schema) = (chain.to_vec(), chain[chain.len() - 1].schema());
+    let mut input = stand_in::execute(chain[0].children()[0], lane, task.clone())?;
     let output = async move {
-        let consumer = MemoryConsumer::new(original.name()).with_can_spill(true);
+        let consumer = MemoryConsumer::new(chain[0].name()).with_can_spill(true);
         let memory = consumer.register(task.memory_pool());
         let (mut batches, mut rows) = (Vec::new(), 0);
         while let Some(batch) = input.try_next().await? {
@@ -46,7 +56,7 @@ pub(super) fn run(
             batches.push(batch);
             if rows > MAX_ROWS || memory.try_grow(bytes).is_err() {
                 let again = stream::iter(batches).map(Ok).chain(input).boxed();
-                return Ok(resume(&original, again)?.execute(lane, task)?.boxed());
+                return Ok(resume(&chain, again)?.execute(lane, task)?.boxed());
             }
         }
         if rows == 0 {
@@ -105,13 +115,13 @@ pub(super) fn in_order(
     })
 }
 
-/// The original, over one lane of its input that has already begun.
-fn resume(original: &Plan, input: Output) -> Result<Plan> {
+/// The originals, over one lane of their input that has already begun.
+fn resume(chain: &[Plan], input: Output) -> Result<Plan> {
     let input = Mutex::new(Some(input));
-    let replay = StandIn::plan(original.children()[0].clone(), move |plan, _, _| {
+    let replay = StandIn::plan(chain[0].children()[0].clone(), move |plan, _, _| {
         let input = input.lock().take();
         let input = input.ok_or_else(|| internal_datafusion_err!("a lane was run twice"))?;
         Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), input)))
     });
-    over(original, vec![replay])
+    chain.iter().try_fold(replay, |below, original| over(original, vec![below]))
 }

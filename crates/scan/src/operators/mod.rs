@@ -13,20 +13,22 @@ pub mod coded;
 mod filter;
 mod frames;
 mod gather;
-mod group;
-mod join;
+pub(crate) mod group;
+pub(crate) mod join;
+mod keys;
 pub(crate) mod names;
-mod sort;
+pub(crate) mod sort;
 pub mod stand_in;
 #[cfg(test)]
 mod tests;
-mod window;
+pub(crate) mod window;
 mod words;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-pub(crate) use filter::with_bounded_filters;
+pub(crate) use filter::{with_bounded_filters, with_coded_filters};
 pub use join::in_shares;
+pub use sort::order_on_words;
 pub use window::with_results;
 
 use crate::operators::stand_in::{Plan, StandIn};
@@ -37,7 +39,9 @@ pub fn with_stand_ins(plan: Plan) -> Result<Plan> {
         let stand_in = if sort::suits(&plan) {
             StandIn::plan(plan, sort::run)
         } else if window::suits(&plan) {
-            StandIn::plan(plan, window::run)
+            window::stand_in(&plan, None)?
+        } else if let Some(leading) = window::for_leading_rows(&plan) {
+            leading
         } else if let Some(sliced) = join::in_slices(&plan) {
             sliced
         } else if join::suits(&plan) {

@@ -7,7 +7,6 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
@@ -17,16 +16,17 @@ use datafusion::physical_plan::{
 use futures::StreamExt;
 
 use super::coded::{self, Batches};
+use super::words;
 use crate::barrier;
 use crate::leaf::LeafExec;
 use crate::serve::ScanExec;
 
-pub(super) type Plan = Arc<dyn ExecutionPlan>;
+pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 
 /// Runs one lane of an original in its place, in batches that may be [`coded`].
 pub(super) type Run = dyn Fn(&Plan, usize, Arc<TaskContext>) -> Result<Batches> + Send + Sync;
 
-pub(super) struct StandIn {
+pub(crate) struct StandIn {
     original: Plan,
     run: Arc<Run>,
 }
@@ -38,9 +38,14 @@ impl StandIn {
     ) -> Plan {
         Arc::new(Self { original, run: Arc::new(run) })
     }
+
+    /// The operator that a plan stands in for, or else is.
+    pub fn original(plan: &Plan) -> &Plan {
+        plan.downcast_ref::<Self>().map_or(plan, |it| &it.original)
+    }
 }
 
-pub(super) fn over(plan: &Plan, children: Vec<Plan>) -> Result<Plan> {
+pub(crate) fn over(plan: &Plan, children: Vec<Plan>) -> Result<Plan> {
     let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute);
     plan.clone().replace_children(children, options)
 }
@@ -97,21 +102,16 @@ pub(crate) fn execute(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Resul
         scan.read(true)
     } else if barrier::only_forgets(plan) {
         execute(plan.children()[0], lane, task)
-    } else if let Some(picked) = picked_columns(plan) {
-        let schema = plan.schema();
-        let batches = execute(plan.children()[0], lane, task)?.map(move |batch| {
+    } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+        let (schema, input) = (plan.schema(), projection.input().schema());
+        let outputs = Vec::from_iter(projection.expr().iter().map(|it| it.expr.clone()));
+        let batches = execute(projection.input(), lane, task)?.map(move |batch| {
             let batch = batch?;
-            let columns = picked.iter().map(|&at| batch.column(at).clone());
-            Ok(coded::batch(&schema, columns.collect(), batch.num_rows())?)
+            let columns = outputs.iter().map(|output| words::evaluate(output, &batch, &input));
+            Ok(coded::batch(&schema, columns.collect::<Result<_>>()?, batch.num_rows())?)
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches)))
     } else {
         plan.execute(lane, task)
     }
-}
-
-/// The input's columns that an operator gives, if it is a projection that computes nothing.
-fn picked_columns(plan: &Plan) -> Option<Vec<usize>> {
-    let outputs = plan.downcast_ref::<ProjectionExec>()?.expr().iter();
-    outputs.map(|output| Some(output.expr.downcast_ref::<Column>()?.index())).collect()
 }

@@ -5,24 +5,32 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
-use arrow::compute::concat;
-use arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
+use arrow::compute::{concat, take_record_batch};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
+use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::window::{
     PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
 };
-use datafusion::physical_plan::windows::BoundedWindowAggExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowUDFExpr};
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode, WindowExpr};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use trefoil_dialect::Framed;
 
 use super::coded::{self, Batches};
-use super::stand_in::Plan;
+use super::sort::{self, Leading};
+use super::stand_in::{Plan, StandIn, over};
+use crate::barrier;
 use super::{frames, gather, words};
 
-pub(super) fn suits(plan: &Plan) -> bool {
+pub(crate) fn suits(plan: &Plan) -> bool {
     let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() else { return false };
     let (calls, schema) = (window.window_expr(), window.input().schema());
     let suits = |call: &Arc<dyn WindowExpr>| {
@@ -48,11 +56,59 @@ fn framed(call: &dyn WindowExpr) -> Option<Framed> {
     Framed::of(aggregate?)
 }
 
-pub(super) fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
+/// The stand-in for a window that suits. It does the work of a sort right below it too, so the rows are gathered once.
+pub(super) fn stand_in(window: &Plan, leading: Option<Leading>) -> Result<Plan> {
+    let below = StandIn::original(window.children()[0]);
+    let window = if sort::suits(below) { over(window, vec![below.clone()])? } else { window.clone() };
+    Ok(StandIn::plan(window, move |window, lane, task| run(window, leading, lane, task)))
+}
+
+/// If a filter passes only the first rows of a window's partitions, the same over a window that drops most others early.
+pub(super) fn for_leading_rows(plan: &Plan) -> Option<Plan> {
+    let filter = plan.downcast_ref::<FilterExec>()?;
+    split_conjunction(filter.predicate()).into_iter().find_map(|test| {
+        let test = test.downcast_ref::<BinaryExpr>()?;
+        let bound = test.right().downcast_ref::<Literal>()?.value();
+        let is_upper = matches!(test.op(), Operator::Eq | Operator::Lt | Operator::LtEq);
+        (is_upper && bound.data_type().is_integer()).then_some(())?;
+        let ScalarValue::UInt32(Some(rows)) = bound.cast_to(&DataType::UInt32).ok()? else { return None };
+        over(plan, vec![with_leading(filter.input(), test.left(), rows as usize)?]).ok()
+    })
+}
+
+fn with_leading(plan: &Plan, place: &PhysicalExprRef, rows: usize) -> Option<Plan> {
+    let widened = place.downcast_ref::<CastExpr>().filter(|it| *it.cast_type() == DataType::Int64);
+    let column = widened.map_or(place, CastExpr::expr).downcast_ref::<Column>()?.index();
+    let [input] = plan.children()[..] else { return None };
+    if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+        return over(plan, vec![with_leading(input, &projection.expr()[column].expr, rows)?]).ok();
+    } else if barrier::only_forgets(plan) {
+        return over(plan, vec![with_leading(input, place, rows)?]).ok();
+    }
+    let window = Some(StandIn::original(plan)).filter(|_| plan.is::<StandIn>())?;
+    let [call] = window.downcast_ref::<BoundedWindowAggExec>()?.window_expr() else { return None };
+    let function = call.as_any().downcast_ref::<StandardWindowExpr>()?.get_standard_func_expr();
+    let name = function.as_any().downcast_ref::<WindowUDFExpr>()?.fun().name();
+    // A sort may have more keys than the window has, and those would part rows of one rank.
+    let sorted_by = input.downcast_ref::<SortExec>()?.expr();
+    let is_own = |key: &PhysicalExprRef| call.partition_by().contains(key) || call.order_by().iter().any(|it| it.expr.eq(key));
+    let suits = ["row_number", "rank"].contains(&name)
+        && column == input.schema().fields().len()
+        && sorted_by.iter().all(|key| is_own(&key.expr));
+    suits.then(|| stand_in(window, Some(Leading { keys: call.partition_by().len(), rows })).ok())?
+}
+
+fn run(plan: &Plan, leading: Option<Leading>, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
     let calls = plan.downcast_ref::<BoundedWindowAggExec>().expect("it suits").window_expr();
     let (calls, schema, size) = (calls.to_vec(), plan.schema(), task.session_config().batch_size());
-    let input = plan.children()[0].schema();
-    gather::run(plan, lane, task, move |rows| {
+    let (below, input) = (plan.children()[0], plan.children()[0].schema());
+    let keys = below.downcast_ref::<SortExec>().filter(|_| sort::suits(below)).map(|it| it.expr().clone());
+    let chain = [below.clone(), plan.clone()];
+    gather::run_chain(&chain[usize::from(keys.is_none())..], lane, task, move |mut rows| {
+        if let Some(keys) = keys {
+            let order = sort::order_of(&rows, &input, &keys, leading)?;
+            rows = take_record_batch(&rows, &UInt32Array::from(order))?;
+        }
         let order = calls.iter().flat_map(|call| call.order_by()).map(|key| key.expr.clone());
         let read: Vec<_> = calls.iter().flat_map(|call| call.expressions()).chain(order).collect();
         let rows = coded::plain_for(&rows, &input, &read)?;

@@ -13,6 +13,7 @@
 //!
 //! A plan that runs in a worker reaches all of this through its node, behind [`Replicas`].
 
+mod apart;
 pub mod batches;
 mod buckets;
 mod calls;
@@ -35,6 +36,7 @@ mod stats;
 mod target;
 mod unsorted;
 
+pub use apart::Apart;
 pub use buckets::Buckets;
 pub use cancellation::CancellationId;
 pub use dispatcher::Dispatcher;

@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 use trefoil_model::{ErrorKind, Filter, Grouping, Result};
 use trefoil_store::Totals;
 
+use super::apart::Apart;
 use super::buckets::Refresh;
 use super::calls;
 use super::dispatcher::Dispatcher;
@@ -118,6 +119,10 @@ impl Replicas for Dispatcher {
         filter: &'a Filter,
     ) -> BoxFuture<'a, u64> {
         Box::pin(async move { self.count(route, filter).await })
+    }
+
+    fn apart<'a>(self: Arc<Self>, routes: &'a [Arc<Route>], tags: Vec<usize>) -> BoxFuture<'a, Apart> {
+        Box::pin(async move { self.find_apart(routes, &tags).await })
     }
 
     fn groups<'a>(

@@ -15,6 +15,7 @@ use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
 use trefoil_router::{FilterFingerprint, Quote};
 use trefoil_sql::failure::from_datafusion;
 
+use super::apart::Apart;
 use super::stats::ScanStats;
 use super::target::Target;
 use crate::messages::Scan;
@@ -123,6 +124,9 @@ pub trait Replicas: fmt::Debug + Send + Sync {
         route: &'a Route,
         filter: &'a Filter,
     ) -> BoxFuture<'a, u64>;
+
+    /// What keeps apart the partitions of some routes of one table at one stamp, of its time and these tags.
+    fn apart<'a>(self: Arc<Self>, routes: &'a [Arc<Route>], tags: Vec<usize>) -> BoxFuture<'a, Apart>;
 
     /// The groups of a route's rows, unless the store finds them too many.
     fn groups<'a>(

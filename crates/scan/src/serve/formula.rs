@@ -121,7 +121,7 @@ struct Decoded {
 impl Decoded {
     fn of(formula: &Formula, states: &States) -> Result<Self> {
         let task = &states.in_zone(&formula.zone)?.task;
-        let plan = fragment::decode(&formula.code, task, None, 1).map_err(declined)?;
+        let plan = fragment::decode(&formula.code, task, &[], 1).map_err(declined)?;
         let footprint = footprint::of(&plan).ok_or_else(|| declined("it is not bounded"))?;
         let input = plan.children().first().map_or_else(|| plan.schema(), |scan| scan.schema());
         if let Some([call]) = plan.downcast_ref::<AggregateExec>().map(AggregateExec::aggr_expr) {

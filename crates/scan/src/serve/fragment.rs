@@ -1,4 +1,4 @@
-//! A fragment as bytes: a chain of DataFusion's operators, with a [`ScanExec`] at its bottom.
+//! A fragment as bytes: DataFusion's operators, with a [`ScanExec`] at the bottom of each branch.
 
 use std::sync::Arc;
 
@@ -15,24 +15,25 @@ use datafusion_proto::protobuf;
 use prost::Message;
 
 use super::morsels::{Morsels, ScanExec};
+use crate::barrier::BarrierCodec;
 
 pub fn encode(fragment: &Arc<dyn ExecutionPlan>) -> Result<Bytes> {
     physical_plan_to_bytes_with_extension_codec(fragment.clone(), &ScanCodec::default())
 }
 
-/// A fresh copy of a fragment, which reads `morsels` in `lanes` parallel streams.
+/// A fresh copy of a fragment, whose scans read their sides' `morsels` in `lanes` parallel streams.
 pub(crate) fn decode(
     bytes: &[u8],
     task: &TaskContext,
-    morsels: Option<Arc<Morsels>>,
+    morsels: &[Arc<Morsels>],
     lanes: usize,
 ) -> Result<Arc<dyn ExecutionPlan>> {
-    physical_plan_from_bytes_with_extension_codec(bytes, task, &ScanCodec { morsels, lanes })
+    physical_plan_from_bytes_with_extension_codec(bytes, task, &ScanCodec { morsels: morsels.to_vec(), lanes })
 }
 
 #[derive(Default)]
 struct ScanCodec {
-    morsels: Option<Arc<Morsels>>,
+    morsels: Vec<Arc<Morsels>>,
     lanes: usize,
 }
 
@@ -47,11 +48,12 @@ impl PhysicalExtensionCodec for ScanCodec {
         &self,
         scan: Arc<dyn ExecutionPlan>,
         bytes: &mut Vec<u8>,
-        _: &dyn PhysicalProtoConverterExtension,
+        converter: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
-        if !scan.is::<ScanExec>() {
-            return Err(internal_datafusion_err!("a replica cannot run {}", scan.name()));
-        }
+        let Some(ScanExec { side, .. }) = scan.downcast_ref() else {
+            return BarrierCodec.try_encode(scan, bytes, converter);
+        };
+        bytes.push(*side);
         bytes.extend(protobuf::Schema::try_from(&*scan.schema())?.encode_to_vec());
         Ok(())
     }
@@ -59,13 +61,16 @@ impl PhysicalExtensionCodec for ScanCodec {
     fn try_decode(
         &self,
         bytes: &[u8],
-        _: &[Arc<dyn ExecutionPlan>],
-        _: &TaskContext,
-        _: &dyn PhysicalProtoConverterExtension,
+        inputs: &[Arc<dyn ExecutionPlan>],
+        task: &TaskContext,
+        converter: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
+        let ([side, bytes @ ..], []) = (bytes, inputs) else {
+            return BarrierCodec.try_decode(bytes, inputs, task, converter);
+        };
         let schema = protobuf::Schema::decode(bytes)
             .map_err(|error| internal_datafusion_err!("a scan does not decode: {error}"))?;
         let schema = Arc::new(Schema::try_from(&schema)?);
-        Ok(Arc::new(ScanExec::new(schema, self.morsels.clone(), self.lanes)))
+        Ok(Arc::new(ScanExec::new(schema, self.morsels.get(usize::from(*side)).cloned(), self.lanes)))
     }
 }

@@ -1,6 +1,6 @@
 //! The replicas' side of a scan: gives `listings` of their tags, quotes a price for it, and runs it.
 //!
-//! The [`Scanner`] runs a leaf's `fragment` over its replicas' `morsels`, or has the store work out
+//! The [`Scanner`] runs a leaf's `fragment` over its replicas' `morsels`, perhaps in `pieces`, or has the store work out
 //! `aggregations`. Large scans wait their turn in the `scheduler`, and what is not cached is left to `read_ahead`.
 //!
 //! Whatever the store cannot compute by itself comes as a `formula`. A condition on tags comes in the
@@ -16,6 +16,7 @@ mod listings;
 mod loans;
 mod morsels;
 mod outline;
+pub(crate) mod pieces;
 mod quotes;
 mod read_ahead;
 mod scanner;

@@ -17,9 +17,10 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
+use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use trefoil_dialect::bounded::Footprint;
-use trefoil_model::{Cost, Error, PartitionId};
+use trefoil_model::{Cost, Error, Filter, PartitionId};
 use trefoil_router::{Class, SMALL, price};
 use trefoil_sql::failure::into_datafusion;
 use trefoil_store::{Morsel, View};
@@ -27,7 +28,7 @@ use trefoil_store::{Morsel, View};
 use super::loans::{Loan, Loans};
 use super::read_ahead::ReadAhead;
 use super::tag_tests;
-use crate::messages::{Failure, Fragment, Scan};
+use crate::messages::{Failure, Scan};
 use crate::operators::coded;
 use crate::pools;
 
@@ -60,9 +61,9 @@ pub(crate) struct Morsels {
 }
 
 impl Morsels {
-    pub fn new(scan: Arc<Scan>, fragment: &Fragment, loans: Arc<Loans>) -> Self {
+    pub fn new(scan: Arc<Scan>, columns: &[usize], footprint: Footprint, loans: Arc<Loans>) -> Self {
         let (waiting, put_off, blocks_taken, unreadable) = Default::default();
-        let (columns, footprint) = (fragment.columns.clone(), fragment.footprint);
+        let columns = columns.to_vec();
         Self { waiting, put_off, scan, columns, loans, footprint, blocks_taken, unreadable }
     }
 
@@ -77,7 +78,7 @@ impl Morsels {
             let is_first = self.waiting.get_mut().is_empty() && self.put_off.get_mut().is_empty();
             let is_due = is_awake || is_first || advance.is_some();
             let outcome = match is_due.then(|| self.loans.try_take(partition, &view)).flatten() {
-                Some(loan) => self.plan(partition, view, loan).await,
+                Some(loan) => self.plan((partition, &view), &self.scan.filter, loan).await,
                 None => view.check_scan(self.scan.stamp, &self.columns).map(|()| {
                     self.put_off.get_mut().push_back((partition, view));
                 }),
@@ -98,15 +99,20 @@ impl Morsels {
         (count, price(cost) + PUT_OFF_PRICE * put_off.len() as u32)
     }
 
-    async fn plan(
+    /// Drops those that have not been taken.
+    pub fn clear(&self) {
+        self.waiting.lock().clear();
+    }
+
+    /// Adds the morsels of a replica's rows that pass a filter.
+    pub async fn plan(
         &self,
-        partition: PartitionId,
-        view: View,
+        (partition, view): (PartitionId, &View),
+        filter: &Filter,
         loan: Loan,
     ) -> trefoil_model::Result<()> {
-        let Scan { stamp, filter, .. } = &*self.scan;
-        tag_tests::evaluate(filter, &view).await;
-        let plan = || view.scan(*stamp, filter, &self.columns);
+        tag_tests::evaluate(filter, view).await;
+        let plan = || view.scan(self.scan.stamp, filter, &self.columns);
         let morsels = ReadAhead::new(view.has_buffered_rows()).plan(plan).await?.into_iter();
         self.waiting.lock().extend(morsels.map(|morsel| (partition, morsel, loan.clone())));
         Ok(())
@@ -131,7 +137,7 @@ impl Morsels {
             let Some((partition, view)) = put_off.front().cloned() else { return Ok(None) };
             let planned = async {
                 let loan = self.loans.take(partition, &view).await?;
-                self.plan(partition, view, loan).await
+                self.plan((partition, &view), &self.scan.filter, loan).await
             };
             planned.await.map_err(|error| self.blame(partition, error))?;
             put_off.pop_front();
@@ -139,7 +145,7 @@ impl Morsels {
         }
     }
 
-    fn blame(&self, partition: PartitionId, error: Error) -> DataFusionError {
+    pub fn blame(&self, partition: PartitionId, error: Error) -> DataFusionError {
         self.unreadable.lock().push(partition);
         into_datafusion(error)
     }
@@ -149,12 +155,18 @@ impl Morsels {
 pub struct ScanExec {
     properties: Arc<PlanProperties>,
     morsels: Option<Arc<Morsels>>,
+    /// Which of a local plan's scans it holds the place of.
+    pub(super) side: u8,
 }
 
 impl ScanExec {
     /// A scan with these columns and nothing to read, on which to build a fragment.
     pub fn placeholder(schema: SchemaRef) -> Self {
         Self::new(schema, None, 1)
+    }
+
+    pub(crate) fn of_side(schema: SchemaRef, side: u8) -> Self {
+        Self { side, ..Self::placeholder(schema) }
     }
 
     /// Another lane, whose batches `may_be_coded`.
@@ -171,12 +183,12 @@ impl ScanExec {
             rest: None,
             turn_began: Instant::now(),
         };
-        let batches = futures::stream::try_unfold(reader, Reader::next);
+        let batches = stream::try_unfold(reader, Reader::next);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 
     pub(crate) fn new(schema: SchemaRef, morsels: Option<Arc<Morsels>>, lanes: usize) -> Self {
-        Self { properties: unordered(schema, lanes), morsels }
+        Self { properties: unordered(schema, lanes), morsels, side: 0 }
     }
 }
 
@@ -202,22 +214,31 @@ struct Reader {
     turn_began: Instant,
 }
 
-impl Reader {
-    /// As many of the rows as the fragment can work on in one short step. The others are kept.
-    fn step_of(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
-        let (footprint, mut step) = (&self.morsels.footprint, batch.clone());
-        while let bytes @ STEP_BYTES.. = footprint.bytes_for(&step) {
-            match step.num_rows() {
-                2.. => step = step.slice(0, step.num_rows() / 2),
-                _ if bytes <= MAX_ROW_BYTES => break,
-                _ => return resources_err!("a row's text is too long to be copied so often"),
-            }
+/// As many of the rows as a fragment can work on in one short step, and any others.
+fn step_of(batch: RecordBatch, footprint: &Footprint) -> Result<(RecordBatch, Option<RecordBatch>)> {
+    let mut step = batch.clone();
+    while let bytes @ STEP_BYTES.. = footprint.bytes_for(&step) {
+        match step.num_rows() {
+            2.. => step = step.slice(0, step.num_rows() / 2),
+            _ if bytes <= MAX_ROW_BYTES => break,
+            _ => return resources_err!("a row's text is too long to be copied so often"),
         }
-        let (given, all) = (step.num_rows(), batch.num_rows());
-        self.rest = (given < all).then(|| batch.slice(given, all - given));
-        Ok(step)
     }
+    let (given, all) = (step.num_rows(), batch.num_rows());
+    Ok((step, (given < all).then(|| batch.slice(given, all - given))))
+}
 
+/// The same rows, a [step](step_of) at a time.
+pub(super) fn in_steps(batches: SendableRecordBatchStream, footprint: Footprint) -> SendableRecordBatchStream {
+    let steps = move |batch| {
+        stream::try_unfold(Some(batch), move |rest: Option<RecordBatch>| {
+            std::future::ready(rest.map(|rows| step_of(rows, &footprint)).transpose())
+        })
+    };
+    Box::pin(RecordBatchStreamAdapter::new(batches.schema(), batches.map_ok(steps).try_flatten()))
+}
+
+impl Reader {
     async fn next(mut self) -> Result<Option<(RecordBatch, Self)>> {
         loop {
             if self.turn_began.elapsed() > TURN {
@@ -229,7 +250,9 @@ impl Reader {
                 }
             }
             if let Some(batch) = self.rest.take() {
-                return Ok(Some((self.step_of(batch)?, self)));
+                let step;
+                (step, self.rest) = step_of(batch, &self.morsels.footprint)?;
+                return Ok(Some((step, self)));
             }
             if self.current.is_none() {
                 self.current = self.morsels.take().await?;

@@ -28,16 +28,20 @@ use super::aggregations::SingleFlight;
 use super::formula::Formulas;
 use super::loans::Loans;
 use super::morsels::Morsels;
+use super::pieces::Pieces;
 use super::scheduler::{Request, Scheduler};
 use super::shares::Question;
 use super::{fragment, tag_tests};
-use crate::messages::{Failure, Fragment, Patience, Piece, Read, Summary, Work};
-use crate::operators::{stand_in, with_bounded_filters, with_stand_ins};
+use crate::messages::{Failure, Fragment, Local, Patience, Piece, Read, Summary, Work};
+use crate::operators::{group, stand_in, with_bounded_filters, with_coded_filters, with_stand_ins};
 use crate::pools::{self, ScanPools};
 use crate::states::States;
 
 /// A scan may wait in the queue for so many times its work before its replica counts as late.
 const FAIR_STRETCH: u32 = 4;
+
+/// Plans, each with the number of the lane to run, and the morsels that they read.
+type Lanes = (Vec<(Arc<dyn ExecutionPlan>, usize)>, Vec<Arc<Morsels>>);
 
 /// Reads one node's replicas, for any node's queries.
 pub struct Scanner {
@@ -195,24 +199,68 @@ impl Scanner {
         fragment: &Fragment,
         pieces: &mpsc::Sender<Piece>,
     ) -> Result<Summary, Failure> {
-        let mut morsels = Morsels::new(read.scan.clone(), fragment, self.loans.clone());
+        let task = self.states.in_zone(&fragment.zone)?.task.clone();
+        let (lanes, morsels) = match &fragment.local {
+            Some(local) => self.local_lanes(read, request, (fragment, local), &task).await?,
+            None => self.lanes(read, request, fragment, &task).await?,
+        };
+        let run = |(plan, lane)| request.run(run_lane(plan, lane, task.clone(), pieces.clone()));
+        let outcome = try_join_all(lanes.into_iter().map(run)).await;
+        let partitions = morsels.iter().flat_map(|it| it.unreadable.lock().clone()).collect();
+        outcome.map_err(|error| Failure { partitions, ..error.into() })?;
+        let blocks = morsels.iter().map(|it| it.blocks_taken.load(Relaxed)).sum();
+        Ok(Summary { blocks, ..Summary::default() })
+    }
+
+    /// The lanes of a chain of operators share one plan, and one queue of morsels.
+    async fn lanes(
+        &self,
+        read: &Read,
+        request: &Request,
+        fragment: &Fragment,
+        task: &TaskContext,
+    ) -> Result<Lanes, Failure> {
+        let mut morsels = self.morsels(read, fragment, &fragment.columns);
         morsels.add(self.open(read).await?).await?;
-        let ((count, price), morsels) = (morsels.size(), Arc::new(morsels));
+        let ((count, price), morsels) = (morsels.size(), vec![Arc::new(morsels)]);
         if count == 0 && !fragment.needs_empty_input {
-            return Ok(Summary::default());
+            return Ok(Lanes::default());
         }
         let lanes = request.priced_at(price).min(count).max(1);
-
-        let task = self.states.in_zone(&fragment.zone)?.task.clone();
-        let plan = fragment::decode(&fragment.operators, &task, Some(morsels.clone()), lanes)
+        let plan = fragment::decode(&fragment.operators, task, &morsels, lanes)
             .and_then(with_bounded_filters)
             .and_then(with_stand_ins)
             .map_err(from_datafusion)?;
-        let lane = |lane| run_lane(plan.clone(), lane, task.clone(), pieces.clone());
-        let outcome = try_join_all((0..lanes).map(|index| request.run(lane(index)))).await;
-        let partitions = std::mem::take(&mut *morsels.unreadable.lock());
-        outcome.map_err(|error| Failure { partitions, ..error.into() })?;
-        Ok(Summary { blocks: morsels.blocks_taken.load(Relaxed), ..Summary::default() })
+        Ok(((0..lanes).map(|lane| (plan.clone(), lane)).collect(), morsels))
+    }
+
+    /// Those of a local plan have a copy each, and share its pieces.
+    async fn local_lanes(
+        &self,
+        read: &Read,
+        request: &Request,
+        (fragment, local): (&Fragment, &Arc<Local>),
+        task: &TaskContext,
+    ) -> Result<Lanes, Failure> {
+        local.sides.iter().for_each(|side| tag_tests::prepare(&side.filter, &self.states));
+        let pieces = Pieces::new(local.clone(), self.loans.clone(), self.open(read).await?);
+        let (mut lanes, mut morsels) = Lanes::default();
+        for _ in 0..request.priced_at(local.price.saturating_mul(read.partitions.len() as u32)).max(1) {
+            let sides = local.sides.iter().map(|it| Arc::new(self.morsels(read, fragment, &it.columns)));
+            let sides: Arc<[_]> = sides.collect();
+            morsels.extend_from_slice(&sides);
+            let plan = fragment::decode(&fragment.operators, task, &sides, 1)
+                .and_then(group::with_whole_groups)
+                .and_then(with_stand_ins)
+                .and_then(with_coded_filters)
+                .and_then(|plan| pieces.feed(plan, sides, fragment.footprint));
+            lanes.push((plan.map_err(from_datafusion)?, 0));
+        }
+        Ok((lanes, morsels))
+    }
+
+    fn morsels(&self, read: &Read, fragment: &Fragment, columns: &[usize]) -> Morsels {
+        Morsels::new(read.scan.clone(), columns, fragment.footprint, self.loans.clone())
     }
 
     /// Waits for each replica to reach its threshold.

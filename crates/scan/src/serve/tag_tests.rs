@@ -96,7 +96,7 @@ fn decode(code: &[u8], states: &States) -> Result<ProjectionExec> {
     let garbled = || ErrorKind::Internal.error("a test of tags does not decode");
     let (zone, _, plan): (&str, Vec<usize>, Bytes) =
         postcard::from_bytes(code).map_err(|_| garbled())?;
-    let plan = fragment::decode(&plan, &states.in_zone(zone)?.task, None, 1);
+    let plan = fragment::decode(&plan, &states.in_zone(zone)?.task, &[], 1);
     plan.map_err(from_datafusion)?.downcast_ref::<ProjectionExec>().cloned().ok_or_else(garbled)
 }
 

@@ -17,7 +17,7 @@ use trefoil_model::{
 use super::estimate::{SCAN_OPERATIONS, cost_of_chunk, share_of_series};
 use crate::audit::{audit, check_manifest};
 use crate::predicate::Predicate;
-use crate::rowset::RowSet;
+use crate::rowset::{RowSet, range_of};
 use crate::segment::ahead::{self, Fetch};
 use crate::segment::{Reader, Segment};
 use crate::series::SelectedRanks;
@@ -88,6 +88,13 @@ impl View {
     /// The last entry that the view reflects.
     pub fn position(&self) -> LogPosition {
         self.0.applied.position
+    }
+
+    /// A range that has the times of all its rows.
+    pub fn times(&self) -> TimeRange {
+        let flushed = self.0.segments.iter().map(|segment| segment.data.index.time);
+        let all = flushed.chain(self.0.memtable.iter().map(|chunk| chunk.time));
+        range_of(all.flat_map(|time| [time.first, time.last]))
     }
 
     /// The stamp of the last write that the view reflects.

@@ -5,10 +5,10 @@ use std::ops::{Bound, RangeBounds};
 
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
-use trefoil_model::{ColumnType, EncodedRows, Result, Tag, TagRange, TagSet, TagTest};
+use trefoil_model::{ColumnRole, ColumnType, EncodedRows, Filter, Result, Tag, TagRange, TagSet, TagTest};
 
 use super::stored::values_in;
-use super::{Reading, TagValues, array_of};
+use super::{Reading, Selection, TagValues, array_of};
 use crate::View;
 
 /// A tag with more values or more text than this is not listed, and so rules nothing out.
@@ -48,6 +48,33 @@ impl View {
         let version = self.0.awake()?;
         let series = version.dictionary.read();
         Ok(series.tags.iter().map(|tag| tag.is_listed().then(|| tag.values.clone())).collect())
+    }
+
+    /// The values of the tag in a `column` that cut the series which pass a filter into about so many equal parts.
+    /// They rise, and some series is below the first.
+    pub fn quantiles_of_tag(&self, filter: &Filter, column: usize, parts: usize) -> Result<Vec<Tag>> {
+        let version = self.0.awake()?;
+        let ColumnRole::Tag(tag) = version.table.role(column) else { return Ok(Vec::new()) };
+        let selection = Selection::matching(&version.dictionary, filter);
+        let series = version.dictionary.read();
+        let TagValues { values, counts, .. } = &series.tags[tag];
+        let mut counts = counts.clone();
+        if let Some(selection) = selection {
+            counts.fill(0);
+            selection.sorted().iter().for_each(|&id| counts[series.code(id, tag) as usize] += 1);
+        }
+        let mut found = Vec::from_iter(values.iter().zip(counts).filter(|it| it.1 > 0));
+        found.sort_unstable();
+        let each = found.iter().map(|it| it.1 as usize).sum::<usize>().div_ceil(parts.max(1));
+        let (mut cuts, mut filled) = (Vec::new(), 0);
+        for (value, count) in found {
+            if filled > 0 && filled + count as usize > each {
+                cuts.push(value.clone());
+                filled = 0;
+            }
+            filled += count as usize;
+        }
+        Ok(cuts)
     }
 
     /// Whether it is quick to see that a write would leave the [`tag_values`](Self::tag_values) as they are.

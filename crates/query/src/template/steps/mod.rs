@@ -28,6 +28,7 @@ use trefoil_dialect::fill::{Filler, Values, has_placeholder};
 use trefoil_plan::inputs::MAX_ROWS;
 use trefoil_plan::table::{GroupedTable, UserTable};
 use trefoil_plan::{aggregate_pushdown, nullable};
+use trefoil_scan::operators::order_on_words;
 use trefoil_scan::route::FEW_GROUPS;
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::{from_datafusion, into_datafusion};
@@ -286,17 +287,22 @@ fn sort_keys(keys: &[SortExpr], input: &DFSchema) -> Option<SortKeys> {
 }
 
 /// The rows in the order of some keys, or only the first so many.
-fn sorted(rows: &RecordBatch, keys: &SortKeys, fetch: Option<usize>) -> Result<RecordBatch> {
+fn sorted(rows: &RecordBatch, by: &SortKeys, fetch: Option<usize>) -> Result<RecordBatch> {
+    const MANY_ROWS: usize = 512;
     let key = |(formula, options): &(Formula, SortOptions)| {
         Ok(SortColumn { values: evaluate(formula, rows)?, options: Some(*options) })
     };
-    let (keys, count) = (keys.iter().map(key).collect::<Result<Vec<_>>>()?, rows.num_rows());
+    let (keys, count) = (by.iter().map(key).collect::<Result<Vec<_>>>()?, rows.num_rows());
     // Groups come in the order of their buckets and tags, which is what most panels want.
     let order = LexicographicalComparator::try_new(&keys)?;
     if rows.num_columns() == 0 || (1..count).all(|row| order.compare(row - 1, row).is_le()) {
         return Ok(rows.slice(0, count.min(fetch.unwrap_or(count))));
     }
-    Ok(take_record_batch(rows, &lexsort_to_indices(&keys, fetch)?)?)
+    let order = match (count >= MANY_ROWS && fetch.is_none()).then(|| order_on_words(rows, by)).flatten() {
+        Some(order) => order?.into(),
+        None => lexsort_to_indices(&keys, fetch)?,
+    };
+    Ok(take_record_batch(rows, &order)?)
 }
 
 impl Step {

@@ -6,9 +6,11 @@ mod pieces;
 mod probe;
 mod spans;
 mod table;
+mod timelines;
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::{NullEquality, Result};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::JoinType;
@@ -31,6 +33,8 @@ struct Shape {
     kind: JoinType,
     /// The left side's, and the right's.
     keys: (Vec<PhysicalExprRef>, Vec<PhysicalExprRef>),
+    /// A further key that is a time, if the join goes by [`timelines`].
+    time: (Option<PhysicalExprRef>, Option<PhysicalExprRef>),
     /// Any further condition, and what it says of the rows that can meet it.
     condition: Option<(JoinFilter, Overlap)>,
     /// Those to output, of the left side's followed by the right's.
@@ -66,17 +70,22 @@ impl Shape {
         };
         let all = 0..left.fields().len() + right.fields().len();
         let columns = projection.as_ref().map_or_else(|| all.collect(), |some| some.to_vec());
-        Some(Self { kind, keys: on.iter().cloned().unzip(), condition, columns })
+        let is_time = |(key, _): &(PhysicalExprRef, _)| matches!(key.data_type(&left), Ok(DataType::Timestamp(..)));
+        let mut on = on.to_vec();
+        let time = on.iter().position(is_time).filter(|_| condition.is_none() && on.len() > 1);
+        let time = time.map(|at| on.remove(at)).unzip();
+        Some(Self { kind, keys: on.into_iter().unzip(), time, condition, columns })
     }
 }
 
-pub(super) fn suits(plan: &Plan) -> bool {
+pub(crate) fn suits(plan: &Plan) -> bool {
     Shape::of(plan).is_some()
 }
 
 /// One lane of any join, on words if it suits.
 pub(super) fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
     match Shape::of(plan) {
+        Some(shape) if shape.keys.0.len() <= 1 => probe::run::<1>(plan, shape, lane, task),
         Some(shape) if shape.keys.0.len() <= 2 => probe::run::<2>(plan, shape, lane, task),
         Some(shape) => probe::run::<MAX_KEYS>(plan, shape, lane, task),
         None => plan.execute(lane, task),

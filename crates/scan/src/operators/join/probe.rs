@@ -31,7 +31,7 @@ pub(super) fn run<const N: usize>(
     let memory = MemoryConsumer::new("a join").register(task.memory_pool());
     let output = async move {
         let left_schema = left.schema();
-        let table = Table::<N>::build(left, &shape.keys.0, memory).await?;
+        let table = Table::<N>::build(left, &shape, memory).await?;
         let count = table.rows.num_rows();
         let mut spans = None;
         if let Some((_, overlap)) = &shape.condition {
@@ -131,9 +131,15 @@ impl<const N: usize> Probe<N> {
             }
         };
         let count = lefts.as_ref().or(rights.as_ref()).map_or(0, UInt32Array::len);
+        // Mostly each of a batch's rows has just one match.
+        let is_whole = |rows: &UInt32Array| {
+            rows.len() == self.batch.num_rows() && rows.values().iter().zip(0..).fold(true, |all, (&a, b)| all & (a == b))
+        };
+        let is_whole = rights.as_ref().is_some_and(is_whole);
         let column = |(&at, field): (&usize, &arrow::datatypes::FieldRef)| {
             let (column, rows) = match at.checked_sub(self.table.rows.num_columns()) {
                 None => (self.table.rows.column(at), &lefts),
+                Some(at) if is_whole => return Ok(self.batch.column(at).clone()),
                 Some(at) => (self.batch.column(at), &rights),
             };
             match rows {
@@ -152,7 +158,7 @@ impl<const N: usize> Probe<N> {
             return Ok(());
         };
         let schema = self.right.schema();
-        self.matches = self.table.matches((&batch, &schema), &self.shape.keys.1)?;
+        self.matches = self.table.matches((&batch, &schema), &self.shape)?;
         if let Some((spans, (_, overlap))) = self.spans.as_ref().zip(self.shape.condition.as_ref())
         {
             self.ends = overlap.right.evaluate(&batch, &schema);
@@ -169,6 +175,16 @@ impl<const N: usize> Probe<N> {
     fn pairs(&mut self) -> Result<(UInt32Array, UInt32Array)> {
         let room = self.size.min(self.matches.len() - self.row);
         let (mut lefts, mut rights) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        if self.spans.is_none() && self.table.is_unique {
+            let rest = &self.matches[self.row..][..room];
+            lefts.extend_from_slice(rest);
+            rights.extend(self.row as u32..(self.row + room) as u32);
+            if rest.contains(&NONE) {
+                rights.retain(|&row| self.matches[row as usize] != NONE);
+                lefts.retain(|&row| row != NONE);
+            }
+            self.row += room;
+        }
         while lefts.len() < self.size
             && let Some(next) = self.matches.get_mut(self.row)
         {
