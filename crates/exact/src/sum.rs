@@ -151,7 +151,11 @@ impl Sum {
         match (&self.rest, Number::finite(high), Number::finite(low)) {
             (Some(rest), ..) if rest.special != 0.0 => canonical(rest.special),
             // Division rounds correctly.
-            (None, ..) if low == 0.0 && (1.0..f64::MAX).contains(&high.abs()) && count < 1 << 53 => high / count as f64,
+            (None, ..)
+                if low == 0.0 && (1.0..f64::MAX).contains(&high.abs()) && count < 1 << 53 =>
+            {
+                high / count as f64
+            }
             (None, Some(high), Some(low)) => divide_pair(high, low, count),
             _ => self.exact().over(&Dyadic::whole(count)),
         }

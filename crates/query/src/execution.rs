@@ -330,13 +330,27 @@ impl Execution {
             physical = state.query_planner().create_physical_plan(&plan, state).await;
         }
         let plan = if staging.is_some() { physical } else { physical.and_then(with_stand_ins) };
-        Ok(Attempt { routes, class, staging, plan: plan.map_err(from_datafusion)?, task, key, is_local: false })
+        Ok(Attempt {
+            routes,
+            class,
+            staging,
+            plan: plan.map_err(from_datafusion)?,
+            task,
+            key,
+            is_local: false,
+        })
     }
 
     /// A plan of one lane, and whether the replicas finish any of its joins, windows or groups. There is none if
     /// that is out of the question, or leaves the lane too much to do.
-    async fn local_plan(&self, plan: &LogicalPlan, size: Size, routes: &[Arc<Route>]) -> Option<(Arc<dyn ExecutionPlan>, bool)> {
-        (!self.one_lane && self.distribute != Distribute::On && size.may_be_local(plan)).then_some(())?;
+    async fn local_plan(
+        &self,
+        plan: &LogicalPlan,
+        size: Size,
+        routes: &[Arc<Route>],
+    ) -> Option<(Arc<dyn ExecutionPlan>, bool)> {
+        (!self.one_lane && self.distribute != Distribute::On && size.may_be_local(plan))
+            .then_some(())?;
         let (state, plan) = (&self.states.narrow, joins::with_distinct_keys(plan.clone()).ok()?);
         let physical = state.query_planner().create_physical_plan(&plan, state).await.ok()?;
         let local = localize(&physical, routes, &self.states.task).await;
@@ -502,7 +516,8 @@ impl Cursor {
         let nodes = staging.as_ref().map(|staging| staging.nodes.clone());
         host.refresh(routes).await?;
         let can_do_with_less = memory::is_for_spilling(&error)
-            || error.kind == ErrorKind::OutOfMemory && (self.attempt.is_local || low_memory::helps(&self.plan));
+            || error.kind == ErrorKind::OutOfMemory
+                && (self.attempt.is_local || low_memory::helps(&self.plan));
         let is_crowded = can_do_with_less && !self.execution.one_lane;
         let has_sent = self.sent.rows() > 0;
         let is_interrupted = routes.iter().any(|route| route.stats.get().interrupted);

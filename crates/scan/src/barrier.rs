@@ -160,7 +160,9 @@ impl BarrierKind {
     pub fn above(self, input: Plan) -> Plan {
         let known = PlanProperties::clone(input.properties());
         let properties = Arc::new(match self {
-            Self::Forget | Self::Pieces => known.with_eq_properties(EquivalenceProperties::new(input.schema())),
+            Self::Forget | Self::Pieces => {
+                known.with_eq_properties(EquivalenceProperties::new(input.schema()))
+            }
             Self::InTurn => known
                 .with_eq_properties(EquivalenceProperties::new(input.schema()))
                 .with_partitioning(Partitioning::UnknownPartitioning(1)),

@@ -53,7 +53,9 @@ impl<K: Listed + Clone + Ord + Hash> Kept<K> {
 
     pub fn bytes(&self) -> usize {
         let entries = self.counted.as_ref().map_or(0, |it| it.counts.capacity() * 8 / 7);
-        self.keys.capacity() * size_of::<K>() + entries * (size_of::<(K, usize)>() + 1) + self.heap_bytes
+        self.keys.capacity() * size_of::<K>()
+            + entries * (size_of::<(K, usize)>() + 1)
+            + self.heap_bytes
     }
 
     #[inline]
@@ -144,7 +146,8 @@ struct Lists<K> {
 
 impl<K: Listed + Clone + Ord + Hash> Serialize for Kept<K> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let (mut keys, counts): (Vec<_>, _) = self.counts().map(|(key, count)| (key.clone(), count)).unzip();
+        let (mut keys, counts): (Vec<_>, _) =
+            self.counts().map(|(key, count)| (key.clone(), count)).unzip();
         keys.extend_from_slice(&self.keys);
         Lists { keys, counts }.serialize(to)
     }
@@ -152,7 +155,8 @@ impl<K: Listed + Clone + Ord + Hash> Serialize for Kept<K> {
 
 impl<'de, K: Listed + Clone + Ord + Hash> Deserialize<'de> for Kept<K> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (Lists::<K> { mut keys, counts }, mut kept) = (Lists::deserialize(from)?, Self::default());
+        let (Lists::<K> { mut keys, counts }, mut kept) =
+            (Lists::deserialize(from)?, Self::default());
         if !counts.is_empty() {
             kept.counted.get_or_insert_default().counts.reserve(counts.len());
         }

@@ -95,7 +95,11 @@ struct Place {
 
 impl Place {
     /// The key that would be at `index` if they were sorted.
-    fn select<K: Listed + Clone + Ord + std::hash::Hash>(self, keys: &mut Kept<K>, index: usize) -> &K {
+    fn select<K: Listed + Clone + Ord + std::hash::Hash>(
+        self,
+        keys: &mut Kept<K>,
+        index: usize,
+    ) -> &K {
         keys.select(if self.descending { keys.len() - 1 - index } else { index })
     }
 }

@@ -163,7 +163,10 @@ impl Rewriter<'_> {
             {
                 return Ok(Transformed::yes(plan));
             }
-            let is_on_time = sides.keys.iter().any(|(key, _)| origin::of(key, sides.large) == Some(Origin::Time));
+            let is_on_time = sides
+                .keys
+                .iter()
+                .any(|(key, _)| origin::of(key, sides.large) == Some(Origin::Time));
             if is_much_smaller
                 && self.sizes.repays_pruning(sides.small, sides.large, is_on_time)
                 && !is_changed

@@ -33,15 +33,26 @@ impl Sizes {
         let mut filter = filter.clone();
         filter.tags.retain(|column, _| Some(column) != table.tags.last() || table.tags.len() == 1);
         let known = self.0.entry(scan.into()).or_default();
-        *known = (rows.max(known.0), BuildHasherDefault::<DefaultHasher>::new().hash_one((&table.name, filter)));
+        *known = (
+            rows.max(known.0),
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((&table.name, filter)),
+        );
     }
 
     /// Whether running a much smaller side first is likely to spare the other more than that costs.
-    pub(super) fn repays_pruning(&self, small: &LogicalPlan, large: &LogicalPlan, is_on_time: bool) -> bool {
+    pub(super) fn repays_pruning(
+        &self,
+        small: &LogicalPlan,
+        large: &LogicalPlan,
+        is_on_time: bool,
+    ) -> bool {
         let (own, other) = (self.rows_read(small), self.rows_read(large));
         let hash = |plan| Some(self.0.get(inline::scan_under(plan)?.table_name.table())?.1);
         // Such as one sensor of some turbines and all their sensors, which have the same turbines and times.
-        let are_twins = is_on_time && hash(small).is_some() && hash(small) == hash(large) && other / SENSORS <= own;
+        let are_twins = is_on_time
+            && hash(small).is_some()
+            && hash(small) == hash(large)
+            && other / SENSORS <= own;
         !are_twins && (other > MAX_ROWS as u64 || own / DEARER <= other)
     }
 

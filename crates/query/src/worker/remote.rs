@@ -27,8 +27,8 @@ use trefoil_scan::memory::Lender;
 use trefoil_scan::messages::Scan;
 use trefoil_scan::operators::coded;
 use trefoil_scan::pools;
-use trefoil_scan::route::{Apart, 
-    CancellationId, Groups, Reading, Replicas, Route, ScanStats, StatsId, Target, batches,
+use trefoil_scan::route::{
+    Apart, CancellationId, Groups, Reading, Replicas, Route, ScanStats, StatsId, Target, batches,
 };
 use trefoil_sql::failure::{from_arrow, from_datafusion, into_datafusion};
 use trefoil_wire::{Caller, Replies};
@@ -201,7 +201,11 @@ impl Replicas for Remote {
         })
     }
 
-    fn apart<'a>(self: Arc<Self>, routes: &'a [Arc<Route>], tags: Vec<usize>) -> BoxFuture<'a, Apart> {
+    fn apart<'a>(
+        self: Arc<Self>,
+        routes: &'a [Arc<Route>],
+        tags: Vec<usize>,
+    ) -> BoxFuture<'a, Apart> {
         let question = Question::Apart(routes.iter().map(|route| id_of(route)).collect(), tags);
         Box::pin(async move { self.ask(question).await.unwrap_or_default() })
     }

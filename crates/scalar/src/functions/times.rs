@@ -214,9 +214,11 @@ fn fields(table: &mut Table) {
 /// For `date_trunc`: the rows that are in another local hour than the row before, or minute if that is the unit.
 fn new_periods(arguments: &[Argument], cx: &Context) -> Option<Vec<usize>> {
     let constant = |at: usize| arguments[at].is_constant.then(|| reader(&arguments[at].values)(0));
-    let unit = unit_for(constant(0)?.text(), cx.result, Some).ok().filter(|&it| it >= Unit::Minute)?;
+    let unit =
+        unit_for(constant(0)?.text(), cx.result, Some).ok().filter(|&it| it >= Unit::Minute)?;
     let length = if unit == Unit::Minute { unit } else { Unit::Hour }.micros()?;
-    let zone = if arguments.len() > 2 { calendar_named(&constant(2)?, cx).ok()? } else { zone_of(cx, 1) };
+    let zone =
+        if arguments.len() > 2 { calendar_named(&constant(2)?, cx).ok()? } else { zone_of(cx, 1) };
     let times = ordinary_times(&arguments[1]).filter(|times| times.null_count() == 0)?;
     let (mut starts, mut period) = (Vec::new(), 0..0);
     for (row, &time) in times.values().iter().enumerate() {
@@ -234,16 +236,26 @@ fn new_periods(arguments: &[Argument], cx: &Context) -> Option<Vec<usize>> {
 /// Times plus so many times a constant interval, if that has no months or days.
 fn shifted(arguments: &[Argument], factor: i64) -> Option<ArrayRef> {
     let [times, by] = arguments else { return None };
-    let by = by.values.as_primitive_opt::<IntervalMonthDayNanoType>().filter(|_| by.is_constant)?.value(0);
-    let times = ordinary_times(times).filter(|_| (by.months, by.days, by.nanoseconds % 1000) == (0, 0, 0))?;
-    let later = times.unary::<_, TimestampMicrosecondType>(|time| time + factor * (by.nanoseconds / 1000));
+    let by = by
+        .values
+        .as_primitive_opt::<IntervalMonthDayNanoType>()
+        .filter(|_| by.is_constant)?
+        .value(0);
+    let times = ordinary_times(times)
+        .filter(|_| (by.months, by.days, by.nanoseconds % 1000) == (0, 0, 0))?;
+    let later =
+        times.unary::<_, TimestampMicrosecondType>(|time| time + factor * (by.nanoseconds / 1000));
     Some(Arc::new(later.with_data_type(times.data_type().clone())))
 }
 
 /// A column of times, if all are within two thousand years of 1970, and so far from the ends of their type.
 fn ordinary_times(argument: &Argument) -> Option<&TimestampMicrosecondArray> {
-    let times = argument.values.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| !argument.is_constant)?;
-    (times.values().iter().fold(0, |all, time| all | time.unsigned_abs()) < 1 << 56).then_some(times)
+    let times = argument
+        .values
+        .as_primitive_opt::<TimestampMicrosecondType>()
+        .filter(|_| !argument.is_constant)?;
+    (times.values().iter().fold(0, |all, time| all | time.unsigned_abs()) < 1 << 56)
+        .then_some(times)
 }
 
 fn field(a: &[Value], cx: &Context) -> Result<Value<'static>> {

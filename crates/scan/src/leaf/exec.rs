@@ -87,11 +87,18 @@ impl LeafExec {
     }
 
     /// A leaf of one lane for a local plan, whose scans have these routes. It goes where the dearest would.
-    pub(super) fn local(local: Local, zone: Arc<str>, fragment: Arc<dyn ExecutionPlan>, routes: &[&Route]) -> Self {
+    pub(super) fn local(
+        local: Local,
+        zone: Arc<str>,
+        fragment: Arc<dyn ExecutionPlan>,
+        routes: &[&Route],
+    ) -> Self {
         let (mut routes, mut seen) = (routes.to_vec(), BTreeSet::new());
         routes.sort_by_key(|route| std::cmp::Reverse(route.price));
-        let targets = routes.iter().flat_map(|it| &it.targets).filter(|it| seen.insert(it.partition));
-        let source = Source { stamp: routes[0].stamp, filter: Filter::default(), columns: Vec::new(), zone };
+        let targets =
+            routes.iter().flat_map(|it| &it.targets).filter(|it| seen.insert(it.partition));
+        let source =
+            Source { stamp: routes[0].stamp, filter: Filter::default(), columns: Vec::new(), zone };
         Self {
             local: Some(Arc::new(local)),
             lanes: vec![targets.cloned().collect()],

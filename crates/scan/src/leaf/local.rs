@@ -200,7 +200,9 @@ impl<'a> Part<'a> {
             self.pick(filter.projection().as_deref());
         } else if let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() {
             for call in window.window_expr() {
-                self.keep_keys(Vec::from_iter(call.partition_by().iter().map(|it| self.origin(it))));
+                self.keep_keys(Vec::from_iter(
+                    call.partition_by().iter().map(|it| self.origin(it)),
+                ));
             }
             self.is_worth_moving = true;
         } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
@@ -233,7 +235,9 @@ impl<'a> Part<'a> {
             JoinType::Inner => {}
             JoinType::Left => right.origins.fill(None),
             JoinType::Right => self.origins.fill(None),
-            JoinType::Full => self.origins.iter_mut().chain(&mut right.origins).for_each(|it| *it = None),
+            JoinType::Full => {
+                self.origins.iter_mut().chain(&mut right.origins).for_each(|it| *it = None)
+            }
             _ => return None,
         }
         self.origins.extend(right.origins);
@@ -245,7 +249,8 @@ impl<'a> Part<'a> {
     }
 
     fn ending_with(self, plan: &Plan, inputs: Vec<Plan>) -> Option<Self> {
-        (plan.fetch().is_none() && !self.keys.is_empty() && self.scans.len() <= MAX_SCANS).then_some(())?;
+        (plan.fetch().is_none() && !self.keys.is_empty() && self.scans.len() <= MAX_SCANS)
+            .then_some(())?;
         Some(Self { fragment: over(plan, inputs).ok()?, ..self })
     }
 }

@@ -47,7 +47,8 @@ pub(crate) fn with_coded_filters(plan: Plan) -> Result<Plan> {
 fn run_coded(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
     let (input, original) = (stand_in::execute(plan.children()[0], lane, task)?, plan.clone());
     let sift = move |batch: Result<RecordBatch>| {
-        let (filter, mut batch) = (original.downcast_ref::<FilterExec>().expect("it is one"), batch?);
+        let (filter, mut batch) =
+            (original.downcast_ref::<FilterExec>().expect("it is one"), batch?);
         let passes = words::evaluate(filter.predicate(), &batch, &filter.input().schema())?;
         if let Some(columns) = filter.projection() {
             batch = batch.project(columns)?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
@@ -50,17 +51,28 @@ fn has_words(aggregate: &AggregateExec) -> bool {
 /// The same local plan, in which aggregates that suit are finished without making states.
 pub(crate) fn with_whole_groups(plan: Plan) -> Result<Plan> {
     let replace = |plan: Plan| {
-        let Some(last) = plan.downcast_ref::<AggregateExec>() else { return Ok(Transformed::no(plan)) };
+        let Some(last) = plan.downcast_ref::<AggregateExec>() else {
+            return Ok(Transformed::no(plan));
+        };
         let first = match last.mode() {
             AggregateMode::Single => Some(last),
-            AggregateMode::Final => last.input().downcast_ref().filter(|it: &&AggregateExec| *it.mode() == AggregateMode::Partial),
+            AggregateMode::Final => last
+                .input()
+                .downcast_ref()
+                .filter(|it: &&AggregateExec| *it.mode() == AggregateMode::Partial),
             _ => None,
         };
         let suits = |it: &&AggregateExec| {
-            has_words(it) && it.group_expr().expr().iter().all(|(key, _)| words::is_discrete(key, &it.input().schema()))
+            has_words(it)
+                && it
+                    .group_expr()
+                    .expr()
+                    .iter()
+                    .all(|(key, _)| words::is_discrete(key, &it.input().schema()))
         };
         let Some(first) = first.filter(suits) else { return Ok(Transformed::no(plan)) };
-        let whole = half(first, AggregateMode::Single, first.group_expr().clone(), first.input().clone())?;
+        let whole =
+            half(first, AggregateMode::Single, first.group_expr().clone(), first.input().clone())?;
         Ok(Transformed::yes(StandIn::plan(whole, run)))
     };
     Ok(plan.transform_up(replace)?.data)
@@ -86,7 +98,12 @@ pub(crate) fn final_half(whole: &AggregateExec, partial: Plan) -> Result<Plan> {
     half(whole, mode, whole.group_expr().as_final(), partial)
 }
 
-fn half(whole: &AggregateExec, mode: AggregateMode, keys: PhysicalGroupBy, input: Plan) -> Result<Plan> {
+fn half(
+    whole: &AggregateExec,
+    mode: AggregateMode,
+    keys: PhysicalGroupBy,
+    input: Plan,
+) -> Result<Plan> {
     let (calls, filters) = (whole.aggr_expr().to_vec(), whole.filter_expr().to_vec());
     Ok(Arc::new(AggregateExec::try_new(mode, keys, calls, filters, input, whole.input_schema())?))
 }
@@ -96,7 +113,9 @@ fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
     let grouping = Grouping {
         input: Some(stand_in::execute(aggregate.input(), lane, task.clone())?),
         arguments: aggregate_expressions(aggregate.aggr_expr(), aggregate.mode(), 0)?,
-        memory: MemoryConsumer::new("a grouping").with_can_spill(is_partial(aggregate)).register(task.memory_pool()),
+        memory: MemoryConsumer::new("a grouping")
+            .with_can_spill(is_partial(aggregate))
+            .register(task.memory_pool()),
         plan: plan.clone(),
     };
     let batches = stream::try_unfold(grouping, Grouping::next);
@@ -191,7 +210,11 @@ impl Groups {
             return Ok(());
         }
         let (schema, filters) = (aggregate.input().schema(), aggregate.filter_expr());
-        let keys = aggregate.group_expr().expr().iter().map(|(key, _)| words::evaluate(key, batch, &schema));
+        let keys = aggregate
+            .group_expr()
+            .expr()
+            .iter()
+            .map(|(key, _)| words::evaluate(key, batch, &schema));
         let (groups, count) = (self.keys.learn(&keys.collect::<Result<Vec<_>>>()?)?, self.len());
 
         let batch = coded::plain_for(batch, &schema, arguments.iter().flatten())?;
@@ -208,7 +231,9 @@ impl Groups {
 
     fn into_columns(self, aggregate: &AggregateExec) -> Result<Vec<ArrayRef>> {
         let schema = aggregate.schema();
-        let keys = self.keys.to_columns(&Vec::from_iter(schema.fields().iter().map(|it| it.data_type())))?;
+        let keys = self
+            .keys
+            .to_columns(&Vec::from_iter(schema.fields().iter().map(|it| it.data_type())))?;
         let mut states: Vec<Vec<ArrayRef>> = Vec::new();
         for state in self.states {
             states.push(match state {

@@ -45,7 +45,9 @@ impl Keys {
 
     pub fn bytes(&self) -> usize {
         let bytes = |it: &Level| {
-            it.names.bytes() + size_of::<Entry>() * it.entries.capacity() + size_of::<(Entry, u32)>() * it.numbers.capacity()
+            it.names.bytes()
+                + size_of::<Entry>() * it.entries.capacity()
+                + size_of::<(Entry, u32)>() * it.numbers.capacity()
         };
         self.0.iter().map(bytes).sum()
     }
@@ -55,7 +57,11 @@ impl Keys {
         let mut groups = vec![0; keys[0].len()];
         for (level, key) in self.0.iter_mut().zip(keys) {
             if let Some(floats) = key.as_primitive_opt::<Float64Type>() {
-                level.refine(&mut groups, key, floats.values().iter().map(|it| it.to_bits() as i64));
+                level.refine(
+                    &mut groups,
+                    key,
+                    floats.values().iter().map(|it| it.to_bits() as i64),
+                );
             } else if words::has_names(key) {
                 let numbers = level.names.learn(key);
                 level.refine(&mut groups, key, numbers.into_iter().map(i64::from));
@@ -78,7 +84,9 @@ impl Keys {
             let words = Int64Array::from_iter(groups.iter_mut().map(word));
             columns.push(match ty {
                 DataType::Utf8View => take(&level.names.to_array(), &words, None)?,
-                DataType::Float64 => Arc::<Float64Array>::new(words.unary(|it| f64::from_bits(it as u64))),
+                DataType::Float64 => {
+                    Arc::<Float64Array>::new(words.unary(|it| f64::from_bits(it as u64)))
+                }
                 _ => cast(&words, ty)?,
             });
         }
@@ -94,7 +102,8 @@ impl Level {
             return rows.for_each(|(group, word)| *group = self.number((2 * *group as u32, word)));
         };
         for ((group, word), is_valid) in rows.zip(nulls) {
-            *group = self.number((2 * *group as u32 + u32::from(!is_valid), word * i64::from(is_valid)));
+            *group =
+                self.number((2 * *group as u32 + u32::from(!is_valid), word * i64::from(is_valid)));
         }
     }
 

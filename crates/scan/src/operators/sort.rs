@@ -39,9 +39,14 @@ pub(super) fn run(plan: &Plan, lane: usize, task: Arc<TaskContext>) -> Result<Ba
 }
 
 /// The order of some rows, if their keys can be made words.
-pub fn order_on_words(rows: &RecordBatch, keys: &[(PhysicalExprRef, SortOptions)]) -> Option<Result<Vec<u32>>> {
+pub fn order_on_words(
+    rows: &RecordBatch,
+    keys: &[(PhysicalExprRef, SortOptions)],
+) -> Option<Result<Vec<u32>>> {
     keys.iter().all(|(key, _)| words::is_ordered(key, rows.schema_ref())).then_some(())?;
-    let keys = Vec::from_iter(keys.iter().map(|(key, options)| PhysicalSortExpr::new(key.clone(), *options)));
+    let keys = Vec::from_iter(
+        keys.iter().map(|(key, options)| PhysicalSortExpr::new(key.clone(), *options)),
+    );
     Some(order_of(rows, rows.schema_ref(), &keys, None))
 }
 
@@ -53,7 +58,12 @@ pub(super) struct Leading {
 }
 
 /// Rows that are not `leading` may be left out, but none that ties with one that is.
-pub(super) fn order_of(rows: &RecordBatch, schema: &SchemaRef, keys: &[PhysicalSortExpr], leading: Option<Leading>) -> Result<Vec<u32>> {
+pub(super) fn order_of(
+    rows: &RecordBatch,
+    schema: &SchemaRef,
+    keys: &[PhysicalSortExpr],
+    leading: Option<Leading>,
+) -> Result<Vec<u32>> {
     let mut order = Order::new(rows.num_rows());
     for (at, key) in keys.iter().enumerate() {
         if order.ties.is_empty() {

@@ -8,17 +8,17 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{concat, take_record_batch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::TaskContext;
 use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
 use datafusion::physical_expr::split_conjunction;
-use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::execution::TaskContext;
-use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::window::{
     PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
 };
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowUDFExpr};
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode, WindowExpr};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -27,8 +27,8 @@ use trefoil_dialect::Framed;
 use super::coded::{self, Batches};
 use super::sort::{self, Leading};
 use super::stand_in::{Plan, StandIn, over};
-use crate::barrier;
 use super::{frames, gather, words};
+use crate::barrier;
 
 pub(crate) fn suits(plan: &Plan) -> bool {
     let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() else { return false };
@@ -59,7 +59,8 @@ fn framed(call: &dyn WindowExpr) -> Option<Framed> {
 /// The stand-in for a window that suits. It does the work of a sort right below it too, so the rows are gathered once.
 pub(super) fn stand_in(window: &Plan, leading: Option<Leading>) -> Result<Plan> {
     let below = StandIn::original(window.children()[0]);
-    let window = if sort::suits(below) { over(window, vec![below.clone()])? } else { window.clone() };
+    let window =
+        if sort::suits(below) { over(window, vec![below.clone()])? } else { window.clone() };
     Ok(StandIn::plan(window, move |window, lane, task| run(window, leading, lane, task)))
 }
 
@@ -71,7 +72,9 @@ pub(super) fn for_leading_rows(plan: &Plan) -> Option<Plan> {
         let bound = test.right().downcast_ref::<Literal>()?.value();
         let is_upper = matches!(test.op(), Operator::Eq | Operator::Lt | Operator::LtEq);
         (is_upper && bound.data_type().is_integer()).then_some(())?;
-        let ScalarValue::UInt32(Some(rows)) = bound.cast_to(&DataType::UInt32).ok()? else { return None };
+        let ScalarValue::UInt32(Some(rows)) = bound.cast_to(&DataType::UInt32).ok()? else {
+            return None;
+        };
         over(plan, vec![with_leading(filter.input(), test.left(), rows as usize)?]).ok()
     })
 }
@@ -91,18 +94,26 @@ fn with_leading(plan: &Plan, place: &PhysicalExprRef, rows: usize) -> Option<Pla
     let name = function.as_any().downcast_ref::<WindowUDFExpr>()?.fun().name();
     // A sort may have more keys than the window has, and those would part rows of one rank.
     let sorted_by = input.downcast_ref::<SortExec>()?.expr();
-    let is_own = |key: &PhysicalExprRef| call.partition_by().contains(key) || call.order_by().iter().any(|it| it.expr.eq(key));
+    let is_own = |key: &PhysicalExprRef| {
+        call.partition_by().contains(key) || call.order_by().iter().any(|it| it.expr.eq(key))
+    };
     let suits = ["row_number", "rank"].contains(&name)
         && column == input.schema().fields().len()
         && sorted_by.iter().all(|key| is_own(&key.expr));
     suits.then(|| stand_in(window, Some(Leading { keys: call.partition_by().len(), rows })).ok())?
 }
 
-fn run(plan: &Plan, leading: Option<Leading>, lane: usize, task: Arc<TaskContext>) -> Result<Batches> {
+fn run(
+    plan: &Plan,
+    leading: Option<Leading>,
+    lane: usize,
+    task: Arc<TaskContext>,
+) -> Result<Batches> {
     let calls = plan.downcast_ref::<BoundedWindowAggExec>().expect("it suits").window_expr();
     let (calls, schema, size) = (calls.to_vec(), plan.schema(), task.session_config().batch_size());
     let (below, input) = (plan.children()[0], plan.children()[0].schema());
-    let keys = below.downcast_ref::<SortExec>().filter(|_| sort::suits(below)).map(|it| it.expr().clone());
+    let keys =
+        below.downcast_ref::<SortExec>().filter(|_| sort::suits(below)).map(|it| it.expr().clone());
     let chain = [below.clone(), plan.clone()];
     gather::run_chain(&chain[usize::from(keys.is_none())..], lane, task, move |mut rows| {
         if let Some(keys) = keys {

@@ -27,9 +27,14 @@ impl Apart {
 
 impl Dispatcher {
     /// For at least one route, all of one table at one stamp, and those of its `tags` that matter.
-    pub(super) async fn find_apart(self: &Arc<Self>, routes: &[Arc<Route>], tags: &[usize]) -> Apart {
+    pub(super) async fn find_apart(
+        self: &Arc<Self>,
+        routes: &[Arc<Route>],
+        tags: &[usize],
+    ) -> Apart {
         let (table, stamp) = (&routes[0].entry.table, routes[0].stamp);
-        let ids = BTreeSet::from_iter(routes.iter().flat_map(|it| &it.targets).map(|it| it.partition));
+        let ids =
+            BTreeSet::from_iter(routes.iter().flat_map(|it| &it.targets).map(|it| it.partition));
         if ids.len() <= 1 {
             return Apart(vec![Vec::new()]);
         }
@@ -52,7 +57,9 @@ impl Dispatcher {
                 let window = rest.split_off(..count).expect("the windows have all the partitions");
                 is_apart = is_apart && do_not_meet(window, tag, wanted.as_ref()).await;
             }
-            if is_apart && (windows.len() == 1 || do_not_meet(&listings, tag, wanted.as_ref()).await) {
+            if is_apart
+                && (windows.len() == 1 || do_not_meet(&listings, tag, wanted.as_ref()).await)
+            {
                 sets.push(vec![*column]);
             } else if is_apart {
                 sets.push(vec![*column, table.time]);
@@ -63,7 +70,11 @@ impl Dispatcher {
 }
 
 /// Whether it is certain that no `wanted` value of a tag is in two of the partitions.
-async fn do_not_meet(listings: &[Option<Arc<Listing>>], tag: usize, wanted: Option<&TagSet>) -> bool {
+async fn do_not_meet(
+    listings: &[Option<Arc<Listing>>],
+    tag: usize,
+    wanted: Option<&TagSet>,
+) -> bool {
     let mut seen = HashSet::default();
     for listing in listings.iter().filter(|_| listings.len() > 1) {
         let Some(list) = listing.as_ref().and_then(|it| it.list(tag)) else { return false };

@@ -121,7 +121,11 @@ impl Replicas for Dispatcher {
         Box::pin(async move { self.count(route, filter).await })
     }
 
-    fn apart<'a>(self: Arc<Self>, routes: &'a [Arc<Route>], tags: Vec<usize>) -> BoxFuture<'a, Apart> {
+    fn apart<'a>(
+        self: Arc<Self>,
+        routes: &'a [Arc<Route>],
+        tags: Vec<usize>,
+    ) -> BoxFuture<'a, Apart> {
         Box::pin(async move { self.find_apart(routes, &tags).await })
     }
 

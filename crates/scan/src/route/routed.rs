@@ -126,7 +126,11 @@ pub trait Replicas: fmt::Debug + Send + Sync {
     ) -> BoxFuture<'a, u64>;
 
     /// What keeps apart the partitions of some routes of one table at one stamp, of its time and these tags.
-    fn apart<'a>(self: Arc<Self>, routes: &'a [Arc<Route>], tags: Vec<usize>) -> BoxFuture<'a, Apart>;
+    fn apart<'a>(
+        self: Arc<Self>,
+        routes: &'a [Arc<Route>],
+        tags: Vec<usize>,
+    ) -> BoxFuture<'a, Apart>;
 
     /// The groups of a route's rows, unless the store finds them too many.
     fn groups<'a>(

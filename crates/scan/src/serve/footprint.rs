@@ -38,7 +38,9 @@ fn add_all(all: &mut Footprint, plan: &Plan, room: Option<usize>) -> Option<()> 
         return Some(());
     }
     let room = match room {
-        Some(room) if barrier::kind_of(plan) != Some(BarrierKind::Pieces) => Some(room.checked_sub(1)?),
+        Some(room) if barrier::kind_of(plan) != Some(BarrierKind::Pieces) => {
+            Some(room.checked_sub(1)?)
+        }
         _ => None,
     };
     plan.children().into_iter().try_for_each(|input| add_all(all, input, room))?;
@@ -59,10 +61,12 @@ fn add_local(all: &mut Footprint, plan: &Plan, input: &Schema) -> Option<()> {
         sort.expr().iter().try_for_each(|key| add_at_once(all, &key.expr, input))
     } else if let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() {
         let is_small = |ty: &DataType| is_fixed(ty) || *ty == DataType::Utf8View;
-        (window::suits(plan) && plan.schema().fields().iter().all(|it| is_small(it.data_type()))).then_some(())?;
+        (window::suits(plan) && plan.schema().fields().iter().all(|it| is_small(it.data_type())))
+            .then_some(())?;
         window.window_expr().iter().try_for_each(|call| {
             let order = call.order_by().iter().map(|key| key.expr.clone());
-            let mut read = call.expressions().into_iter().chain(order).chain(call.partition_by().to_vec());
+            let mut read =
+                call.expressions().into_iter().chain(order).chain(call.partition_by().to_vec());
             read.try_for_each(|expr| add_at_once(all, &expr, input))
         })
     } else if barrier::kind_of(plan).is_some() {

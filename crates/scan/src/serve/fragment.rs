@@ -28,7 +28,11 @@ pub(crate) fn decode(
     morsels: &[Arc<Morsels>],
     lanes: usize,
 ) -> Result<Arc<dyn ExecutionPlan>> {
-    physical_plan_from_bytes_with_extension_codec(bytes, task, &ScanCodec { morsels: morsels.to_vec(), lanes })
+    physical_plan_from_bytes_with_extension_codec(
+        bytes,
+        task,
+        &ScanCodec { morsels: morsels.to_vec(), lanes },
+    )
 }
 
 #[derive(Default)]
@@ -71,6 +75,10 @@ impl PhysicalExtensionCodec for ScanCodec {
         let schema = protobuf::Schema::decode(bytes)
             .map_err(|error| internal_datafusion_err!("a scan does not decode: {error}"))?;
         let schema = Arc::new(Schema::try_from(&schema)?);
-        Ok(Arc::new(ScanExec::new(schema, self.morsels.get(usize::from(*side)).cloned(), self.lanes)))
+        Ok(Arc::new(ScanExec::new(
+            schema,
+            self.morsels.get(usize::from(*side)).cloned(),
+            self.lanes,
+        )))
     }
 }

@@ -61,7 +61,12 @@ pub(crate) struct Morsels {
 }
 
 impl Morsels {
-    pub fn new(scan: Arc<Scan>, columns: &[usize], footprint: Footprint, loans: Arc<Loans>) -> Self {
+    pub fn new(
+        scan: Arc<Scan>,
+        columns: &[usize],
+        footprint: Footprint,
+        loans: Arc<Loans>,
+    ) -> Self {
         let (waiting, put_off, blocks_taken, unreadable) = Default::default();
         let columns = columns.to_vec();
         Self { waiting, put_off, scan, columns, loans, footprint, blocks_taken, unreadable }
@@ -215,7 +220,10 @@ struct Reader {
 }
 
 /// As many of the rows as a fragment can work on in one short step, and any others.
-fn step_of(batch: RecordBatch, footprint: &Footprint) -> Result<(RecordBatch, Option<RecordBatch>)> {
+fn step_of(
+    batch: RecordBatch,
+    footprint: &Footprint,
+) -> Result<(RecordBatch, Option<RecordBatch>)> {
     let mut step = batch.clone();
     while let bytes @ STEP_BYTES.. = footprint.bytes_for(&step) {
         match step.num_rows() {
@@ -229,7 +237,10 @@ fn step_of(batch: RecordBatch, footprint: &Footprint) -> Result<(RecordBatch, Op
 }
 
 /// The same rows, a [step](step_of) at a time.
-pub(super) fn in_steps(batches: SendableRecordBatchStream, footprint: Footprint) -> SendableRecordBatchStream {
+pub(super) fn in_steps(
+    batches: SendableRecordBatchStream,
+    footprint: Footprint,
+) -> SendableRecordBatchStream {
     let steps = move |batch| {
         stream::try_unfold(Some(batch), move |rest: Option<RecordBatch>| {
             std::future::ready(rest.map(|rows| step_of(rows, &footprint)).transpose())

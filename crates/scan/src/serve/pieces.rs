@@ -50,14 +50,23 @@ struct Piece {
 
 impl Pieces {
     pub fn new(local: Arc<Local>, loans: Arc<Loans>, views: Vec<(PartitionId, View)>) -> Arc<Self> {
-        let whole =
-            |(partition, view)| Piece { partition, times: TimeRange::default(), view, tags: Vec::new() };
+        let whole = |(partition, view)| Piece {
+            partition,
+            times: TimeRange::default(),
+            view,
+            tags: Vec::new(),
+        };
         let waiting = Mutex::new(views.into_iter().map(whole).collect());
         Arc::new(Self { local, loans, waiting, turn: Default::default() })
     }
 
     /// Makes one lane's copy of a fragment, whose scans read `sides`, run its local plan for each piece that it takes.
-    pub fn feed(self: &Arc<Self>, fragment: Plan, sides: Arc<[Arc<Morsels>]>, footprint: Footprint) -> Result<Plan> {
+    pub fn feed(
+        self: &Arc<Self>,
+        fragment: Plan,
+        sides: Arc<[Arc<Morsels>]>,
+        footprint: Footprint,
+    ) -> Result<Plan> {
         let replace = |plan: Plan| {
             if plan.is::<StandIn>() || barrier::only_forgets(&plan) {
                 return Ok(Transformed::yes(StandIn::plan(plan, move |plan, lane, task| {
@@ -93,7 +102,8 @@ impl Pieces {
             let (partition, view) = (piece.partition, &piece.view);
             let blame = |error| sides[0].blame(partition, error);
             let loan = self.loans.take(partition, view).await.map_err(blame)?;
-            let filters = Vec::from_iter(self.local.sides.iter().map(|it| piece.narrow(&it.filter)));
+            let filters =
+                Vec::from_iter(self.local.sides.iter().map(|it| piece.narrow(&it.filter)));
             for filter in &filters {
                 tag_tests::evaluate(filter, view).await;
             }
@@ -124,7 +134,9 @@ impl Piece {
     /// Its parts, if it is too large and has any. `filters` are those of its sides.
     fn divided(&self, local: &Local, filters: &[Filter]) -> trefoil_model::Result<Vec<Self>> {
         let (mut rows, mut largest) = (0, (0, &filters[0]));
-        for (_, filter) in local.sides.iter().zip(filters).filter(|it| it.0.is_kept && !it.1.time.is_empty()) {
+        for (_, filter) in
+            local.sides.iter().zip(filters).filter(|it| it.0.is_kept && !it.1.time.is_empty())
+        {
             let own = self.view.estimate(filter)?.matching_rows;
             rows += own;
             largest = std::cmp::max_by_key(largest, (own, filter), |it| it.0);
@@ -134,7 +146,8 @@ impl Piece {
         }
         let (count, (_, filter)) = ((rows / ROWS).min(MAX_PARTS), largest);
         let by_time = |unit| {
-            let slices = slices(self.times, filter.time.intersect(self.view.times()), count, unit).filter(|_| local.is_by_time);
+            let slices = slices(self.times, filter.time.intersect(self.view.times()), count, unit)
+                .filter(|_| local.is_by_time);
             Vec::from_iter(slices.map(|times| Self { times, ..self.clone() }))
         };
         let whole_runs = by_time(RUN);
@@ -152,19 +165,32 @@ impl Piece {
         Ok(if rows > MOST_ROWS { by_time(1) } else { Vec::new() })
     }
 
-    fn by_tag(&self, filter: &Filter, column: usize, count: u64) -> trefoil_model::Result<Vec<Self>> {
+    fn by_tag(
+        &self,
+        filter: &Filter,
+        column: usize,
+        count: u64,
+    ) -> trefoil_model::Result<Vec<Self>> {
         let cuts = self.view.quantiles_of_tag(filter, column, count as usize)?;
         let starts = [Unbounded].into_iter().chain(cuts.iter().cloned().map(Included));
         let ends = cuts.iter().cloned().map(Excluded).chain([Unbounded]);
-        let part = |range| Self { tags: [&self.tags[..], &[(column, range)]].concat(), ..self.clone() };
+        let part =
+            |range| Self { tags: [&self.tags[..], &[(column, range)]].concat(), ..self.clone() };
         Ok(starts.zip(ends).map(part).collect())
     }
 }
 
 /// Cuts `times` at multiples of `unit`, so that the slices have about one in `count` of the times of the `rows`.
-fn slices(times: TimeRange, rows: TimeRange, count: u64, unit: i64) -> impl Iterator<Item = TimeRange> {
+fn slices(
+    times: TimeRange,
+    rows: TimeRange,
+    count: u64,
+    unit: i64,
+) -> impl Iterator<Item = TimeRange> {
     let step = ((rows.last.abs_diff(rows.first) / count.max(2)) as i64 / unit).max(1) * unit;
-    let after = move |time: &i64| time.checked_add(step - time.rem_euclid(step)).filter(|&it| it <= rows.last);
+    let after = move |time: &i64| {
+        time.checked_add(step - time.rem_euclid(step)).filter(|&it| it <= rows.last)
+    };
     let cuts = std::iter::successors(after(&rows.first), after);
     let ends = cuts.clone().map(|cut| cut - 1).chain([times.last]);
     [times.first].into_iter().chain(cuts).zip(ends).map(|(first, last)| TimeRange { first, last })
@@ -183,9 +209,9 @@ fn intersection(a: &TagRange, b: &TagRange) -> Option<TagRange> {
     let as_end = |bound| (end(bound).is_none(), end(bound));
     let low = max_by(&a.0, &b.0, |a, b| as_start(*a).cmp(&as_start(*b)));
     let high = min_by(&a.1, &b.1, |a, b| as_end(*a).cmp(&as_end(*b)));
-    let is_empty = end(low).zip(end(high)).is_some_and(|(low, high)| {
-        low.0 > high.0 || low.0 == high.0 && !(low.1 && high.1)
-    });
+    let is_empty = end(low)
+        .zip(end(high))
+        .is_some_and(|(low, high)| low.0 > high.0 || low.0 == high.0 && !(low.1 && high.1));
     (!is_empty).then(|| (low.clone(), high.clone()))
 }
 
@@ -198,7 +224,8 @@ mod tests {
     #[test]
     fn slices_leave_no_time_out_and_have_none_twice() {
         let (range, all) = (|first, last| TimeRange { first, last }, TimeRange::default());
-        let cases = [(all, all), (all, range(5, 5)), (all, range(-7, 93)), (range(0, 10), range(0, 1))];
+        let cases =
+            [(all, all), (all, range(5, 5)), (all, range(-7, 93)), (range(0, 10), range(0, 1))];
         for (times, rows) in cases {
             for (count, unit) in [(2, 1), (3, 10), (256, 1), (7, RUN)] {
                 let mut next = Some(times.first);
@@ -215,7 +242,8 @@ mod tests {
     fn an_intersection_has_just_the_values_of_both_intervals() {
         let ends = (1..4).map(Tag::Integer).flat_map(|it| [Included(it.clone()), Excluded(it)]);
         let ends = Vec::from_iter(ends.chain([Unbounded]));
-        let ranges = Vec::from_iter(ends.iter().flat_map(|a| ends.iter().map(|b| (a.clone(), b.clone()))));
+        let ranges =
+            Vec::from_iter(ends.iter().flat_map(|a| ends.iter().map(|b| (a.clone(), b.clone()))));
         for (a, b) in ranges.iter().flat_map(|a| ranges.iter().map(move |b| (a, b))) {
             for tag in (0..5).map(Tag::Integer) {
                 let found = intersection(a, b).is_some_and(|both| both.contains(&tag));

@@ -245,8 +245,11 @@ impl Scanner {
         local.sides.iter().for_each(|side| tag_tests::prepare(&side.filter, &self.states));
         let pieces = Pieces::new(local.clone(), self.loans.clone(), self.open(read).await?);
         let (mut lanes, mut morsels) = Lanes::default();
-        for _ in 0..request.priced_at(local.price.saturating_mul(read.partitions.len() as u32)).max(1) {
-            let sides = local.sides.iter().map(|it| Arc::new(self.morsels(read, fragment, &it.columns)));
+        for _ in
+            0..request.priced_at(local.price.saturating_mul(read.partitions.len() as u32)).max(1)
+        {
+            let sides =
+                local.sides.iter().map(|it| Arc::new(self.morsels(read, fragment, &it.columns)));
             let sides: Arc<[_]> = sides.collect();
             morsels.extend_from_slice(&sides);
             let plan = fragment::decode(&fragment.operators, task, &sides, 1)

@@ -5,7 +5,9 @@ use std::ops::{Bound, RangeBounds};
 
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
-use trefoil_model::{ColumnRole, ColumnType, EncodedRows, Filter, Result, Tag, TagRange, TagSet, TagTest};
+use trefoil_model::{
+    ColumnRole, ColumnType, EncodedRows, Filter, Result, Tag, TagRange, TagSet, TagTest,
+};
 
 use super::stored::values_in;
 use super::{Reading, Selection, TagValues, array_of};
@@ -52,7 +54,12 @@ impl View {
 
     /// The values of the tag in a `column` that cut the series which pass a filter into about so many equal parts.
     /// They rise, and some series is below the first.
-    pub fn quantiles_of_tag(&self, filter: &Filter, column: usize, parts: usize) -> Result<Vec<Tag>> {
+    pub fn quantiles_of_tag(
+        &self,
+        filter: &Filter,
+        column: usize,
+        parts: usize,
+    ) -> Result<Vec<Tag>> {
         let version = self.0.awake()?;
         let ColumnRole::Tag(tag) = version.table.role(column) else { return Ok(Vec::new()) };
         let selection = Selection::matching(&version.dictionary, filter);

@@ -298,10 +298,11 @@ fn sorted(rows: &RecordBatch, by: &SortKeys, fetch: Option<usize>) -> Result<Rec
     if rows.num_columns() == 0 || (1..count).all(|row| order.compare(row - 1, row).is_le()) {
         return Ok(rows.slice(0, count.min(fetch.unwrap_or(count))));
     }
-    let order = match (count >= MANY_ROWS && fetch.is_none()).then(|| order_on_words(rows, by)).flatten() {
-        Some(order) => order?.into(),
-        None => lexsort_to_indices(&keys, fetch)?,
-    };
+    let order =
+        match (count >= MANY_ROWS && fetch.is_none()).then(|| order_on_words(rows, by)).flatten() {
+            Some(order) => order?.into(),
+            None => lexsort_to_indices(&keys, fetch)?,
+        };
     Ok(take_record_batch(rows, &order)?)
 }
 

@@ -70,7 +70,9 @@ impl Shape {
         };
         let all = 0..left.fields().len() + right.fields().len();
         let columns = projection.as_ref().map_or_else(|| all.collect(), |some| some.to_vec());
-        let is_time = |(key, _): &(PhysicalExprRef, _)| matches!(key.data_type(&left), Ok(DataType::Timestamp(..)));
+        let is_time = |(key, _): &(PhysicalExprRef, _)| {
+            matches!(key.data_type(&left), Ok(DataType::Timestamp(..)))
+        };
         let mut on = on.to_vec();
         let time = on.iter().position(is_time).filter(|_| condition.is_none() && on.len() > 1);
         let time = time.map(|at| on.remove(at)).unzip();

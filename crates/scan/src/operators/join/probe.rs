@@ -133,7 +133,8 @@ impl<const N: usize> Probe<N> {
         let count = lefts.as_ref().or(rights.as_ref()).map_or(0, UInt32Array::len);
         // Mostly each of a batch's rows has just one match.
         let is_whole = |rows: &UInt32Array| {
-            rows.len() == self.batch.num_rows() && rows.values().iter().zip(0..).fold(true, |all, (&a, b)| all & (a == b))
+            rows.len() == self.batch.num_rows()
+                && rows.values().iter().zip(0..).fold(true, |all, (&a, b)| all & (a == b))
         };
         let is_whole = rights.as_ref().is_some_and(is_whole);
         let column = |(&at, field): (&usize, &arrow::datatypes::FieldRef)| {

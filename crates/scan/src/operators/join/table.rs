@@ -84,7 +84,8 @@ impl<const N: usize> Table<N> {
         let mut times = Vec::with_capacity(if shape.time.0.is_some() { count } else { 0 });
         for start in (0..count).step_by(ROWS_PER_TURN) {
             let rows = (&table.rows.slice(start, (count - start).min(ROWS_PER_TURN)), &schema);
-            let mut nulls = add_keys(&mut keys, rows, &shape.keys.0, &mut table.names, Names::learn)?;
+            let mut nulls =
+                add_keys(&mut keys, rows, &shape.keys.0, &mut table.names, Names::learn)?;
             if let Some(time) = &shape.time.0 {
                 times.extend_from_slice(&times_of(time, rows, &mut nulls)?);
             }
@@ -106,7 +107,9 @@ impl<const N: usize> Table<N> {
         let keyless = self.keyless.iter().map(|&row| row as usize);
         let starts = [0].into_iter().chain(keyless.clone().map(|row| row + 1));
         let turns = |(start, end): (usize, usize)| {
-            (start..end).step_by(ROWS_PER_TURN).map(move |start| start..end.min(start + ROWS_PER_TURN))
+            (start..end)
+                .step_by(ROWS_PER_TURN)
+                .map(move |start| start..end.min(start + ROWS_PER_TURN))
         };
         starts.zip(keyless.chain([self.rows.num_rows()])).flat_map(turns).collect()
     }
@@ -181,15 +184,14 @@ impl<const N: usize> Table<N> {
     }
 
     /// The first match of each of the other side's rows.
-    pub fn matches(
-        &mut self,
-        rows: (&RecordBatch, &SchemaRef),
-        shape: &Shape,
-    ) -> Result<Vec<u32>> {
+    pub fn matches(&mut self, rows: (&RecordBatch, &SchemaRef), shape: &Shape) -> Result<Vec<u32>> {
         let mut keys = Vec::new();
-        let mut nulls = add_keys(&mut keys, rows, &shape.keys.1, &mut self.names, Names::recognise)?;
+        let mut nulls =
+            add_keys(&mut keys, rows, &shape.keys.1, &mut self.names, Names::recognise)?;
         let mut matches = match self.timelines.as_ref().zip(shape.time.1.as_ref()) {
-            Some(((timelines, _), time)) => self.find_in(timelines, &keys, &times_of(time, rows, &mut nulls)?),
+            Some(((timelines, _), time)) => {
+                self.find_in(timelines, &keys, &times_of(time, rows, &mut nulls)?)
+            }
             None => self.find(&keys),
         };
         for (first, is_valid) in matches.iter_mut().zip(nulls.iter().flatten()) {

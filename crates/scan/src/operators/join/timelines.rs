@@ -20,7 +20,8 @@ impl Timelines {
     pub fn new(times: &[i64], runs: &[(u32, Range<u32>)], count: usize, next: &mut [u32]) -> Self {
         let mut ends = vec![0; count];
         runs.iter().for_each(|(line, run)| ends[*line as usize] += run.end - run.start);
-        let total = ends.iter_mut().fold(0, |before, it| before + std::mem::replace(it, before)) as usize;
+        let total =
+            ends.iter_mut().fold(0, |before, it| before + std::mem::replace(it, before)) as usize;
         let mut all = Self { times: vec![0; total], rows: vec![0; total], ends };
         for (line, run) in runs {
             let end = &mut all.ends[*line as usize];
@@ -35,7 +36,9 @@ impl Timelines {
             if !own.is_sorted_by(|a, b| a < b) {
                 rows.sort_by_key(|&row| times[row as usize]);
                 own.iter_mut().zip(&*rows).for_each(|(time, &row)| *time = times[row as usize]);
-                (1..own.len()).filter(|&at| own[at - 1] == own[at]).for_each(|at| next[rows[at - 1] as usize] = rows[at]);
+                (1..own.len())
+                    .filter(|&at| own[at - 1] == own[at])
+                    .for_each(|at| next[rows[at - 1] as usize] = rows[at]);
             }
         }
         all
