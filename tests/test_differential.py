@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import beside, panels, rules, trial
+from differential import beside, panels, rules, studies, trial
 from differential.table import LAYOUTS
 from harness import eventually, listing, wait_until
 
@@ -51,6 +51,15 @@ def test_refreshed_panels_with_any_keys_measures_and_conditions_give_the_oracles
     counts = outcome.counts
     assert counts["queries that return rows"] > 0.6 * counts["panels"]
     assert counts["panels that read fewer blocks by shortcuts"] > 0.15 * counts["panels"]
+
+
+def test_joins_and_windows_that_the_replicas_run_give_the_oracles_answer(unstarted):
+    cluster, outcome = trial.start(unstarted()), trial.Outcome()
+    for seed in range(1, 3):
+        outcome.add(studies.StudyTrial([node.url for node in cluster.nodes], seed).run())
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+    assert outcome.counts["studies that the replicas run"] > 0.15 * outcome.counts["queries"]
 
 
 def test_refreshed_aggregates_of_aggregates_give_the_oracles_answer(unstarted):

@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
-from . import beside, expressions, panels, rules, trial
+from . import beside, expressions, panels, rules, studies, trial
 
 #: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
 TRIALS_IN_A_CLUSTER = 4
@@ -29,6 +29,7 @@ def main():
     parser.add_argument("--only-rules", action="store_true", help="only shapes that mislead an optimiser")
     parser.add_argument("--only-expressions", action="store_true", help="only scalar expressions")
     parser.add_argument("--only-deletes", action="store_true", help="only DELETEs by such shapes")
+    parser.add_argument("--only-studies", action="store_true", help="only joins and windows by tags")
     options = parser.parse_args()
 
     sizes = {
@@ -37,6 +38,7 @@ def main():
         panels.NestedPanelTrial: panels.QUERIES_IN_A_TRIAL,
         trial.Trial: trial.QUERIES_IN_A_TRIAL,
         beside.StructureTrial: beside.StructureTrial.QUERIES,
+        studies.StudyTrial: studies.StudyTrial.QUERIES,
         rules.RuleTrial: rules.RuleTrial.QUERIES,
         expressions.ExpressionTrial: expressions.ExpressionTrial.QUERIES,
     }
@@ -45,6 +47,7 @@ def main():
     only += [rules.RuleTrial] * options.only_rules
     only += [expressions.ExpressionTrial] * options.only_expressions
     only += [rules.DeleteTrial] * options.only_deletes
+    only += [studies.StudyTrial] * options.only_studies
     kinds = only or list(sizes)
     sizes[rules.DeleteTrial] = rules.DeleteTrial.QUERIES
     each = sum(sizes[kind] for kind in kinds)

@@ -125,9 +125,12 @@ class Calls(Scalars):
         theirs = f"exact_percentile(list({x} ORDER BY {x}{way}){tail}, '{fraction}')"
         return Expr(either(f"{'approx_' * approx}{ours}{tail}", theirs), "double", _floats(x))
 
+    def partition_keys(self, columns):
+        return self.some(columns, 0, 2)
+
     def window(self, columns, rows):
         """A window function over at most `rows` rows."""
-        partition = self.some(columns, 0, 2)
+        partition = self.partition_keys(columns)
         partition = f"PARTITION BY {commas(partition)}" if partition else ""
         time = self.pick(columns, "time")
         keys = [time] if time and self.chance(0.4) else self.sort_keys(columns, self.one_of(0, 1, 1))
