@@ -12,11 +12,11 @@
 
 pub mod aggregate_pushdown;
 pub mod bind;
-pub mod buckets;
 mod clock;
 mod configuration;
 mod constant_keys;
 pub mod deletion;
+pub mod ends;
 pub mod explain;
 pub mod filter;
 mod identity;
@@ -28,6 +28,7 @@ mod monotone;
 pub(crate) mod origin;
 pub mod pg_catalog;
 mod rounds;
+pub mod scope;
 pub mod size;
 pub mod statement;
 pub mod subqueries;

@@ -36,6 +36,17 @@ static MASKS: [[i64; 4]; 16] = {
     table
 };
 
+/// For each mask of four lanes, the two halves of each of those in turn.
+static PICKS: [[u64; 4]; 16] = {
+    let (mut table, mut mask) = ([[0; 4]; 16], 1);
+    while mask < 16 {
+        let ([a, b, c, _], lane) = (table[mask & (mask - 1)], mask.trailing_zeros() as u64);
+        table[mask] = [2 * lane + ((2 * lane + 1) << 32), a, b, c];
+        mask += 1;
+    }
+    table
+};
+
 /// For each mask of eight lanes, how many of them lie before each.
 static BEFORE: [[u8; 8]; 256] = {
     let (mut table, mut at) = ([[0; 8]; 256], 0);
@@ -69,6 +80,7 @@ impl Simd for Avx2 {
         plus32 = _mm256_add_epi32, minus32 = _mm256_sub_epi32,
         and32 = _mm256_and_si256, or32 = _mm256_or_si256, xor32 = _mm256_xor_si256,
         left32 = _mm256_sllv_epi32, right32 = _mm256_srav_epi32,
+        min32 = _mm256_min_epi32, max32 = _mm256_max_epi32,
     );
 
     as_arrays!();
@@ -94,6 +106,18 @@ impl Simd for Avx2 {
     #[inline(always)]
     fn through_single(self, a: Self::Wide) -> Self::Wide {
         unsafe { each!(at in 0 1 2 3 => _mm256_cvtps_pd(_mm256_cvtpd_ps(transmute(a[at])))) }
+    }
+
+    #[inline(always)]
+    fn compress(self, mask: u16, a: Self::Wide, out: &mut [f64; LANES]) {
+        let mut len = 0;
+        for (at, &some) in a.iter().enumerate() {
+            let own = usize::from(mask) >> (4 * at) & 15;
+            let some: [f64; 4] =
+                unsafe { transmute(_mm256_permutevar8x32_epi32(some, transmute(PICKS[own]))) };
+            out[len..][..4].copy_from_slice(&some);
+            len += own.count_ones() as usize;
+        }
     }
 
     #[inline(always)]
@@ -128,6 +152,18 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
+    fn upper(self, a: Self::Wide) -> Self::Wide {
+        unsafe { each!(at in 0 1 2 3 => _mm256_srli_epi64::<32>(a[at])) }
+    }
+
+    #[inline(always)]
+    fn integer_total(self, a: Self::Wide) -> i64 {
+        let a = self.plus(a, [a[2], a[3], a[0], a[1]]);
+        let [a, b, c, d, ..] = self.store(self.plus(a, [a[1], a[0], a[3], a[2]])).0;
+        a.wrapping_add(b).wrapping_add(c.wrapping_add(d)) as i64
+    }
+
+    #[inline(always)]
     fn greatest(self, a: Self::Wide) -> i64 {
         let a = self.max(a, [a[2], a[3], a[0], a[1]]);
         let [a, b, c, d, ..] = self.store(self.max(a, [a[1], a[0], a[3], a[2]])).0;
@@ -148,6 +184,15 @@ impl Simd for Avx2 {
     fn extended(self, a: Self::Narrow) -> Self::Wide {
         unsafe {
             each!(at in 0 1 2 3 => _mm256_cvtepi32_epi64(transmute::<_, [__m128i; 4]>(a)[at]))
+        }
+    }
+
+    #[inline(always)]
+    fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
+        unsafe {
+            let [a, b, signs]: [[__m256; 2]; 3] =
+                transmute([a, b, self.left32(by, self.splat32(31))]);
+            each!(at in 0 1 => _mm256_blendv_ps(b[at], a[at], signs[at]))
         }
     }
 

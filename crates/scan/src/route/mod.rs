@@ -33,6 +33,7 @@ mod sample;
 mod savings;
 mod sharing;
 mod stats;
+mod steps;
 mod target;
 mod unsorted;
 
@@ -42,4 +43,5 @@ pub use cancellation::CancellationId;
 pub use dispatcher::Dispatcher;
 pub use routed::{FEW_GROUPS, Groups, Replicas, Route, Routing};
 pub use stats::{Reading, ScanStats, StatsId};
+pub use steps::Steps;
 pub use target::Target;

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{ColumnType, Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnSet, ColumnType, Filter, Grouping, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
-use super::formulas::{Aggregate, Known};
+use super::formulas::Aggregate;
+use super::known::{Known, united};
 use super::parts::{self, Part};
-use super::totals::around;
-use crate::series::{Selection, SeriesGrouping};
+use crate::series::Selection;
 use crate::value_column::ValueColumn;
 use crate::version::Version;
 
@@ -38,6 +38,8 @@ pub struct Shortcuts {
     pub periods_in_interval: u64,
     pub stems: bool,
     pub cohorts: bool,
+    /// The tags that it tells apart, and the [first of the table's cohorts](trefoil_model::Table::first_cohort_tags).
+    pub tags: [ColumnSet; 2],
 }
 
 impl Question {
@@ -60,7 +62,7 @@ impl Question {
 
     /// The question of its inner groups alone, in some of its time. Those of some buckets are `unneeded`.
     pub fn inner(&self, time: TimeRange, unneeded: TimeRange) -> Result<Self> {
-        let known = (!unneeded.is_empty()).then_some(Known { stamp: self.stamp, time: unneeded });
+        let known = (!unneeded.is_empty()).then(|| Known::new(self.stamp, unneeded));
         let aggregate = Aggregate { known, ..self.aggregate.inner() };
         let asked = (&Filter { time, ..self.filter.clone() }, &aggregate);
         Self::new(Arc::clone(&self.version), self.stamp, asked, self.cache.as_ref())
@@ -91,25 +93,27 @@ impl Question {
         self.stamp.min(self.version.applied.stamp)
     }
 
-    /// A range around the known times in which these series' rows may have changed, if any may.
-    pub fn changed(&self, series: Option<&Selection>) -> Option<TimeRange> {
-        let (Known { stamp, time }, version) = (self.aggregate.known?, &self.version);
-        let since = stamp.min(version.applied.stamp);
-        match version.changes.between(since, self.effective_stamp(), series) {
-            Some(touched) => around(touched.into_iter().map(|it| it.time.intersect(time))),
-            None => Some(time),
+    /// The known buckets in which these series' rows may have changed.
+    pub fn changed(&self, series: Option<&Selection>) -> Vec<TimeRange> {
+        let Some(Known { stamp, time, .. }) = self.aggregate.known else { return Vec::new() };
+        let (since, grid) = (stamp.min(self.version.applied.stamp), self.grouping().answer().grid);
+        match self.version.changes.between(since, self.effective_stamp(), series).zip(grid) {
+            Some((touched, grid)) => {
+                let touched = touched.iter().map(|it| it.time.intersect(time));
+                united(touched.filter(|it| !it.is_empty()).map(|it| TimeRange {
+                    first: grid.bucket(it.first).first,
+                    last: grid.bucket(it.last).last,
+                }))
+            }
+            None => vec![time],
         }
     }
 
-    /// The parts of a range before the known buckets, and after them.
-    pub fn unknown_in(&self, time: TimeRange) -> impl Iterator<Item = TimeRange> + use<> {
-        let sides =
-            self.aggregate.known.map_or([Some(time), None], |Known { time: known, .. }| {
-                let before = TimeRange { first: i64::MIN, last: known.first.saturating_sub(1) };
-                let after = TimeRange { first: known.last.saturating_add(1), last: i64::MAX };
-                [before, after].map(|side| Some(side.intersect(time)))
-            });
-        sides.into_iter().flatten().filter(|side| !side.is_empty())
+    /// The parts of a range that are not in known buckets.
+    pub fn unknown_in(&self, time: TimeRange) -> impl Iterator<Item = TimeRange> {
+        let known = self.aggregate.known.as_ref();
+        let all = Some(time).filter(|it| known.is_none() && !it.is_empty());
+        known.into_iter().flat_map(move |known| known.lacking(time)).chain(all)
     }
 
     /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before
@@ -132,20 +136,22 @@ impl Question {
         let fits = grouping.fits_summaries_but_for_ends();
         let tests_values = grouping.all_conditions().any(|it| !it.on_values.is_empty());
         // Whatever is asked of the rows that pass, summaries can show that a series has none.
-        let summaries = self.cache.is_some() && (fits || !grouping.condition.on_values.is_empty());
-        let keeps = |series_grouping: SeriesGrouping| {
-            let mut tags = self.filter.tag_columns().chain(parts::tags_read(table, grouping));
-            summaries
-                && !tests_values
-                && !grouping.has_ends()
-                && tags.all(|tag| series_grouping.keeps(table, tag))
-        };
+        // What they leave in doubt is read last, which is too late for a walk.
+        let summaries = self.cache.is_some()
+            && (fits || !grouping.condition.on_values.is_empty() && !self.aggregate.has_walk());
+        let tags = ColumnSet::from_iter(
+            self.filter.tag_columns().chain(parts::tags_read(table, grouping)),
+        );
+        let takes_sets = summaries && !tests_values && !grouping.has_ends();
         Shortcuts {
             summaries,
             are_uncertain: tests_values,
             periods_in_interval: if fits && grouping.has_ends() { PERIODS_FOR_ENDS } else { 1 },
-            stems: self.values.is_empty() && keeps(SeriesGrouping::Stem),
-            cohorts: keeps(SeriesGrouping::Cohort),
+            stems: self.values.is_empty()
+                && takes_sets
+                && !table.tags.last().is_some_and(|&last| tags.contains(last)),
+            cohorts: takes_sets,
+            tags: [tags, table.first_cohort_tags()],
         }
     }
 }
