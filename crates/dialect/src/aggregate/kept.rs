@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::keys::Listed;
 
 /// So many keys are listed before they are counted, so that one group's table is in the cache meanwhile.
-const MIN_LISTED: usize = 1024;
+const MIN_LISTED: usize = 4096;
 /// After counting, the list may grow to so many times what is left of it.
 const GROWTH: usize = 4;
 /// The table has room for some keys, and for one in so many of all. Those that find none stay listed.

@@ -91,7 +91,7 @@ fn reduces(plan: &Plan) -> bool {
 
 fn moved(plan: &Plan, routes: &[Arc<Route>], apart: &Apart) -> Option<Plan> {
     plan.output_ordering().is_none().then_some(())?;
-    let part = Part::of(plan, routes, 0).filter(|it| it.is_worth_moving && apart.by(&it.keys))?;
+    let part = Part::of(plan, routes, 0).filter(|it| it.is_worth_moving && !it.is_sorted && apart.by(&it.keys))?;
     let mut numbers = 0..;
     let numbered = part.fragment.transform_up(|plan| {
         let side = plan.is::<ScanExec>().then(|| numbers.next()).flatten();
@@ -141,6 +141,8 @@ struct Part<'a> {
     keys: BTreeSet<usize>,
     /// Whether it has a join, a window or a large aggregate.
     is_worth_moving: bool,
+    /// Whether the order of its rows may be relied on. Pieces would lose that.
+    is_sorted: bool,
 }
 
 impl<'a> Part<'a> {
@@ -171,6 +173,7 @@ impl<'a> Part<'a> {
             scans: vec![(route, Side { filter, columns, is_kept: false })],
             keys: table.tags.iter().copied().chain([table.time]).collect(),
             is_worth_moving: false,
+            is_sorted: false,
         })
     }
 
@@ -216,7 +219,10 @@ impl<'a> Part<'a> {
             }
         } else if plan.is::<SortExec>() {
             self.keep_rows();
-        } else if !barrier::only_forgets(plan) {
+            self.is_sorted = true;
+        } else if barrier::only_forgets(plan) {
+            self.is_sorted = false;
+        } else {
             return None;
         }
         self.origins.resize(plan.schema().fields().len(), None);

@@ -80,7 +80,11 @@ pub(super) fn in_one_piece(
     schema: SchemaRef,
     mut batches: Vec<RecordBatch>,
 ) -> Result<RecordBatch> {
-    if batches.len() == 1 {
+    let is_lone = batches.len() == 1;
+    if batches.iter().any(|batch| batch.num_rows() > 0) {
+        batches.retain(|batch| batch.num_rows() > 0);
+    }
+    if is_lone {
         return Ok(batches.swap_remove(0));
     }
     let rows = batches.iter().map(RecordBatch::num_rows).sum();
@@ -91,6 +95,12 @@ pub(super) fn in_one_piece(
         };
         if *schema.field(at).data_type() != DataType::Utf8View || pieces.iter().all(is_short) {
             return concat(&pieces);
+        }
+        let codes = pieces.iter().map(|&it| coded::as_codes(it)).collect::<Option<Vec<_>>>();
+        if let Some(codes) = codes.filter(|all| all.iter().all(|it| Arc::ptr_eq(it.values(), all[0].values()))) {
+            let keys = concat(&Vec::from_iter(codes.iter().map(|it| it.keys() as &dyn Array)))?;
+            let keys: &UInt32Array = keys.as_primitive();
+            return Ok(Arc::new(DictionaryArray::try_new(keys.clone(), codes[0].values().clone())?) as _);
         }
         let (mut names, mut numbers) = (Names::default(), Vec::with_capacity(rows));
         pieces.iter().for_each(|&texts| numbers.extend(names.learn(texts)));

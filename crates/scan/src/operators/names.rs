@@ -78,18 +78,20 @@ impl Names {
         let known = self.by_code.take().filter(|(known, _)| Arc::ptr_eq(known, codes.values()));
         let (dictionary, mut by_code) =
             known.unwrap_or_else(|| (codes.values().clone(), vec![UNSEEN; codes.values().len()]));
-        let (texts, has_nulls) = (dictionary.as_string_view(), codes.null_count() > 0);
-        let number = |(row, &code): (usize, &u32)| {
-            if has_nulls && codes.is_null(row) {
-                return NULL;
+        let (texts, keys) = (dictionary.as_string_view(), codes.keys().values());
+        let mut numbers = Vec::from_iter(keys.iter().map(|&code| by_code.get(code as usize).copied().unwrap_or(NULL)));
+        for (number, is_valid) in numbers.iter_mut().zip(codes.nulls().into_iter().flatten()) {
+            *number = if is_valid { *number } else { NULL };
+        }
+        if numbers.contains(&UNSEEN) {
+            for (number, &code) in numbers.iter_mut().zip(keys).filter(|it| *it.0 == UNSEEN) {
+                let known = &mut by_code[code as usize];
+                if *known == UNSEEN {
+                    *known = number_of(self, texts.value(code as usize));
+                }
+                *number = *known;
             }
-            let number = &mut by_code[code as usize];
-            if *number == UNSEEN {
-                *number = number_of(self, texts.value(code as usize));
-            }
-            *number
-        };
-        let numbers = codes.keys().values().iter().enumerate().map(number).collect();
+        }
         self.by_code = Some((dictionary, by_code));
         numbers
     }

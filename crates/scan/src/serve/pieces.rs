@@ -27,6 +27,7 @@ const ROWS: u64 = 1 << 16;
 const MOST_ROWS: u64 = 6 * ROWS;
 /// Opening a block costs about as much as working on so many rows.
 const ROWS_PER_BLOCK: u64 = 256;
+const ROWS_PER_VALUE: u64 = 8;
 const MAX_PARTS: u64 = 256;
 /// A series' run is decoded from its start, and mostly lies between two multiples of this.
 const RUN: i64 = 300_000_000;
@@ -159,7 +160,9 @@ impl Piece {
             let [first, _, ..] = &parts[..] else { continue };
             // If the layout does not keep a tag's values apart, each part opens many blocks for its few rows.
             let opened = self.view.estimate(&first.narrow(filter))?.blocks;
-            let fewer = rows / (opened * ROWS_PER_BLOCK).clamp(ROWS, MOST_ROWS);
+            // And each holds all of the tag's values against its own.
+            let overhead = opened * ROWS_PER_BLOCK + self.view.values_of_tag(column)? as u64 * ROWS_PER_VALUE;
+            let fewer = rows / overhead.clamp(ROWS, MOST_ROWS);
             return if 2 * fewer > count { Ok(parts) } else { self.by_tag(filter, column, fewer) };
         }
         Ok(if rows > MOST_ROWS { by_time(1) } else { Vec::new() })

@@ -52,6 +52,12 @@ impl View {
         Ok(series.tags.iter().map(|tag| tag.is_listed().then(|| tag.values.clone())).collect())
     }
 
+    /// How many values the tag in a `column` has.
+    pub fn values_of_tag(&self, column: usize) -> Result<usize> {
+        let ColumnRole::Tag(tag) = self.0.table.role(column) else { return Ok(0) };
+        Ok(self.0.awake()?.dictionary.read().codes_of(tag))
+    }
+
     /// The values of the tag in a `column` that cut the series which pass a filter into about so many equal parts.
     /// They rise, and some series is below the first.
     pub fn quantiles_of_tag(

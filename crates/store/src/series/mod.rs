@@ -38,6 +38,10 @@ use stems::{Stems, UNKNOWN};
 use trefoil_exact::Digest;
 use trefoil_model::{ColumnSet, ColumnType, Result, Rows, Table, Tag, TagColumn};
 
+use crate::rowset::runs;
+
+/// Rows that begin with more of one series than this are taken to come in runs.
+const RUN: usize = 4;
 /// The rows whose new series are added at a time. Readers wait for that long.
 const TILE: usize = 1024;
 
@@ -204,7 +208,11 @@ impl Dictionary {
     /// If it `may_code`, texts that are fewer than the rows come as a dictionary.
     pub fn gather(&self, tag: usize, ids: &[u32], may_code: bool) -> Result<ArrayRef, ArrowError> {
         let series = self.read();
-        let mut codes: Vec<u32> = ids.iter().map(|&id| series.code(id, tag)).collect();
+        let mut codes = Vec::with_capacity(ids.len());
+        match ids.first() == ids.get(RUN) {
+            true => runs(ids).for_each(|run| codes.resize(run.end, series.code(ids[run.start], tag))),
+            false => codes.extend(ids.iter().map(|&id| series.code(id, tag))),
+        }
         let (all, ty) = (&series.tags[tag], self.table.columns[self.table.tags[tag]].ty);
         let values = match all.text_bytes > SHARED_TEXT_BYTES {
             true => array_of(all.renumber(&mut codes).into_iter(), ty)?,

@@ -181,8 +181,13 @@ impl<const N: usize> Probe<N> {
             lefts.extend_from_slice(rest);
             rights.extend(self.row as u32..(self.row + room) as u32);
             if rest.contains(&NONE) {
-                rights.retain(|&row| self.matches[row as usize] != NONE);
-                lefts.retain(|&row| row != NONE);
+                let mut kept = 0;
+                for (right, &left) in (self.row as u32..).zip(rest) {
+                    (lefts[kept], rights[kept]) = (left, right);
+                    kept += usize::from(left != NONE);
+                }
+                lefts.truncate(kept);
+                rights.truncate(kept);
             }
             self.row += room;
         }

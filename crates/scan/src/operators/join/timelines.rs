@@ -50,19 +50,23 @@ impl Timelines {
     }
 
     /// Appends, for each of some times, the first row of a timeline that has it.
-    pub fn find(&self, line: u32, wanted: &[i64], found: &mut Vec<u32>) {
+    pub fn find(&self, line: u32, mut wanted: &[i64], found: &mut Vec<u32>) {
         let (times, rows) = (&self.times[self.places(line)], &self.rows[self.places(line)]);
-        let mut at = times.partition_point(|&it| it < wanted[0]);
-        if times[at..].starts_with(wanted) && wanted.is_sorted_by(|a, b| a < b) {
-            return found.extend_from_slice(&rows[at..][..wanted.len()]);
-        }
-        found.extend(wanted.iter().map(|time| {
-            if times.get(at) != Some(time) || at > 0 && times[at - 1] == *time {
-                at = times.partition_point(|it| it < time);
+        let mut at = 0;
+        while let Some(time) = wanted.first() {
+            // Mostly one side has merely lacked a reading.
+            let is_place = |&at: &usize| {
+                at <= times.len() && times[..at].last() < Some(time) && times.get(at).is_none_or(|it| it >= time)
+            };
+            at = (at..at + 2).find(is_place).unwrap_or_else(|| times.partition_point(|it| it < time));
+            let mut before = None;
+            let is_first_match = |(own, wanted): &(&i64, &i64)| (own == wanted) & (before.replace(**own) != Some(**own));
+            let count = times[at..].iter().zip(wanted).take_while(is_first_match).count();
+            match count {
+                0 => found.push(NONE),
+                _ => found.extend_from_slice(&rows[at..at + count]),
             }
-            let is_there = times.get(at) == Some(time);
-            at += usize::from(is_there);
-            if is_there { rows[at - 1] } else { NONE }
-        }));
+            (at, wanted) = (at + count, &wanted[count.max(1)..]);
+        }
     }
 }
