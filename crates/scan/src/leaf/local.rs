@@ -91,7 +91,8 @@ fn reduces(plan: &Plan) -> bool {
 
 fn moved(plan: &Plan, routes: &[Arc<Route>], apart: &Apart) -> Option<Plan> {
     plan.output_ordering().is_none().then_some(())?;
-    let part = Part::of(plan, routes, 0).filter(|it| it.is_worth_moving && !it.is_sorted && apart.by(&it.keys))?;
+    let part = Part::of(plan, routes, 0)
+        .filter(|it| it.is_worth_moving && !it.is_sorted && apart.by(&it.keys))?;
     let mut numbers = 0..;
     let numbered = part.fragment.transform_up(|plan| {
         let side = plan.is::<ScanExec>().then(|| numbers.next()).flatten();

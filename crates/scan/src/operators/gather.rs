@@ -97,10 +97,14 @@ pub(super) fn in_one_piece(
             return concat(&pieces);
         }
         let codes = pieces.iter().map(|&it| coded::as_codes(it)).collect::<Option<Vec<_>>>();
-        if let Some(codes) = codes.filter(|all| all.iter().all(|it| Arc::ptr_eq(it.values(), all[0].values()))) {
+        if let Some(codes) =
+            codes.filter(|all| all.iter().all(|it| Arc::ptr_eq(it.values(), all[0].values())))
+        {
             let keys = concat(&Vec::from_iter(codes.iter().map(|it| it.keys() as &dyn Array)))?;
             let keys: &UInt32Array = keys.as_primitive();
-            return Ok(Arc::new(DictionaryArray::try_new(keys.clone(), codes[0].values().clone())?) as _);
+            return Ok(
+                Arc::new(DictionaryArray::try_new(keys.clone(), codes[0].values().clone())?) as _,
+            );
         }
         let (mut names, mut numbers) = (Names::default(), Vec::with_capacity(rows));
         pieces.iter().for_each(|&texts| numbers.extend(names.learn(texts)));

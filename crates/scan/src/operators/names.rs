@@ -79,7 +79,9 @@ impl Names {
         let (dictionary, mut by_code) =
             known.unwrap_or_else(|| (codes.values().clone(), vec![UNSEEN; codes.values().len()]));
         let (texts, keys) = (dictionary.as_string_view(), codes.keys().values());
-        let mut numbers = Vec::from_iter(keys.iter().map(|&code| by_code.get(code as usize).copied().unwrap_or(NULL)));
+        let mut numbers = Vec::from_iter(
+            keys.iter().map(|&code| by_code.get(code as usize).copied().unwrap_or(NULL)),
+        );
         for (number, is_valid) in numbers.iter_mut().zip(codes.nulls().into_iter().flatten()) {
             *number = if is_valid { *number } else { NULL };
         }

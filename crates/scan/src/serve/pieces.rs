@@ -161,7 +161,8 @@ impl Piece {
             // If the layout does not keep a tag's values apart, each part opens many blocks for its few rows.
             let opened = self.view.estimate(&first.narrow(filter))?.blocks;
             // And each holds all of the tag's values against its own.
-            let overhead = opened * ROWS_PER_BLOCK + self.view.values_of_tag(column)? as u64 * ROWS_PER_VALUE;
+            let overhead =
+                opened * ROWS_PER_BLOCK + self.view.values_of_tag(column)? as u64 * ROWS_PER_VALUE;
             let fewer = rows / overhead.clamp(ROWS, MOST_ROWS);
             return if 2 * fewer > count { Ok(parts) } else { self.by_tag(filter, column, fewer) };
         }

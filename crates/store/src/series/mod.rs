@@ -210,7 +210,9 @@ impl Dictionary {
         let series = self.read();
         let mut codes = Vec::with_capacity(ids.len());
         match ids.first() == ids.get(RUN) {
-            true => runs(ids).for_each(|run| codes.resize(run.end, series.code(ids[run.start], tag))),
+            true => {
+                runs(ids).for_each(|run| codes.resize(run.end, series.code(ids[run.start], tag)))
+            }
             false => codes.extend(ids.iter().map(|&id| series.code(id, tag))),
         }
         let (all, ty) = (&series.tags[tag], self.table.columns[self.table.tags[tag]].ty);

@@ -56,11 +56,17 @@ impl Timelines {
         while let Some(time) = wanted.first() {
             // Mostly one side has merely lacked a reading.
             let is_place = |&at: &usize| {
-                at <= times.len() && times[..at].last() < Some(time) && times.get(at).is_none_or(|it| it >= time)
+                at <= times.len()
+                    && times[..at].last() < Some(time)
+                    && times.get(at).is_none_or(|it| it >= time)
             };
-            at = (at..at + 2).find(is_place).unwrap_or_else(|| times.partition_point(|it| it < time));
+            at = (at..at + 2)
+                .find(is_place)
+                .unwrap_or_else(|| times.partition_point(|it| it < time));
             let mut before = None;
-            let is_first_match = |(own, wanted): &(&i64, &i64)| (own == wanted) & (before.replace(**own) != Some(**own));
+            let is_first_match = |(own, wanted): &(&i64, &i64)| {
+                (own == wanted) & (before.replace(**own) != Some(**own))
+            };
             let count = times[at..].iter().zip(wanted).take_while(is_first_match).count();
             match count {
                 0 => found.push(NONE),
