@@ -12,6 +12,7 @@
 
 pub mod aggregate_pushdown;
 pub mod bind;
+pub mod bucketing;
 mod clock;
 mod configuration;
 mod constant_keys;

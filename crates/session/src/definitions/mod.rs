@@ -7,6 +7,7 @@ mod alter;
 mod create;
 mod drop;
 mod grants;
+mod materialized;
 mod names;
 mod uncommitted;
 
@@ -16,8 +17,9 @@ use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_sql::statement::{Definition, Noun};
 
+pub(crate) use self::materialized::policy_answer;
 pub(crate) use self::names::find;
-pub(crate) use self::uncommitted::Uncommitted;
+pub(crate) use self::uncommitted::{Uncommitted, never_seen};
 use crate::{Access, Outcome, Session};
 
 /// How often a statement is decided, if others keep changing what it depends on.
@@ -63,6 +65,10 @@ impl Session {
             Definition::CreateTableAs { .. } => {
                 return Box::pin(self.create_table_as(snapshot, definition, parameters)).await;
             }
+            Definition::Materialize { name, action } => {
+                return Box::pin(self.materialize(snapshot, (name, action), parameters, done))
+                    .await;
+            }
             Definition::CreateView { name, or_replace, columns, query } => {
                 self.create_view(snapshot, name, *or_replace, columns, query).await?
             }
@@ -82,7 +88,9 @@ impl Session {
                 self.drop_tables(snapshot, *noun, names, *if_exists, *cascade)?.into()
             }
             Definition::CreateIndex { name, columns } => {
-                let table = &self.find_as(snapshot, name, Some(Noun::Table))?.table;
+                let stored = self.find_as(snapshot, name, Some(Noun::MaterializedView));
+                let table =
+                    &stored.or_else(|_| self.find_as(snapshot, name, Some(Noun::Table)))?.table;
                 columns.iter().try_for_each(|column| table.declared_named(column).map(drop))?;
                 return Ok(done);
             }
