@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use trefoil_model::{Function, Grouping, Operand, TagSet};
+use trefoil_model::{Function, Grouping, Operand};
 use trefoil_store::{Best, Shortening};
 
-use super::directory::Listing;
+use super::apart::do_not_meet;
 use super::dispatcher::Dispatcher;
 use super::routed::Route;
 
@@ -65,20 +65,4 @@ impl Dispatcher {
         }
         apart
     }
-}
-
-async fn do_not_meet(
-    listings: &[Option<Arc<Listing>>],
-    tag: usize,
-    wanted: Option<&TagSet>,
-) -> bool {
-    let mut seen = HashSet::default();
-    for listing in listings {
-        let Some(list) = listing.as_ref().and_then(|it| it.list(tag)) else { return false };
-        if !list.values.within(wanted).into_iter().all(|value| seen.insert(value)) {
-            return false;
-        }
-        tokio::task::consume_budget().await;
-    }
-    true
 }
