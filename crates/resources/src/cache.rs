@@ -19,6 +19,9 @@ use crate::Share;
 const SHARD_BYTES: u64 = 32 << 20;
 const SHARD_ENTRIES: u64 = 512;
 const MAX_SHARDS: u64 = 16;
+/// The share for entries that have not been used again yet. A new panel's must outlast those of all the pages that
+/// are opened before its next refresh.
+const NEW_SHARE: f64 = 0.15;
 /// Threads count hits in different cache lines, so that counting does not make them wait for each other.
 const STRIPES: usize = 16;
 
@@ -66,6 +69,7 @@ impl<K: Eq + Hash + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Cac
         let shards = (entries / SHARD_ENTRIES).min(bytes / SHARD_BYTES).clamp(1, MAX_SHARDS);
         let mut options = OptionsBuilder::new();
         options.weight_capacity(bytes).estimated_items_capacity(entries as usize);
+        options.hot_allocation(1.0 - NEW_SHARE);
         let options =
             options.shards(1 << shards.ilog2()).build().expect("both capacities are given");
         let (hasher, lifecycle) = Default::default();

@@ -145,13 +145,24 @@ impl Changes {
         recent.touches = VecDeque::new();
     }
 
-    /// Boxes outside which these series have the same rows at both stamps, if that is known. Neither
+    /// Boxes outside which these series have the same rows in `time` at both stamps, if that is known. Neither
     /// stamp is beyond the last write that was applied.
-    pub fn between(&self, a: Stamp, b: Stamp, series: Option<&Selection>) -> Option<Vec<Touch>> {
+    pub fn between(
+        &self,
+        [a, b]: [Stamp; 2],
+        time: TimeRange,
+        series: Option<&Selection>,
+    ) -> Option<Vec<Touch>> {
         let mut ours = Vec::new();
-        let is_ours = |touch: &&Touch| series.is_none_or(|series| series.any_in(touch.series));
-        self.visit([a.min(b), a.max(b)], |_, it| ours.extend(Some(it).filter(is_ours).cloned()))
-            .then_some(ours)
+        let is_ours = |&&Touch { time: own, series: [first, last], .. }: &&Touch| {
+            let has = |it: &Selection| {
+                if first == last { it.contains(first) } else { it.any_in([first, last]) }
+            };
+            own.overlaps(time) && series.is_none_or(has)
+        };
+        let is_known = self
+            .visit([a.min(b), a.max(b)], |_, it| ours.extend(Some(it).filter(is_ours).cloned()));
+        is_known.then_some(ours)
     }
 
     /// Gives `visit` the touches of all series after one stamp and up to another, and says whether they are known.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::row::{RowConverter, SortField};
 use foldhash::HashMap;
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::{ColumnRole, Operand, Result, ShardKey, Tag};
 
 use super::formulas::declined;
@@ -22,6 +23,7 @@ use crate::version::Version;
 const MAX_TABLE: usize = 1 << 16;
 /// A table has at most so many places for each series.
 const MAX_SPARSENESS: usize = 8;
+const MAX_WARMED: usize = 16 << 10;
 const UNSEEN: u32 = u32::MAX;
 
 /// A question's series, and what it makes of each.
@@ -32,6 +34,8 @@ pub struct Resolved {
     pub groups: Arc<Groups>,
     /// For each of the measures' conditions, its part on tags.
     pub tests: Arc<[Option<TagMask>]>,
+    /// Those of its outer aggregate, if it has one.
+    pub outer: Option<Arc<Groups>>,
     /// For each part that counts the values of a tag, those values.
     members: Arc<[Option<Arc<Groups>>]>,
 }
@@ -60,7 +64,9 @@ impl Resolved {
         if !grouping.tag_keys.is_empty() && groups.len() > 1 {
             Arc::make_mut(&mut groups).join_by_keys(question)?;
         }
-        Ok(Self { series: scope.series.clone(), groups, tests, members })
+        let outer = grouping.outer.as_ref().map(|it| scope.groups(version, &it.grouping.tags));
+        groups.warm();
+        Ok(Self { series: scope.series.clone(), groups, tests, outer, members })
     }
 
     /// The same, for only some of its series.
@@ -272,6 +278,24 @@ impl Groups {
             Lookup::Runs(runs) => size_of_val(&runs.ends[..]) + size_of_val(&runs.starts[..]),
         };
         size_of::<Self>() + size_of::<u32>() * self.leaders.capacity() + lookup
+    }
+
+    /// Begins to load into the processor's cache what finds the group of a series, unless that is large.
+    fn warm(&self) {
+        match &self.of {
+            Lookup::Table(_, groups) if groups.len() <= MAX_WARMED => prefetch(groups),
+            Lookup::Runs(runs) if runs.ends.len() <= MAX_WARMED => {
+                prefetch(&runs.starts);
+                prefetch(&runs.ends);
+            }
+            _ => {}
+        }
+    }
+
+    /// One group of all their series.
+    pub fn united(&self) -> Self {
+        let leaders = Vec::from_iter(self.leaders.first().copied());
+        Self { tags: Vec::new(), leaders, of: Lookup::OnlyOne, series_bound: self.series_bound }
     }
 
     /// The group of one of the series that they were made for.

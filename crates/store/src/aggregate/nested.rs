@@ -70,7 +70,7 @@ impl Nested {
         };
         let (Outer { grouping, shared, is_census, .. }, grid) = (&**outer, *grid);
         let window = version.window.unwrap_or_else(|| version.table.window_of(time.first));
-        let groups = Arc::new(Groups::new(version, resolved.series.as_ref(), &grouping.tags));
+        let groups = resolved.outer.clone().expect("it has an outer aggregate");
         let mut claims = resolved.groups.hashes(version, window.first);
         let is_alone = |claim: &ShardKey| shared.binary_search(claim).is_err();
         let target = |(&leader, claim)| is_alone(claim).then(|| groups.of(leader));
@@ -99,8 +99,7 @@ impl Nested {
                     shift.and_then(|it| it.checked_add(grid.origin)).unwrap_or(grid.origin);
                 let tiles = tiles_of(Grid { origin, ..grid }, (filter.time, time, now), own);
                 // One group is never patched. Wide buckets are mended in their inner tiles instead.
-                let all = || Arc::new(Groups::new(version, resolved.series.as_ref(), &[]));
-                let patched = if is_wide { all() } else { Arc::clone(&groups) };
+                let patched = if is_wide { Arc::new(groups.united()) } else { Arc::clone(&groups) };
                 let resolved = Arc::new(resolved.regrouped(patched));
                 let reusable = Reusable::of(found.as_ref(), question, &resolved);
                 let (tiling, gaps) = Tiling::new(

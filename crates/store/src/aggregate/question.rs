@@ -97,7 +97,8 @@ impl Question {
     pub fn changed(&self, series: Option<&Selection>) -> Vec<TimeRange> {
         let Some(Known { stamp, time, .. }) = self.aggregate.known else { return Vec::new() };
         let (since, grid) = (stamp.min(self.version.applied.stamp), self.grouping().answer().grid);
-        match self.version.changes.between(since, self.effective_stamp(), series).zip(grid) {
+        match self.version.changes.between([since, self.effective_stamp()], time, series).zip(grid)
+        {
             Some((touched, grid)) => {
                 let touched = touched.iter().map(|it| it.time.intersect(time));
                 united(touched.filter(|it| !it.is_empty()).map(|it| TimeRange {

@@ -15,7 +15,7 @@ use trefoil_model::{Grid, Grouping, TimeRange};
 use super::cache::{Entry, Window};
 use super::differences::Difference;
 use super::groups::{Groups, Resolved};
-use super::partial::{Slab, intervals};
+use super::partial::{Slab, count_intervals, intervals};
 use super::question::Question;
 use crate::changes::{Edit, Touch};
 
@@ -60,8 +60,12 @@ impl Touched {
         let Grouping { row_keys, outer, .. } = question.grouping();
         let (can_patch, mut touched) = (row_keys.is_empty(), Self::default());
         let last = window.slabs.last().map_or(i64::MIN, |slab| slab.time.last);
-        let touches = changes.between(window.stamp, stamp, resolved.series.as_ref())?;
-        for Touch { time, series, edit } in touches.into_iter().filter(|it| it.time.first <= last) {
+        let touches = changes.between(
+            [window.stamp, stamp],
+            TimeRange { first: i64::MIN, last },
+            resolved.series.as_ref(),
+        )?;
+        for Touch { time, series, edit } in touches {
             if let Some(edit) =
                 edit.filter(|_| can_patch && outer.is_none() && window.stamp <= stamp)
                 && !question.aggregate.has_walk()
@@ -144,6 +148,11 @@ impl<'a> Reusable<'a> {
         let mut pieces = Vec::new();
         for (slab, touched) in self.within(tile) {
             let is_usable = |time| tile.intersect(time) == time && touched.spares_some(time);
+            if is_usable(slab.time) {
+                let intervals = 0..count_intervals(slab.time, grid) as usize;
+                pieces.push(Piece { slab, intervals, time: slab.time, touched });
+                continue;
+            }
             let usable = intervals(slab.time, grid).enumerate().filter(|it| is_usable(it.1));
             pieces.extend(usable.map(|(at, time)| Piece {
                 slab,

@@ -25,6 +25,8 @@ pub struct Roster {
     pub series: Box<[u32]>,
     /// The code of each tag that is the same in all of them.
     pub(super) shared_codes: Arc<[Option<u32>]>,
+    /// That of the last tag in each column, if each has but one.
+    last_codes: Option<Box<[u32]>>,
     /// The series in ascending order, where each stretch begins among them, and the slot of each.
     stretches: Box<[Stretch]>,
     starts: Box<[u16]>,
@@ -42,7 +44,13 @@ impl Roster {
         add_stretches(&ids, &mut stretches);
         let start =
             |next: &mut u32, &(_, len): &Stretch| Some(std::mem::replace(next, *next + len) as u16);
+        let last_code = |column: &[u32]| {
+            let mut codes = column.iter().filter(|&&id| id != VACANT).map(|&id| all.last_code(id));
+            let first = codes.next().unwrap_or(0);
+            codes.all(|code| code == first).then_some(first)
+        };
         Self {
+            last_codes: series.chunks(lines).map(last_code).collect(),
             id: NEXT_ID.fetch_add(1, Relaxed),
             lines,
             series: series.into(),
@@ -78,6 +86,24 @@ impl Roster {
             words[slot / 64] |= 1 << (slot % 64);
         });
         Some(BitSet::of_words(words))
+    }
+
+    /// Appends the same, ascending, even if all are wanted.
+    pub fn list(&self, wanted: Option<&Selection>, out: &mut Vec<u32>) {
+        let last = self.shared_codes.len().checked_sub(1);
+        let codes =
+            wanted.zip(last).and_then(|(wanted, tag)| Some((wanted, wanted.codes_of(tag)?)));
+        if let Some(((wanted, codes), own)) = codes.zip(self.last_codes.as_ref()) {
+            for (column, _) in own.iter().enumerate().filter(|(_, code)| codes.contains(**code)) {
+                let series = self.series[column * self.lines..][..self.lines].iter();
+                let slots = series.zip((column * self.lines) as u32..);
+                out.extend(slots.filter(|it| wanted.contains(*it.0)).map(|it| it.1));
+            }
+        } else if let Some(slots) = self.select(wanted) {
+            out.extend(slots.iter());
+        } else {
+            out.extend(self.series.iter().zip(0..).filter(|it| *it.0 != VACANT).map(|it| it.1));
+        }
     }
 
     /// The slot of a series, if it has one.

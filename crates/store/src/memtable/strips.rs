@@ -1,9 +1,10 @@
 //! Reading [frames](super::Frame) as [strips](crate::strip): 16 slots are the lanes, and each frame is a row.
 
 use trefoil_kernels::lanes::{LANES, number};
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::{ColumnType, Result};
 
-use super::{Chunk, Frame, VACANT};
+use super::{Chunk, Frame};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::strip::{Strip, Visit};
@@ -64,13 +65,7 @@ impl FrameReader {
     ) {
         let roster = &frame_at(all, frames[0]).roster;
         self.slots.clear();
-        match roster.select(wanted.series.as_ref()) {
-            Some(slots) => self.slots.extend(slots.iter()),
-            None => {
-                let slots = (0..).zip(&roster.series).filter(|(_, series)| **series != VACANT);
-                self.slots.extend(slots.map(|(slot, _)| slot));
-            }
-        }
+        roster.list(wanted.series.as_ref(), &mut self.slots);
         self.hidden.clear();
         self.strip.spans.clear();
         for (row, &at) in frames.iter().enumerate() {
@@ -90,7 +85,13 @@ impl FrameReader {
         let of_value = |value| frames.iter().map(move |&at| all[at].data.column(value));
         let columns = Vec::from_iter(strip.columns.iter().flat_map(|it| of_value(it.value)));
         let roster = &*rows[0].roster;
-        for slots in slots[*done..].chunks(LANES).take(READINGS / LANES / rows.len()) {
+        let next = &slots[*done..slots.len().min(*done + READINGS / LANES / rows.len() * LANES)];
+        // The stretches of a frame are too short for the processor to read ahead by itself.
+        for near in next.chunk_by(|a, b| b - a < LANES as u32) {
+            let near = near[0] as usize..=near[near.len() - 1] as usize;
+            columns.iter().flatten().for_each(|cells| prefetch(&cells.bits[near.clone()]));
+        }
+        for slots in next.chunks(LANES) {
             *done += slots.len();
             let (first, last) = (slots[0], slots[slots.len() - 1]);
             let is_whole = (last - first) as usize + 1 == slots.len();

@@ -168,9 +168,19 @@ impl Selection {
         !self.ids.is_empty() && self.allowed.iter().all(allowed)
     }
 
+    /// The codes that members may have as a tag's, if their filter names those.
+    pub fn codes_of(&self, tag: usize) -> Option<&BitSet> {
+        self.allowed.iter().find(|it| it.0 == tag).map(|it| &it.1)
+    }
+
+    /// The same series, which are known to have only these codes as a tag's.
+    pub fn having(self, tag: usize, codes: BitSet) -> Self {
+        Self { allowed: [(tag, codes)].into(), ..self }
+    }
+
     /// The codes that members may have as their last tag's, if their filter names those or they are only a `few`.
     pub fn last_codes(&self, all: &Series, few: usize) -> Option<Vec<u32>> {
-        if let Some((_, codes)) = self.allowed.iter().find(|it| it.0 + 1 == all.tag_count()) {
+        if let Some(codes) = self.codes_of(all.tag_count() - 1) {
             return Some(codes.iter().collect());
         }
         let codes = self.ids.iter().map(|&id| all.last_code(id));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
+use trefoil_kernels::bitset::BitSet;
 use trefoil_kernels::lanes::{LANES, lanes_in, number};
 use trefoil_model::{Result, TimeRange};
 
@@ -41,7 +42,12 @@ pub fn make(
 ) -> Result<(Option<Vec<Plate>>, u64)> {
     let (version, mut drafts, mut read) = (&*question.version, Drafts::new(racks, time), 0);
     let ids = racks.iter().flat_map(|rack| &rack.lanes.series).copied().collect();
-    let series = Some(Selection::of(version.dictionary.len(), ids));
+    let mut series = Selection::of(version.dictionary.len(), ids);
+    let codes = racks.iter().filter_map(|rack| rack.label.code);
+    if let Some(most) = codes.clone().max() {
+        series = series.having(version.table.tags.len() - 1, BitSet::of(most as usize + 1, codes));
+    }
+    let series = Some(series);
     let predicate = &Predicate { stamp: question.stamp, time, series, ..Predicate::ALL };
     let value = racks[0].label.value.map(|value| ValueColumn::new(&version.table, value));
     let (mut rows, mut pruner) = (RowSet::of(Vec::from_iter(value)), predicate.pruner(version));
