@@ -3,13 +3,19 @@
 //! Each series is a *lane*. A *row* of a strip has a reading of each lane, or a gap, from about the same
 //! time. So a bucket of time is a range of rows, and no reading needs a time of its own, unless a bucket or
 //! the window ends within its row.
+//!
+//! Strips of few rows cost more to set up than to add. So series that a question does not tell apart may make a *stack*:
+//! the first rows of several strips, then their second rows, and so on, under the series of any one of them.
 
 use trefoil_kernels::lanes::{Row, lanes_in};
 use trefoil_model::{ColumnType, Result, TimeRange};
 
 use crate::value_column::ValueColumn;
 
-/// The time of a reading, given its row and its lane. Those of one lane rise.
+/// A stack of so many rows stays in the processor's nearest cache.
+pub const STACK_ROWS: usize = 192;
+
+/// The time of a reading, given its row and its lane. Those of one lane rise, except in a stack.
 pub type TimeOf<'a> = &'a dyn Fn(usize, usize) -> i64;
 /// Whatever takes strips.
 pub type Visit<'a> = &'a mut dyn FnMut(&mut Strip, TimeOf) -> Result<()>;
@@ -23,6 +29,7 @@ pub struct Strip {
     pub spans: Vec<TimeRange>,
     /// Unless it is zero, each span is that before it, so much later.
     pub step: i64,
+    pub is_stack: bool,
     /// The values that are read, none of which is text.
     pub columns: Vec<Numbers>,
 }

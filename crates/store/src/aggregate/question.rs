@@ -117,6 +117,14 @@ impl Question {
         known.into_iter().flat_map(move |known| known.lacking(time)).chain(all)
     }
 
+    /// The tags by which it tells one of its series from another.
+    pub fn telling_tags(&self) -> Tags {
+        let table = &*self.version.table;
+        let tags = parts::tags_read(table, self.grouping());
+        tags.filter_map(|it| table.tags.iter().position(|&tag| tag == it))
+            .fold(0, |all, tag| all | bit_of(tag))
+    }
+
     /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before
     /// any formula has seen it.
     pub fn suits_strips(&self) -> bool {

@@ -458,7 +458,7 @@ fn add_latest(
             let (row, span) = (row as usize, strip.spans[row as usize]);
             let (bound, mut left) =
                 ((span.first ^ flip).max(span.last ^ flip), masks[row] & unseen);
-            unseen &= !left;
+            unseen &= if strip.is_stack { !0 } else { !left };
             while let Some(lane) = lanes_in(left).next() {
                 let (best, mut lanes) =
                     (&mut all[first + bands.groups[lane] as usize], left & sets[lane]);

@@ -476,7 +476,7 @@ impl Sweep {
                 reader.open(
                     &self.question.version.memtable,
                     frames,
-                    &self.predicate,
+                    (&self.predicate, self.question.telling_tags()),
                     &self.rows.values,
                 );
                 self.reading = Some(Reading::Frames);

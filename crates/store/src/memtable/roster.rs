@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use trefoil_kernels::bitset::BitSet;
 
 use super::stretches::{Stretch, add_stretches, are_all_wanted, for_each_member};
-use crate::series::{Selection, Series};
+use crate::series::{Selection, Series, Tags};
 
 /// In a slot that has no series.
 pub const VACANT: u32 = u32::MAX;
@@ -27,6 +27,8 @@ pub struct Roster {
     pub(super) shared_codes: Arc<[Option<u32>]>,
     /// That of the last tag in each column, if each has but one.
     last_codes: Option<Box<[u32]>>,
+    /// For each line, the tags in which its series differ from those of the line before, in any one column.
+    differences: Box<[Tags]>,
     /// The series in ascending order, where each stretch begins among them, and the slot of each.
     stretches: Box<[Stretch]>,
     starts: Box<[u16]>,
@@ -49,8 +51,17 @@ impl Roster {
             let first = codes.next().unwrap_or(0);
             codes.all(|code| code == first).then_some(first)
         };
+        let last_codes: Option<_> = series.chunks(lines).map(last_code).collect();
+        let any_of =
+            |line: usize| series[line..].iter().copied().step_by(lines).find(|&id| id != VACANT);
+        let differences = match (0..lines).map(any_of).collect::<Option<Vec<_>>>() {
+            Some(ids) if series.len() == lines => all.differences(&ids, all.tag_count()),
+            Some(ids) if last_codes.is_some() => all.differences(&ids, all.tag_count() - 1),
+            _ => vec![Tags::MAX; lines].into(),
+        };
         Self {
-            last_codes: series.chunks(lines).map(last_code).collect(),
+            last_codes,
+            differences,
             id: NEXT_ID.fetch_add(1, Relaxed),
             lines,
             series: series.into(),
@@ -104,6 +115,13 @@ impl Roster {
         } else {
             out.extend(self.series.iter().zip(0..).filter(|it| *it.0 != VACANT).map(|it| it.1));
         }
+    }
+
+    /// How many slots from this one on are in its column, and agree with it in the `telling` tags.
+    #[inline]
+    pub fn alike_from(&self, slot: u32, telling: Tags) -> usize {
+        let later = &self.differences[slot as usize % self.lines + 1..];
+        1 + later.iter().take_while(|&&tags| tags & telling == 0).count()
     }
 
     /// The slot of a series, if it has one.

@@ -2,12 +2,13 @@
 
 use trefoil_kernels::lanes::{LANES, number};
 use trefoil_kernels::prefetch::prefetch;
-use trefoil_model::{ColumnType, Result};
+use trefoil_model::{ColumnType, Result, TimeRange};
 
 use super::{Chunk, Frame};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
-use crate::strip::{Strip, Visit};
+use crate::series::Tags;
+use crate::strip::{STACK_ROWS, Strip, Visit};
 use crate::value_column::ValueColumn;
 
 /// The most frames in a strip.
@@ -51,99 +52,128 @@ pub struct FrameReader {
     done: usize,
     /// The slot and the row of each reading that has been replaced or deleted, in order.
     hidden: Vec<(u32, usize)>,
+    telling: Tags,
     strip: Strip,
 }
 
 impl FrameReader {
-    /// Begins with a list from [`take_frames`], and the values that `like` has.
+    /// Begins with a list from [`take_frames`], and the values that `like` has. Series that agree in the `telling` tags
+    /// may be stacked.
     pub fn open(
         &mut self,
         all: &Memtable,
         frames: Vec<usize>,
-        wanted: &Predicate,
+        (wanted, telling): (&Predicate, Tags),
         like: &[ValueColumn],
     ) {
         let roster = &frame_at(all, frames[0]).roster;
         self.slots.clear();
         roster.list(wanted.series.as_ref(), &mut self.slots);
         self.hidden.clear();
-        self.strip.spans.clear();
         for (row, &at) in frames.iter().enumerate() {
             let hidden = all[at].hidden_slots(frame_at(all, at), wanted);
             self.hidden.extend(hidden.into_iter().map(|slot| (slot, row)));
-            self.strip.spans.push(all[at].time);
         }
         self.hidden.sort_unstable();
         self.strip.set_values(like);
-        (self.frames, self.done) = (frames, 0);
+        (self.frames, self.done, self.telling) = (frames, 0, telling);
     }
 
     /// Gives `visit` some more strips, and says whether any are left after those.
     pub fn read(&mut self, all: &Memtable, visit: Visit) -> Result<bool> {
-        let Self { frames, slots, done, hidden, strip } = self;
-        let rows = Vec::from_iter(frames.iter().map(|&at| frame_at(all, at)));
+        let Self { frames, slots, done, hidden, telling, strip } = self;
+        let rows = Vec::from_iter(frames.iter().map(|&at| (frame_at(all, at), all[at].time)));
         let of_value = |value| frames.iter().map(move |&at| all[at].data.column(value));
-        let columns = Vec::from_iter(strip.columns.iter().flat_map(|it| of_value(it.value)));
-        let roster = &*rows[0].roster;
-        let next = &slots[*done..slots.len().min(*done + READINGS / LANES / rows.len() * LANES)];
+        let mut columns = Vec::with_capacity(strip.columns.len() * rows.len());
+        strip.columns.iter().for_each(|it| columns.extend(of_value(it.value)));
+        let mut next =
+            &slots[*done..slots.len().min(*done + READINGS / LANES / rows.len() * LANES)];
+        *done += next.len();
         // The stretches of a frame are too short for the processor to read ahead by itself.
         for near in next.chunk_by(|a, b| b - a < LANES as u32) {
             let near = near[0] as usize..=near[near.len() - 1] as usize;
             columns.iter().flatten().for_each(|cells| prefetch(&cells.bits[near.clone()]));
         }
-        for slots in next.chunks(LANES) {
-            *done += slots.len();
-            let (first, last) = (slots[0], slots[slots.len() - 1]);
-            let is_whole = (last - first) as usize + 1 == slots.len();
-            let mask_of = |has: &dyn Fn(u32) -> bool| {
-                slots.iter().rfold(0, |mask, &slot| mask << 1 | u16::from(has(slot)))
-            };
+        let (roster, mut blocks) =
+            (&*rows[0].0.roster, Vec::with_capacity(STACK_ROWS / rows.len()));
+        while let Some(&first) = next.first() {
+            let reach = roster.alike_from(first, *telling).min(STACK_ROWS / rows.len() * LANES);
+            let alike =
+                next[..reach.min(next.len())].partition_point(|&slot| slot - first < reach as u32);
+            let own = next.split_off(..alike.max(LANES).min(next.len())).expect("it has so many");
+            blocks.clear();
+            blocks.extend(own.chunks(LANES));
             strip.series.clear();
-            strip.series.extend(slots.iter().map(|&slot| roster.series[slot as usize]));
-            strip.present.clear();
-            strip.present.extend(rows.iter().map(|Frame { present, .. }| match is_whole {
-                true => present.window(first) as u16 & u16::MAX >> (LANES - slots.len()),
-                false => mask_of(&|slot| present.contains(slot)),
-            }));
+            strip.series.extend(blocks[0].iter().map(|&slot| roster.series[slot as usize]));
+            fill(strip, &blocks, &rows, &columns);
             let from = &hidden[hidden.partition_point(|it| it.0 < first)..];
-            for (slot, row) in from.iter().take_while(|it| it.0 <= last) {
-                strip.present[*row] &= !slots.binary_search(slot).map_or(0, |lane| 1 << lane);
-            }
-
-            for (numbers, columns) in strip.columns.iter_mut().zip(columns.chunks(rows.len())) {
-                numbers.reset(rows.len());
-                for (row, cells) in columns.iter().enumerate() {
-                    let Some(cells) = cells else {
-                        numbers.set_nulls(row, u16::MAX, rows.len());
-                        continue;
-                    };
-                    let (own, bits) = (&mut numbers.rows[row].0, &cells.bits[..]);
-                    match bits[first as usize..].first_chunk().filter(|_| is_whole) {
-                        Some(bits) => *own = *bits,
-                        None => {
-                            own.iter_mut().zip(slots).for_each(|(it, &at)| *it = bits[at as usize])
-                        }
-                    }
-                    if numbers.ty == ColumnType::Float32 {
-                        *own = own.map(|cell| number(numbers.ty, cell));
-                    }
-                    if cells.has_nulls()
-                        && let nulls @ 1.. = mask_of(&|slot| cells.is_null(slot as usize))
-                    {
-                        numbers.set_nulls(row, nulls, rows.len());
-                    }
+            for (slot, row) in from.iter().take_while(|it| it.0 <= own[own.len() - 1]) {
+                if let Ok(at) = own.binary_search(slot) {
+                    strip.present[row * blocks.len() + at / LANES] &= !(1 << (at % LANES));
                 }
             }
-            let (mut lines, mut column) = ([0; LANES], 0..0);
-            for (line, &slot) in lines.iter_mut().zip(slots) {
-                if slot >= column.end {
-                    let start = slot - slot % roster.lines as u32;
-                    column = start..start + roster.lines as u32;
-                }
-                *line = (slot - column.start) as usize;
-            }
-            visit(strip, &|row, lane| rows[row].times.of(lines[lane]))?;
+            let (width, lines) = (blocks.len() as u32, roster.lines as u32);
+            visit(strip, &|row, lane| {
+                let slot =
+                    blocks[(row as u32 % width) as usize].get(lane).map_or(0, |slot| slot % lines);
+                rows[(row as u32 / width) as usize].0.times.of(slot as usize)
+            })?;
         }
         Ok(*done < slots.len())
     }
+}
+
+/// Gives a strip the readings that some frames have in some `blocks` of slots. `columns` has each value of each frame.
+fn fill(
+    strip: &mut Strip,
+    blocks: &[&[u32]],
+    frames: &[(&Frame, TimeRange)],
+    columns: &[Option<&ValueColumn>],
+) {
+    let (width, len) = (blocks.len(), blocks.len() * frames.len());
+    strip.is_stack = width > 1;
+    strip.spans.clear();
+    frames.iter().for_each(|&(_, span)| strip.spans.extend(std::iter::repeat_n(span, width)));
+    strip.present.resize(len, 0);
+    strip.columns.iter_mut().for_each(|numbers| numbers.reset(len));
+    for (block, &slots) in blocks.iter().enumerate() {
+        let (first, reach) = (slots[0], (slots[slots.len() - 1] - slots[0]) as usize + 1);
+        let is_whole = reach == slots.len();
+        for ((Frame { present, .. }, _), own) in
+            frames.iter().zip(strip.present[block..].iter_mut().step_by(width))
+        {
+            let window = present.window(first);
+            *own = match reach {
+                _ if is_whole => window as u16 & u16::MAX >> (LANES - slots.len()),
+                ..=64 => mask_of(slots, |slot| window >> (slot - first) & 1 == 1),
+                _ => mask_of(slots, |slot| present.contains(slot)),
+            };
+        }
+        for (numbers, columns) in strip.columns.iter_mut().zip(columns.chunks(frames.len())) {
+            for (cells, row) in columns.iter().zip((block..).step_by(width)) {
+                let Some(cells) = cells else {
+                    numbers.set_nulls(row, u16::MAX, len);
+                    continue;
+                };
+                let (own, bits) = (&mut numbers.rows[row].0, &cells.bits[..]);
+                match bits[first as usize..].first_chunk().filter(|_| is_whole) {
+                    Some(bits) => *own = *bits,
+                    None => own.iter_mut().zip(slots).for_each(|(it, &at)| *it = bits[at as usize]),
+                }
+                if numbers.ty == ColumnType::Float32 {
+                    *own = own.map(|cell| number(numbers.ty, cell));
+                }
+                if cells.has_nulls()
+                    && let nulls @ 1.. = mask_of(slots, |slot| cells.is_null(slot as usize))
+                {
+                    numbers.set_nulls(row, nulls, len);
+                }
+            }
+        }
+    }
+}
+
+#[inline]
+fn mask_of(slots: &[u32], has: impl Fn(u32) -> bool) -> u16 {
+    slots.iter().rfold(0, |mask, &slot| mask << 1 | u16::from(has(slot)))
 }

@@ -8,6 +8,7 @@
 //! only the codes. Each of its indexes is made when it is first used, and is kept up from then on.
 
 mod cohorts;
+mod differences;
 mod handle;
 mod keys;
 mod listing;
@@ -27,6 +28,7 @@ use arrow::compute::{cast, take};
 use arrow::error::ArrowError;
 use cohorts::AllCohorts;
 pub use cohorts::SeriesGrouping;
+pub use differences::{Tags, bit_of};
 use foldhash::{HashMap, HashSet};
 pub use handle::{Handle, Reading};
 pub use listing::ListedValues;

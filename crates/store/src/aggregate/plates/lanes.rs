@@ -2,14 +2,7 @@
 
 use trefoil_kernels::lanes::LANES;
 
-use crate::series::{Selection, Series};
-
-/// A bit for each of a table's tags. The last stands for all from there on.
-pub type Tags = u32;
-
-pub fn bit_of(tag: usize) -> Tags {
-    1 << tag.min(Tags::BITS as usize - 1)
-}
+use crate::series::{Selection, Series, Tags};
 
 /// They are sorted by their tags, so that a group's are mostly neighbours. Each 16 are a *block*.
 pub struct Lanes {
@@ -31,11 +24,7 @@ impl Lanes {
         let codes = |id: u32| (0..all.tag_count()).map(move |tag| all.code(id, tag));
         let mut ids = all.with_last_code(code);
         ids.sort_by(|&a, &b| codes(a).cmp(codes(b)));
-        let differing = |pair: &[u32]| {
-            let both = codes(pair[0]).zip(codes(pair[1])).enumerate();
-            both.fold(0, |tags, (tag, (a, b))| if a == b { tags } else { tags | bit_of(tag) })
-        };
-        let steps = Vec::from_iter([0].into_iter().chain(ids.windows(2).map(differing)));
+        let steps = all.differences(&ids, all.tag_count());
         let block = |steps: &[Tags]| Block {
             within: steps[1..].iter().fold(0, |all, it| all | it),
             before: steps[0],

@@ -7,7 +7,8 @@ use trefoil_kernels::bitset::BitSet;
 use trefoil_kernels::lanes::{LANES, lanes_in, number};
 use trefoil_model::{Result, TimeRange};
 
-use super::plate::{ABSENT, Draft, Plate};
+use super::draft::Draft;
+use super::plate::Plate;
 use super::rack::Rack;
 use crate::aggregate::question::Question;
 use crate::aggregate::tiles::SECOND;
@@ -16,7 +17,7 @@ use crate::memtable::take_frames;
 use crate::predicate::Predicate;
 use crate::rowset::RowSet;
 use crate::segment::Reader;
-use crate::series::Selection;
+use crate::series::{Selection, Tags};
 use crate::strip::{Strip, TimeOf};
 use crate::value_column::{ValueColumn, is_float};
 
@@ -75,7 +76,7 @@ pub fn make(
     let mut chunks = Vec::from_iter((0..all.len()).filter(|&at| all[at].time.overlaps(time)));
     read += chunks.len() as u64;
     for some in take_frames(all, &mut chunks, predicate) {
-        frames.open(all, some, predicate, &rows.values);
+        frames.open(all, some, (predicate, Tags::MAX), &rows.values);
         while frames.read(all, &mut |strip, time_of| drafts.add_strip(strip, time_of))? {}
     }
     for at in chunks {
@@ -100,14 +101,37 @@ impl Drafts {
     }
 
     fn add_strip(&mut self, strip: &Strip, time_of: TimeOf) -> Result<()> {
-        let (mut seats, numbers) = ([[0; 2]; LANES], strip.columns.first());
+        let (mut seats, numbers) = ([self.seats[&strip.series[0]]; LANES], strip.columns.first());
         seats.iter_mut().zip(&strip.series).for_each(|(seat, series)| *seat = self.seats[series]);
-        for (row, (&present, span)) in strip.present.iter().zip(&strip.spans).enumerate() {
+        let is_plain = seats.iter().all(|it| it[0] == seats[0][0])
+            && numbers.is_none_or(|it| it.nulls.is_empty());
+        for (row, (&present, &span)) in strip.present.iter().zip(&strip.spans).enumerate() {
             let values = numbers.map_or(&[0; LANES], |it| &it.rows[row].0);
             let nulls = numbers.and_then(|it| it.nulls.get(row)).copied().unwrap_or(0);
-            for lane in lanes_in(present) {
-                let time = if span.first == span.last { span.first } else { time_of(row, lane) };
-                self.add(seats[lane], time, (nulls >> lane & 1 == 0).then_some(values[lane]));
+            let time_of =
+                |lane| if span.first == span.last { span.first } else { time_of(row, lane) };
+            let (draft, mut left) = (&mut self.all[usize::from(seats[0][0])], present);
+            if let Some(second) = draft
+                .second_of(span.first)
+                .filter(|&it| is_plain && draft.second_of(span.last) == Some(it))
+            {
+                let start = draft.first + second as i64 * SECOND;
+                let put = |&lane: &usize| {
+                    !draft.put(
+                        seats[lane][1].into(),
+                        second,
+                        (time_of(lane) - start) as u32,
+                        values[lane],
+                    )
+                };
+                left = lanes_in(present).filter(put).fold(0, |left, lane| left | 1 << lane);
+            }
+            for lane in lanes_in(left) {
+                self.add(
+                    seats[lane],
+                    time_of(lane),
+                    (nulls >> lane & 1 == 0).then_some(values[lane]),
+                );
             }
         }
         Ok(())
@@ -122,31 +146,15 @@ impl Drafts {
     }
 
     /// Adds a reading, unless it is of another time.
-    #[inline(always)]
     fn add(&mut self, [at, lane]: [u16; 2], time: i64, value: Option<u64>) {
-        let draft = &mut self.all[usize::from(at)];
-        let since = time.wrapping_sub(draft.first) as u64;
-        if since >= draft.seconds as u64 * SECOND as u64 {
+        let (most, draft) = (MAX_CELLS / self.all.len(), &mut self.all[usize::from(at)]);
+        let Some(second) = draft.second_of(time) else { return };
+        let (lane, offset) = (lane.into(), ((time - draft.first) % SECOND) as u32);
+        if value.is_some_and(|number| draft.put(lane, second, offset, number)) {
             return;
         }
-        let (second, offset) = (since as u32 / SECOND as u32, since as u32 % SECOND as u32);
-        let cell = draft.cell(lane.into(), second as usize);
-        match value {
-            Some(number) if draft.offsets[cell] == ABSENT => {
-                (draft.offsets[cell], draft.numbers[cell / LANES].0[cell % LANES]) =
-                    (offset, number);
-            }
-            _ => self.add_awkward([at, lane], second as usize, (offset, value)),
-        }
-    }
-
-    /// For a null, or a reading that is not its lane's first in that second.
-    #[cold]
-    fn add_awkward(&mut self, [at, lane]: [u16; 2], second: usize, reading: (u32, Option<u64>)) {
-        let most = MAX_CELLS / self.all.len();
-        let draft = &mut self.all[usize::from(at)];
-        while !self.have_overflowed && !draft.insert(lane.into(), second, reading) {
-            self.have_overflowed = 2 * draft.offsets.len() > most;
+        while !self.have_overflowed && !draft.insert(lane, second, (offset, value)) {
+            self.have_overflowed = 2 * draft.cells() > most;
             if !self.have_overflowed {
                 *draft = draft.deepened();
             }

@@ -7,6 +7,7 @@
 //! A plate has the rows that were live at a stamp, wherever they lay. So a flush or a merge does nothing to it, and a
 //! write takes out only the seconds that it [touches](crate::changes).
 
+mod draft;
 mod lanes;
 mod making;
 mod plate;
@@ -14,7 +15,7 @@ mod rack;
 
 use std::sync::Arc;
 
-use lanes::{Lanes, bit_of};
+use lanes::Lanes;
 use making::MAX_CELLS;
 use plate::Plate;
 pub use plate::PlateReader;
@@ -22,7 +23,6 @@ use rack::Piece;
 pub use rack::{Label, Rack};
 use trefoil_model::{ColumnType, Cost, Grid, Result, TimeRange};
 
-use super::parts::tags_read;
 use super::question::Question;
 use super::strips::Room;
 use super::tiles::{SECOND, SECONDS, last_settled};
@@ -176,8 +176,7 @@ impl Edges {
             return Ok(Progress::Done);
         };
         pieces.sort_by_key(|it| it.time.first);
-        let (table, grouping, (rack, masks)) =
-            (&*question.version.table, question.grouping(), &self.racks[rack]);
+        let ((rack, masks), telling) = (&self.racks[rack], question.telling_tags());
         let mut lines = Vec::with_capacity(seconds_in(time) as usize + 1);
         for Piece { plate, time: own, .. } in &pieces {
             let (rows, mut end) = (plate.rows_in(own.intersect(time)), 0);
@@ -190,10 +189,6 @@ impl Edges {
             }
             lines.extend(rows.map(|row| (&**plate, row)));
         }
-        let tags = tags_read(table, grouping)
-            .filter_map(|it| table.tags.iter().position(|&tag| tag == it));
-        // A first or last value is looked for only at one end of each lane.
-        let telling = (!grouping.has_ends()).then(|| tags.fold(0, |all, tag| all | bit_of(tag)));
         reader.strip.set_values(&question.blank_values());
         reader.read(&lines, (&rack.lanes, masks), telling, &mut |strip, time_of| {
             add((strip, time_of), time, room)

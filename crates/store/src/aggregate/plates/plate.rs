@@ -2,21 +2,21 @@
 
 use std::ops::Range;
 
-use trefoil_kernels::lanes::{LANES, Row};
+use trefoil_kernels::lanes::LANES;
 use trefoil_kernels::prefetch::{prefetch, prefetch_each};
 use trefoil_kernels::scale::Narrowed;
 use trefoil_model::{Result, TimeRange};
 
-use super::lanes::{Lanes, Tags};
+use super::draft::{ABSENT, Draft};
+use super::lanes::Lanes;
 use crate::aggregate::tiles::SECOND;
 use crate::rowset::range_of;
-use crate::strip::{Strip, Visit};
+use crate::series::Tags;
+use crate::strip::{STACK_ROWS, Strip, Visit};
 
 /// A plate has at most so many cells for each reading, and so many more.
 const SPARSENESS: usize = 4;
 const SPARE_CELLS: usize = 16 << 10;
-/// A strip of so many rows stays in the processor's nearest cache.
-const STRIP_ROWS: usize = 192;
 const MILLISECOND: u32 = 1_000;
 
 /// A matrix with a row for each second, or with more where a lane has several readings in one. It is kept
@@ -44,83 +44,6 @@ struct Clock {
     ends: [u32; 2],
     /// Where its milliseconds begin, if those two differ.
     start: u32,
-}
-
-/// The offset of a cell without a reading.
-pub const ABSENT: u32 = u32::MAX;
-
-/// A plate that is being filled. Each second of each block has `depth` rows, which is a power of two.
-pub struct Draft {
-    pub first: i64,
-    pub seconds: usize,
-    depth: usize,
-    /// Of each cell: the microseconds into its second, its number, and whether that is null, unless none is.
-    pub offsets: Vec<u32>,
-    pub numbers: Vec<Row>,
-    nulls: Vec<bool>,
-}
-
-impl Draft {
-    pub fn new(first: i64, [blocks, seconds, depth]: [usize; 3]) -> Self {
-        let len = blocks * seconds * depth * LANES;
-        Self {
-            first,
-            seconds,
-            depth,
-            offsets: vec![ABSENT; len],
-            numbers: vec![Row::default(); len / LANES],
-            nulls: Vec::new(),
-        }
-    }
-
-    /// That of a lane's first reading in a second.
-    #[inline(always)]
-    pub fn cell(&self, lane: usize, second: usize) -> usize {
-        (lane / LANES * self.seconds + second) * self.depth * LANES + lane % LANES
-    }
-
-    /// Puts a reading among those that a lane has in a second, in order, and says whether there was room.
-    pub fn insert(
-        &mut self,
-        lane: usize,
-        second: usize,
-        (offset, value): (u32, Option<u64>),
-    ) -> bool {
-        let cells = (self.cell(lane, second)..).step_by(LANES).take(self.depth);
-        let Some(mut free) = cells.clone().find(|&cell| self.offsets[cell] == ABSENT) else {
-            return false;
-        };
-        self.nulls.resize(self.offsets.len(), false);
-        let Self { offsets, numbers, nulls, .. } = self;
-        let own = cells.clone().find(|&cell| offsets[cell] > offset).unwrap_or(free);
-        while free > own {
-            let cell = free - LANES;
-            (offsets[free], nulls[free]) = (offsets[cell], nulls[cell]);
-            numbers[free / LANES].0[lane % LANES] = numbers[cell / LANES].0[lane % LANES];
-            free = cell;
-        }
-        (offsets[own], nulls[own]) = (offset, value.is_none());
-        numbers[own / LANES].0[lane % LANES] = value.unwrap_or(0);
-        true
-    }
-
-    /// The same, with twice the rows in each second.
-    pub fn deepened(&self) -> Self {
-        fn spread<T: Copy>(cells: &[T], len: usize, blank: T) -> Vec<T> {
-            let blanks = std::iter::repeat_n(blank, len);
-            cells.chunks(len).flat_map(|own| own.iter().copied().chain(blanks.clone())).collect()
-        }
-        let len = self.depth * LANES;
-        let (offsets, numbers) =
-            (spread(&self.offsets, len, ABSENT), spread(&self.numbers, self.depth, Row::default()));
-        Self {
-            depth: 2 * self.depth,
-            offsets,
-            numbers,
-            nulls: spread(&self.nulls, len, false),
-            ..*self
-        }
-    }
 }
 
 /// For each row, the lanes of which something is true.
@@ -236,24 +159,23 @@ pub struct PlateReader {
 impl PlateReader {
     /// Gives `visit` some lines, which are in order of time, in the lanes that are `wanted` of each block.
     ///
-    /// If series are told apart only by the `telling` tags, neighbouring blocks that agree in those are *stacked*: a
-    /// line's rows in all of them follow one another in one strip, whose series stand for them all.
+    /// Neighbouring blocks that agree in the `telling` tags make one [stack](crate::strip).
     pub(super) fn read(
         &mut self,
         lines: &[Line],
         (lanes, wanted): (&Lanes, &[u16]),
-        telling: Option<Tags>,
+        telling: Tags,
         visit: Visit,
     ) -> Result<()> {
-        let is_alike = |tags: Tags| telling.is_some_and(|telling| tags & telling == 0);
-        for lines in lines.chunks(STRIP_ROWS) {
+        let is_alike = |tags: Tags| tags & telling == 0;
+        for lines in lines.chunks(STACK_ROWS) {
             let mut end = 0;
             while let Some(first) = (end..wanted.len()).find(|&block| wanted[block] != 0) {
                 let joins = |&block: &usize| {
                     let (own, first) = (lanes.blocks[block], lanes.blocks[first]);
                     wanted[block] != 0 && is_alike(first.within | own.before | own.within)
                 };
-                let others = (first + 1..wanted.len()).take(STRIP_ROWS / lines.len() - 1);
+                let others = (first + 1..wanted.len()).take(STACK_ROWS / lines.len() - 1);
                 end = first + 1 + others.take_while(joins).count();
                 self.name_lanes(&lanes.series[first * LANES..], wanted[first]);
                 self.fill(lines, first, &wanted[first..end]);
@@ -283,6 +205,7 @@ impl PlateReader {
     fn fill(&mut self, lines: &[Line], first: usize, wanted: &[u16]) {
         let (strip, blocks, len) =
             (&mut self.strip, first..first + wanted.len(), lines.len() * wanted.len());
+        strip.is_stack = wanted.len() > 1;
         strip.present.resize(len, 0);
         strip.spans.resize(len, TimeRange::default());
         strip.columns.iter_mut().for_each(|numbers| numbers.reset(len));

@@ -15,7 +15,7 @@ use crate::changes::Touch;
 use crate::version::Version;
 
 /// A plate lies within one *span* of time, and is made for all the rest of that.
-const SPANS: Grid = Grid { width: 30 * SECOND, origin: 0 };
+const SPANS: Grid = Grid { width: 60 * SECOND, origin: 0 };
 /// What has not been wanted for so long is dropped.
 const IDLE: i64 = 12 * SECOND;
 /// A plate is made once each of its lanes is likely to be wanted so many times, on average.

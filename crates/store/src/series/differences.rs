@@ -1,0 +1,21 @@
+//! The tags in which neighbouring series differ. A question that reads none of those need not tell them apart.
+
+use super::Series;
+
+/// A bit for each of a table's tags. The last stands for all from there on.
+pub type Tags = u32;
+
+pub fn bit_of(tag: usize) -> Tags {
+    1 << tag.min(Tags::BITS as usize - 1)
+}
+
+impl Series {
+    /// For each of some series, those of the first so many `tags` in which it differs from the one before.
+    pub fn differences(&self, ids: &[u32], tags: usize) -> Box<[Tags]> {
+        let differing = |pair: &[u32]| {
+            let differs = |&tag: &usize| self.code(pair[0], tag) != self.code(pair[1], tag);
+            (0..tags).filter(differs).fold(0, |all, tag| all | bit_of(tag))
+        };
+        [0].into_iter().chain(ids.windows(2).map(differing)).collect()
+    }
+}
