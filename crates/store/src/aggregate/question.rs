@@ -8,7 +8,7 @@ use super::cache::Cache;
 use super::formulas::Aggregate;
 use super::known::{Known, united};
 use super::parts::{self, Part};
-use crate::series::Selection;
+use crate::series::{Selection, Tags, bit_of};
 use crate::value_column::ValueColumn;
 use crate::version::Version;
 
