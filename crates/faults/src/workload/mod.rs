@@ -3,6 +3,7 @@
 mod changer;
 mod client;
 mod connection;
+mod deriver;
 mod layouts;
 
 use std::collections::{BTreeMap, VecDeque};
