@@ -197,6 +197,7 @@ impl Member {
             Note::Stalled { term, is_choked } if term == self.raft.term => {
                 self.challenge(from, is_choked, context)
             }
+            Note::Far(term) if term == self.raft.term => self.challenge_briefly(from, context),
             Note::Sleep(last) => self.told_to_sleep(last),
             Note::Started if self.raft.state == StateRole::PreCandidate => self.stand(context),
             Note::Started => self.raft.ping(),

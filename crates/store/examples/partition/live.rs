@@ -108,6 +108,13 @@ impl Live<'_> {
                 timed(&mut writing, || self.replica.flush())?;
                 while self.replica.merge()? {}
             }
+            if let Some([_, _, time, _]) = self.costs.get("all").filter(|_| now == start + REFRESH)
+            {
+                println!(
+                    "  opening them all: {:.0} CPU-seconds",
+                    time * self.arguments.shards as f64
+                );
+            }
             if now == start.midpoint(end) {
                 self.costs.values_mut().for_each(|costs| costs[..3].fill(0.0));
             }

@@ -1,8 +1,9 @@
-//! The rows at the edges of sliding windows, decoded once for all the panels and refreshes that want them.
+//! The rows that many aggregates want, decoded once for them all.
 //!
-//! A refresh wants a few seconds at each end of its window. To find those in a segment costs nearly as much as to read
+//! A refresh wants a few seconds at each *edge* of its window. To find those in a segment costs nearly as much as to read
 //! minutes, and dozens of panels want the same seconds of one sensor. So a replica keeps a [rack] for each value of
-//! the last tag, with [plates](plate) of the seconds that edges have just reached, or soon will.
+//! the last tag, with [plates](plate) of the seconds that edges have just reached, or soon will. Whatever room is left
+//! goes to the minutes that first sights want most.
 //!
 //! A plate has the rows that were live at a stamp, wherever they lay. So a flush or a merge does nothing to it, and a
 //! write takes out only the seconds that it [touches](crate::changes).
@@ -17,10 +18,10 @@ use std::sync::Arc;
 
 use lanes::Lanes;
 use making::MAX_CELLS;
-use plate::Plate;
 pub use plate::PlateReader;
-use rack::Piece;
+use rack::{Found, Piece, Use};
 pub use rack::{Label, Rack};
+use trefoil_kernels::lanes::LANES;
 use trefoil_model::{ColumnType, Cost, Grid, Result, TimeRange};
 
 use super::question::Question;
@@ -30,8 +31,9 @@ use super::workspace::Workspace;
 use crate::series::Selection;
 use crate::strip::{Strip, TimeOf};
 
-/// A longer time is no edge.
-const MAX_EDGE: u64 = 70 * SECOND as u64;
+/// A longer time is no edge, but a first sight. At most the last so much of that is read from plates.
+const MAX_EDGE: i64 = 70 * SECOND;
+const MAX_SIGHT: i64 = 3_600 * SECOND;
 /// The newest plates end where one of these buckets does.
 const NEWEST: Grid = Grid { width: 5 * SECOND, origin: 0 };
 /// All series share one rack, unless a value of the last tag has at least so many on average.
@@ -40,140 +42,172 @@ const MAX_LANES: usize = 16 << 10;
 /// A question uses at most so many racks, and only if it wants one in so many of their lanes.
 const MAX_RACKS: usize = 32;
 const WANTED_SHARE: usize = 32;
-/// The most bytes of plates that one question makes.
-const MAX_MADE_BYTES: usize = 32 << 20;
 /// So many readings of a plate are added in the time of one row.
 const READINGS_PER_ROW: u64 = 12;
 
 /// The reading of some edges from plates.
 pub struct Edges {
-    /// Each with the lanes that are wanted of each of its blocks.
-    racks: Vec<(Arc<Rack>, Vec<u16>)>,
+    racks: Vec<Wanted>,
     edges: Vec<Edge>,
-    made_bytes: usize,
 }
 
-/// A range of time in the rack at some position.
+/// A rack, and the lanes that are wanted of each of its blocks.
+type Wanted = (Arc<Rack>, Vec<u16>);
+
+/// Some of one span in the rack at a position.
 struct Edge {
-    time: TimeRange,
     rack: usize,
-    pieces: Vec<Piece>,
-    /// The times of the plates that it lacks.
-    missing: Vec<TimeRange>,
+    found: Found,
 }
 
-/// How a step of [`Edges`] has ended.
-pub enum Progress {
-    /// After reading so many blocks.
-    Going(u64),
-    Done,
-    /// Nothing has been added, and these times must be read in another way.
-    GivenUp(Vec<TimeRange>),
-}
+/// A time that must be read in another way, for these series or else for all that are wanted.
+pub type Rest = (TimeRange, Option<Selection>);
 
 impl Edges {
-    /// Takes out of `ranges` the times in which some series are better read from plates, if there are any.
+    /// Divides the rows of some series in some ranges into those that are better read from plates, and the rest.
     pub fn take(
         question: &Question,
+        is_refresh: bool,
         series: Option<&Selection>,
-        ranges: &mut Vec<TimeRange>,
-    ) -> Option<Self> {
-        let settled = last_plated(question);
-        let usual = TimeRange { first: i64::MIN / 2, last: settled.min(i64::MAX / 2) };
-        let is_edge = |time: &TimeRange| {
-            usual.contains(time.first) && time.last.min(usual.last).abs_diff(time.first) <= MAX_EDGE
+        ranges: &[TimeRange],
+    ) -> (Self, Vec<Rest>) {
+        let (settled, mut rest) = (last_plated(question), Vec::new());
+        let reach = |time: TimeRange| {
+            let time =
+                time.intersect(TimeRange { first: i64::MIN / 4, last: settled.min(i64::MAX / 4) });
+            match time.last.checked_sub(time.first)? {
+                ..0 => None,
+                0..=MAX_EDGE => is_refresh.then_some((time, Use::Edge)),
+                _ if question.suits_summaries() => None,
+                length => Some((
+                    TimeRange { first: time.last - length.min(MAX_SIGHT), ..time },
+                    Use::sight(question.cache.as_ref()?),
+                )),
+            }
         };
-        ranges.retain(|time| !time.is_empty());
-        ranges.iter().any(is_edge).then_some(())?;
-        let (racks, mut edges) = (racks_for(question, series)?, Vec::new());
-        for range in ranges.iter_mut().filter(|it| is_edge(it)) {
-            let (time, before, mut is_worth_it) = (range.intersect(usual), edges.len(), true);
-            for (at, (rack, masks)) in racks.iter().enumerate() {
-                let (mut pieces, mut missing) = Default::default();
-                let lanes = masks.iter().map(|mask| mask.count_ones() as usize).sum();
-                is_worth_it &=
-                    rack.find((question, lanes), (time, settled), (&mut pieces, &mut missing));
-                edges.push(Edge { time, rack: at, pieces, missing });
+        let racks =
+            ranges.iter().find_map(|&it| reach(it)).and_then(|_| racks_for(question, series));
+        let mut all = Self { racks: racks.unwrap_or_default(), edges: Vec::new() };
+        for &range in ranges {
+            let Some((time, how)) = reach(range).filter(|_| !all.racks.is_empty()) else {
+                rest.push((range, None));
+                continue;
+            };
+            // From when on each rack is read from plates.
+            let mut starts = Vec::with_capacity(all.racks.len());
+            for (at, (rack, masks)) in all.racks.iter().enumerate() {
+                let found = rack.find(question, (time, lanes_in(masks), how), settled);
+                starts.push((found.last().map_or(time.last + 1, |it| it.time.first), at));
+                all.edges.extend(found.into_iter().map(|found| Edge { rack: at, found }));
             }
-            match is_worth_it {
-                true => range.first = time.last + 1,
-                false => edges.truncate(before),
+            starts.sort_unstable();
+            if starts[0].0 > time.last {
+                rest.push((range, None));
+                continue;
             }
+            for alike in starts.chunk_by(|a, b| a.0 == b.0).filter(|it| it[0].0 > range.first) {
+                let some = (alike.len() < starts.len())
+                    .then(|| all.series_of(question, alike.iter().map(|it| it.1)));
+                rest.push((TimeRange { last: alike[0].0 - 1, ..range }, some));
+            }
+            rest.extend(
+                (time.last < range.last)
+                    .then(|| (TimeRange { first: time.last + 1, ..range }, None)),
+            );
         }
-        ranges.retain(|time| !time.is_empty());
-        (!edges.is_empty()).then_some(Self { racks, edges, made_bytes: 0 })
+        (all, rest)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.edges.is_empty()
+    }
+
+    /// Those that are wanted of the racks at some positions.
+    fn series_of(&self, question: &Question, racks: impl Iterator<Item = usize>) -> Selection {
+        let ids = racks.flat_map(|at| {
+            let (rack, masks) = &self.racks[at];
+            let lanes = rack.lanes.series.iter().enumerate();
+            lanes.filter(|(lane, _)| masks[lane / LANES] >> (lane % LANES) & 1 == 1).map(|it| *it.1)
+        });
+        Selection::of(question.version.dictionary.len(), ids.collect())
     }
 
     /// About what it has yet to do, if each series has a reading a second.
     pub fn cost(&self) -> Cost {
-        let cost = |Edge { time, rack, missing, .. }: &Edge| {
+        let cost = |Edge { rack, found: Found { time, missing, .. } }: &Edge| {
             let (rack, masks) = &self.racks[*rack];
-            let wanted: u64 = masks.iter().map(|mask| u64::from(mask.count_ones())).sum();
             let made =
                 missing.iter().copied().map(seconds_in).sum::<u64>() * rack.lanes.len() as u64;
-            Cost {
-                values: made,
-                rows: made + wanted * seconds_in(*time) / READINGS_PER_ROW,
-                ..Cost::default()
-            }
+            let read = lanes_in(masks) as u64 * seconds_in(*time);
+            Cost { values: made, rows: made + read / READINGS_PER_ROW, ..Cost::default() }
         };
         self.edges.iter().map(cost).sum()
     }
 
-    /// Makes the plates that the edge at a position lacks first. Those of other racks are made with them, since
+    /// Makes the plates that its last edge lacks last. Those of other racks are made with them, since
     /// a layout may have their series in the same blocks.
     fn make_plates(
         &mut self,
         question: &Question,
-        first: usize,
+        time: TimeRange,
         workspace: &mut Workspace,
-    ) -> Result<Progress> {
-        let (time, mut cells) = (self.edges[first].missing[0], 0);
-        let fits = |edge: &&mut Edge| {
-            let more = self.racks[edge.rack].0.lanes.len() * seconds_in(time) as usize;
-            cells += more;
-            cells == more || cells <= MAX_CELLS / 2
-        };
-        let lacking = self.edges[first..].iter_mut().filter(|it| it.missing.first() == Some(&time));
-        let lacking = Vec::from_iter(lacking.take_while(fits));
-        let mut racks = Vec::from_iter(lacking.iter().map(|it| it.rack));
-        racks.sort_unstable();
-        racks.dedup();
+    ) -> Result<(u64, Vec<Rest>)> {
+        let (mut cells, mut racks) = (0, Vec::new());
+        for Edge { rack: at, found } in
+            self.edges.iter_mut().rev().filter(|it| it.found.missing.last() == Some(&time))
+        {
+            let rack = &self.racks[*at].0;
+            if let Some(piece) = rack.made_meanwhile(question, time) {
+                found.supply(piece);
+            } else if !racks.contains(at) && cells <= MAX_CELLS / 4 {
+                cells += rack.lanes.len() * seconds_in(time) as usize;
+                racks.push(*at);
+            }
+        }
+        if racks.is_empty() {
+            return Ok(Default::default());
+        }
         let own = Vec::from_iter(racks.iter().map(|&at| &self.racks[at].0));
         let (plates, blocks) = making::make(question, &own, time, workspace)?;
-        self.made_bytes += plates.iter().flatten().map(Plate::bytes).sum::<usize>();
-        let Some(plates) = plates.filter(|_| self.made_bytes <= MAX_MADE_BYTES) else {
+        let Some(plates) = plates else {
             own.iter().for_each(|rack| rack.pause(question));
-            let all = self.edges.iter().filter(|it| it.rack == 0);
-            return Ok(Progress::GivenUp(all.map(|it| it.time).collect()));
+            let lost = Vec::from_iter(
+                self.edges
+                    .extract_if(.., |it| racks.contains(&it.rack) && !it.found.missing.is_empty()),
+            );
+            let rest = lost
+                .iter()
+                .map(|it| (it.found.time, Some(self.series_of(question, [it.rack].into_iter()))));
+            return Ok((blocks, rest.collect()));
         };
-        let plates = Vec::from_iter(plates.into_iter().map(Arc::new));
-        for edge in lacking {
-            let at = racks.partition_point(|&rack| rack < edge.rack);
-            edge.pieces.push(own[at].keep(
-                question,
-                &plates[at],
-                edge.missing.remove(0),
-                edge.time.last,
-            ));
-            question.cache.iter().for_each(|cache| cache.weigh(own[at]));
+        for ((at, rack), plate) in racks.into_iter().zip(own).zip(plates.into_iter().map(Arc::new))
+        {
+            let lacking = self
+                .edges
+                .iter_mut()
+                .filter(|it| it.rack == at && it.found.missing.last() == Some(&time));
+            lacking.for_each(|Edge { found, .. }| {
+                found.supply(rack.keep(question, &plate, time, found))
+            });
+            question.cache.iter().for_each(|cache| cache.weigh(rack));
         }
-        Ok(Progress::Going(blocks))
+        Ok((blocks, Vec::new()))
     }
 
-    /// Makes some plates, or once it has them all, gives `add` the strips of one edge, and its time.
+    /// Makes some plates for an edge, or once it has them all, gives `add` its strips and its time. Returns the blocks
+    /// that it read, and whatever has turned out not to suit plates.
     pub fn step(
         &mut self,
         question: &Question,
         workspace: &mut Workspace,
         mut add: impl FnMut((&mut Strip, TimeOf), TimeRange, &mut Room) -> Result<()>,
-    ) -> Result<Progress> {
-        if let Some(first) = self.edges.iter().position(|it| !it.missing.is_empty()) {
-            return self.make_plates(question, first, workspace);
+    ) -> Result<(u64, Vec<Rest>)> {
+        if let Some(&time) = self.edges.last().and_then(|it| it.found.missing.last()) {
+            return self.make_plates(question, time, workspace);
         }
         let Workspace { plates: reader, room, .. } = workspace;
-        let Some(Edge { time, rack, mut pieces, .. }) = self.edges.pop() else {
-            return Ok(Progress::Done);
+        let Some(Edge { rack, found: Found { time, mut pieces, .. } }) = self.edges.pop() else {
+            return Ok(Default::default());
         };
         pieces.sort_by_key(|it| it.time.first);
         let ((rack, masks), telling) = (&self.racks[rack], question.telling_tags());
@@ -193,7 +227,22 @@ impl Edges {
         reader.read(&lines, (&rack.lanes, masks), telling, &mut |strip, time_of| {
             add((strip, time_of), time, room)
         })?;
-        Ok(Progress::Going(0))
+        Ok(Default::default())
+    }
+}
+
+impl Question {
+    /// Whether summaries are likely to stand in for most of a long range's rows.
+    fn suits_summaries(&self) -> bool {
+        let (shortcuts, grid) = (self.shortcuts(), self.grouping().grid);
+        let period = if shortcuts.cohorts {
+            10 * SECOND
+        } else {
+            60 * SECOND * shortcuts.periods_in_interval as i64
+        };
+        shortcuts.summaries
+            && !shortcuts.are_uncertain
+            && grid.is_none_or(|it| it.width % period == 0)
     }
 }
 
@@ -202,6 +251,10 @@ fn last_plated(question: &Question) -> i64 {
     let (settled, version) = (last_settled(question.now()), &question.version);
     let flushed = SECONDS.bucket(version.time_of(version.flushed.stamp)).last;
     NEWEST.bucket(settled.saturating_add(1)).first.saturating_sub(1).max(flushed).min(settled)
+}
+
+fn lanes_in(masks: &[u16]) -> usize {
+    masks.iter().map(|mask| mask.count_ones() as usize).sum()
 }
 
 fn seconds_in(time: TimeRange) -> u64 {
@@ -213,7 +266,8 @@ fn racks_for(
     question: &Question,
     wanted: Option<&Selection>,
 ) -> Option<Vec<(Arc<Rack>, Vec<u16>)>> {
-    let (version, cache) = (&*question.version, question.cache.as_ref()?);
+    let (version, cache) =
+        (&*question.version, question.cache.as_ref().filter(|it| it.has_tiles())?);
     let (table, replica) = (&*version.table, version.changes.id);
     let value = match question.values[..] {
         // Those that only count rows share the plates of the others.
