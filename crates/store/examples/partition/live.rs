@@ -19,7 +19,8 @@ use trefoil_store::{Aggregate, Cache, Known, Options, Replica, Write};
 use crate::workload::{SECOND, START, rows, table};
 use crate::{Arguments, panels, timed};
 
-const CACHE_BYTES: u64 = 4 << 30;
+/// What six nodes of 8 GiB have.
+const CACHE_BYTES: u64 = 12_300_000_000;
 /// The time whose buckets an asker wants again at each refresh, once it has met corrections.
 const MARGIN: i64 = 375 * SECOND;
 const STEP: i64 = SECOND / 50;
@@ -55,7 +56,8 @@ pub fn measure(arguments: &Arguments, seconds: i64) -> Result<()> {
             let history = arguments.history.as_deref().unwrap_or(dirs[0].path()).join(&own.name);
             let open = |path: &Path| -> Result<Live> {
                 let replica = Replica::open(path, table.clone(), own.clone(), Options::default())?;
-                let (fleet, turbines, cache) = (&*fleet, of(first), Cache::new(CACHE_BYTES));
+                let (fleet, turbines, cache) =
+                    (&*fleet, of(first), Cache::new(CACHE_BYTES / shards as u64));
                 Ok(Live {
                     arguments,
                     fleet,
