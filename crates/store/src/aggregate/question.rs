@@ -8,7 +8,7 @@ use super::cache::Cache;
 use super::formulas::Aggregate;
 use super::known::{Known, united};
 use super::parts::{self, Kind, Part};
-use crate::series::Selection;
+use crate::series::{Selection, Tags, bit_of};
 use crate::value_column::ValueColumn;
 use crate::version::Version;
 
@@ -97,7 +97,8 @@ impl Question {
     pub fn changed(&self, series: Option<&Selection>) -> Vec<TimeRange> {
         let Some(Known { stamp, time, .. }) = self.aggregate.known else { return Vec::new() };
         let (since, grid) = (stamp.min(self.version.applied.stamp), self.grouping().answer().grid);
-        match self.version.changes.between(since, self.effective_stamp(), series).zip(grid) {
+        match self.version.changes.between([since, self.effective_stamp()], time, series).zip(grid)
+        {
             Some((touched, grid)) => {
                 let touched = touched.iter().map(|it| it.time.intersect(time));
                 united(touched.filter(|it| !it.is_empty()).map(|it| TimeRange {
@@ -114,6 +115,14 @@ impl Question {
         let known = self.aggregate.known.as_ref();
         let all = Some(time).filter(|it| known.is_none() && !it.is_empty());
         known.into_iter().flat_map(move |known| known.lacking(time)).chain(all)
+    }
+
+    /// The tags by which it tells one of its series from another.
+    pub fn telling_tags(&self) -> Tags {
+        let table = &*self.version.table;
+        let tags = parts::tags_read(table, self.grouping());
+        tags.filter_map(|it| table.tags.iter().position(|&tag| tag == it))
+            .fold(0, |all, tag| all | bit_of(tag))
     }
 
     /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before

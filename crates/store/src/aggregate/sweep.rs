@@ -10,7 +10,7 @@ use super::deleted::Deleted;
 
 use super::groups::Resolved;
 use super::partial::Partial;
-use super::plates::{Edges, Progress};
+use super::plates::{Edges, Rest};
 use super::question::{Question, Shortcuts};
 use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
@@ -211,28 +211,44 @@ impl Sweep {
     pub fn cover(&mut self, ranges: &[TimeRange]) {
         if self.question.aggregate.has_walk() {
             for time in super::slices::of(ranges, &self.question.version, &self.predicate) {
-                self.cover_from_sources(&[time]);
+                self.cover_from_sources(&[time], None);
                 self.tasks.push_back(Task { time, series: None, work: Work::Close });
                 self.unnamed += 1;
             }
             return;
         }
-        let (mut ranges, series) = (ranges.to_vec(), self.predicate.series.as_ref());
-        if self.is_refresh
-            && self.strips.is_some()
-            && !self.shortcuts.stems
-            && let Some(edges) = Edges::take(&self.question, series, &mut ranges)
-        {
-            let work = Work::Edges(edges);
-            self.tasks.push_back(Task { time: TimeRange::default(), series: None, work });
-            self.unnamed += 1;
+        if self.strips.is_none() || self.shortcuts.stems {
+            return self.cover_from_sources(ranges, None);
         }
-        self.cover_from_sources(&ranges);
+        let (edges, rest) =
+            Edges::take(&self.question, self.is_refresh, self.predicate.series.as_ref(), ranges);
+        self.cover_edges(edges, rest);
     }
 
-    fn cover_from_sources(&mut self, ranges: &[TimeRange]) {
+    fn cover_edges(&mut self, edges: Edges, rest: Vec<Rest>) {
+        let of_all = Vec::from_iter(rest.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+        self.cover_from_sources(&of_all, None);
+        for (time, series) in rest.into_iter().filter(|it| it.1.is_some()) {
+            self.cover_from_sources(&[time], series);
+        }
+        if !edges.is_empty() {
+            self.unnamed += usize::from(self.unnamed >= self.tasks.len());
+            self.tasks.push_front(Task {
+                time: TimeRange::default(),
+                series: None,
+                work: Work::Edges(edges),
+            });
+        }
+    }
+
+    /// The same without plates, and for only `some` series if any are given.
+    fn cover_from_sources(&mut self, ranges: &[TimeRange], some: Option<Selection>) {
         self.predicate.time = TimeRange::default();
-        let (version, predicate) = (&*self.question.version, &self.predicate);
+        let narrower = some.map(|series| self.predicate_of(TimeRange::default(), series));
+        let (version, predicate) =
+            (&*self.question.version, narrower.as_ref().unwrap_or(&self.predicate));
+        let shortcuts =
+            Shortcuts { cohorts: self.shortcuts.cohorts && narrower.is_none(), ..self.shortcuts };
         let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::new());
         for &time in ranges {
             let summaries_of = self.shortcuts.summaries.then_some(predicate);
@@ -240,12 +256,7 @@ impl Sweep {
                 summaries_of.and_then(|predicate| Deleted::within(version, predicate, time));
             let mut plan = |time| {
                 let sources = Source::all_in(version, time, summaries_of);
-                self.plan_files(
-                    sources,
-                    (time, self.shortcuts),
-                    (predicate, &mut pruner),
-                    &mut tasks,
-                );
+                self.plan_files(sources, (time, shortcuts), (predicate, &mut pruner), &mut tasks);
             };
             match deleted {
                 None => plan(time),
@@ -272,6 +283,11 @@ impl Sweep {
             let task =
                 |some: &[usize]| Task { time, series: None, work: Work::Chunks(some.into()) };
             tasks.extend(chunks.chunks(at_once).map(task));
+        }
+        if let Some(series) = narrower.as_ref().and_then(|it| it.series.clone()).map(Arc::new) {
+            tasks
+                .iter_mut()
+                .for_each(|task| task.series = task.series.take().or_else(|| Some(series.clone())));
         }
         self.blocks += tasks.iter().map(Task::blocks).sum::<u64>();
         self.unnamed += tasks.len();
@@ -476,7 +492,10 @@ impl Sweep {
                 reader.open(
                     &self.question.version.memtable,
                     frames,
-                    &self.predicate,
+                    (
+                        self.narrower.as_ref().unwrap_or(&self.predicate),
+                        self.question.telling_tags(),
+                    ),
                     &self.rows.values,
                 );
                 self.reading = Some(Reading::Frames);
@@ -505,15 +524,10 @@ impl Sweep {
         let progress = edges.step(question, workspace, |strip, time, room| {
             strips.add(strip, (time, false), (partial, adder), room)
         });
-        match progress? {
-            Progress::Going(read) => {
-                (self.blocks, self.blocks_read) = (self.blocks + read, self.blocks_read + read);
-                let (time, work) = (TimeRange::default(), Work::Edges(edges));
-                self.tasks.push_front(Task { time, series: None, work });
-            }
-            Progress::Done => {}
-            Progress::GivenUp(times) => self.cover_from_sources(&times),
-        }
+        let (read, rest) = progress?;
+        (self.blocks, self.blocks_read) = (self.blocks + read, self.blocks_read + read);
+        self.unnamed = self.unnamed.min(self.tasks.len());
+        self.cover_edges(edges, rest);
         Ok(())
     }
 
@@ -630,7 +644,8 @@ impl Sweep {
     }
 
     fn read_chunk(&mut self, at: usize) {
-        let Self { question, resolved, predicate, partial, .. } = self;
+        let Self { question, resolved, predicate, narrower, partial, .. } = self;
+        let predicate = narrower.as_ref().unwrap_or(predicate);
         let chunk = &question.version.memtable[at];
         let (summariser, mut interval) = (Summariser::new(question, resolved), 0);
         let add = |time, id, rows| {

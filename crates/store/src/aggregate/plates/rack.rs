@@ -1,5 +1,6 @@
 //! The [plates](super::plate) that a replica keeps of some [lanes](super::lanes), and how long they stay true.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -8,19 +9,26 @@ use trefoil_model::{Grid, Stamp, Table, TimeRange};
 
 use super::lanes::Lanes;
 use super::plate::Plate;
+use crate::aggregate::Cache;
 use crate::aggregate::partial::intervals;
 use crate::aggregate::question::Question;
 use crate::aggregate::tiles::{SECOND, SECONDS, add_gaps};
 use crate::changes::Touch;
 use crate::version::Version;
 
-/// A plate lies within one *span* of time, and is made for all the rest of that.
-const SPANS: Grid = Grid { width: 30 * SECOND, origin: 0 };
-/// What has not been wanted for so long is dropped.
-const IDLE: i64 = 12 * SECOND;
-/// A plate is made once each of its lanes is likely to be wanted so many times, on average.
-const USES: usize = 4;
+/// A plate lies within one *span* of time. It is made for more than is wanted, up to the end of a bucket of the second grid.
+const SPANS: Grid = Grid { width: 60 * SECOND, origin: 0 };
+const AHEAD: Grid = Grid { width: 30 * SECOND, origin: 0 };
+/// A plate is made for an edge once each of its lanes has lately been wanted so many times, on average.
+const USES_AT_EDGE: f32 = 4.5;
+/// The same for a first sight, while the cache is empty. It takes ever more as that nears this share of its capacity.
+const USES_AT_SIGHT: f32 = 8.0;
+const FULL: f32 = 0.9;
+/// A use counts half as much after so long.
+const HALF_LIFE: i64 = 60 * SECOND;
 const MAX_DEMANDS: usize = 128;
+/// A first sight makes plates in at most so many spans of a rack.
+const MADE_AT_ONCE: usize = 4;
 /// After rows that made no plate, none is tried for so long.
 const PAUSE: i64 = 300 * SECOND;
 
@@ -47,7 +55,7 @@ struct State {
     checked: Stamp,
     /// In order, and apart.
     pieces: Vec<Piece>,
-    /// For some spans, how many lanes have been wanted of them.
+    /// In order.
     demands: Vec<Demand>,
     paused_until: i64,
 }
@@ -62,10 +70,75 @@ pub struct Piece {
     expires: i64,
 }
 
+/// What a rack has of some of one span, and the times of the plates that would make up the rest.
+pub struct Found {
+    pub time: TimeRange,
+    pub pieces: Vec<Piece>,
+    pub missing: Vec<TimeRange>,
+    how: Use,
+}
+
+impl Found {
+    /// Gives it the last that is missing.
+    pub fn supply(&mut self, piece: Piece) {
+        self.missing.pop();
+        self.pieces.push(piece);
+    }
+}
+
+/// What plates are wanted for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Use {
+    Edge,
+    /// With the uses that a span must have.
+    Sight(f32),
+}
+
+impl Use {
+    pub fn sight(cache: &Cache) -> Self {
+        Self::Sight(USES_AT_SIGHT / (1.0 - cache.fullness_of_plates() / FULL).max(0.0))
+    }
+
+    /// What has not been wanted for so long is dropped.
+    fn idle(self) -> i64 {
+        if self == Self::Edge { 12 * SECOND } else { 45 * SECOND }
+    }
+}
+
+/// How many times over the lanes of a span had lately been wanted, at a time.
 struct Demand {
     span: i64,
-    lanes: usize,
-    expires: i64,
+    uses: f32,
+    at: i64,
+}
+
+impl Demand {
+    fn uses_at(&self, now: i64) -> f32 {
+        self.uses * (-(now.saturating_sub(self.at).max(0) as f32) / HALF_LIFE as f32).exp2()
+    }
+}
+
+impl State {
+    /// Notes some more uses of a span. Returns its uses, and those of the span before.
+    fn want(&mut self, span: i64, more: f32, now: i64) -> [f32; 2] {
+        if self.demands.len() >= MAX_DEMANDS {
+            let oldest = self.demands.iter().map(|it| it.at).min();
+            self.demands.retain(|it| Some(it.at) != oldest && it.uses_at(now) > 0.1);
+        }
+        let at = self.demands.binary_search_by_key(&span, |it| it.span).unwrap_or_else(|at| {
+            self.demands.insert(at, Demand { span, uses: 0.0, at: now });
+            at
+        });
+        self.demands[at] = Demand { span, uses: self.demands[at].uses_at(now) + more, at: now };
+        let before = self.demands[..at].last().filter(|it| it.span + SPANS.width == span);
+        [self.demands[at].uses, before.map_or(0.0, |it| it.uses_at(now))]
+    }
+
+    /// The positions of its pieces that have some of `time`.
+    fn within(&self, time: TimeRange) -> Range<usize> {
+        self.pieces.partition_point(|it| it.time.last < time.first)
+            ..self.pieces.partition_point(|it| it.time.first <= time.last)
+    }
 }
 
 /// The whole seconds that have some of `time`.
@@ -87,64 +160,74 @@ impl Rack {
         size_of::<Self>() + self.lanes.bytes() + plates.map(|it| it[0].plate.bytes()).sum::<usize>()
     }
 
-    /// Appends what it has of `time` for a question that wants so many of its `lanes`, and the times of the plates that would
-    /// make up the rest. None of those goes beyond `settled`. Says whether they are worth making.
-    pub fn find(
+    /// The end of `time` that is worth reading from plates, span by span, the latest first, for a question that wants so
+    /// many of its `lanes`. Of an edge that is all or nothing. No plate is to go beyond `settled`.
+    pub(super) fn find(
         &self,
-        (question, lanes): (&Question, usize),
-        (time, settled): (TimeRange, i64),
-        (found, missing): (&mut Vec<Piece>, &mut Vec<TimeRange>),
-    ) -> bool {
-        let (stamp, now, time) = (question.effective_stamp(), question.now(), whole_seconds(time));
-        let (state, expires) = (&mut *self.state.lock(), now.saturating_add(IDLE));
+        question: &Question,
+        (time, lanes, how): (TimeRange, usize, Use),
+        settled: i64,
+    ) -> Vec<Found> {
+        let (stamp, now, state) =
+            (question.effective_stamp(), question.now(), &mut *self.state.lock());
         if state.checked < stamp {
             self.bring_up(&question.version, [state.checked, stamp], &mut state.pieces);
             state.checked = stamp;
         }
-        let (start, mut gaps) = (found.len(), Vec::new());
-        let first = state.pieces.partition_point(|it| it.time.last < time.first);
-        let within = state.pieces[first..].iter_mut().take_while(|it| it.time.first <= time.last);
-        for piece in within.filter(|it| it.since <= stamp) {
-            piece.expires = piece.expires.max(expires);
-            found.push(Piece { time: piece.time.intersect(time), ..piece.clone() });
-        }
-        add_gaps(time, found[start..].iter().map(|it| it.time), &mut gaps);
-
-        let mut are_worth_it = gaps.is_empty() || now >= state.paused_until;
-        state.demands.retain(|it| it.expires >= now);
-        for span in intervals(time, Some(SPANS)).map(|it| SPANS.bucket(it.first).first) {
-            let expires = now.saturating_add(2 * SPANS.width);
-            match state.demands.iter_mut().find(|it| it.span == span) {
-                Some(demand) => *demand = Demand { span, lanes: demand.lanes + lanes, expires },
-                None => state.demands.push(Demand { span, lanes, expires }),
-            }
-        }
-        state.demands.drain(..state.demands.len().saturating_sub(MAX_DEMANDS));
-        for gap in gaps.into_iter().flat_map(|gap| intervals(gap, Some(SPANS))) {
-            let span = SPANS.bucket(gap.first);
-            let next = state.pieces.iter().find(|it| it.time.last > gap.last);
-            let last = next.map_or(i64::MAX, |it| it.time.first - 1).min(span.last).min(settled);
-            missing.push(TimeRange { last: last.max(gap.last), ..gap });
+        let share = lanes as f32 / self.lanes.len() as f32;
+        let want = |it: TimeRange| (it, state.want(SPANS.bucket(it.first).first, share, now));
+        let (spans, mut all, mut made) =
+            (Vec::from_iter(intervals(time, Some(SPANS)).map(want)), Vec::new(), 0);
+        for (time, [uses, uses_before]) in spans.into_iter().rev() {
+            let (seconds, mut missing) = (whole_seconds(time), Vec::new());
+            let within = state.within(seconds);
+            let used = |piece: &mut Piece| {
+                piece.expires = piece.expires.max(now.saturating_add(how.idle()));
+                Piece { time: piece.time.intersect(seconds), ..piece.clone() }
+            };
             // The edges that were in the span before will come to this one.
-            let near = state
-                .demands
-                .iter()
-                .filter(|it| (0..=SPANS.width).contains(&(span.first - it.span)));
-            are_worth_it &= near.map(|it| it.lanes).sum::<usize>() >= USES * self.lanes.len();
+            let is_wanted = match how {
+                Use::Edge => uses + uses_before >= USES_AT_EDGE,
+                Use::Sight(least) if uses < least / 2.0 => break,
+                Use::Sight(least) => uses >= least && made < MADE_AT_ONCE,
+            };
+            let pieces = Vec::from_iter(
+                state.pieces[within].iter_mut().filter(|it| it.since <= stamp).map(used),
+            );
+            add_gaps(seconds, pieces.iter().map(|it| it.time), &mut missing);
+            if let Some(gap) = missing.last_mut() {
+                made += 1;
+                if !is_wanted || now < state.paused_until {
+                    return if how == Use::Edge { Vec::new() } else { all };
+                }
+                let next =
+                    state.pieces.get(state.pieces.partition_point(|it| it.time.last <= gap.last));
+                let last = next.map_or(settled, |it| settled.min(it.time.first - 1));
+                gap.last = gap.last.max(last.min(AHEAD.bucket(time.last).last));
+            }
+            all.push(Found { time, pieces, missing, how });
         }
-        are_worth_it
+        all
     }
 
-    /// Keeps a plate of `time` that was made for a question, which wanted it up to `wanted`.
-    pub fn keep(
+    /// A piece of just this time, if another question has made one since this one found it missing.
+    pub(super) fn made_meanwhile(&self, question: &Question, time: TimeRange) -> Option<Piece> {
+        let state = self.state.lock();
+        let fits =
+            |it: &&Piece| it.time.intersect(time) == time && it.since <= question.effective_stamp();
+        Some(Piece { time, ..state.pieces[state.within(time)].iter().find(fits)?.clone() })
+    }
+
+    /// Keeps a plate of `time` that a question has made, since it was `found` missing.
+    pub(super) fn keep(
         &self,
         question: &Question,
         plate: &Arc<Plate>,
         time: TimeRange,
-        wanted: i64,
+        found: &Found,
     ) -> Piece {
         let (since, now) = (question.effective_stamp(), question.now());
-        let expires = now.saturating_add(IDLE + (time.last - wanted).max(0));
+        let expires = now.saturating_add(found.how.idle() + (time.last - found.time.last).max(0));
         let piece = Piece { time, plate: Arc::clone(plate), since, expires };
         let (state, mut own) = (&mut *self.state.lock(), vec![piece.clone()]);
         self.bring_up(&question.version, [since, state.checked], &mut own);
