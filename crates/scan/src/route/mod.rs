@@ -13,6 +13,7 @@
 //!
 //! A plan that runs in a worker reaches all of this through its node, behind [`Replicas`].
 
+mod apart;
 pub mod batches;
 mod buckets;
 mod calls;
@@ -31,11 +32,13 @@ mod routed;
 mod sample;
 mod savings;
 mod sharing;
+mod shortening;
 mod stats;
 mod steps;
 mod target;
 mod unsorted;
 
+pub use apart::Apart;
 pub use buckets::Buckets;
 pub use cancellation::CancellationId;
 pub use dispatcher::Dispatcher;
