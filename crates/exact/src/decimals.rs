@@ -116,6 +116,12 @@ impl Decimals {
         if self.untidy() == 0 {
             return;
         }
+        let (old, new) = self.codes.split_at(self.tidy);
+        if new.is_sorted_by(|a, b| a.0 < b.0) {
+            self.codes = united(old, new);
+            self.tidy = self.codes.len();
+            return;
+        }
         let ends = |[least, most]: [i32; 2], it: &(i32, u32)| [least.min(it.0), most.max(it.0)];
         let ends = self.codes.iter().fold([i32::MAX, i32::MIN], ends);
         if let Some(codes) = count_densely(self.codes.iter().copied(), ends) {
@@ -181,6 +187,20 @@ fn to_codes(values: &[f64], power: f64, codes: &mut [i32]) -> Option<[i32; 2]> {
         (*own, least, most, all_fit) = (code, least.min(code), most.max(code), all_fit & fits);
     }
     all_fit.then_some([least, most])
+}
+
+/// The codes of two tidy lists.
+fn united(a: &[(i32, u32)], b: &[(i32, u32)]) -> Vec<(i32, u32)> {
+    let (mut all, mut in_a, mut in_b) = (Vec::with_capacity(a.len() + b.len()), 0, 0);
+    while let (Some(a), Some(b)) = (a.get(in_a), b.get(in_b)) {
+        // Which comes next is as good as random, so nothing branches on it.
+        let (is_a, is_b) = (a.0 <= b.0, b.0 <= a.0);
+        all.push((a.0.min(b.0), u32::from(is_a) * a.1 + u32::from(is_b) * b.1));
+        (in_a, in_b) = (in_a + usize::from(is_a), in_b + usize::from(is_b));
+    }
+    all.extend_from_slice(&a[in_a..]);
+    all.extend_from_slice(&b[in_b..]);
+    all
 }
 
 /// Each of some codes once and in order, with the sum of its counts, unless their two `ends` are too far apart.

@@ -257,15 +257,26 @@ impl Bucket {
 impl Counted {
     /// One for each different value, in order.
     fn buckets(&self) -> Vec<Bucket> {
-        let each = |(value, count)| Bucket::of((key(Step::apply_all(&self.steps, value)), count));
-        let mut all = Vec::from_iter(self.decimals.iter().map(each));
+        let (mut all, mut is_in_order) = (Vec::with_capacity(self.decimals.len()), true);
+        let mut each = self
+            .decimals
+            .iter()
+            .map(|(value, count)| (key(Step::apply_all(&self.steps, value)), count));
+        let Some(mut held) = each.next() else { return all };
         // Rounding to a float may have put a decimal before its twin. Mostly nothing else is out of order.
-        for at in 1..all.len() {
-            let (a, b) = (all[at - 1], all[at]);
-            (all[at - 1], all[at]) = select_unpredictable(a.least > b.least, (b, a), (a, b));
+        let mut before = None;
+        for next in each {
+            let is_swapped = next.0 < held.0;
+            let first = (held.0.min(next.0), select_unpredictable(is_swapped, next.1, held.1));
+            held = (held.0.max(next.0), select_unpredictable(is_swapped, held.1, next.1));
+            is_in_order &= before.replace(first.0) < Some(first.0);
+            all.push(Bucket::of(first));
         }
-        all.sort_by_key(|it| it.least);
-        join(&mut all, 0);
+        all.push(Bucket::of(held));
+        if !(is_in_order && before < Some(held.0)) {
+            all.sort_by_key(|it| it.least);
+            join(&mut all, 0);
+        }
         all
     }
 }

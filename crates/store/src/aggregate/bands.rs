@@ -64,7 +64,7 @@ impl Bands {
                 self.next.firsts != self.cuts.firsts || self.next.bands != self.cuts.bands;
         }
         let mut own = self.groups;
-        own.iter_mut().zip(&strip.series).for_each(|(group, &series)| *group = groups.of(series));
+        groups.of_all(&strip.series, &mut own);
         if !has_other_cuts && own == self.groups && !self.sets.is_empty() {
             return;
         }
@@ -85,6 +85,11 @@ impl Bands {
         self.groups = groups;
         self.sets.clear();
         self.set_groups.clear();
+        // Where each series or each sensor is a group, nothing is gained by looking for more lanes of one.
+        if groups[..=MAX_SETS].is_sorted_by(|a, b| a < b) {
+            self.sets.extend_from_slice(&std::array::from_fn::<_, LANES, _>(|lane| 1 << lane));
+            return self.set_groups.extend_from_slice(&groups);
+        }
         let mut lane = 0;
         for same in groups.chunk_by(|a, b| a == b) {
             let lanes = u16::MAX >> (LANES - same.len()) << lane;
@@ -117,13 +122,28 @@ impl Bands {
         &self,
         how: Reduction,
         totals: &mut [Row],
+        visit: impl FnMut(usize, [u64; PARTS]),
+    ) {
+        self.reduce_lanes(how, totals);
+        self.for_each_total(totals, visit);
+    }
+
+    /// The first half of that.
+    #[inline]
+    pub fn reduce_lanes(&self, how: Reduction, totals: &mut [Row]) {
+        if self.sets.len() <= MAX_SETS && !totals.is_empty() {
+            Isa::chosen().reduce(how, &self.sets, totals);
+        }
+    }
+
+    /// The second half.
+    #[inline]
+    pub fn for_each_total<const PARTS: usize>(
+        &self,
+        totals: &[Row],
         mut visit: impl FnMut(usize, [u64; PARTS]),
     ) {
-        let mut groups = &self.groups[..];
-        if self.sets.len() <= MAX_SETS {
-            Isa::chosen().reduce(how, &self.sets, totals);
-            groups = &self.set_groups;
-        }
+        let groups = if self.sets.len() <= MAX_SETS { &self.set_groups } else { &self.groups[..] };
         for (first, rows) in self.cuts.firsts.iter().zip(totals.as_chunks::<PARTS>().0) {
             for (lane, &group) in (0..LANES).zip(groups) {
                 let mut parts = [0; PARTS];

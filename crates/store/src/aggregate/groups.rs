@@ -183,10 +183,29 @@ impl Runs {
 
     #[inline]
     fn group_of(&self, series: u32) -> u32 {
+        self.ends[self.run_of(series)][1]
+    }
+
+    /// A strip's series are mostly as many runs apart as the two before them.
+    #[inline]
+    fn groups_of(&self, series: &[u32], out: &mut [u32]) {
+        let (mut run, mut step) = (0usize, 0);
+        for (&series, out) in series.iter().zip(out) {
+            let guess = run.wrapping_add(step);
+            let next = match self.ends.get(guess.wrapping_sub(1)..) {
+                Some([before, own, ..]) if before[0] < series && series <= own[0] => guess,
+                _ => self.run_of(series),
+            };
+            (run, step, *out) = (next, next.wrapping_sub(run), self.ends[next][1]);
+        }
+    }
+
+    #[inline]
+    fn run_of(&self, series: u32) -> usize {
         let block = (series >> self.shift) as usize;
         let first = self.starts[block] as usize;
         let last = self.starts.get(block + 1).map_or(self.ends.len() - 1, |&it| it as usize);
-        self.ends[first + self.ends[first..last].partition_point(|end| end[0] < series)][1]
+        first + self.ends[first..last].partition_point(|end| end[0] < series)
     }
 }
 
@@ -305,6 +324,21 @@ impl Groups {
             Lookup::OnlyOne => 0,
             Lookup::Table(first, groups) => groups[(series - first) as usize],
             Lookup::Runs(runs) => runs.group_of(series),
+        }
+    }
+
+    /// The same for several.
+    #[inline]
+    pub fn of_all(&self, series: &[u32], out: &mut [u32]) {
+        match &self.of {
+            Lookup::OnlyOne => out.fill(0),
+            Lookup::Table(first, groups) => {
+                series
+                    .iter()
+                    .zip(out)
+                    .for_each(|(series, out)| *out = groups[(series - first) as usize]);
+            }
+            Lookup::Runs(runs) => runs.groups_of(series, out),
         }
     }
 

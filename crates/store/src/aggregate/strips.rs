@@ -98,11 +98,13 @@ pub struct Room {
 
 impl AllSubtotals {
     fn settle(&mut self, bands: &Bands, sheet: &mut Sheet, moments: &mut [Vec<Moments>]) {
+        bands.reduce_lanes(Reduction::SumOfIntegers, &mut self.rows);
+        bands.for_each_total(&self.rows, |cell, [count]| sheet.rows[cell] += count);
         for &at in &self.counting_rows {
-            self.parts[at].integers.clone_from(&self.rows);
+            if let Column::Counts(all) = &mut sheet.columns[at] {
+                bands.for_each_total(&self.rows, |cell, [count]| all[cell] += count);
+            }
         }
-        let rows = &mut sheet.rows[..];
-        bands.reduce(Reduction::SumOfIntegers, &mut self.rows, |cell, [count]| rows[cell] += count);
         self.rows.clear();
         for (at, (own, column)) in self.parts.iter_mut().zip(&mut sheet.columns).enumerate() {
             own.settle(bands, column, moments.get_mut(at).map_or(&mut [], |it| it));

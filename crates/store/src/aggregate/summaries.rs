@@ -13,6 +13,7 @@
 //! A summary's least and greatest value also say whether all of its rows pass a condition on the value,
 //! or none. Where they leave that open, the series' rows are read instead.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use trefoil_kernels::bitset::BitSet;
@@ -70,13 +71,13 @@ pub fn divide(
         !is_float(cells.ty)
             || replacement.number(cells.value).is_none_or(|bits| float(cells.ty, bits).is_finite())
     };
-    let is_spoilt = |time: TimeRange| {
-        let mut replacements = segment
-            .replacements
-            .within(time)
-            .filter(|replacement| predicate.wants(replacement.series));
-        replacements.any(|replacement| !columns.iter().all(|cells| is_finite(&replacement, cells)))
-    };
+    let spoilt = LazyCell::new(|| {
+        let replacements =
+            segment.replacements.within(time).filter(|it| predicate.wants(it.series));
+        let infinite = replacements.filter(|it| !columns.iter().all(|cells| is_finite(it, cells)));
+        Vec::from_iter(infinite.map(|it| it.time))
+    });
+    let is_spoilt = |time: TimeRange| spoilt.iter().any(|&it| time.contains(it));
 
     let length = |time: &TimeRange| time.last.abs_diff(time.first).saturating_add(1);
     let is_long = |interval, period| {

@@ -1,5 +1,6 @@
 //! Reading blocks: the keys first, and then the values of only those runs and columns that are wanted.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -13,7 +14,7 @@ use super::column::Decoder;
 use super::expand::Expander;
 use super::hidden::Hidden;
 use super::keys::Keys;
-use super::reads::try_extend;
+use super::reads::{MAX_REQUEST, try_extend};
 use super::vectors::{Page, PageRef};
 use super::{Index, Segment, malformed, read_into};
 use crate::files::directory::unreadable;
@@ -45,6 +46,20 @@ pub struct Source {
     next: usize,
     /// For each part: bytes that were read ahead, and where in the file they begin.
     windows: Vec<(Vec<u8>, u64)>,
+}
+
+thread_local! {
+    /// Fresh memory takes longer to clear than a read takes to fill it.
+    static SPARE_WINDOW: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        let window = std::mem::take(&mut self.windows[0].0);
+        if window.capacity() as u64 <= 2 * MAX_REQUEST {
+            _ = SPARE_WINDOW.try_with(|spare| spare.set(window));
+        }
+    }
 }
 
 /// Which runs a call wants.
@@ -220,7 +235,7 @@ impl Source {
             lists: index.lists(path, &blocks)?,
             blocks,
             next: 0,
-            windows: vec![Default::default(); last_part + 1],
+            windows: (0..=last_part).map(|_| (SPARE_WINDOW.take(), u64::MAX)).collect(),
         })
     }
 

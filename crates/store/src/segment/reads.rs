@@ -19,7 +19,7 @@ use crate::series::SelectedRanks;
 /// Pieces of a file that are no further apart than this are read in one request.
 const MAX_GAP: u64 = 16 << 10;
 /// No request takes in another piece if that would make it longer than this.
-const MAX_REQUEST: u64 = 256 << 10;
+pub(super) const MAX_REQUEST: u64 = 256 << 10;
 /// A read that is cached takes less than this, and a nanosecond a byte.
 const QUICK: Duration = Duration::from_micros(60);
 /// A longer wait counts as this long, so that one stall does not set the price of many reads.

@@ -216,8 +216,14 @@ impl SelectedRanks {
         let Ranking { ranks, groups, .. } = &*self.ranking;
         let Some(&first) = groups.get(self.hull[0] as usize) else { return 0..0 };
         let group = |series: u32| groups[ranks[series as usize] as usize];
-        items.partition_point(|item| group(ends(item)[1]) < first)
-            ..items.partition_point(|item| group(ends(item)[0]) <= groups[self.hull[1] as usize])
+        let start = items.partition_point(|item| group(ends(item)[1]) < first);
+        // Each look misses the cache twice, and the end is mostly near.
+        let is_within = |item: &T| group(ends(item)[0]) <= groups[self.hull[1] as usize];
+        let (mut known, mut reach) = (start, 4);
+        while items.get(known + reach).is_some_and(is_within) {
+            (known, reach) = (known + reach, 4 * reach);
+        }
+        start..known + items[known..items.len().min(known + reach)].partition_point(is_within)
     }
 
     /// Whether a member lies from one series to another, both included.
