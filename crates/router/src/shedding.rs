@@ -90,7 +90,9 @@ pub struct Demand {
 struct Recent {
     answered: f64,
     answered_work: [f64; Magnitude::COUNT],
+    refused: f64,
     refused_work: f64,
+    abandoned: f64,
 }
 
 /// The queries on one node that have yet to begin their answers.
@@ -169,6 +171,8 @@ impl Shedder {
         if is_answered {
             self.recent.answered += 1.0;
             self.recent.answered_work[usize::from(demand.cost.0)] += demand.cost.work();
+        } else {
+            self.recent.abandoned += 1.0;
         }
     }
 
@@ -177,6 +181,11 @@ impl Shedder {
         if self.last_displaced.replace(now).is_none_or(|last| now - last > EXCUSE) {
             self.excuse(now + EXCUSE);
         }
+    }
+
+    /// Notes that scans have kept the processors busy for this `time`. If no query ended in it, that was no stall.
+    pub fn note_work(&mut self, time: Duration) {
+        self.waiting_since = (self.waiting_since + time).min(self.now);
     }
 
     /// Whether [`Self::tick`] is needed, some tens of times a second.
@@ -222,8 +231,12 @@ impl Shedder {
     }
 
     fn has_place_for(&self, Demand { user, cost, .. }: Demand) -> bool {
-        // A slight overload ends as it began. If all had as few places as a great one, they would keep themselves going.
-        let places = self.places(BEHIND * (1.0 - self.refused_share())) as usize;
+        let (Recent { answered, refused, .. }, typical) = (&self.recent, self.typical_cost());
+        // Queries come in bursts, which must not cost a middling one its place while the dearest have theirs.
+        let room = (2.5 - f64::from(cost.0.saturating_sub(typical.0)) / 2.0).max(1.0);
+        // A slight overload ends as it began. With as few places as a great one, it would keep itself going.
+        let ease = (answered / (answered + refused).max(1.0)).powi(3);
+        let places = self.places(BEHIND * room * ease) as usize;
         let ahead: usize = self.by_cost[..=usize::from(cost.0)].iter().sum();
         let own = self.by_user.get(&user).copied().unwrap_or(0);
         let users = self.by_user.len() + usize::from(own == 0);
@@ -232,7 +245,7 @@ impl Shedder {
             .is_none_or(|last| self.now.saturating_duration_since(last) > PATIENT.1);
         ahead < if is_patient { places.max(PATIENT.0) } else { places }
             || own < places.div_ceil(users)
-            || cost < self.typical_cost()
+            || cost < typical
     }
 
     /// The cost up to which half of the work goes, of the queries that have just been answered.
@@ -249,7 +262,10 @@ impl Shedder {
     fn admits(&mut self, demand: Demand) -> bool {
         let is_full = self.overloaded_since.is_some() && self.was_busy_within(SLOW / 4);
         let admits = !is_full || self.has_place_for(demand);
-        self.recent.refused_work += if admits { 0.0 } else { demand.cost.work() };
+        if !admits {
+            self.recent.refused += 1.0;
+            self.recent.refused_work += demand.cost.work();
+        }
         admits
     }
 
@@ -268,11 +284,6 @@ impl Shedder {
             _ => _ = self.by_user.remove(&user),
         }
         Some(query)
-    }
-
-    fn refused_share(&self) -> f64 {
-        let Recent { answered_work, refused_work, .. } = &self.recent;
-        refused_work / (refused_work + answered_work.iter().sum::<f64>()).max(f64::MIN_POSITIVE)
     }
 
     fn is_stalled(&self) -> bool {
@@ -295,12 +306,16 @@ impl Shedder {
         let elapsed = now.saturating_duration_since(self.now);
         self.now += elapsed;
         let kept = (-elapsed.div_duration_f64(SLOW)).exp();
-        let Recent { answered, answered_work, refused_work } = &mut self.recent;
-        answered_work.iter_mut().chain([answered, refused_work]).for_each(|sum| *sum *= kept);
+        let Recent { answered, answered_work, refused, refused_work, abandoned } = &mut self.recent;
+        answered_work
+            .iter_mut()
+            .chain([answered, refused, refused_work, abandoned])
+            .for_each(|sum| *sum *= kept);
 
         let may_refuse = self.was_busy_within(2 * SLOW) && now >= self.excused_until;
         if let Some(since) = self.overloaded_since {
-            let is_calm = self.refused_share() < CALM_SHARE;
+            let is_calm = self.recent.refused_work
+                < CALM_SHARE * self.recent.answered_work.iter().sum::<f64>();
             if !may_refuse || is_calm && now.saturating_duration_since(since) > SLOW {
                 (self.overloaded_since, self.arrears) = (None, BURST / 2);
             }
@@ -311,7 +326,13 @@ impl Shedder {
             true if excess > 0.0 => self.arrears + elapsed.mul_f64(excess.min(2.0)),
             _ => self.arrears.saturating_sub(elapsed),
         };
-        self.overloaded_since = (self.arrears > BURST).then_some(now);
+        // Nothing excuses the waits once clients are giving up.
+        let is_deserted = self.recent.abandoned > FEWEST_PLACES.max(self.recent.answered / 4.0);
+        if self.arrears > BURST || is_deserted && excess > 0.0 && self.was_busy_within(SLOW) {
+            (self.overloaded_since, self.excused_until) = (Some(now), now);
+            // It begins as a great one, since the clients have a backlog.
+            self.recent.refused = self.recent.answered;
+        }
     }
 }
 

@@ -68,9 +68,12 @@ impl Shedding {
             let began = Instant::now();
             tokio::time::sleep(TICK).await;
             // Partitions are spread evenly, so this node's load stands for that of the others.
-            let is_busy =
-                began.elapsed() > TICK + LATE || self.dispatcher.is_saturated(Class::Panel);
+            let is_saturated = self.dispatcher.is_saturated(Class::Panel);
+            let is_busy = is_saturated || began.elapsed() > TICK + LATE;
             let State { shedder, refusals, is_ticking } = &mut *self.state.lock();
+            if is_saturated {
+                shedder.note_work(TICK);
+            }
             let refused = shedder.tick(is_busy, Instant::now());
             refused.iter().filter_map(|id| refusals.get(id)).for_each(CancellationToken::cancel);
             *is_ticking = shedder.needs_ticks();

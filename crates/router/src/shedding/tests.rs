@@ -52,6 +52,9 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
         let is_busy =
             queue.load().is_saturated(Class::Panel) || queue.ready(Tier::Small) > 8 * THREADS;
         let is_due = ms % 25 == 0 && shedder.needs_ticks();
+        if is_due && is_busy && !stall.contains(&ms) {
+            shedder.note_work(MS * 25);
+        }
         let refused = if is_due { shedder.tick(is_busy, now) } else { Vec::new() };
         for (at, request, _) in refused.iter().filter_map(|id| open.remove(id)) {
             queue.leave(request);
@@ -215,6 +218,12 @@ fn a_statement_is_expected_to_cost_what_its_cheapest_recent_run_did() {
     assert!(after(&[dear, dear]) < cheap);
     assert_eq!(after(&[dear; 20]), dear);
     assert_eq!(dear.expected_after(cheap), cheap);
+}
+
+#[test]
+fn a_pool_that_is_full_of_dear_panels_is_not_taken_for_a_stall() {
+    let queries = run(&[(query(2), 10, ALWAYS), (query(900), 10, ALWAYS)], 0..0);
+    assert!(share(&queries, 2, 6_000..59_000, true, 100) > 0.99);
 }
 
 #[test]
