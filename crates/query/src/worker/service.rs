@@ -170,9 +170,9 @@ impl NodeService {
             Question::Apart(routes, tags) => {
                 one(self.dispatcher.clone().apart(&served.routes(&routes)?, tags).await)
             }
-            Question::Groups(route, grouping) => {
+            Question::Groups(route, grouping, best) => {
                 let groups =
-                    self.dispatcher.clone().groups(&*served.route(route)?, &grouping).await?;
+                    self.dispatcher.clone().groups(&*served.route(route)?, &grouping, best).await?;
                 one(groups.map(|groups| encode_batch(&groups.batch)).transpose()?)
             }
             Question::SystemColumns(table) => one(served

@@ -70,7 +70,7 @@ impl Dispatcher {
 }
 
 /// Whether it is certain that no `wanted` value of a tag is in two of the partitions.
-async fn do_not_meet(
+pub(super) async fn do_not_meet(
     listings: &[Option<Arc<Listing>>],
     tag: usize,
     wanted: Option<&TagSet>,
