@@ -87,12 +87,14 @@ fn main() {
             gaps.iter().for_each(|&(lane, row)| places.leave_out_one(lane, row));
             isa.present(&mut places, 0..ROWS, 0, &mut masks);
         });
-        time("decode", &mut || assert!(isa.decode(&sequences, &places, 0..ROWS, &mut rows)));
+        time("decode", &mut || {
+            assert!(isa.decode(&sequences, &places, 0..ROWS, &mut rows).is_some())
+        });
         let (order, mut computed) = (Order::new(true), rows.clone());
         let range = [[trefoil_exact::rank(45.0), i64::MAX]];
         time("keep_within", &mut || isa.keep_within(order, &range, &rows, &mut masks));
         time("compute", &mut || isa.compute(&fahrenheit, &rows, &mut computed));
-        let portions = Portions { masks: &masks, bands: &bands, longest: BUCKET };
+        let portions = Portions { masks: &masks, bands: &bands, longest: BUCKET, magnitudes: None };
         time("count", &mut || isa.count(portions, &mut counts));
         time("greatest", &mut || isa.greatest_number(0, &computed, portions, &mut keys));
         let sums = [("sum", false), ("sum_squares", true)].map(|(name, are_squares)| {

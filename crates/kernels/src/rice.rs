@@ -287,7 +287,7 @@ pub struct Unpacker<'a> {
     /// The residuals of the sequences so far.
     pub(crate) residuals: usize,
     /// The next exception's position among the residuals, and the bytes that follow that.
-    exception: usize,
+    pub(crate) exception: usize,
     exceptions: Cursor<'a>,
 }
 

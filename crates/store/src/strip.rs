@@ -7,7 +7,7 @@
 //! Strips of few rows cost more to set up than to add. So series that a question does not tell apart may make a *stack*:
 //! the first rows of several strips, then their second rows, and so on, under the series of any one of them.
 
-use trefoil_kernels::lanes::{Row, lanes_in};
+use trefoil_kernels::lanes::{Magnitudes, Row, lanes_in};
 use trefoil_model::{ColumnType, Result, TimeRange};
 
 use crate::value_column::ValueColumn;
@@ -44,6 +44,8 @@ pub struct Numbers {
     pub nulls: Vec<u16>,
     /// Whether all are known to be zero, or doubles between 10^-9 and 2^52 in magnitude, and none is -0.
     pub are_decimals: bool,
+    /// Closer bounds than those, if any are known.
+    pub magnitudes: Option<Magnitudes>,
 }
 
 impl Strip {
@@ -52,7 +54,7 @@ impl Strip {
         let mut old = std::mem::take(&mut self.columns).into_iter();
         self.columns.extend(like.iter().map(|&ValueColumn { value, ty, .. }| {
             let rows = old.next().map_or_else(Vec::new, |it| it.rows);
-            Numbers { value, ty, rows, nulls: Vec::new(), are_decimals: false }
+            Numbers { value, ty, rows, nulls: Vec::new(), are_decimals: false, magnitudes: None }
         }));
     }
 
@@ -82,7 +84,7 @@ impl Numbers {
             self.rows.resize(rows, Row::default());
         }
         self.nulls.clear();
-        self.are_decimals = false;
+        (self.are_decimals, self.magnitudes) = (false, None);
     }
 
     /// Marks some lanes of a row as null, in a strip of so many rows.

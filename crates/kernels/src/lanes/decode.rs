@@ -12,6 +12,7 @@ use trefoil_model::ColumnType;
 use super::heads::Heads;
 use super::places::{Bits, Places};
 use super::simd::Simd;
+use super::sums::Magnitudes;
 use super::unpack::Residuals;
 use super::{LANES, Row, lanes_in};
 use crate::rice::{Predictor, Unpacker};
@@ -45,6 +46,8 @@ pub struct Sequences {
     starts: [i32; LANES],
     firsts: Row,
     predictors: [i32; LANES],
+    /// Whether any residual may be other than zero.
+    is_any_changing: bool,
     /// Positions on the ladder of a type, plus one.
     scales: [u32; LANES],
     ty: Option<ColumnType>,
@@ -60,7 +63,7 @@ impl Sequences {
     /// Starts again, and keeps the memory.
     #[inline]
     pub fn clear(&mut self) {
-        (self.lanes, self.residuals.len) = (0, 0);
+        (self.lanes, self.residuals.len, self.is_any_changing) = (0, 0, false);
     }
 
     /// A lane mostly has the scale that it had before.
@@ -155,7 +158,7 @@ fn take<S: Simd>(
     into.residuals.reserve(values);
 
     let (all, highs) = (&mut into.residuals.all[..], &into.residuals.highs[found..]);
-    let (mut len, mut refused) = (into.residuals.len, 0u16);
+    let (mut len, mut refused, exception) = (into.residuals.len, 0u16, pack.exception);
     for (lane, take) in (first_lane..LANES).zip(takes) {
         let start = heads.start(take.sequence as usize, take.count as usize)?;
         (into.starts[lane], into.firsts.0[lane]) = (len as i32, start.first as u64);
@@ -169,6 +172,7 @@ fn take<S: Simd>(
         }
         len += take.count as usize;
     }
+    into.is_any_changing |= end > first || pack.exception != exception;
     into.lanes |= u16::MAX >> (LANES - takes.len()) << first_lane & !refused;
     into.residuals.len = len;
     Some(refused)
@@ -178,8 +182,8 @@ kernel!(
     /// Fills `out` with these `rows` of some sequences: doubles for floats, and otherwise integers. Up to the
     /// end of those rows, a lane has no more `places` than values. Where it has no value, `out` has anything.
     ///
-    /// It says whether all are known to be decimals: zero, or between 10^-9 and 2^52 in magnitude, and not -0.
-    pub fn decode(of: &Sequences, places: &Places, rows: Range<usize>, out: &mut [Row]) -> bool = decode
+    /// If all are known to be decimals, of which none is -0, it gives bounds on those that are not zero.
+    pub fn decode(of: &Sequences, places: &Places, rows: Range<usize>, out: &mut [Row]) -> Option<Magnitudes> = decode
 );
 
 #[inline(always)]
@@ -189,23 +193,49 @@ fn decode<S: Simd>(
     places: &Places,
     rows: Range<usize>,
     out: &mut [Row],
-) -> bool {
-    if of.lanes == 0 {
-        return false;
-    }
-    let (bits, are_decimals) = (places.up_to(rows.end), (of.plain | of.singles) & of.lanes == 0);
-    let far = match (are_decimals, of.rounded & of.lanes) {
-        (true, 0) => decode_near::<S, false, false>(simd, of, bits, rows.clone(), out),
-        (true, _) => decode_near::<S, true, false>(simd, of, bits, rows.clone(), out),
-        (false, _) => decode_near::<S, true, true>(simd, of, bits, rows.clone(), out),
+) -> Option<Magnitudes> {
+    (of.lanes != 0 && !rows.is_empty()).then_some(())?;
+    // Machines' states hardly ever change, and then one row stands for all.
+    let (bits, own) = match of.is_any_changing {
+        true => (places.up_to(rows.end), rows.clone()),
+        false => (&[[1; LANES]][..], 0..1),
     };
+    let are_decimals = (of.plain | of.singles) & of.lanes == 0;
+    let reaches = match (are_decimals, of.rounded & of.lanes) {
+        (true, 0) => decode_near::<S, false, false>(simd, of, bits, own, out),
+        (true, _) => decode_near::<S, true, false>(simd, of, bits, own, out),
+        (false, _) => decode_near::<S, true, true>(simd, of, bits, own, out),
+    };
+    if !of.is_any_changing {
+        let first = simd.load(&out[0]);
+        for row in &mut out[1..rows.len()] {
+            *row = simd.store(first);
+        }
+    }
+    let far = simd.negative32(simd.minus32(simd.splat32(MAX_DISTANCE - 1), reaches)) & of.lanes;
     for lane in lanes_in(far) {
         of.decode_far(lane, places, rows.clone(), out);
     }
-    are_decimals && far == 0
+    if !are_decimals || far != 0 {
+        return None;
+    }
+    let (mut firsts, zero) = (Row::default(), simd.splat(0));
+    for (own, &first) in firsts.0.iter_mut().zip(&of.firsts.0) {
+        *own = ((first as i64 as f64).abs() + 1.0).to_bits();
+    }
+    let wholes = simd.add(simd.load(&firsts), simd.doubles(reaches));
+    let most =
+        simd.greatest(simd.select(of.lanes, simd.mul(wholes, simd.load(&of.powers[1])), zero));
+    let power = simd.greatest(simd.select(of.lanes, simd.load(&of.powers[0]), zero));
+    // Rounding, to a float at worst, moves a decimal by far less than this.
+    const SLACK: f64 = 1.001;
+    Some(Magnitudes {
+        least: 1.0 / (SLACK * f64::from_bits(power as u64)),
+        most: SLACK * f64::from_bits(most as u64),
+    })
 }
 
-/// Gives the lanes whose values stray too far for it. Any lane may have been `ROUNDED`, or have `OTHERS` than decimals.
+/// Gives about the greatest distance in each lane, which is no use if that is too great. Any lane may have been `ROUNDED`, or have `OTHERS` than decimals.
 #[inline(always)]
 fn decode_near<S: Simd, const ROUNDED: bool, const OTHERS: bool>(
     simd: S,
@@ -213,7 +243,7 @@ fn decode_near<S: Simd, const ROUNDED: bool, const OTHERS: bool>(
     places: &[Bits],
     rows: Range<usize>,
     out: &mut [Row],
-) -> u16 {
+) -> S::Narrow {
     let (zero, residuals) = (simd.splat32(0), &of.residuals.all[..]);
     let (mut used, mut whole_firsts, mut single_firsts) = ([0; LANES], Row::default(), [0; LANES]);
     for lane in 0..LANES {
@@ -264,8 +294,7 @@ fn decode_near<S: Simd, const ROUNDED: bool, const OTHERS: bool>(
             *out = simd.store(numbers);
         }
     }
-    let beyond = simd.minus32(simd.splat32(2 * MAX_DISTANCE - 1), predictors.seen);
-    simd.negative32(simd.or32(predictors.seen, beyond)) & of.lanes
+    simd.max32(predictors.most, simd.xor32(predictors.least, simd.splat32(-1)))
 }
 
 /// How many of its 16 low bits each lane has set. The others are not.
@@ -284,10 +313,11 @@ struct Predictors<S: Simd> {
     mean: S::Narrow,
     linear: S::Narrow,
     moves: S::Narrow,
-    /// The last value, the one before it less the last, and all the bits that any last value has had.
+    /// The last value, the one before it less the last, and the extremes so far.
     last: S::Narrow,
     fall: S::Narrow,
-    seen: S::Narrow,
+    least: S::Narrow,
+    most: S::Narrow,
 }
 
 impl<S: Simd> Predictors<S> {
@@ -300,7 +330,15 @@ impl<S: Simd> Predictors<S> {
             all[2][lane] = -i32::from(own != Predictor::Centre as i32);
         }
         let (mean, linear) = (simd.load32(&all[0]), simd.load32(&all[1]));
-        Self { mean, linear, moves: simd.load32(&all[2]), last: zero, fall: zero, seen: zero }
+        Self {
+            mean,
+            linear,
+            moves: simd.load32(&all[2]),
+            last: zero,
+            fall: zero,
+            least: zero,
+            most: zero,
+        }
     }
 
     /// The values of the next row, in the lanes that have the lowest of some `bits`, which it takes away.
@@ -312,7 +350,7 @@ impl<S: Simd> Predictors<S> {
         let values = simd.minus32(self.last, fall);
         self.fall = simd.select_odd32(*bits, fall, self.fall);
         self.last = simd.select_odd32(simd.and32(*bits, self.moves), values, self.last);
-        self.seen = simd.or32(self.seen, simd.plus32(self.last, simd.splat32(MAX_DISTANCE)));
+        (self.least, self.most) = (simd.min32(self.least, values), simd.max32(self.most, values));
         *bits = simd.right32(*bits, one);
         values
     }

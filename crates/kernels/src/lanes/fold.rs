@@ -8,7 +8,7 @@ use std::ops::Range;
 use trefoil_exact::{rank, unrank};
 
 use super::simd::Simd;
-use super::{LANES, Row};
+use super::{LANES, Magnitudes, Row};
 
 /// A sum of integers is that of their lower 32 bits, and that of the rest.
 pub const INTEGER_PARTS: usize = 2;
@@ -43,6 +43,8 @@ pub struct Portions<'a> {
     pub bands: &'a [Band],
     /// No band has more rows.
     pub longest: usize,
+    /// Those of the values, if they are known.
+    pub magnitudes: Option<Magnitudes>,
 }
 
 /// How numbers become the integers by which they are compared.

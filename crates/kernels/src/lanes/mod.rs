@@ -62,7 +62,7 @@ pub use fold::{Band, INTEGER_PARTS, Order, Portions, Reduction};
 pub use heads::Heads;
 pub use places::Places;
 pub use stretch::Stretch;
-pub use sums::{SQUARE_PARTS, SUM_PARTS, Sums};
+pub use sums::{Magnitudes, SQUARE_PARTS, SUM_PARTS, Sums};
 pub use trefoil_exact::Step;
 pub(crate) use unpack::read_start;
 pub use unpack::{Small, SmallIntegers};

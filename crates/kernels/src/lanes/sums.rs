@@ -16,6 +16,14 @@ const RANGE: f64 = 1e90;
 /// The grids to try: for values so many times larger than those at hand, and so many times more rows.
 const MARGINS: [(f64, usize); 2] = [(4.0, 16), (1.0, 1)];
 
+/// Bounds on the magnitudes of some doubles, which are all finite, but for zeros.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Magnitudes {
+    pub least: f64,
+    pub most: f64,
+}
+
 /// Totals to which any number of calls may add, as long as their bands correspond.
 #[derive(Default)]
 pub struct Sums {
@@ -36,11 +44,20 @@ impl Sums {
         (self.are_of_squares, self.most_rows) = (are_of_squares, 0);
     }
 
+    /// Whether its grids take any doubles of these magnitudes exactly.
+    #[inline]
+    fn suits(&self, Magnitudes { least, most }: Magnitudes) -> bool {
+        most < self.ceiling && self.constants::<SUM_PARTS>()[SUM_PARTS - 1] <= least
+    }
+
     /// Adds some portions and says so, unless its grids do not suit them.
     #[inline]
     pub fn add(&mut self, isa: Isa, rows: &[Row], portions: Portions) -> bool {
         let is_added = self.rows + portions.longest <= self.most_rows
             && match self.are_of_squares {
+                false if portions.magnitudes.is_some_and(|it| self.suits(it)) => {
+                    isa.sum_surely(self, rows, portions)
+                }
                 false => isa.sum(self, rows, portions),
                 true => isa.sum_squares(self, rows, portions),
             };
@@ -106,12 +123,13 @@ fn largest<S: Simd>(simd: S, rows: &[Row], masks: &[u16]) -> u64 {
     simd.greatest(largest) as u64
 }
 
-kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS>);
-kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS>);
+kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, false>);
+kernel!(fn sum_surely(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, true>);
+kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false>);
 
-/// Works out the next totals, and says whether they are exact.
+/// Works out the next totals, and says whether they are exact. If that `IS_SURE`, half of the work is compiled away.
 #[inline(always)]
-fn sum<S: Simd, const PARTS: usize>(
+fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool>(
     simd: S,
     sums: &mut Sums,
     rows: &[Row],
@@ -148,8 +166,9 @@ fn sum<S: Simd, const PARTS: usize>(
         }
     }
     // A NaN is not the largest, but it is left over.
-    simd.above(simd.and(left, magnitude), zero) == 0
-        && simd.above(simd.splat(sums.ceiling.to_bits()), largest) == u16::MAX
+    IS_SURE
+        || simd.above(simd.and(left, magnitude), zero) == 0
+            && simd.above(simd.splat(sums.ceiling.to_bits()), largest) == u16::MAX
 }
 
 /// Adds as much of each term to each total in turn as its grid takes, and gives what is left.

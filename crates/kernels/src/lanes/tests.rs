@@ -38,11 +38,16 @@ fn lanes_have_the_numbers_that_were_packed() {
         let (ty, len) =
             (*[Float64, Float32, Int64].choose(rng).unwrap(), rng.random_range(1..350usize));
         let (mut packer, mut bytes, mut runs) = (Packer::default(), Vec::new(), Vec::new());
+        let are_steady = rng.random_bool(0.2);
         for _ in 0..rng.random_range(1..=LANES) {
             let share = *[1.0, 0.95, 0.3].choose(rng).unwrap();
             let sure = rng.random_range(0..len);
             let rows = Vec::from_iter((0..len).filter(|&it| it == sure || rng.random_bool(share)));
-            let integers = sequence(rng, rows.len());
+            let mut integers = sequence(rng, rows.len());
+            if are_steady {
+                let (first, changed) = (integers[0], usize::from(rng.random_bool(0.05)));
+                integers[..rows.len() - changed].fill(first);
+            }
             packer.push(&integers);
             runs.push((
                 rows,
@@ -93,13 +98,14 @@ fn lanes_have_the_numbers_that_were_packed() {
             let first = first.clamp(rows.start, rows.end);
             let (mut out, mut present) = (vec![Row::default(); rows.end - first], Vec::new());
             isa.present(&mut places, rows.clone(), first, &mut present);
-            let are_decimals = isa.decode(&sequences, &places, first..rows.end, &mut out);
+            let magnitudes = isa.decode(&sequences, &places, first..rows.end, &mut out);
             assert_eq!(present, masks[first..rows.end], "{isa:?}");
             for (row, lane, number) in expected.into_iter().filter(|it| it.0 >= first) {
                 assert_eq!(out[row - first].0[lane], number, "{isa:?}, row {row}, lane {lane}");
-                let is_decimal =
-                    number == 0 || (1e-9..5e15).contains(&f64::from_bits(number).abs());
-                assert!(is_decimal || !are_decimals);
+                let size = f64::from_bits(number).abs();
+                assert!(
+                    number == 0 || magnitudes.is_none_or(|it| (it.least..=it.most).contains(&size))
+                );
                 decoded += 1;
             }
             places.clear(rows);
@@ -209,7 +215,16 @@ fn totals_of_several_calls_are_those_of_each_value_in_turn() {
             let mut sums = [(); 2].map(|()| (Sums::default(), vec![Sum::default(); cells]));
             sums[1].0.reset(true);
             for strip @ (rows, masks, is_odd) in &strips {
-                let portions = Portions { masks, bands: &bands, longest };
+                let sizes = rows
+                    .iter()
+                    .flat_map(|it| it.0)
+                    .map(|it| f64::from_bits(it).abs())
+                    .filter(|&it| it > 0.0);
+                let (least, most) =
+                    sizes.fold((1.0, 1.0), |(least, most), it| (it.min(least), it.max(most)));
+                let magnitudes =
+                    (!is_odd && masks.first() < masks.last()).then_some(Magnitudes { least, most });
+                let portions = Portions { masks, bands: &bands, longest, magnitudes };
                 isa.count(portions, &mut counts);
                 isa.greatest(Order::new(true), !0, rows, portions, &mut least);
                 isa.greatest(Order::new(false), 0, rows, portions, &mut integers);
@@ -266,7 +281,7 @@ fn plain_numbers_have_the_same_extremes_by_either_kernel() {
         let ranges = [[i64::MIN, rank(-0.0) - 1], [rank(0.0), rank(f64::INFINITY)]];
         Isa::chosen().keep_within(Order::new(true), &ranges, &rows, &mut masks);
         let bands = [0, 1, len].map(|end| Band { rows: 0..end.min(len) as u32, lanes: 0x7fff });
-        let portions = Portions { masks: &masks, bands: &bands, longest: len };
+        let portions = Portions { masks: &masks, bands: &bands, longest: len, magnitudes: None };
         for isa in Isa::all() {
             let [mut quick, mut general] = Default::default();
             isa.greatest_number(flip, &rows, portions, &mut quick);

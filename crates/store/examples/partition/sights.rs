@@ -89,7 +89,7 @@ fn panels() -> Vec<(&'static str, Grouping)> {
         measures: functions.iter().map(|&it| Measure::of(it, value)).collect(),
         ..Grouping::default()
     };
-    let by = |tag, rest| Grouping { tags: [position(tag), position("sensor")].into(), ..rest };
+    let by = |tag, rest| Grouping { tags: [position(tag)].into(), ..rest };
     let above = ValueSet { column: value, keys: [[rank(20.0), i64::MAX]].into() };
     let condition = Condition { on_values: [above].into(), ..Condition::default() };
     vec![

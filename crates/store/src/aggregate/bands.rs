@@ -113,7 +113,7 @@ impl Bands {
     /// How kernels are to divide the readings that `masks` has.
     #[inline]
     pub fn portions<'a>(&'a self, masks: &'a [u16]) -> Portions<'a> {
-        Portions { masks, bands: &self.cuts.bands, longest: self.cuts.longest }
+        Portions { masks, bands: &self.cuts.bands, longest: self.cuts.longest, magnitudes: None }
     }
 
     /// Gives `visit` cells, each with some of a kernel's totals, which have so many parts. It spoils those.

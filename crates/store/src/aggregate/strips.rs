@@ -296,11 +296,12 @@ impl StripAdder {
                 continue;
             }
             let (mut rows, mut nulls, mut ty) = (&[][..], &[][..], ColumnType::Timestamp);
-            let mut are_ordered = false;
+            let (mut are_ordered, mut portions) = (false, bands.portions(passing));
             if let Input::Value(at, arithmetic) = input {
                 let numbers = &strip.columns[*at];
                 (rows, nulls, ty) = (&numbers.rows[..len], &numbers.nulls, numbers.ty);
                 are_ordered = numbers.are_decimals && !arithmetic.may_negate_zero();
+                portions.magnitudes = numbers.magnitudes.filter(|_| arithmetic.is_empty());
                 if !arithmetic.is_empty() {
                     if !(nulls.is_empty() && (numbers.are_decimals || isa.are_usual(rows, passing)))
                     {
@@ -312,7 +313,6 @@ impl StripAdder {
                     rows = &computed[..len];
                 }
             }
-            let mut portions = bands.portions(passing);
             if !nulls.is_empty() {
                 not_null.clear();
                 not_null.extend(passing.iter().zip(nulls).map(|(mask, nulls)| mask & !nulls));

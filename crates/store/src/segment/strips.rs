@@ -366,9 +366,10 @@ impl Strips {
 
         for (numbers, gathered) in strip.columns.iter_mut().zip(&mut *columns) {
             numbers.reset(len);
-            let are_decimals =
+            let magnitudes =
                 isa.decode(&gathered.sequences, places, first..rows.end, &mut numbers.rows);
-            numbers.are_decimals = are_decimals && gathered.others == 0;
+            numbers.magnitudes = magnitudes.filter(|_| gathered.others == 0);
+            numbers.are_decimals = numbers.magnitudes.is_some();
             if numbers.value >= of.data.index.values {
                 numbers.nulls.resize(len, u16::MAX);
             }
