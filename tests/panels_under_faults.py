@@ -66,6 +66,7 @@ def sql_of(panel, stamp="trefoil_snapshot()"):
         "buckets": (f"floor(extract(epoch from time) / {panel.width}) * {panel.width}", totals),
         "turbines": ("turbine", totals),
         "latest": ("turbine", "last(value, time)"),
+        "counters": ("turbine", "delta(counter_agg(time, value)), num_resets(counter_agg(time, value))"),
         "formulas": (f"floor(extract(epoch from time) / {panel.width}) * {panel.width}", FORMULAS),
         "alarms": ("substr(turbine, 2)::int % 4", FORMULAS if panel.width == 10 else totals),
         "histogram": ("floor(value / 250)", totals),
@@ -89,6 +90,11 @@ def expected(panel, values):
         flat, starts = window.ravel(), starts * window[0].size
         folds = (fold.reduceat(flat, starts) for fold in (np.add, np.minimum, np.maximum))
         return dict(zip(keys.tolist(), zip(np.diff([*starts, len(flat)]), *folds)))
+    if panel.kind == "counters":
+        least = window.min(axis=2)
+        falls = least[1:] < least[:-1]
+        results = zip(least[-1] - least[0] + (least[:-1] * falls).sum(axis=0), falls.sum(axis=0))
+        return {f"t{panel.turbine or i}": result for i, result in enumerate(results)}
     totals = lambda v: (v[-1].max(),) if panel.kind == "latest" else (v.size, v.sum(), v.min(), v.max())
     return {f"t{panel.turbine or i}": totals(window[:, i]) for i in range(window.shape[1])}
 
@@ -390,10 +396,12 @@ def play(run, seed, meanwhile):
     any_of = lambda count: own.choice([None, own.randrange(count)])
     shapes = [(kind, width, any_of(SENSORS), any_of(TURBINES), any_of(SITES)) for kind in GENERAL for width in (10, 60)]
     general = [(kind, length, *rest) for kind, *rest in shapes for length in (own.choice([70, 600]), 3600)]
-    with ThreadPoolExecutor(SITES + 6) as pool, ThreadPoolExecutor(3) as more:
+    with ThreadPoolExecutor(SITES + 6) as pool, ThreadPoolExecutor(4) as more:
         clients = [pool.submit(site.keep_writing) for site in sites]
         clients += [pool.submit(keep_refreshing, run, sites, dashboards, fork()) for _ in range(6)]
         clients += [more.submit(keep_refreshing, run, sites, general, random.Random(own.random())) for _ in range(3)]
+        counters = [("counters", *rest) for _, *rest in general]
+        clients.append(more.submit(keep_refreshing, run, sites, counters, random.Random(own.random())))
         try:
             meanwhile(fork())
         finally:

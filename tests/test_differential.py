@@ -71,6 +71,15 @@ def test_refreshed_aggregates_of_aggregates_give_the_oracles_answer(unstarted):
     assert outcome.counts["queries that return rows"] > 0.6 * outcome.counts["panels"]
 
 
+def test_refreshed_steps_newest_rows_and_rankings_are_those_of_a_plain_scan(unstarted):
+    cluster, outcome = trial.start(unstarted()), trial.Outcome()
+    for seed in range(1, 3):
+        outcome.add(panels.OrderedPanelTrial([node.url for node in cluster.nodes], seed).run())
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+    assert outcome.counts["queries that return rows"] > 0.5 * outcome.counts["panels"]
+
+
 @pytest.mark.parametrize("seed", range(1, 3))
 def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, seed):
     cluster = trial.start(unstarted())

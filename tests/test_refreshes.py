@@ -77,13 +77,16 @@ def test_the_store_is_left_the_steps_and_the_node_all_the_rest(shared_cluster):
 
 
 def test_a_refresh_sees_late_rows_corrections_and_a_turbine_that_is_in_two_places(shared_cluster):
-    def check(first):
-        for panel in PANELS:
+    def check(first, is_in_order=True):
+        for panel, call in PANELS.items():
             query = sql(panel, "changing", first)
             # A query that runs in stages leaves nothing to the store.
             expected = shared_cluster.sql(query, distribute="on")
             for settings in [{}, {"layout": "by_region"}]:
                 assert shared_cluster.node(1).sql(query, **settings) == expected, (query, settings)
+            # A model's turbines are in several shards.
+            if call and is_in_order and "model" not in panel:
+                assert any("Totals:" in line for line, in shared_cluster.node(1).sql(f"EXPLAIN ANALYZE {query}")), query
 
     shared_cluster.sql(readings.create("changing"))
     readings.copy(shared_cluster, states(SECONDS[:-30]), "changing")
@@ -101,4 +104,4 @@ def test_a_refresh_sees_late_rows_corrections_and_a_turbine_that_is_in_two_place
         readings.row(SECONDS[-20 - site] + 1, turbine=5, value=site)._replace(site=f"s{site:03}") for site in range(12)
     ]
     readings.copy(shared_cluster, elsewhere, "changing")
-    check(SECONDS[35])
+    check(SECONDS[35], is_in_order=False)

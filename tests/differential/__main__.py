@@ -37,6 +37,7 @@ def main():
         panels.PanelTrial: panels.QUERIES_IN_A_TRIAL,
         panels.GeneralPanelTrial: panels.QUERIES_IN_A_TRIAL,
         panels.NestedPanelTrial: panels.QUERIES_IN_A_TRIAL,
+        panels.OrderedPanelTrial: panels.QUERIES_IN_A_TRIAL,
         aggregates.AggregateTrial: aggregates.AggregateTrial.QUERIES,
         trial.Trial: trial.QUERIES_IN_A_TRIAL,
         beside.StructureTrial: beside.StructureTrial.QUERIES,
@@ -44,7 +45,7 @@ def main():
         rules.RuleTrial: rules.RuleTrial.QUERIES,
         expressions.ExpressionTrial: expressions.ExpressionTrial.QUERIES,
     }
-    only = [panels.PanelTrial, panels.GeneralPanelTrial, panels.NestedPanelTrial] * options.only_panels
+    only = [panels.PanelTrial, *panels.PanelTrial.__subclasses__()] * options.only_panels
     only += [beside.StructureTrial] * options.only_structures
     only += [rules.RuleTrial] * options.only_rules
     only += [expressions.ExpressionTrial] * options.only_expressions

@@ -228,8 +228,49 @@ class NestedPanel(Panel):
         return f"SELECT {self.outer} FROM ({text}) AS parts{self.outer_keys}"
 
 
+class OrderedPanel(Panel):
+    """One that depends on an order: of the steps from row to row, of the newest rows, or of a ranking."""
+
+    has_oracle = False
+
+    def __init__(self, random, table):
+        super().__init__(random, table)
+        maker, x = _Unchanging(random, table, 0, self.zone), self._number()
+        level = maker.constant(next(Expr(c.name, c.type, c.samples) for c in table.values if c.name == x.sql))
+        tags = [tag.sql for tag in maker.one_of(self.tags, self.tags, maker.some(self.tags, 1, len(self.tags)))]
+        limit = f" LIMIT {maker.one_of(1, 3, 40)}" + " OFFSET 1" * maker.chance(0.2)
+        newest = f" ORDER BY time{maker.one_of(' DESC', ' DESC', '')}{limit}"
+        self.verb, self.shows_now, self.ordered, self.outer = "SELECT", False, False, "{}"
+        match maker.one_of("steps", "steps", "steps", "timeline", "newest", "ranking"):
+            case "steps":
+                over = f"OVER (PARTITION BY {commas(tags)} ORDER BY time)"
+                self.items, self.rest = ["time", *tags, f"{x} AS own", f"lag({x}) {over} AS before"], ""
+                self.items += [f"lag(time) {over} AS since"] * maker.chance(0.3)
+                crossings = [f"own > {level} AND before <= {level}", f"own <= {level} AND (before > {level}) IS NOT FALSE"]
+                changes = ["own <> before", "own < before", "own IS DISTINCT FROM before", "own > before OR own IS NULL"]
+                rows = f"FROM ({{}}) AS steps WHERE {maker.one_of(*crossings * 2, *changes)}"
+                counts = [f"SELECT count(*) {rows}", f"SELECT {tags[0]}, count(*) {rows} GROUP BY 1"]
+                self.outer = maker.one_of(f"SELECT * {rows}", *[f"SELECT * {rows}{newest}"] * 2, *counts)
+            case "timeline":
+                calls = [f"average(time_weight('{maker.one_of('LOCF', 'Linear')}', time, {x}))"]
+                calls += [f"{name}(counter_agg(time, {x}))" for name in ("delta", "num_changes")]
+                self.items, self.rest = [*tags, *calls], f" GROUP BY {commas(tags)}"
+            case "newest":
+                self.items, self.rest = ["time", tags[0], *(c.name for c in maker.some(table.values, 1, 3))], newest
+                self.conditions = [f"{x} {maker.one_of('>', '=', '<=')} {level}"] * maker.chance(0.8)
+            case "ranking":
+                measure = maker.one_of(*[self._measure(maker)] * 3, f"count(DISTINCT {random.choice(self.tags)})")
+                self.items = [*tags, f"{measure} AS m"]
+                self.rest = f" GROUP BY {commas(tags)} ORDER BY m{maker.direction()}, {commas(tags)}{limit}"
+
+    def around(self, text):
+        return self.outer.replace("{}", text)
+
+
 class PanelTrial(Trial):
     make_panel = Panel
+    #: The settings under which a query takes none of the ways that are on trial.
+    plain = (("shortcuts", "off"), ("plan_cache", "off"))
 
     def make_table(self, _sizes):
         return Table(self.random, f"panels_{self.seed}", self.random.choice(SIZES), is_dense=True)
@@ -252,11 +293,11 @@ class PanelTrial(Trial):
     def refresh(self, name, panel, stamp, latest):
         query = panel.query(stamp, latest)
         is_fresh = stamp == self.stamps[-1] and "now()" not in query.sql
-        usual = {"node": panel.node, "timezone": panel.zone, "shortcuts": None, "plan_cache": None}
+        usual = {"node": panel.node, "timezone": panel.zone} | dict.fromkeys(dict(self.plain))
         usual |= {"snapshot": None if is_fresh else stamp, "layout": None}
         layouts = panel.random.sample(LAYOUTS, len(LAYOUTS))
         ways = [usual | {"layout": layout} for layout in [None, *layouts]]
-        ways.append(ways[-1] | {"shortcuts": "off", "plan_cache": "off"})
+        ways.append(ways[-1] | dict(self.plain))
         expected = self.oracle.ask(stamp, panel.zone, query.oracle_sql) if query.oracle else None
         if problem := self.check(query, expected, stamp, ways):
             return self.report(name, panel.zone, query, problem)
@@ -276,3 +317,8 @@ class GeneralPanelTrial(PanelTrial):
 
 class NestedPanelTrial(PanelTrial):
     make_panel = NestedPanel
+
+
+class OrderedPanelTrial(PanelTrial):
+    make_panel = OrderedPanel
+    plain = (*PanelTrial.plain, ("distribute", "on"))

@@ -296,7 +296,7 @@ fn for_each_stretch(wanted: Option<NullBuffer>, len: usize, mut visit: impl FnMu
     }
 }
 
-fn encode<S: Serialize>(states: impl ExactSizeIterator<Item = S>) -> Result<ArrayRef> {
+pub fn encode<S: Serialize>(states: impl ExactSizeIterator<Item = S>) -> Result<ArrayRef> {
     let mut column = LargeBinaryBuilder::with_capacity(states.len(), states.len() * 20);
     for state in states {
         postcard::to_io(&state, &mut column)

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_model::TimeRange;
 
-use super::fold::Fold;
+use super::fold::{Fold, encode};
 
 /// An aggregate of steps, which ignores the order of those.
 pub trait Walk: Debug + Send + Sync + 'static {
@@ -66,10 +66,9 @@ pub struct State<Value, Steps> {
     closes: Option<TimeRange>,
 }
 
-/// A state which, merged into any other, says that the rows added to that one are all that there are in `time`.
-pub fn closing(time: TimeRange) -> Vec<u8> {
-    let state = State::<(), ()> { closes: Some(time), ..State::default() };
-    postcard::to_stdvec(&state).expect("a vector takes any bytes")
+/// For each time a state which, merged into another, says that the rows added to that one are all that it has then.
+pub fn closing(times: &[TimeRange]) -> Result<ArrayRef> {
+    encode(times.iter().map(|&time| State::<(), ()> { closes: Some(time), ..State::default() }))
 }
 
 /// The fold of a walk.

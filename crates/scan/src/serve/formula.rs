@@ -248,12 +248,14 @@ impl Accumulator for Running {
         self.states.merge_batch(&columns, groups, count).map_err(declined)
     }
 
-    fn close(&mut self, time: TimeRange, count: usize) -> Result<()> {
+    fn close(&mut self, times: &[TimeRange]) -> Result<()> {
         if !self.formula.is_walk {
             return Ok(());
         }
-        let states = LargeBinaryArray::new_repeated(trefoil_dialect::closing(time), count);
-        self.merge(states, &Vec::from_iter(0..count), count)
+        let states = trefoil_dialect::closing(times).map_err(declined)?;
+        self.states
+            .merge_batch(&[states], &Vec::from_iter(0..times.len()), times.len())
+            .map_err(declined)
     }
 
     fn states(mut self: Box<Self>) -> Result<LargeBinaryArray> {

@@ -133,9 +133,9 @@ impl Running {
         self.accumulator.bytes() + 4 * (self.groups.len() + self.cells.len())
     }
 
-    /// See [`Accumulator::close`].
-    pub fn close(&mut self, time: TimeRange) -> Result<()> {
-        self.accumulator.close(time, self.cells.len())
+    /// Says that each cell has been given all its rows of some time.
+    pub fn close(&mut self, time_of: impl Fn(usize) -> TimeRange) -> Result<()> {
+        self.accumulator.close(&Vec::from_iter(self.cells.iter().map(|&it| time_of(it as usize))))
     }
 
     /// Gives each cell the state of its rows.

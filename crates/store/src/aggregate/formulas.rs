@@ -114,8 +114,8 @@ pub trait Accumulator: Send {
     /// Adds each of some earlier [`states`](Self::states) to its own of `groups`.
     fn merge(&mut self, states: LargeBinaryArray, groups: &[usize], count: usize) -> Result<()>;
 
-    /// Says that the rows which have been added are all that the replica has of this time.
-    fn close(&mut self, _time: TimeRange, _count: usize) -> Result<()> {
+    /// Says that each group's rows are all that the replica has for it in its own of these times.
+    fn close(&mut self, _times: &[TimeRange]) -> Result<()> {
         Ok(())
     }
 

@@ -186,7 +186,8 @@ impl Adder {
     /// Moves the states of its calls into `partial`.
     pub fn finish(&mut self, partial: &mut Partial) -> Result<()> {
         if let Some(time) = self.whole.take() {
-            self.running.iter_mut().flatten().try_for_each(|it| it.close(time))?;
+            let time_of = |cell| partial.intervals[partial.describe(cell).0].intersect(time);
+            self.running.iter_mut().flatten().try_for_each(|it| it.close(time_of))?;
         }
         for (running, column) in self.running.iter_mut().zip(&mut partial.sheet.columns) {
             if let (Some(running), Column::Calls(_, states)) = (running.take(), column) {
