@@ -96,5 +96,4 @@ kernels are two fifths of its profile. Placing runs and cutting bands take a fif
 
 ## Not tried
 
-Decoding keys only as far as the last wanted run; comparing doubles directly where a block has no NaN; integer sums in vectors; sketches kept as they are in cells, where they now are bytes that
-are copied several times on their way.
+Decoding keys only as far as the last wanted run, and sketches kept as they are in cells. [What came next](first-sights.md) has the rest.

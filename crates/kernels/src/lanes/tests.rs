@@ -220,10 +220,11 @@ fn totals_of_several_calls_are_those_of_each_value_in_turn() {
                     .flat_map(|it| it.0)
                     .map(|it| f64::from_bits(it).abs())
                     .filter(|&it| it > 0.0);
-                let (least, most) =
-                    sizes.fold((1.0, 1.0), |(least, most), it| (it.min(least), it.max(most)));
-                let magnitudes =
-                    (!is_odd && masks.first() < masks.last()).then_some(Magnitudes { least, most });
+                let known = Magnitudes {
+                    least: sizes.clone().fold(1.0, f64::min),
+                    most: sizes.fold(1.0, f64::max),
+                };
+                let magnitudes = (!is_odd && masks.first() < masks.last()).then_some(known);
                 let portions = Portions { masks, bands: &bands, longest, magnitudes };
                 isa.count(portions, &mut counts);
                 isa.greatest(Order::new(true), !0, rows, portions, &mut least);
