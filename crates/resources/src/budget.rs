@@ -39,7 +39,7 @@ shares! {
     Messages "messages" 2 Some(256 * MIB), "long messages that are still arriving from clients";
     Log "log" 5 Some(512 * MIB), "log entries that are recent, or on their way to the disk and to peers";
     Replicas "replicas" 5 Some(6 * GIB), "what every replica keeps, even when it is idle";
-    Tiles "tiles" 16 None, "cached partial aggregates";
+    Tiles "tiles" 16 None, "cached partial aggregates, and the rows that many of them want";
     Indexes "indexes" 8 None, "cached parts of segments' indexes";
     Dictionaries "dictionaries" 6 None, "cached series dictionaries of idle replicas";
     Plans "plans" 4 Some(GIB), "cached plans, statement types and routing estimates";

@@ -155,38 +155,57 @@ enum Lookup {
     Runs(Runs),
 }
 
+impl Lookup {
+    fn lists(&self) -> [&[u32]; 3] {
+        match self {
+            Self::OnlyOne => Default::default(),
+            Self::Table(_, groups) => [groups, &[], &[]],
+            Self::Runs(Runs { starts, ends, groups, .. }) => [starts, ends, groups],
+        }
+    }
+}
+
 /// Runs of series that are in one group, if they are in any.
 #[derive(Clone)]
 struct Runs {
-    /// The last series of each, in order, and its group.
-    ends: Vec<[u32; 2]>,
+    /// The last series of each, in order, and then [`AT_ONCE`] that are above all.
+    ends: Vec<u32>,
+    groups: Vec<u32>,
     /// For each block of `1 << shift` series, the first run that does not end before it.
     starts: Vec<u32>,
     shift: u32,
 }
 
+/// So many ends are compared with no branch, which a search would mispredict.
+const AT_ONCE: usize = 8;
+
 impl Runs {
     /// For series in order, of which there is at least one, and the group of each.
     fn new(ids: &[u32], groups: &[u32]) -> Self {
-        let is_end = |&at: &usize| groups.get(at + 1) != Some(&groups[at]);
-        let mut ends =
-            Vec::from_iter((0..ids.len()).filter(is_end).map(|at| [ids[at], groups[at]]));
-        ends.shrink_to_fit();
+        let lasts =
+            Vec::from_iter((0..ids.len()).filter(|&at| groups.get(at + 1) != Some(&groups[at])));
+        let ends = Vec::from_iter(lasts.iter().map(|&at| ids[at]).chain([u32::MAX; AT_ONCE]));
         let last = ids[ids.len() - 1];
-        let (shift, mut at) = ((last / ends.len() as u32).max(1).ilog2(), 0);
+        let (shift, mut at) = ((last / lasts.len().div_ceil(2) as u32).max(1).ilog2(), 0);
         let start = |block: u32| {
-            at += ends[at..].iter().take_while(|end| end[0] < block << shift).count();
+            at += ends[at..].iter().take_while(|&&end| end < block << shift).count();
             at as u32
         };
-        Self { starts: (0..=last >> shift).map(start).collect(), ends, shift }
+        let (starts, groups) =
+            ((0..=last >> shift).map(start).collect(), lasts.iter().map(|&at| groups[at]));
+        Self { ends, groups: groups.collect(), starts, shift }
     }
 
     #[inline]
     fn group_of(&self, series: u32) -> u32 {
         let block = (series >> self.shift) as usize;
         let first = self.starts[block] as usize;
-        let last = self.starts.get(block + 1).map_or(self.ends.len() - 1, |&it| it as usize);
-        self.ends[first + self.ends[first..last].partition_point(|end| end[0] < series)][1]
+        let before = self.ends[first..][..AT_ONCE].iter().filter(|&&end| end < series).count();
+        if before < AT_ONCE {
+            return self.groups[first + before];
+        }
+        let last = self.starts.get(block + 1).map_or(self.groups.len() - 1, |&it| it as usize);
+        self.groups[first + self.ends[first..last].partition_point(|&end| end < series)]
     }
 }
 
@@ -260,8 +279,9 @@ impl Groups {
         let renumber = |group: &mut u32| *group = numbers[*group as usize];
         match &mut self.of {
             Lookup::OnlyOne => {}
-            Lookup::Table(_, groups) => groups.iter_mut().for_each(renumber),
-            Lookup::Runs(runs) => runs.ends.iter_mut().map(|end| &mut end[1]).for_each(renumber),
+            Lookup::Table(_, groups) | Lookup::Runs(Runs { groups, .. }) => {
+                groups.iter_mut().for_each(renumber)
+            }
         }
         Ok(())
     }
@@ -272,24 +292,13 @@ impl Groups {
 
     /// About the memory that they take.
     pub fn bytes(&self) -> usize {
-        let lookup = match &self.of {
-            Lookup::OnlyOne => 0,
-            Lookup::Table(_, groups) => size_of_val(&groups[..]),
-            Lookup::Runs(runs) => size_of_val(&runs.ends[..]) + size_of_val(&runs.starts[..]),
-        };
+        let lookup: usize = self.of.lists().into_iter().map(size_of_val).sum();
         size_of::<Self>() + size_of::<u32>() * self.leaders.capacity() + lookup
     }
 
     /// Begins to load into the processor's cache what finds the group of a series, unless that is large.
     fn warm(&self) {
-        match &self.of {
-            Lookup::Table(_, groups) if groups.len() <= MAX_WARMED => prefetch(groups),
-            Lookup::Runs(runs) if runs.ends.len() <= MAX_WARMED => {
-                prefetch(&runs.starts);
-                prefetch(&runs.ends);
-            }
-            _ => {}
-        }
+        self.of.lists().into_iter().filter(|it| it.len() <= MAX_WARMED).for_each(prefetch);
     }
 
     /// One group of all their series.

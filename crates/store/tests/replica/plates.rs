@@ -3,10 +3,10 @@
 use rand::prelude::*;
 use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
 use trefoil_model::{Deletion, Filter, Function, Grid, Grouping, Measure, Tag, TagSet, TimeRange};
-use trefoil_store::{Cache, Options};
+use trefoil_store::{Cache, Known, Options};
 
 use crate::aggregates::{aggregate, rows};
-use crate::groupings::{by, panel};
+use crate::groupings::{by, compiled, panel};
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, table};
 use crate::random::Random;
@@ -228,5 +228,75 @@ fn rows_that_do_not_suit_plates_are_read_from_their_files() {
             rows(ask(Some(&cache)), &model.table, &grouping),
             rows(ask(None), &model.table, &grouping)
         );
+    }
+}
+
+/// An asker keeps a chart's buckets, and asks for those that have changed. A table has its core mended instead.
+#[test]
+fn long_windows_stay_right_as_they_slide_over_corrections_and_late_rows() {
+    for seed in seeds(0..4) {
+        println!("seed {seed}");
+        let (mut random, mut model, dir) =
+            (Random::new(seed), model(0), tempfile::tempdir().unwrap());
+        let (table, cache) = (model.table.clone(), Cache::new(256 << 20));
+        let replica = open(dir.path(), &table, seed as usize, &Options::default()).unwrap();
+        let mut panels = [0, 0, 0, 1, 7, 30].map(|width| {
+            let grid = (width > 0).then_some(Grid { width: width * SECOND, origin: 0 });
+            let grouping = Grouping { grid, ..panel(&mut random, &table).1 };
+            (grouping, random.rng.random_range(200..700) * SECOND, None::<(Known, Vec<Row>)>)
+        });
+        let (mut sent, rng) = (Vec::<Row>::new(), &mut random.rng);
+        for second in 0..1_000 {
+            let mut fresh = batch(second, (2 * (seed % 2), 0, false), rng);
+            fresh.retain(|row| row[2] < Cell::Integer(4));
+            sent.extend(fresh.iter().cloned());
+            model.write(SECOND, &fresh[usize::from(second % 3 == 0)..]);
+            let recent =
+                &sent[sent.len().saturating_sub(20 * *[20, 300, 700].choose(rng).unwrap())..];
+            let (row, other) = (recent.choose(rng).unwrap(), recent.choose(rng).unwrap());
+            model.write(
+                1,
+                &Vec::from_iter(rng.random_bool(0.15).then(|| [&row[..4], &other[4..]].concat())),
+            );
+            if second < 600 || second % 10 != 3 {
+                continue;
+            }
+            model.catch_up(&replica);
+            rng.random_bool(0.3).then(|| replica.flush().unwrap());
+            let (view, stamp) = (replica.view(), model.stamp());
+            for (grouping, length, kept) in &mut panels {
+                let time = TimeRange { first: stamp.0 - *length, last: stamp.0 };
+                let (filter, mut asked) =
+                    (Filter { time, ..Filter::default() }, compiled(grouping));
+                let (known, mut found) = kept.take().unzip();
+                asked.known = known.zip(grouping.grid).map(|(it, grid)| {
+                    Known::new(it.stamp, grid.whole_buckets(it.time.intersect(time)))
+                });
+                let gaps = view.changed(stamp, &filter, &asked, Some(&cache)).unwrap().into();
+                asked.known = asked.known.map(|it| Known { stamp, gaps, ..it });
+                let mut work = view.aggregate(stamp, &filter, &asked, Some(&cache)).unwrap();
+                let totals =
+                    std::iter::repeat_with(|| work.step().unwrap()).flatten().next().unwrap();
+                let is_known = |row: &Row| {
+                    let has = |time: &TimeRange| time.contains(row[0].integer().unwrap());
+                    asked.known.as_ref().is_some_and(|it| has(&it.time) && !it.gaps.iter().any(has))
+                };
+                let found = found.get_or_insert_default();
+                found.retain(is_known);
+                found.extend(
+                    rows(totals, &table, grouping).unwrap().into_iter().filter(|it| !is_known(it)),
+                );
+                found.sort_by_key(|row| grouping.grid.and_then(|_| row[0].integer()));
+                let plain = aggregate(&view, stamp, &filter, grouping, None).unwrap().0;
+                assert_eq!(
+                    Some(&*found),
+                    rows(plain, &table, grouping).as_ref(),
+                    "{second} {grouping:?}"
+                );
+                *kept = grouping
+                    .grid
+                    .map(|grid| (Known::new(stamp, grid.whole_buckets(time)), found.clone()));
+            }
+        }
     }
 }
