@@ -103,7 +103,7 @@ pub(super) enum Question {
     Readings(Vec<StatsId>),
     EstimateRows(StatsId, Filter),
     Apart(Vec<StatsId>, Vec<usize>),
-    Groups(StatsId, Arc<Grouping>),
+    Groups(StatsId, Arc<Grouping>, Option<trefoil_store::Best>),
     SystemColumns(SystemTable),
     /// The replies are batches, and then `None`.
     SystemRows(SystemTable),
