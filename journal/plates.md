@@ -58,6 +58,7 @@ One sensor has a fifth of all panels, so its last hour is read about three times
 | 6 | | | 11.2 | 3.3 GB | 178 |
 
 So the threshold rises as the cache fills. With 4 GB for plates and an hour of history, edges take most of that, and no gain for first sights showed above the noise.
+The fleet's nodes held 4.3 GiB of 8 meanwhile, and evicted warm tiles. So tiles now borrow up to 1.5 GiB there, which the governor takes back before it does anything else that costs.
 
 ## Wrong guesses
 

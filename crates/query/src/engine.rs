@@ -92,7 +92,7 @@ impl Engine {
         let pools = Arc::new(ScanPools::new(states.threads));
         // Threads inherit their priority, so all sets are started from here.
         let [.., analysts] = Tier::ALL.map(|tier| pools.handle(tier).clone());
-        let cache = Cache::new(Share::Tiles.bytes() - Buckets::bytes());
+        let cache = Cache::new(Share::Tiles.bytes() + Share::Tiles.loan() - Buckets::bytes());
         let scanner = Scanner::new(cluster.clone(), states.clone(), pools.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
         let workers =

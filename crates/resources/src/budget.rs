@@ -13,6 +13,10 @@ const GIB: u64 = 1 << 30;
 /// many refreshes. So tiles first get a quarter of what it has beyond a small one, up to a limit.
 const SMALL_NODE: u64 = 4 * GIB;
 const MOST_FOR_TILES: u64 = GIB;
+/// Most shares are seldom full. While the process has room, tiles may borrow so many eighths more of what it has beyond
+/// a small node, up to a limit.
+const LENT_EIGHTHS: u64 = 3;
+const MOST_LENT: u64 = 2 * GIB;
 
 static CURRENT: OnceLock<Budget> = OnceLock::new();
 
@@ -63,6 +67,12 @@ impl Share {
     /// Its size in this process's budget.
     pub fn bytes(self) -> u64 {
         Budget::current().of(self)
+    }
+
+    /// How much more its caches may hold while the process has room.
+    pub fn loan(self) -> u64 {
+        let beyond = Budget::current().total.saturating_sub(SMALL_NODE);
+        if self == Self::Tiles { (beyond / 8 * LENT_EIGHTHS).min(MOST_LENT) } else { 0 }
     }
 
     /// Its name in `system.memory` and in the metrics.

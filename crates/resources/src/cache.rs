@@ -205,14 +205,15 @@ pub fn cache_reports() -> Vec<CacheReport> {
 }
 
 /// Sets every cache's capacity to this fraction of its full size, and evicts what no longer fits. Caches that
-/// together have asked for more than their share are cut down to it.
-pub(crate) fn scale_caches(fraction: f64) {
+/// together have asked for more than their share, and the part of its [loan](Share::loan) that is `lent`, are cut down to that.
+pub(crate) fn scale_caches(fraction: f64, lent: f64) {
     let caches = listed();
     for cache in &caches {
         let (share, _) = cache.claim();
         let claims = caches.iter().map(|it| it.claim()).filter(|claim| claim.0 == share);
         let claimed: u64 = claims.map(|(_, bytes)| bytes).sum();
-        cache.scale(fraction * (share.bytes() as f64 / claimed as f64).min(1.0));
+        let room = share.bytes() as f64 + lent * share.loan() as f64;
+        cache.scale(fraction * (room / claimed as f64).min(1.0));
     }
 }
 

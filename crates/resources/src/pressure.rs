@@ -4,7 +4,7 @@
 //! replicas that take writes, and above all what the allocator keeps after it was freed. So a [`Governor`] is told
 //! again and again what the process really holds, and as the headroom runs out it does four things, cheapest first:
 //!
-//! 1. it has the allocator give back what is free, which costs page faults later;
+//! 1. it has the allocator give back what is free, which costs page faults later, and takes back what caches have [borrowed](Share::loan);
 //! 2. it declares memory [short](is_short), so that buffers are flushed sooner and large loads go one at a time;
 //! 3. it shrinks every cache, and lets them grow again slowly once there is room;
 //! 4. it declares memory [exhausted](is_exhausted), so that large queries and analysts' scans get no more.
@@ -60,6 +60,7 @@ pub struct Governor {
     /// The most headroom since the allocator last gave memory back.
     most_headroom: u64,
     scale: f64,
+    lent: f64,
     pause: Duration,
     is_tight: bool,
 }
@@ -73,6 +74,7 @@ impl Governor {
             reserve,
             most_headroom: total,
             scale: 1.0,
+            lent: 1.0,
             pause: Duration::ZERO,
             is_tight: false,
         }
@@ -89,7 +91,7 @@ impl Governor {
     pub fn step(&mut self, resident: impl Fn() -> u64, purge: impl FnOnce()) -> Duration {
         let pressure = self.decide(|| resident() + WORKER_BYTES.load(Relaxed), purge);
         PRESSURE.store(pressure as u8, Relaxed);
-        crate::cache::scale_caches(self.scale);
+        crate::cache::scale_caches(self.scale, self.lent);
         crate::metrics::MEMORY_SHORT.inc_by(if is_short() {
             self.pause.as_secs_f64()
         } else {
@@ -98,7 +100,7 @@ impl Governor {
         self.pause
     }
 
-    /// Sets the scale and the pause.
+    /// Sets the scale, what is lent, and the pause.
     fn decide(&mut self, used: impl Fn() -> u64, purge: impl FnOnce()) -> Pressure {
         let mut headroom = self.total.saturating_sub(used());
         // Being tight makes room, so it ends only once there is more.
@@ -110,12 +112,14 @@ impl Governor {
             (headroom, self.most_headroom) = (self.total.saturating_sub(used()), 0);
         }
         self.most_headroom = self.most_headroom.max(headroom);
-        let rate = match headroom {
-            _ if headroom < self.reserve / 4 * 3 => -SHRINK_RATE,
-            _ if headroom > self.reserve / 4 * 5 => GROW_RATE,
+        // Between so many quarters of the reserve, nothing changes.
+        let change = |[least, most]: [u64; 2]| match headroom {
+            _ if headroom < self.reserve / 4 * least => -SHRINK_RATE * self.pause.as_secs_f64(),
+            _ if headroom > self.reserve / 4 * most => GROW_RATE * self.pause.as_secs_f64(),
             _ => 0.0,
         };
-        self.scale = (self.scale + rate * self.pause.as_secs_f64()).clamp(LEAST_SCALE, 1.0);
+        self.scale = (self.scale + change([3, 5])).clamp(LEAST_SCALE, 1.0);
+        self.lent = (self.lent + change([6, 7])).clamp(0.0, 1.0);
         let safe = headroom.saturating_sub(self.reserve) as f64 / FASTEST_GROWTH;
         self.pause = Duration::from_secs_f64(safe).clamp(PAUSES.0, PAUSES.1);
         match headroom {
@@ -169,6 +173,15 @@ mod tests {
             ("it is over", 200, 300, 0, (1.0, Pressure::None, false)),
         ] {
             assert_eq!(settle(governor, live, cached, free), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn loans_are_taken_back_before_any_share_is_cut_and_return_with_room() {
+        let governor = &mut Governor::new(&Budget::new(1_000 * MB));
+        for (live, lent) in [(500, 1.0), (790, 0.0), (500, 1.0)] {
+            let (scale, pressure, _) = settle(governor, live, 0, 0);
+            assert_eq!((scale, pressure, governor.lent), (1.0, Pressure::None, lent));
         }
     }
 }

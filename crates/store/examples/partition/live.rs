@@ -20,7 +20,7 @@ use crate::workload::{SECOND, START, rows, table};
 use crate::{Arguments, panels, timed};
 
 /// What six nodes of 8 GiB have.
-const CACHE_BYTES: u64 = 12_300_000_000;
+const CACHE_BYTES: u64 = 22_000_000_000;
 /// The time whose buckets an asker wants again at each refresh, once it has met corrections.
 const MARGIN: i64 = 375 * SECOND;
 const STEP: i64 = SECOND / 50;
