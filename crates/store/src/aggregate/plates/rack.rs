@@ -27,8 +27,9 @@ const FULL: f32 = 0.9;
 /// A use counts half as much after so long.
 const HALF_LIFE: i64 = 60 * SECOND;
 const MAX_DEMANDS: usize = 128;
-/// A first sight makes plates in at most so many spans of a rack.
-const MADE_AT_ONCE: usize = 4;
+/// A first sight makes plates in at most so many spans of a rack, times the share of its lanes that it wants. So a
+/// small one is not held up.
+const MADE_AT_ONCE: f32 = 3.0;
 /// After rows that made no plate, none is tried for so long.
 const PAUSE: i64 = 300 * SECOND;
 
@@ -177,7 +178,7 @@ impl Rack {
         let share = lanes as f32 / self.lanes.len() as f32;
         let want = |it: TimeRange| (it, state.want(SPANS.bucket(it.first).first, share, now));
         let (spans, mut all, mut made) =
-            (Vec::from_iter(intervals(time, Some(SPANS)).map(want)), Vec::new(), 0);
+            (Vec::from_iter(intervals(time, Some(SPANS)).map(want)), Vec::new(), 0.0);
         for (time, [uses, uses_before]) in spans.into_iter().rev() {
             let (seconds, mut missing) = (whole_seconds(time), Vec::new());
             let within = state.within(seconds);
@@ -189,14 +190,14 @@ impl Rack {
             let is_wanted = match how {
                 Use::Edge => uses + uses_before >= USES_AT_EDGE,
                 Use::Sight(least) if uses < least / 2.0 => break,
-                Use::Sight(least) => uses >= least && made < MADE_AT_ONCE,
+                Use::Sight(least) => uses >= least && made + 1.0 <= MADE_AT_ONCE * share,
             };
             let pieces = Vec::from_iter(
                 state.pieces[within].iter_mut().filter(|it| it.since <= stamp).map(used),
             );
             add_gaps(seconds, pieces.iter().map(|it| it.time), &mut missing);
             if let Some(gap) = missing.last_mut() {
-                made += 1;
+                made += 1.0;
                 if !is_wanted || now < state.paused_until {
                     return if how == Use::Edge { Vec::new() } else { all };
                 }
