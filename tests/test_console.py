@@ -56,6 +56,15 @@ def run(page, statement):
     page.press("#statement", "Control+Enter")
 
 
+def test_a_click_shows_the_advice_on_layouts(browser, secure):
+    secure.sql("SELECT stddev(value) FROM readings WHERE turbine = 't003'")
+    wait_until(lambda: secure.value("SELECT scans FROM trefoil_advise('readings')"), "the scan has been counted")
+    with as_admin(browser, secure) as page:
+        page.click("#advise")
+        expect(page.locator("#advice h3")).to_contain_text("Advice for readings")
+        expect(page.locator("#advice tbody tr").first).to_contain_text("by_region (region, model, ")
+
+
 def test_the_editor_plots_an_answer_and_shows_what_each_layout_would_cost(browser, secure):
     with as_admin(browser, secure, "#sql") as page:
         expect(page.locator("#examples button")).to_have_text(["One moment", "One region", "One sensor"])

@@ -1,5 +1,6 @@
 // The first page: the layouts, the charts of the last minutes, and the map.
 
+import { showAdvice } from "./advice.js";
 import { records } from "./api.js";
 import { Chart, colour } from "./chart.js";
 import { byId, el, fill, refill, count, duration, sum } from "./dom.js";
@@ -30,6 +31,7 @@ export let chosenNode = null;
 export function start(refresh) {
   fill(byId("charts"), Object.values(charts).map((chart) => chart.card));
   byId("table").onchange = () => show(latest);
+  byId("advise").onclick = () => showAdvice(chosenTable(latest).name);
   refreshNow = refresh;
 }
 
@@ -44,6 +46,7 @@ export function show(overview) {
   const table = chosenTable(overview);
   const names = table?.layouts.map(([name]) => name) ?? [];
   const select = byId("table");
+  byId("advise").hidden = !table;
   select.hidden = tables.length < 2;
   if (String([...select.options].map((it) => it.value)) !== String(tables.map((it) => it.name))) {
     fill(select, tables.map(({ name }) => el("option", { value: name, selected: name === table.name }, name)));

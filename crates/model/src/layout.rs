@@ -77,12 +77,18 @@ impl Table {
         self.replaced_cohort_tags.is_some()
     }
 
+    /// The order of a layout that names these columns: them, and then the rest of the key.
+    pub fn order_beginning(&self, named: &[usize]) -> Vec<usize> {
+        let mut key = self.tags.clone();
+        key.insert(self.tags_before_time.min(key.len()), self.time);
+        completed(named, &key)
+    }
+
     /// Its layouts after some changes. Unless those give grains, a layout has the grain that its name had.
     pub(crate) fn layouts_after(&self, changes: &TableChanges) -> Result<Vec<Layout>> {
         let mut new = self.layouts.clone();
         if let Some(named) = &changes.layouts {
-            let mut key = self.tags.clone();
-            key.insert(self.tags_before_time.min(key.len()), self.time);
+            let key = self.order_beginning(&[]);
             let as_written = |(at, stored): (usize, &Column)| {
                 let hidden = if key.contains(&at) { &*stored.name } else { "" };
                 Column {
@@ -99,6 +105,16 @@ impl Table {
         }
         with_grains(new, changes.grains.as_deref().unwrap_or_default())
     }
+}
+
+fn completed(named: &[usize], key: &[usize]) -> Vec<usize> {
+    let mut order = Vec::new();
+    for column in named.iter().chain(key) {
+        if !order.contains(column) {
+            order.push(*column);
+        }
+    }
+    order
 }
 
 pub(crate) fn with_grains(
@@ -129,11 +145,8 @@ pub(crate) fn layouts(
     time: usize,
     tags: &[usize],
 ) -> Result<Vec<Layout>> {
-    let layout = |name: String, mut order: Vec<usize>| {
-        let rest: Vec<usize> = key.iter().copied().filter(|at| !order.contains(at)).collect();
-        order.extend(rest);
-        Layout { name, order, grain: None }
-    };
+    let layout =
+        |name, named: Vec<usize>| Layout { name, order: completed(&named, key), grain: None };
 
     if named.is_empty() {
         // Keys tend to run from the broadest tag to the finest, and queries to name either end.

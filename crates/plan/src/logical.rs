@@ -353,9 +353,9 @@ impl ContextProvider for Planner<'_> {
         let arguments: Vec<Expr> =
             arguments.into_iter().map(|argument| self.constant(argument)).collect::<Result<_>>()?;
         let state = &self.states.narrow;
-        let table = if name == "trefoil_verify" {
+        let table = if crate::system::FUNCTIONS.contains(&name) {
             self.need(Needs::Catalog);
-            self.system.verify(&arguments, self.snapshot).map_err(into_datafusion)?
+            self.system.function(name, &arguments, self.snapshot).map_err(into_datafusion)?
         } else if let Some(function) = state.table_functions().get(name) {
             function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?
         } else if trefoil_scalar::is_in_postgres(name) {

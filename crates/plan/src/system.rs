@@ -23,14 +23,18 @@ pub const TABLES: &[&str] = &[
     "users",
 ];
 
+/// The functions that give such tables.
+pub const FUNCTIONS: [&str; 2] = ["trefoil_advise", "trefoil_verify"];
+
 /// The tables that only a node can compute. A worker asks its node for them.
 pub trait SystemTables: Send + Sync {
     /// The table `system.name`.
     fn table(&self, name: &str, snapshot: Option<&Snapshot>) -> Option<Arc<dyn TableProvider>>;
 
-    /// The table `trefoil_verify(arguments)`.
-    fn verify(
+    /// The table of one of the [`FUNCTIONS`].
+    fn function(
         &self,
+        name: &str,
         arguments: &[Expr],
         snapshot: Option<&Snapshot>,
     ) -> Result<Arc<dyn TableProvider>>;

@@ -102,8 +102,14 @@ impl Engine {
         let queries = Arc::new(Queries::new(cluster.node(), monitor.clone()));
         let audit = Audit::new(cluster.clone());
         let (viewer, clearance) = Default::default();
-        let system =
-            System { cluster: cluster.clone(), queries, audit: audit.clone(), viewer, clearance };
+        let system = System {
+            cluster: cluster.clone(),
+            dispatcher: dispatcher.clone(),
+            queries,
+            audit: audit.clone(),
+            viewer,
+            clearance,
+        };
         let (admission, plans) =
             (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
         Ok(Arc::new(Self {
@@ -198,7 +204,7 @@ impl Engine {
         declaration: Option<Declaration>,
         settings: &Settings,
     ) -> Result<PreparedQuery> {
-        let statement = Statement { engine: self.clone(), settings: settings.clone(), run: None };
+        let statement = Statement::new(self.clone(), settings.clone(), None);
         let task = Task::Describe { declared: worker::encode_types(declared)? };
         let order = Order::Query(query.text.clone(), settings.clone().into(), task);
         let place = self.workers.place().await?;
@@ -265,8 +271,7 @@ impl Engine {
             let permit = self.admit(query, settings)?;
             let (mut refused, run) = (Box::pin(permit.refused()), Some((running.clone(), permit)));
             running.enter(Phase::Planning);
-            let statement =
-                Arc::new(Statement { engine: self.clone(), settings: settings.clone(), run });
+            let statement = Arc::new(Statement::new(self.clone(), settings.clone(), run));
             let may_share = settings.plan_cache && settings.distribute != Distribute::On;
             let shape = query.shape.as_ref().filter(|_| may_share);
             let keyed = shape.and_then(|it| Some((it, Key::new(it, settings, &parameters)?)));
@@ -311,7 +316,7 @@ impl Engine {
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
             let run = Some((running, self.admission.enter(fingerprint, None)?));
-            let statement = Statement { engine: self.clone(), settings: settings.clone(), run };
+            let statement = Statement::new(self.clone(), settings.clone(), run);
             let task = Task::PlanDeletion { parameters: worker::encode_scalars(parameters)? };
             let order = Order::Query(query.text.clone(), settings.clone().into(), task);
             let place = self.workers.place().await?;

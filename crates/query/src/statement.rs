@@ -5,6 +5,7 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Phase, Settings, Snapshot};
 use trefoil_model::{Filter, Grouping, PartitionId, Result, Stamp};
@@ -23,9 +24,29 @@ pub(crate) struct Statement {
     pub settings: Settings,
     /// Its record and its admission, unless it is only being checked.
     pub run: Option<(Arc<Running>, Permit)>,
+    /// The scans that it has routed freely, each with its aggregate if it has one.
+    scans: Mutex<Vec<RoutedScan>>,
+}
+
+type RoutedScan = (Arc<Route>, Option<Arc<Grouping>>);
+
+impl Drop for Statement {
+    fn drop(&mut self) {
+        for (route, grouping) in self.scans.get_mut().drain(..) {
+            self.engine.dispatcher.adviser.served.note(&route, grouping);
+        }
+    }
 }
 
 impl Statement {
+    pub fn new(
+        engine: Arc<Engine>,
+        settings: Settings,
+        run: Option<(Arc<Running>, Permit)>,
+    ) -> Self {
+        Self { engine, settings, run, scans: Mutex::default() }
+    }
+
     /// Counts its time from now on as spent in this phase.
     pub fn enter(&self, phase: Phase) {
         self.run.iter().for_each(|(running, _)| running.enter(phase));
@@ -67,12 +88,13 @@ impl SystemTables for Statement {
         self.engine.system.seen_by(&self.settings).table(name, snapshot)
     }
 
-    fn verify(
+    fn function(
         &self,
+        name: &str,
         arguments: &[Expr],
         snapshot: Option<&Snapshot>,
     ) -> Result<Arc<dyn TableProvider>> {
-        self.engine.system.seen_by(&self.settings).verify(arguments, snapshot)
+        self.engine.system.seen_by(&self.settings).function(name, arguments, snapshot)
     }
 }
 
@@ -97,10 +119,15 @@ impl Host for Statement {
             let scope = self.settings.clearance.scope(entry.id);
             let shown = scope.map(|it| narrowed(&entry.table, filter, it)).transpose()?;
             let filter = shown.as_ref().unwrap_or(filter);
-            self.engine
+            let route = self
+                .engine
                 .dispatcher
                 .route(entry, (filter, grouping), stamp, &self.settings, is_explained)
-                .await
+                .await?;
+            if self.settings.layout.is_none() {
+                self.scans.lock().push((route.clone(), grouping.cloned()));
+            }
+            Ok(route)
         })
     }
 

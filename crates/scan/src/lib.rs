@@ -3,7 +3,9 @@
 //! On the node that was sent a query, its *gateway*, each scan gets a [`route`]. The plan's [`leaf`]
 //! sends [`messages`] along that to the nodes which [`serve`] it. Both sides run DataFusion's plans,
 //! with some [`operators`] of our own, on shared thread [`pools`] and within one pool of [`memory`].
+//! The scans that have been served are the grounds for [`advice`] on layouts.
 
+pub mod advice;
 pub mod barrier;
 pub mod leaf;
 pub mod memory;

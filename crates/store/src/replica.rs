@@ -43,7 +43,7 @@ use crate::{Options, View, Write};
 const TAKING_BACK: &str = "taking-back";
 
 /// How a replica writes its new files.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Arrangement {
     /// The order of their rows.
     pub layout: Layout,
@@ -786,11 +786,7 @@ impl Replica {
 
     fn roll_up(&self, version: &Version, plan: &Plan) -> Result<()> {
         let data = Arc::new(roll_up(&self.directory, version, &self.arrangement(), plan)?);
-        let new = Rollup { data, level: plan.level, segments: Arc::clone(&plan.segments) };
-        self.commit(None, |version, _| {
-            let rollups = Arc::make_mut(&mut version.rollups);
-            rollups.insert(rollups.partition_point(|it| it.level > new.level), new.clone());
-        })
+        self.commit(None, |version, _| version.add_rollup(Arc::clone(&data), plan))
     }
 
     /// Flushes, and pins the files that make up the replica, for a peer to copy.

@@ -11,7 +11,7 @@ use trefoil_model::{ErrorKind, LogPosition, Result, Stamp, Table, TimeRange};
 use crate::Owner;
 use crate::alarm::Alarm;
 use crate::changes::Changes;
-use crate::compaction::rollup::Rollup;
+use crate::compaction::rollup::{Plan, Rollup};
 use crate::files::directory::StoredFile;
 use crate::memtable::Chunk;
 use crate::replacements::{Replacements, WithReplacements};
@@ -215,6 +215,13 @@ impl Version {
     pub fn indexed_files(&self) -> impl Iterator<Item = &Segment> {
         let rollups = self.rollups.iter().map(|rollup| &*rollup.data);
         self.segments.iter().map(|segment| &*segment.data).chain(rollups)
+    }
+
+    /// Adds the rollup that was made by a plan.
+    pub fn add_rollup(&mut self, data: Arc<Segment>, plan: &Plan) {
+        let new = Rollup { data, level: plan.level, segments: Arc::clone(&plan.segments) };
+        let rollups = Arc::make_mut(&mut self.rollups);
+        rollups.insert(rollups.partition_point(|it| it.level > new.level), new);
     }
 
     /// Puts `outputs` in the place of the `inputs` that they were made from, as those were known at

@@ -6,6 +6,7 @@
 #[macro_use]
 mod display;
 
+mod advise;
 mod allocator;
 mod backup;
 mod bench;
@@ -73,6 +74,8 @@ enum Command {
     /// Have every replica recompute its digest, and compare them. Exits 0 only if all agree, and
     /// none is missing.
     Verify(verify::Options),
+    /// Propose the layouts that would suit a table's queries, and print the statement that sets them.
+    Advise(advise::Options),
     /// Move everything off a node, so that it can be stopped for good.
     Drain(drain::Options),
     /// Forget a node that has been drained and stopped.
@@ -123,6 +126,7 @@ fn run(command: Command) -> Result<()> {
         Command::Certs(options) => certs::run(options),
         Command::Status(options) => on_this_thread(status::run(options)),
         Command::Verify(options) => on_this_thread(verify::run(options)),
+        Command::Advise(options) => on_this_thread(advise::run(options)),
         Command::Drain(options) => on_this_thread(drain::run(options)),
         Command::Remove(options) => on_this_thread(remove::run(options)),
         Command::Sql(options) => on_all_cores(shell::run(options)),

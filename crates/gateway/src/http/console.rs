@@ -32,7 +32,7 @@ macro_rules! files {
 const PAGE: &str = include_str!("../../console/index.html");
 const FILES: &[(&str, &str)] = files![
     "style.css" "logo.svg" "main.js" "dom.js" "api.js" "chart.js" "layouts.js" "map.js" "cluster.js" "queries.js"
-    "editor.js" "vendor/uPlot.min.js" "vendor/uPlot.min.css"
+    "editor.js" "advice.js" "vendor/uPlot.min.js" "vendor/uPlot.min.css"
 ];
 
 pub(super) fn routes() -> Router<Shared> {

@@ -13,6 +13,7 @@ use datafusion::catalog::streaming::StreamingTable;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
+use futures::FutureExt;
 use trefoil_model::Result;
 use trefoil_sql::failure::into_datafusion;
 
@@ -81,11 +82,23 @@ pub(super) fn guarded<Row: 'static, Rows>(
 where
     Rows: Future<Output = Vec<Row>> + Send + 'static,
 {
+    fallible(describe, check, move || compute().map(Ok))
+}
+
+/// The same, for rows whose finding can fail.
+pub(super) fn fallible<Row: 'static, Rows>(
+    describe: Describe<Row>,
+    check: impl Fn() -> Result<()> + Send + Sync + 'static,
+    compute: impl Fn() -> Rows + Send + Sync + 'static,
+) -> Arc<dyn TableProvider>
+where
+    Rows: Future<Output = Result<Vec<Row>>> + Send + 'static,
+{
     let schema = batch(describe, &[]).schema();
     let stream_schema = schema.clone();
     let start = move || -> SendableRecordBatchStream {
         let rows = check().map(|()| compute()).map_err(into_datafusion);
-        let batches = futures::stream::once(async move { Ok(batch(describe, &rows?.await)) });
+        let batches = futures::stream::once(async move { Ok(batch(describe, &rows?.await?)) });
         Box::pin(RecordBatchStreamAdapter::new(stream_schema.clone(), batches))
     };
     let source = Arc::new(Computed { schema: schema.clone(), start: Box::new(start) });

@@ -1,7 +1,8 @@
-//! The `system` tables and `trefoil_verify()`: the cluster, described in SQL.
+//! The `system` tables, `trefoil_verify()` and `trefoil_advise()`: the cluster, described in SQL.
 //!
 //! They are computed when scanned, and need no majority, since that is when they are wanted most.
 
+mod advise;
 mod cancel;
 mod clocks;
 mod computed;
@@ -23,8 +24,9 @@ use trefoil_cluster::{
 };
 use trefoil_model::{Client, Result, Role, Stamp, UserId};
 use trefoil_plan::system::SystemTables;
+use trefoil_scan::route::Dispatcher;
 
-use self::computed::{computed, guarded};
+use self::computed::{computed, fallible, guarded};
 pub use self::queries::Queries;
 pub use self::queries::Running;
 pub(crate) use self::queries::cancel_query;
@@ -33,6 +35,7 @@ use crate::monitor::rows_of_all;
 pub(crate) struct System {
     pub cluster: Arc<dyn Cluster>,
     pub queries: Arc<Queries>,
+    pub dispatcher: Arc<Dispatcher>,
     pub audit: Arc<trefoil_cluster::Audit>,
     /// Who is reading. Only admins see the audit log and the queries of others.
     pub viewer: Option<Arc<Client>>,
@@ -45,7 +48,14 @@ impl System {
     pub fn seen_by(&self, settings: &Settings) -> Self {
         let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
         let (viewer, clearance) = (settings.client.clone(), settings.clearance.clone());
-        Self { cluster, queries, audit: self.audit.clone(), viewer, clearance }
+        Self {
+            cluster,
+            queries,
+            dispatcher: self.dispatcher.clone(),
+            audit: self.audit.clone(),
+            viewer,
+            clearance,
+        }
     }
 
     /// A check that the viewer is an admin at the moment when it is made.
@@ -128,11 +138,22 @@ impl SystemTables for System {
         })
     }
 
-    fn verify(
+    fn function(
         &self,
+        name: &str,
         arguments: &[Expr],
         snapshot: Option<&Snapshot>,
     ) -> Result<Arc<dyn TableProvider>> {
+        if name == "trefoil_advise" {
+            let (entry, dispatcher) =
+                (advise::select(self.catalog(snapshot).1, arguments)?, self.dispatcher.clone());
+            // It shows what others ask, and has nodes sort rows.
+            return Ok(fallible(advise::columns, self.guard("trefoil_advise()"), move || {
+                let (table, advice) =
+                    (entry.table.clone(), dispatcher.clone().advise(entry.clone()));
+                async move { Ok(vec![(table, advice.await?)]) }
+            }));
+        }
         let tables = verify::select(self.catalog(snapshot).1, arguments)?;
         let cluster = self.cluster.clone();
         // It has every replica read all its files.

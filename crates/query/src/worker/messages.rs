@@ -126,8 +126,8 @@ pub(super) enum Freshness {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum SystemTable {
     Named(String, bool),
-    /// `trefoil_verify`, with its arguments.
-    Verify(Bytes, bool),
+    /// A function, with its arguments.
+    Function(String, Bytes, bool),
 }
 
 pub(super) fn encode(message: &impl Serialize) -> Bytes {

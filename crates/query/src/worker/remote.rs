@@ -232,8 +232,9 @@ impl SystemTables for Remote {
         self.system(SystemTable::Named(name.into(), snapshot.is_some())).ok()?
     }
 
-    fn verify(
+    fn function(
         &self,
+        name: &str,
         arguments: &[Expr],
         snapshot: Option<&Snapshot>,
     ) -> Result<Arc<dyn TableProvider>> {
@@ -243,8 +244,9 @@ impl SystemTables for Remote {
             small.cloned().unwrap_or(ScalarValue::from(false))
         };
         let arguments = encode_scalars(&Vec::from_iter(arguments.iter().take(4).map(value)))?;
-        let table = self.system(SystemTable::Verify(arguments, snapshot.is_some()))?;
-        table.ok_or_else(|| ErrorKind::Internal.error("trefoil_verify has no table"))
+        let table =
+            self.system(SystemTable::Function(name.into(), arguments, snapshot.is_some()))?;
+        table.ok_or_else(|| ErrorKind::Internal.error(format!("{name} has no table")))
     }
 }
 

@@ -242,9 +242,9 @@ impl Served {
         let snapshot = |is_wanted: bool| self.snapshot.lock().clone().filter(|_| is_wanted);
         match table {
             SystemTable::Named(name, at) => Ok(self.statement.table(&name, snapshot(at).as_ref())),
-            SystemTable::Verify(arguments, at) => {
+            SystemTable::Function(name, arguments, at) => {
                 let arguments: Vec<_> = decode_scalars(&arguments)?.into_iter().map(lit).collect();
-                self.statement.verify(&arguments, snapshot(at).as_ref()).map(Some)
+                self.statement.function(&name, &arguments, snapshot(at).as_ref()).map(Some)
             }
         }
     }

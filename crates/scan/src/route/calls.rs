@@ -19,7 +19,7 @@ use super::cancellation::CancellationId;
 use super::dispatcher::Dispatcher;
 use super::stats::{Reading, StatsId};
 use crate::messages::{Estimates, Listed, Piece, Read, Subject};
-use crate::pools;
+use crate::{advice, pools};
 
 #[derive(Serialize, Deserialize)]
 enum Call {
@@ -31,6 +31,7 @@ enum Call {
     Report(StatsId, Reading),
     /// To a query's gateway. It ends, without a reply, once the work is no longer wanted.
     Watch(CancellationId),
+    Advice(advice::Request),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +40,7 @@ enum Reply {
     Listings(Vec<Option<Listed>>),
     Reached(PartitionId),
     Piece(Piece<Bytes>),
+    Advice(Result<Bytes>),
 }
 
 pub(super) async fn estimate(
@@ -90,6 +92,17 @@ pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream
 
 pub(super) async fn report(cluster: &dyn Cluster, stats: StatsId, reading: Reading) -> Result<()> {
     call(cluster, stats.gateway, &Call::Report(stats, reading)).try_next().await.map(drop)
+}
+
+pub(crate) async fn advice(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    request: advice::Request,
+) -> Result<Bytes> {
+    match call(cluster, node, &Call::Advice(request)).try_next().await? {
+        Some(Reply::Advice(reply)) => reply,
+        _ => Err(unreachable_node(node, "it sent no advice")),
+    }
 }
 
 impl Dispatcher {
@@ -155,6 +168,9 @@ impl Dispatcher {
             Call::Report(stats, reading) => {
                 self.stats_registry.add(stats, reading);
                 stream::empty().boxed()
+            }
+            Call::Advice(request) => {
+                stream::iter([Reply::Advice(Box::pin(self.answer_adviser(request)).await)]).boxed()
             }
             Call::Watch(work) => {
                 self.cancellations.wait(work).await;

@@ -26,6 +26,7 @@ use super::sharing::Hints;
 use super::stats::StatsRegistry;
 use super::target::{Choice, Target};
 use super::unsorted::Unsorted;
+use crate::advice::Adviser;
 use crate::messages::{Piece, Read, Subject};
 use crate::serve::Scanner;
 
@@ -35,14 +36,16 @@ const REFRESHES_AHEAD: u32 = 32;
 
 /// One node's means of sending scans to replicas, its own included.
 pub struct Dispatcher {
-    pub(super) cluster: Arc<dyn Cluster>,
-    pub(super) scanner: Arc<Scanner>,
+    pub(crate) cluster: Arc<dyn Cluster>,
+    pub(crate) scanner: Arc<Scanner>,
     pub(super) directory: Directory,
     pub(super) remembered: Remembered,
     pub(super) unsorted: Unsorted,
     pub(super) health: ReplicaHealth,
     /// What each layout has been worth to this node's queries.
     pub savings: Savings,
+    /// Its part in advice on layouts.
+    pub adviser: Adviser,
     /// What this node's queries have read, for other nodes to add to.
     pub stats_registry: StatsRegistry,
     /// The work that other nodes are doing for this one's queries.
@@ -69,6 +72,7 @@ impl Dispatcher {
             health: ReplicaHealth::new(options),
             scanner: Arc::new(scanner),
             savings: Savings::default(),
+            adviser: Adviser::new(&options.spill_dir),
             stats_registry: StatsRegistry::default(),
             cancellations: Cancellations::default(),
             estimate_grace: options.estimate_grace,

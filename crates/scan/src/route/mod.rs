@@ -15,7 +15,7 @@
 
 pub mod batches;
 mod buckets;
-mod calls;
+pub(crate) mod calls;
 mod cancellation;
 mod directory;
 mod dispatcher;

@@ -52,6 +52,10 @@ impl ScanStats {
         self.reading.lock().clone()
     }
 
+    pub(crate) fn work(&self) -> Duration {
+        self.reading.lock().work
+    }
+
     pub(crate) fn add(&self, reading: Reading) {
         let mut sum = self.reading.lock();
         sum.blocks += reading.blocks;

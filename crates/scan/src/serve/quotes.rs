@@ -21,14 +21,7 @@ impl Scanner {
     ) -> Result<Estimates> {
         let views =
             futures::future::join_all(partitions.iter().map(|&id| self.cluster.view(id, None)));
-        tag_tests::prepare(&subject.filter, &self.states);
-        let aggregate =
-            subject.grouping.as_ref().map(|grouping| self.compile(grouping)).transpose()?;
-        let quoter = &Arc::new(Quoter {
-            cache: self.cache_for(subject.shortcuts, subject.tiles),
-            subject,
-            aggregate,
-        });
+        let quoter = &Arc::new(self.quoter(subject)?);
         let quote = |view: Result<View>| async move {
             let view = view.ok()?;
             if quoter.subject.filter.time.is_empty() {
@@ -43,6 +36,20 @@ impl Scanner {
         };
         let replicas = futures::future::join_all(views.await.into_iter().map(quote)).await;
         Ok(Estimates { replicas, load: self.load() })
+    }
+
+    /// What a replica with these files would say.
+    pub(crate) async fn quote_of(&self, view: &View, subject: Subject) -> Result<Quote> {
+        let quoter = self.quoter(subject)?;
+        tag_tests::evaluate(&quoter.subject.filter, view).await;
+        quoter.quote(view)
+    }
+
+    fn quoter(&self, subject: Subject) -> Result<Quoter> {
+        tag_tests::prepare(&subject.filter, &self.states);
+        let aggregate =
+            subject.grouping.as_ref().map(|grouping| self.compile(grouping)).transpose()?;
+        Ok(Quoter { cache: self.cache_for(subject.shortcuts, subject.tiles), subject, aggregate })
     }
 }
 

@@ -112,15 +112,33 @@ impl Rewriter<'_> {
         let mut outputs = Vec::new();
         for first in (time.first..=time.last).step_by(step as usize) {
             let part = TimeRange { first, last: time.last.min(first + step as i64 - 1) };
-            let mut inputs = Inputs { salvage: Some(sources), ..Inputs::of(&segments) };
-            inputs.spread.retain(|(time, _)| time.overlaps(part));
-            for (time, rows) in &mut inputs.spread {
-                *rows = (*rows as f64 * share(part, *time)).ceil() as u64;
-                *time = time.intersect(part);
-            }
-            outputs.extend(self.write(&inputs)?.0.map(Arc::new));
+            outputs.extend(self.write_part(&segments, part, Some(sources))?);
         }
         Ok(outputs)
+    }
+
+    /// Writes one segment of the rows that the segments have in `time`, if they have any. Nothing checks it.
+    pub fn excerpt(&self, time: TimeRange) -> Result<Option<Arc<Segment>>> {
+        match &Vec::from_iter(self.version.segments.iter().filter(|it| it.time.overlaps(time)))[..]
+        {
+            [] => Ok(None),
+            segments => self.write_part(segments, time, None),
+        }
+    }
+
+    fn write_part(
+        &self,
+        segments: &[&WithReplacements<Segment>],
+        part: TimeRange,
+        salvage: Option<&Sources>,
+    ) -> Result<Option<Arc<Segment>>> {
+        let mut inputs = Inputs { salvage, ..Inputs::of(segments) };
+        inputs.spread.retain(|(time, _)| time.overlaps(part));
+        for (time, rows) in &mut inputs.spread {
+            *rows = (*rows as f64 * share(part, *time)).ceil() as u64;
+            *time = time.intersect(part);
+        }
+        Ok(self.write(&inputs)?.0.map(Arc::new))
     }
 
     /// Writes segments, and checks that what was written and left out adds up to `digest`.
