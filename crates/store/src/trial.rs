@@ -82,8 +82,7 @@ impl View {
                 {
                     let ids =
                         (0..points.len()).map(|nth| ((seed + nth) * STRIDE % series.len()) as u32);
-                    *set =
-                        TagSet::of(ids.map(|id| series.value(id, tag).clone()));
+                    *set = TagSet::of(ids.map(|id| series.value(id, tag).clone()));
                 }
             }
         }

@@ -98,7 +98,9 @@ where
     let stream_schema = schema.clone();
     let start = move || -> SendableRecordBatchStream {
         let rows = check().map(|()| compute()).map_err(into_datafusion);
-        let batches = futures::stream::once(async move { Ok(batch(describe, &rows?.await?)) });
+        let batches = futures::stream::once(async move {
+            Ok(batch(describe, &rows?.await.map_err(into_datafusion)?))
+        });
         Box::pin(RecordBatchStreamAdapter::new(stream_schema.clone(), batches))
     };
     let source = Arc::new(Computed { schema: schema.clone(), start: Box::new(start) });
