@@ -42,7 +42,7 @@ def span(dice: random.Random, hours: float) -> str:
 
 def devops(dice: random.Random) -> list[str]:
     def hosts(count: int) -> str:
-        return f"hostname IN ({', '.join(map(str, dice.sample(range(1000), count)))})"
+        return f"hostname IN ({', '.join(map(str, dice.sample(range(4000), count)))})"
 
     def chart(bucket: str, function: str, metrics: int, condition: str, by: str = "") -> str:
         measures = ", ".join(f"{function}(usage_{it})" for it in range(metrics))
@@ -112,10 +112,10 @@ def ssb(dice: random.Random) -> list[str]:
 
 
 def machines(first: str, others: dict[str, int], values: list[str], queries: Callable) -> Workload:
-    """A thousand that report every ten seconds, for 25 hours."""
-    tags = {first: "n % 1000"} | {tag: pick("n % 1000", at + 1, others[tag]) for at, tag in enumerate(others)}
-    made = {name: f"(n % 1000 + n / 20000 + {pick('n', at + 1, 3)}) % 100" for at, name in enumerate(values)}
-    return Workload(9_000_000, "n / 1000 * interval '10 seconds'", tags, made, queries)
+    """Four thousand that report every ten seconds, for 25 hours."""
+    tags = {first: "n % 4000"} | {tag: pick("n % 4000", at + 1, others[tag]) for at, tag in enumerate(others)}
+    made = {name: f"(n % 4000 + n / 80000 + {pick('n', at + 1, 3)}) % 100" for at, name in enumerate(values)}
+    return Workload(36_000_000, "n / 4000 * interval '10 seconds'", tags, made, queries)
 
 
 def orders() -> Workload:

@@ -80,6 +80,7 @@ fn measure(local: &LocalReplicas, log: &trefoil_log::Options) -> DiskReport {
         free: available.saturating_sub(reserved),
         stored,
         replicas,
+        rows: local.rows_of_open_replicas().collect(),
         spares: local.context.spares.layouts(),
     }
 }

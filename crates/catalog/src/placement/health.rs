@@ -33,6 +33,8 @@ pub struct DiskReport {
     pub stored: u64,
     /// The same for each of them. A summary leaves this empty.
     pub replicas: BTreeMap<PartitionId, u64>,
+    /// The rows of those that are not sealed. A summary leaves this empty too.
+    pub rows: BTreeMap<PartitionId, u64>,
     /// The layout of each replica that was replaced while the node was away, and whose files it still has.
     pub spares: BTreeMap<PartitionId, usize>,
 }

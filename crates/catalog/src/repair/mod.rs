@@ -10,6 +10,7 @@
 //! [`plan_repairs`] decides what to begin; the steps themselves are in `step`.
 
 mod even_out;
+mod exchange;
 mod held_back;
 mod loss;
 mod plan;

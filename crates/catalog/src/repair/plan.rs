@@ -62,6 +62,9 @@ pub fn plan_repairs(catalog: &Catalog, health: &Health, costs: &LossCosts) -> Pl
     let is_calm = health.down == health.lost && !health.is_any_returning;
     if planner.plan.steps.is_empty() && !planner.is_waiting && is_calm {
         planner.even_out(&windows);
+        if planner.plan.steps.is_empty() && !planner.is_waiting {
+            windows.iter().for_each(|window| planner.exchange_layouts(window));
+        }
     }
     planner.plan
 }

@@ -57,6 +57,8 @@ pub enum Action {
         /// Its successor.
         new: MemberId,
     },
+    /// Gives each of two replicas the other's layout.
+    SwapLayouts([MemberId; 2]),
 }
 
 impl Partition {
@@ -112,6 +114,12 @@ impl Partition {
                 if let Some((new, old)) = new.zip(old) {
                     old.layout = new.layout;
                     std::mem::swap(new, old);
+                }
+            }
+            Action::SwapLayouts(members) => {
+                let mut both = self.replicas.iter_mut().filter(|it| members.contains(&it.member));
+                if let (Some(one), Some(other)) = (both.next(), both.next()) {
+                    std::mem::swap(&mut one.layout, &mut other.layout);
                 }
             }
             Action::Prefer(node) => self.preferred_leader = *node,

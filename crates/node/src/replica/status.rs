@@ -21,6 +21,12 @@ impl LocalReplicas {
         counted.map(|replica| (replica.id, replica.store.stats().bytes))
     }
 
+    /// The rows of each replica that is not sealed.
+    pub fn rows_of_open_replicas(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        let open = self.running().into_iter().filter(|it| it.partition.lock().seal().is_none());
+        open.map(|replica| (replica.id, replica.store.stats().rows))
+    }
+
     /// Fills in what concerns the replicas and their disk. It visits each replica, so it is no job for the
     /// control thread.
     pub fn describe(&self, status: &mut NodeStatus) {

@@ -67,7 +67,10 @@ pub fn is_in_slivers(file_bytes: u64, groups: u32) -> bool {
 /// The time that one slice covers, in a replica of this [window](crate::Options::window).
 pub fn slice_micros(table: &Table, window: Option<TimeRange>) -> i64 {
     let length = |window: TimeRange| Duration::from_micros(window.last.abs_diff(window.first) + 1);
-    (window.map_or(table.time_window, length) / SLICES).max(MIN_SLICE).as_micros() as i64
+    let length = window.map_or(table.time_window, length);
+    // A window that was made longer for having few rows is best kept in one segment.
+    let slices = if table.adapts_windows && length > table.time_window { 1 } else { SLICES };
+    (length / slices).max(MIN_SLICE).as_micros() as i64
 }
 
 /// The slice of this length that holds `time`.
