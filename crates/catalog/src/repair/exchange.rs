@@ -92,7 +92,7 @@ mod tests {
     use super::*;
     use crate::repair::story::Story;
 
-    /// For 64 uneven shards on six nodes: the most that a node then has of a layout, over its share, and how many
+    /// For 64 uneven shards on six nodes: the most that a node then has of a layout, over a third of its rows, and how many
     /// partitions were changed for that.
     fn evened_out(rows_of_the_lightest: u64) -> (f64, usize) {
         let mut story = Story::with(6, 64).with_disks(&[1 << 40]);
@@ -114,7 +114,10 @@ mod tests {
                 *loads.entry((it.member, it.layout)).or_default() += rows[&partition.id]
             });
         }
-        let most = *loads.values().max().unwrap() as f64 * 6.0 / rows.values().sum::<u64>() as f64;
+        let loads = Vec::from_iter(loads.into_values());
+        let skew =
+            |own: &[u64]| *own.iter().max().unwrap() as f64 * 3.0 / own.iter().sum::<u64>() as f64;
+        let most = loads.chunks(REPLICAS).map(skew).fold(0.0, f64::max);
         (most, story.catalog.partitions().filter(|it| it.revision > 0).count())
     }
 
