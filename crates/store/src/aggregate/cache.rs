@@ -36,7 +36,7 @@ const SCOPES_SHARE: u64 = 8;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
 const WHOLES_SHARE: u64 = 16;
 /// That for [plates](super::plates), and what a rack of them is expected to weigh.
-const PLATES_SHARE: u64 = 4;
+const PLATES_SHARE: u64 = 3;
 const USUAL_RACK_BYTES: u64 = 256 << 10;
 /// An entry has at most so many windows, and drops one that has not been asked for in so long.
 const MAX_WINDOWS: usize = 4;
@@ -128,6 +128,11 @@ impl Cache {
             self.weigh(&rack);
             rack
         })
+    }
+
+    /// The share of the room for plates that is taken.
+    pub(super) fn fullness_of_plates(&self) -> f32 {
+        (self.plates.bytes() + 1) as f32 / (self.plates.capacity() + 1) as f32
     }
 
     /// Keeps a rack, with the plates that it has now.

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{ColumnSet, ColumnType, Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnSet, ColumnType, Filter, Grouping, Operand, Result, Stamp, TimeRange};
 
 use super::cache::Cache;
 use super::formulas::Aggregate;
 use super::known::{Known, united};
-use super::parts::{self, Part};
-use crate::series::Selection;
+use super::parts::{self, Kind, Part};
+use crate::series::{Selection, Tags, bit_of};
 use crate::value_column::ValueColumn;
 use crate::version::Version;
 
@@ -97,7 +97,8 @@ impl Question {
     pub fn changed(&self, series: Option<&Selection>) -> Vec<TimeRange> {
         let Some(Known { stamp, time, .. }) = self.aggregate.known else { return Vec::new() };
         let (since, grid) = (stamp.min(self.version.applied.stamp), self.grouping().answer().grid);
-        match self.version.changes.between(since, self.effective_stamp(), series).zip(grid) {
+        match self.version.changes.between([since, self.effective_stamp()], time, series).zip(grid)
+        {
             Some((touched, grid)) => {
                 let touched = touched.iter().map(|it| it.time.intersect(time));
                 united(touched.filter(|it| !it.is_empty()).map(|it| TimeRange {
@@ -116,8 +117,16 @@ impl Question {
         known.into_iter().flat_map(move |known| known.lacking(time)).chain(all)
     }
 
+    /// The tags by which it tells one of its series from another.
+    pub fn telling_tags(&self) -> Tags {
+        let table = &*self.version.table;
+        let tags = parts::tags_read(table, self.grouping());
+        tags.filter_map(|it| table.tags.iter().position(|&tag| tag == it))
+            .fold(0, |all, tag| all | bit_of(tag))
+    }
+
     /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before
-    /// any formula has seen it.
+    /// any formula has seen it, or else that it is [of one double](Self::is_of_one_double).
     pub fn suits_strips(&self) -> bool {
         let (table, grouping) = (&*self.version.table, self.grouping());
         let has =
@@ -125,10 +134,36 @@ impl Question {
         // Making a double of a float can change its NaN, which a formula might show.
         let mut read = grouping.formulas.iter().flat_map(|it| &it.columns);
         self.cache.is_some()
-            && grouping.row_keys.is_empty()
-            && grouping.condition.on_rows.is_none()
+            && (!self.sorts_rows_by_formulas() || self.is_of_one_double())
             && !self.values.iter().any(|&at| has(&table.values[at], ColumnType::Text))
             && !read.any(|column| has(column, ColumnType::Float32))
+    }
+
+    /// Whether it takes a formula to tell whether a row counts, or in which cell.
+    pub fn sorts_rows_by_formulas(&self) -> bool {
+        !self.grouping().row_keys.is_empty() || self.grouping().condition.on_rows.is_some()
+    }
+
+    /// Whether one value of doubles is all that tells the rows of a place apart for it, and those may come in any order.
+    pub fn is_of_one_double(&self) -> bool {
+        let (table, grouping) = (&*self.version.table, self.grouping());
+        let Some(column) = (self.values.len() == 1).then(|| table.values[self.values[0]]) else {
+            return false;
+        };
+        let reads_it =
+            |&formula: &usize| grouping.formulas[formula].columns.iter().all(|&it| it == column);
+        let takes_it = |part: &Part| match (part.kind, part.of) {
+            (Kind::First | Kind::Last | Kind::Members, _) => false,
+            (_, Operand::Row) => true,
+            (_, Operand::Column(it)) => it == column,
+            (_, Operand::Formula(it)) => reads_it(&it),
+        };
+        table.columns[column].ty == ColumnType::Float64
+            && !grouping.needs_only_latest()
+            && grouping.row_keys.iter().all(reads_it)
+            && grouping.all_conditions().all(|it| it.on_rows.iter().all(reads_it))
+            && grouping.conditions.iter().all(|it| it.on_tags.is_none())
+            && self.parts.iter().all(takes_it)
     }
 
     pub fn shortcuts(&self) -> Shortcuts {
