@@ -23,7 +23,7 @@ export async function showAdvice(name) {
   [card.hidden, button.disabled] = [false, true];
   fill(card, el("p.quiet", "Trying other layouts on a sample of the rows…"));
   try {
-    const { columns, rows } = await sql("SELECT * FROM trefoil_advise($1)", { parameters: [name] });
+    const { columns, rows } = await sql(`SELECT * FROM trefoil_advise('${name.replaceAll("'", "''")}')`);
     fill(card, adviceOn(Object.fromEntries(columns.map(({ name }, at) => [name, rows[0][at]]))));
   } catch (error) {
     fill(card, el("p.bad", error.message));

@@ -14,7 +14,8 @@ pub(super) type Row = (Arc<Table>, Advice);
 
 /// The one of these tables that the arguments name.
 pub(super) fn select(tables: Vec<Arc<TableEntry>>, arguments: &[Expr]) -> Result<Arc<TableEntry>> {
-    let usage = || ErrorKind::InvalidParameter.error("trefoil_advise takes a table's name");
+    let usage =
+        || ErrorKind::InvalidParameter.error("trefoil_advise takes a table's name, as a constant");
     let is_name =
         matches!(arguments, [Expr::Literal(it, _)] if it.try_as_str().flatten().is_some());
     is_name.then_some(()).ok_or_else(usage)?;

@@ -150,12 +150,12 @@ impl SystemTables for System {
     ) -> Result<Arc<dyn TableProvider>> {
         if name == "trefoil_advise" {
             let (entry, dispatcher) =
-                (advise::select(self.catalog(snapshot).1, arguments), self.dispatcher.clone());
-            // A parameter has no value yet while a statement is described, so the name is judged only as it runs.
+                (advise::select(self.catalog(snapshot).1, arguments)?, self.dispatcher.clone());
             // It shows what others ask, and has nodes sort rows.
             return Ok(fallible(advise::columns, self.guard("trefoil_advise()"), move || {
-                let (entry, dispatcher) = (entry.clone(), dispatcher.clone());
-                async move { Ok(vec![(entry.clone()?.table.clone(), dispatcher.advise(entry?).await?)]) }
+                let (table, advice) =
+                    (entry.table.clone(), dispatcher.clone().advise(entry.clone()));
+                async move { Ok(vec![(table, advice.await?)]) }
             }));
         }
         let tables = verify::select(self.catalog(snapshot).1, arguments)?;
