@@ -154,6 +154,21 @@ def test_windows_of_several_lengths_hold_each_key_once_and_give_the_same_answers
         assert shared_cluster.sql(query.format("mixed")) == shared_cluster.sql(query.format("plain"), shortcuts="off")
 
 
+def test_an_inner_bucket_that_spans_the_end_of_an_older_window_is_one_group(shared_cluster):
+    shared_cluster.sql(WEATHER.format("cut"))
+    add_hours(shared_cluster, "cut", 24 * 10, 1)
+    shared_cluster.sql("ALTER TABLE cut SET (time_window = '1000 days')")
+    shared_cluster.sql(
+        """INSERT INTO cut SELECT timestamptz '2020-01-10' + n / 50 * interval '1 minute', (n % 50)::text, n % 977
+           FROM generate_series(0, 3 * 1440 * 50 - 1) n"""
+    )
+    for width in ["7 minutes", "2 days"]:
+        inner = f"SELECT time_bucket('{width}', time) b, station, max(wind) m FROM cut GROUP BY 1, 2"
+        for outer in ["count(*), sum(m) FROM ({}) t", "station, count(*), sum(m) FROM ({}) t GROUP BY 1 ORDER BY 1"]:
+            query = "SELECT " + outer.format(inner)
+            assert shared_cluster.sql(query) == shared_cluster.sql(query, shortcuts="off")
+
+
 @pytest.mark.parametrize("batch", [35_064, 1_461])
 def test_four_years_of_hourly_rows_take_few_windows(shared_cluster, batch):
     table = f"sparse_{batch}"
@@ -161,4 +176,6 @@ def test_four_years_of_hourly_rows_take_few_windows(shared_cluster, batch):
     for first in range(0, 35_064, batch):
         add_hours(shared_cluster, table, first, batch)
     assert len(windows(shared_cluster, table)) <= 8
+    shared_cluster.sql("CHECKPOINT")
+    assert sum(replica.bytes for replica in shared_cluster.replicas(table)) < 1_000_000
     assert shared_cluster.sql(f"SELECT count(*), sum(wind) FROM {table}") == [(35_064, sum(range(35_064)))]

@@ -535,7 +535,11 @@ impl LocalReplicas {
         let layout = table.layouts[placement.layout].clone();
         let owner =
             trefoil_store::Owner { cluster: self.context.peers.cluster.0, partition: partition.id };
-        let sizes = trefoil_store::Options { owner, ..self.context.sizes.clone() };
+        let sizes = trefoil_store::Options {
+            owner,
+            window: Some(partition.time),
+            ..self.context.sizes.clone()
+        };
         // There may be thousands of sealed ones, and a restart must not read all their files.
         use trefoil_store::Replica as Store;
         let open = if partition.seal().is_some() { Store::open_on_trust } else { Store::open };
