@@ -71,3 +71,17 @@ The path by rows also stays for text, formulas of `real`, keys or conditions tha
 ## A day
 
 Fifty turbines for 24 hours (490 million rows, 1.73 bytes each) showed no cliff: 354 fleet-wide first sights took 11 ms each on three nodes, of which reading was 3. The full-size `day` profile was not run.
+
+## Against the peers
+
+This is one small run on the crowded host: `cargo xtask peers --seed 917 --panels mixed --turbines 150 --sites 6 --shards 1 --history 20m --panel-rate 24 --studies 6 --duration 10 --together`, which is 21 million rows. Several kinds had one or two queries.
+Every answer agreed with the peers'. A run of three times the rows lost a peer's process while the host was short of memory.
+
+| our CPU over the better tuned peer's | bar | geometric mean | worst kind |
+| --- | ---: | ---: | --- |
+| first sight | 0.5 | **2.22** | latest rows, 6.3 |
+| the same, with the plan cached | | 0.90 | 2.4, for one query |
+| refresh | 0.15 | **0.44** | the fleet's events, 2.4 |
+
+Both bars are missed. At this size a query has at most 170,000 rows for each sensor, which is a fraction of a millisecond of reading. Planning is three fifths of a first sight, and most of the rest is fixed too. In a profile of one site's
+first sights in a full-size partition, reading was a tenth of the CPU, and the three replicas' estimates were as much.
