@@ -1,10 +1,11 @@
 //! A hash of 128 bits for each row of a batch.
 //!
-//! Each row is laid out at a fixed width, a column at a time, and hashed in one call. A number stands for itself, and
-//! any other value is its own hash, so the texts of a dictionary are hashed once.
+//! Each row is laid out at a fixed width, a column at a time, and hashed in one call. A number stands for itself. Any
+//! other value has a hash, so the texts of a dictionary are hashed once. Those hashes and the nulls share one cell,
+//! in which each is added with a factor for its column.
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
-use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
+use arrow::buffer::{Buffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::UInt32Type;
 use arrow::row::{RowConverter, SortField};
@@ -19,83 +20,105 @@ const LAID_OUT_BYTES: usize = 32 << 10;
 const STEP_ROWS: usize = 256;
 const STEP_BYTES: usize = 1 << 20;
 
-/// One column, as cells of one width.
+/// A column of numbers of one width.
 struct Cells {
     width: usize,
     bytes: Buffer,
-    /// Which cell each row has, unless it has its own.
-    codes: Option<ScalarBuffer<u32>>,
     nulls: Option<NullBuffer>,
 }
 
 /// Equal rows have equal hashes, however their columns are coded and their batches cut.
 pub(crate) fn of(batch: &RecordBatch) -> Result<Vec<u128>> {
-    let columns = batch.columns().iter().map(Cells::of).collect::<Result<Vec<_>>>()?;
-    let width = columns.iter().map(|it| it.width).sum::<usize>() + columns.len().div_ceil(8).max(1);
-    let (rows, step) = (batch.num_rows(), (LAID_OUT_BYTES / width).max(8));
-    let (mut hashes, mut laid_out) = (Vec::with_capacity(rows), Vec::new());
-    for first in (0..rows).step_by(step) {
-        laid_out.clear();
-        laid_out.resize(width * step.min(rows - first), 0);
-        let mut at = 0;
-        for (number, column) in columns.iter().enumerate() {
-            let rows = (first..).zip(laid_out.chunks_exact_mut(width));
-            // The usual widths are constants here, which makes each copy one move.
-            match column.width {
-                8 => column.lay_out(rows, at, 8),
-                16 => column.lay_out(rows, at, 16),
-                other => column.lay_out(rows, at, other),
+    let (mut hashes, mut columns) = (vec![0u128; batch.num_rows()], Vec::new());
+    for (at, array) in batch.columns().iter().enumerate() {
+        let array = &match array.as_dictionary_opt::<UInt32Type>() {
+            Some(coded)
+                if coded.values().len() >= coded.len()
+                    || coded.values().data_type().is_primitive() =>
+            {
+                take(coded.values(), coded.keys(), None).map_err(from_arrow)?
             }
-            if let Some(nulls) = &column.nulls {
-                let rows = (first..).zip(laid_out.chunks_exact_mut(width));
-                for (_, row) in rows.filter(|(row, _)| nulls.is_null(*row)) {
-                    row[at..at + column.width].fill(0);
-                    row[width - 1 - number / 8] |= 1 << (number % 8);
-                }
+            _ => array.clone(),
+        };
+        let factor = Digest::of(&at.to_le_bytes()).0 | 1;
+        let nulls = array.logical_nulls().filter(|nulls| nulls.null_count() > 0);
+        if let Some(width) = array.data_type().primitive_width() {
+            nulls
+                .iter()
+                .for_each(|nulls| add(&mut hashes, std::iter::repeat(0), Some(nulls), factor));
+            let data = array.to_data();
+            columns.push(Cells {
+                width,
+                bytes: data.buffers()[0].slice(data.offset() * width),
+                nulls,
+            });
+        } else if let Some(coded) = array.as_dictionary_opt::<UInt32Type>() {
+            let distinct = terms(coded.values(), factor)?;
+            // A null's code may be anything.
+            let term = |&code: &u32| distinct.get(code as usize).copied().unwrap_or(0);
+            add(&mut hashes, coded.keys().values().iter().map(term), nulls.as_ref(), factor);
+        } else {
+            add(&mut hashes, terms(array, factor)?.into_iter(), nulls.as_ref(), factor);
+        }
+    }
+    let width = size_of::<u128>() + columns.iter().map(|it| it.width).sum::<usize>();
+    let step = (LAID_OUT_BYTES / width).max(8);
+    let mut laid_out = vec![0; width * step.min(hashes.len())];
+    for (first, hashes) in (0..).step_by(step).zip(hashes.chunks_mut(step)) {
+        let (laid_out, mut at) = (&mut laid_out[..width * hashes.len()], size_of::<u128>());
+        for (row, shared) in laid_out.chunks_exact_mut(width).zip(&*hashes) {
+            row[..size_of::<u128>()].copy_from_slice(&shared.to_le_bytes());
+        }
+        for column in &columns {
+            let rows = laid_out.chunks_exact_mut(width).map(|row| &mut row[at..]);
+            // The usual width is a constant here, which makes each copy one move.
+            match column.width {
+                8 => column.lay_out(first, rows, 8),
+                other => column.lay_out(first, rows, other),
             }
             at += column.width;
         }
-        hashes.extend(laid_out.chunks_exact(width).map(|row| Digest::of(row).0));
+        hashes
+            .iter_mut()
+            .zip(laid_out.chunks_exact(width))
+            .for_each(|(hash, row)| *hash = Digest::of(row).0);
     }
     Ok(hashes)
 }
 
-impl Cells {
-    fn of(array: &ArrayRef) -> Result<Self> {
-        let nulls = array.logical_nulls().filter(|nulls| nulls.null_count() > 0);
-        if let Some(coded) = array.as_dictionary_opt::<UInt32Type>() {
-            let values = coded.values();
-            if values.len() >= coded.len() || values.is_empty() {
-                return Self::of(&take(values, coded.keys(), None).map_err(from_arrow)?);
-            }
-            let distinct = Self::of(values)?;
-            return Ok(Self { codes: Some(coded.keys().values().clone()), nulls, ..distinct });
-        }
-        let (width, bytes) = match (array.data_type().primitive_width(), array.as_string_view_opt())
-        {
-            (Some(width), _) => {
-                let data = array.to_data();
-                (width, data.buffers()[0].slice(data.offset() * width))
-            }
-            (_, Some(texts)) => (size_of::<u128>(), Buffer::from_vec(of_texts(texts))),
-            _ => (size_of::<u128>(), Buffer::from_vec(of_others(array)?)),
-        };
-        Ok(Self { width, bytes, codes: None, nulls })
-    }
+fn terms(array: &ArrayRef, factor: u128) -> Result<Vec<u128>> {
+    let hashes =
+        array.as_string_view_opt().map_or_else(|| of_others(array), |it| Ok(of_texts(it)))?;
+    Ok(hashes.into_iter().map(|hash| hash.wrapping_mul(factor)).collect())
+}
 
+fn add(
+    sums: &mut [u128],
+    terms: impl Iterator<Item = u128>,
+    nulls: Option<&NullBuffer>,
+    of_null: u128,
+) {
+    let rows = sums.iter_mut().zip(terms);
+    let Some(nulls) = nulls else {
+        return rows.for_each(|(sum, term)| *sum = sum.wrapping_add(term));
+    };
+    for ((sum, term), is_valid) in rows.zip(nulls) {
+        *sum = sum.wrapping_add(if is_valid { term } else { of_null });
+    }
+}
+
+impl Cells {
     #[inline(always)]
-    fn lay_out<'a>(
-        &self,
-        rows: impl Iterator<Item = (usize, &'a mut [u8])>,
-        at: usize,
-        width: usize,
-    ) {
-        let (bytes, codes) = (self.bytes.as_slice(), self.codes.as_deref());
-        for (row, out) in rows {
-            // A null's code may be anything.
-            let cell = codes.map_or(row, |codes| codes[row] as usize) * width;
-            if let Some(cell) = bytes.get(cell..cell + width) {
-                out[at..at + width].copy_from_slice(cell);
+    fn lay_out<'a>(&self, first: usize, rows: impl Iterator<Item = &'a mut [u8]>, width: usize) {
+        let cells = rows.zip(self.bytes[first * width..].chunks_exact(width));
+        let Some(nulls) = &self.nulls else {
+            return cells.for_each(|(out, cell)| out[..width].copy_from_slice(cell));
+        };
+        for (row, (out, cell)) in (first..).zip(cells) {
+            if nulls.is_null(row) {
+                out[..width].fill(0)
+            } else {
+                out[..width].copy_from_slice(cell)
             }
         }
     }

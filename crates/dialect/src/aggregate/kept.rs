@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::keys::Listed;
 
 /// So many keys are listed before they are counted, so that one group's table is in the cache meanwhile.
-const MIN_LISTED: usize = 4096;
+const MIN_LISTED: usize = 1024;
 /// After counting, the list may grow to so many times what is left of it.
 const GROWTH: usize = 4;
 /// The table has room for some keys, and for one in so many of all. Those that find none stay listed.
@@ -63,8 +63,8 @@ impl<K: Listed + Clone + Ord + Hash> Kept<K> {
         let start = self.keys.len();
         self.keys.extend(keys);
         self.heap_bytes += self.keys[start..].iter().map(K::heap_bytes).sum::<usize>();
-        if self.keys.len() >= MIN_LISTED
-            && self.keys.len() >= GROWTH * self.counted.as_ref().map_or(0, |it| it.left)
+        if self.keys.len()
+            >= self.counted.as_ref().map_or(MIN_LISTED, |it| MIN_LISTED / GROWTH + GROWTH * it.left)
         {
             self.count();
         }
@@ -121,12 +121,18 @@ impl<K: Listed + Clone + Ord + Hash> Kept<K> {
     fn count(&mut self) {
         let (room, listed) = (LEAST_ROOM + self.len() / KEYS_PER_ENTRY, self.keys.len());
         let Counted { counts, total, left } = &mut **self.counted.get_or_insert_default();
+        counts.reserve(LEAST_ROOM.saturating_sub(counts.len()) / 2);
+        // Once most keys find no room, the rest are not looked for.
+        let mut patience = LEAST_ROOM / 4;
         self.keys.retain(|key| {
-            if let Some(count) = counts.get_mut(key) {
-                *count += 1;
+            if patience == 0 {
+                return true;
+            } else if let Some(count) = counts.get_mut(key) {
+                (*count, patience) = (*count + 1, patience + GROWTH);
                 self.heap_bytes -= key.heap_bytes();
                 return false;
             }
+            patience -= usize::from(counts.len() >= room);
             counts.len() >= room || counts.insert(key.clone(), 1).is_some()
         });
         *left = self.keys.len();

@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringArray};
+use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use arrow::error::ArrowError;
 use arrow_flight::FlightData;
 use arrow_flight::encode::FlightDataEncoderBuilder;
@@ -73,8 +74,33 @@ fn pieces(batch: RecordBatch) -> Vec<RecordBatch> {
     [batch.slice(0, rows / 2), batch.slice(rows / 2, rows - rows / 2)].map(pieces).concat()
 }
 
+/// A column of tags as plain strings, a run of equal ones at a time. Arrow's cast would call `memcpy` for each row.
+fn spelled_out(array: &ArrayRef) -> Option<Result<ArrayRef, ArrowError>> {
+    let coded =
+        array.as_dictionary_opt::<UInt32Type>().filter(|it| it.logical_null_count() == 0)?;
+    let (tags, codes) = (coded.values().as_string_view_opt()?, coded.keys().values());
+    let most_bytes = tags.lengths().max()? as usize * codes.len();
+    (i32::try_from(most_bytes).is_ok() && codes.first() == codes.get(1)).then_some(())?;
+    let (mut text, mut ends) =
+        (Vec::with_capacity(most_bytes), Vec::with_capacity(codes.len() + 1));
+    ends.push(0);
+    for run in codes.chunk_by(|a, b| a == b) {
+        let (tag, start) = (tags.value(run[0] as usize), text.len());
+        ends.extend((1..run.len() as i32 + 1).map(|rows| start as i32 + rows * tag.len() as i32));
+        text.extend_from_slice(tag.as_bytes());
+        while let missing @ 1.. = start + run.len() * tag.len() - text.len() {
+            text.extend_from_within(start..text.len().min(start + missing));
+        }
+    }
+    let texts = StringArray::try_new(OffsetBuffer::new(ends.into()), text.into(), None);
+    Some(texts.map(|texts| Arc::new(texts) as _))
+}
+
 fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
     let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| {
+        if let Some(texts) = spelled_out(array).filter(|_| *field.data_type() == DataType::Utf8) {
+            return texts;
+        }
         let array = trefoil_scalar::numerics_as_doubles(array);
         cast(&array.map_err(|error| ArrowError::ExternalError(error.into()))?, field.data_type())
     });

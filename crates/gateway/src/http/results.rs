@@ -101,7 +101,7 @@ fn csv_head(schema: &Schema) -> Bytes {
 fn csv_rows(batch: &RecordBatch, zone: Tz, out: &mut BytesMut) -> Result<()> {
     let columns =
         batch.columns().iter().map(|array| fields_of(array, Framing::Delimited(&CSV), zone));
-    let columns = columns.collect::<Result<Vec<_>>>()?;
+    let columns = fields::merged(columns.collect::<Result<_>>()?, &[CSV.delimiter]);
     (0..batch.num_rows()).for_each(|row| fields::line(&columns, row, CSV.delimiter, out));
     Ok(())
 }

@@ -105,7 +105,7 @@ pub(super) struct Spellings {
 
 impl Spellings {
     /// A copy of a fixed length takes no call.
-    const COPIED: usize = 32;
+    const COPIED: usize = 64;
 
     pub fn of<T>(
         values: impl IntoIterator<Item = T>,
@@ -118,6 +118,10 @@ impl Spellings {
         }
         text.put_bytes(0, Self::COPIED);
         Self { text, starts }
+    }
+
+    pub fn are_short(&self) -> bool {
+        self.starts.windows(2).all(|ends| ends[1] - ends[0] <= Self::COPIED)
     }
 
     #[inline(always)]
@@ -333,13 +337,19 @@ fn micros(array: &ArrayRef) -> Result<TimestampMicrosecondArray, ArrowError> {
 fn timestamps(array: &ArrayRef, zone: Option<Zone>) -> Result<Writer, ArrowError> {
     let (times, mut codes) = (micros(array)?, Vec::with_capacity(array.len()));
     let mut speller = time::TimestampWriter::new(zone);
-    let spellings = Spellings::of(
-        (0_u32..).zip(times.values().chunk_by(|a, b| a == b)),
-        |(code, equal), out| {
-            codes.extend(std::iter::repeat_n(code, equal.len()));
-            speller.write(equal[0], |padded, length| put_start(padded, length, out));
-        },
-    );
+    // One series after another has the same times.
+    let (mut recent, mut distinct) = ([0_u32; 1024], Vec::new());
+    codes.extend(times.values().iter().map(|&time| {
+        let code = &mut recent[((time as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 54) as usize];
+        if distinct.get(*code as usize) != Some(&time) {
+            *code = distinct.len() as u32;
+            distinct.push(time);
+        }
+        *code
+    }));
+    let spellings = Spellings::of(distinct, |time, out| {
+        speller.write(time, |padded, length| put_start(padded, length, out));
+    });
     Ok(Box::new(move |row, out| spellings.write(codes[row] as usize, out)))
 }
 

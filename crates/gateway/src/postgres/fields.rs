@@ -72,6 +72,12 @@ impl Fields {
         Ok(Self { nulls, null: null.into(), values })
     }
 
+    /// Its codes, if it has any and no nulls. There are then some.
+    fn as_tag(&self) -> Option<&[u32]> {
+        let Values::Coded(codes, _) = &self.values else { return None };
+        self.nulls.is_none().then_some(codes)
+    }
+
     #[inline(always)]
     pub fn write(&self, row: usize, out: &mut BytesMut) {
         match &self.values {
@@ -84,6 +90,55 @@ impl Fields {
             Values::Each(column, frame) => frame.write(column, row, out),
         }
     }
+}
+
+/// The same columns, in which neighbouring tags are one wherever they stay the same for many rows, as those of a series do.
+/// `between` parts two fields.
+pub(crate) fn merged(columns: Vec<Fields>, between: &[u8]) -> Vec<Fields> {
+    const LEAST_RUN: usize = 8;
+    let mut all = Vec::with_capacity(columns.len());
+    let mut columns = columns.into_iter().peekable();
+    while let Some(first) = columns.next() {
+        if first.as_tag().is_none() {
+            all.push(first);
+            continue;
+        }
+        let others = std::iter::from_fn(|| columns.next_if(|it| it.as_tag().is_some()));
+        let some = Vec::from_iter([first].into_iter().chain(others));
+        let tags = Vec::from_iter(some.iter().filter_map(Fields::as_tag));
+        // Whether each row differs from the one before, and then the number of its run.
+        let (mut codes, mut starts) = (vec![0; tags[0].len()], vec![0]);
+        for tag in &tags {
+            codes[1..]
+                .iter_mut()
+                .zip(tag.iter().zip(&tag[1..]))
+                .for_each(|(code, (a, b))| *code |= a ^ b);
+        }
+        for (row, code) in codes.iter_mut().enumerate() {
+            starts.extend((*code != 0).then_some(row));
+            *code = starts.len() as u32 - 1;
+        }
+        // Long tags must not be written out for a whole batch.
+        if some.len() == 1
+            || some.iter().any(|it| matches!(&it.values, Values::Coded(_, all) if !all.are_short()))
+            || starts.len() * LEAST_RUN > codes.len()
+        {
+            all.extend(some);
+            continue;
+        }
+        let spellings = Spellings::of(starts, |row, out| {
+            for (at, column) in some.iter().enumerate() {
+                out.extend_from_slice(&between[..between.len() * usize::from(at > 0)]);
+                column.write(row, out);
+            }
+        });
+        all.push(Fields {
+            nulls: None,
+            null: Box::default(),
+            values: Values::Coded(codes.into(), spellings),
+        });
+    }
+    all
 }
 
 impl Frame {

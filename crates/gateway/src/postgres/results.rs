@@ -112,7 +112,10 @@ impl Cursor {
         limit: Option<usize>,
     ) -> Result<usize> {
         formats.check_count(self.types.len())?;
-        self.send_as(b'D', (formats, None), counted_fields, outbox, limit).await
+        let width = self.types.len();
+        let row =
+            move |columns: &[Fields], row, out: &mut _| counted_fields(width, columns, row, out);
+        self.send_as(b'D', (formats, None), row, outbox, limit).await
     }
 
     /// Passes over rows up to `limit`, and returns their number.
@@ -161,7 +164,9 @@ impl Cursor {
                     };
                     let columns =
                         self.types.iter().enumerate().map(column).collect::<Result<_>>()?;
-                    self.columns.insert((formats.clone(), columns))
+                    let between = delimited.map(|format| format.delimiter);
+                    self.columns
+                        .insert((formats.clone(), fields::merged(columns, between.as_slice())))
                 }
             };
             for row in self.rows.by_ref().take(limit - (self.position - start)) {
@@ -179,8 +184,9 @@ impl Cursor {
 }
 
 /// A count, and each field after its length: both a `DataRow` and a row of binary `COPY`.
-fn counted_fields(columns: &[Fields], row: usize, out: &mut BytesMut) {
-    out.extend_from_slice(&(columns.len() as u16).to_be_bytes());
+#[inline(always)]
+fn counted_fields(width: usize, columns: &[Fields], row: usize, out: &mut BytesMut) {
+    out.extend_from_slice(&(width as u16).to_be_bytes());
     for column in columns {
         column.write(row, out);
     }
@@ -208,7 +214,7 @@ pub(super) async fn copy_out(
                 if !header.is_empty() {
                     out.put_slice(&std::mem::take(&mut header));
                 }
-                counted_fields(columns, row, out);
+                counted_fields(width, columns, row, out);
             };
             let rows = cursor.send_as(b'd', (formats, None), row, outbox, None).await?;
             outbox.send_with(b'd', |out| out.put_slice(&[&header[..], &[0xff; 2]].concat()));

@@ -6,6 +6,7 @@ use trefoil_model::{Attempt, Error, ErrorKind, Result};
 
 use super::query::Allowance;
 use super::{Command, table_name, target, touches_files};
+use crate::Shape;
 use crate::lexer::{Lexer, Token};
 use crate::literal;
 
@@ -95,7 +96,14 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
         return Ok(Command::CopyIn(target, format, attempt.transpose()?));
     }
     let query = match subject.split_once('(') {
-        Some((table, _)) if table.trim().is_empty() => subject.to_owned(),
+        Some((table, _)) if table.trim().is_empty() => {
+            // Without its brackets it can have a cached plan, and its rows need not pass through a worker.
+            let inside = subject.trim().strip_prefix('(').and_then(|it| it.strip_suffix(')'));
+            inside
+                .filter(|it| !it.contains(';') && Shape::of(it).is_some())
+                .unwrap_or(subject)
+                .to_owned()
+        }
         Some((table, columns)) => format!("SELECT {} FROM {table}", columns.trim_end_matches(')')),
         None => format!("SELECT * FROM {subject}"),
     };

@@ -60,12 +60,14 @@ impl Pruner<'_> {
     /// The wanted series in a segment's order, unless all are wanted.
     pub fn ranks_in(&mut self, segment: &Segment) -> Option<&SelectedRanks> {
         let (selection, order) = (self.predicate.series.as_ref()?, &segment.index.layout.order);
-        let at = self.ranks.iter().position(|ranks| ranks.ranking.order == *order);
+        let at = self.ranks.iter().position(|ranks| ranks.serves(order));
         let at = at.unwrap_or_else(|| {
             let bounds = self.version.segments.iter().map(|other| other.data.index.series_bound);
-            let ranking =
-                self.version.dictionary.ranking(order, bounds.max().unwrap_or(0) as usize);
-            self.ranks.push(selection.ranks(ranking));
+            self.ranks.push(selection.ranks(
+                &self.version.dictionary,
+                order,
+                bounds.max().unwrap_or(0) as usize,
+            ));
             self.ranks.len() - 1
         });
         Some(&self.ranks[at])

@@ -176,6 +176,21 @@ impl Handle {
     }
 }
 
+/// A query may have had indexes made. So the last one to let go of a cached dictionary has it weighed again.
+impl Drop for Handle {
+    fn drop(&mut self) {
+        if let Some(held) = self.held.take_if(|held| Arc::strong_count(held) == 2)
+            && let weighed @ 1.. = held.weighed.load(Ordering::Relaxed)
+            && let Some(places) = self.shared.places.try_lock()
+            && places.file.is_some()
+            && let bytes = held.bytes_while_dormant()
+            && bytes > weighed
+        {
+            self.shared.cache(bytes, held);
+        }
+    }
+}
+
 impl Deref for Handle {
     type Target = Dictionary;
 
@@ -228,8 +243,13 @@ impl Shared {
                 let gone = LARGE.lock().keep((self.key, dictionary, bytes), room_for_large());
                 drop(gone);
             }
-            _ => CACHE.insert(self.key, dictionary.clone(), dictionary.bytes_while_dormant()),
+            _ => self.cache(dictionary.bytes_while_dormant(), dictionary),
         }
+    }
+
+    fn cache(&self, bytes: u64, dictionary: Arc<Dictionary>) {
+        dictionary.weighed.store(bytes, Ordering::Relaxed);
+        CACHE.insert(self.key, dictionary, bytes);
     }
 }
 

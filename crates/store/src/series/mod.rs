@@ -12,6 +12,7 @@ mod differences;
 mod handle;
 mod keys;
 mod listing;
+mod outline;
 mod posting;
 mod ranking;
 mod selection;
@@ -32,6 +33,7 @@ pub use differences::{Tags, bit_of};
 use foldhash::{HashMap, HashSet};
 pub use handle::{Handle, Reading};
 pub use listing::ListedValues;
+use outline::{Outline, Run};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use posting::Posting;
 pub use ranking::Ranking;
@@ -50,8 +52,11 @@ const TILE: usize = 1024;
 /// About the memory of a series with a ranking, of each of its tags, and of a tag's distinct value.
 const SERIES_BYTES: usize = 56;
 const TAG_BYTES: usize = 4;
-/// That of a series with only the indexes that queries use.
-const READ_SERIES_BYTES: usize = 32;
+/// The same for one that is only read: its codes with its cohort, its place in a ranking, and that in a posting.
+const READ_SERIES_BYTES: usize = 12;
+const RANK_BYTES: usize = 12;
+const POSTING_BYTES: usize = 8;
+const STEM_BYTES: usize = 24;
 const VALUE_BYTES: usize = 160;
 /// A tag's text is kept once for writes, and once for scans.
 const TEXT_COPIES: usize = 2;
@@ -73,6 +78,9 @@ pub struct Dictionary {
     series: RwLock<Series>,
     /// The latest ranking in each order that has been asked for.
     rankings: Mutex<Vec<Arc<Ranking>>>,
+    outlines: Mutex<Vec<Arc<Outline>>>,
+    /// Its weight in the cache of dormant ones, if it has been put there.
+    weighed: AtomicU64,
     /// Its part of [`written_series_bytes`].
     counted: AtomicU64,
 }
@@ -81,6 +89,8 @@ pub struct Dictionary {
 pub struct Series {
     tags: Vec<TagValues>,
     stems: Stems,
+    /// Those of its file, if they are long and have all its series.
+    runs: Option<Arc<[Run]>>,
     /// The position of each tag among the table's columns.
     columns: Vec<usize>,
     cohorts: AllCohorts,
@@ -106,10 +116,18 @@ impl Dictionary {
         let tags = table.tags.iter().map(|_| TagValues::default()).collect();
         let (stems, columns) = (Stems::new(table.tags.len()), table.tags.clone());
         let (cohorts, hashes) = Default::default();
-        let series = RwLock::new(Series { tags, stems, columns, cohorts, hashes });
+        let series = RwLock::new(Series { tags, stems, runs: None, columns, cohorts, hashes });
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let (rankings, counted) = Default::default();
-        Self { id: NEXT_ID.fetch_add(1, Relaxed), table, series, rankings, counted }
+        let (rankings, outlines, weighed, counted) = Default::default();
+        Self {
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            table,
+            series,
+            rankings,
+            outlines,
+            weighed,
+            counted,
+        }
     }
 
     /// Holds up the writer if it has a new series, so is for short uses, one at a time.
@@ -132,11 +150,20 @@ impl Dictionary {
 
     /// The same for as long as nothing is written, which is less if it has only been read from its file.
     fn bytes_while_dormant(&self) -> u64 {
+        let ranks: usize = self.rankings.lock().iter().map(|it| it.len()).sum();
+        let outlines: usize = self.outlines.lock().iter().map(|it| it.bytes()).sum();
         let (all, series) = (self.bytes(), self.read());
-        let for_writes = SERIES_BYTES + TAG_BYTES * series.tags.len() - READ_SERIES_BYTES;
-        all.saturating_sub(
-            if series.hashes.get().is_some() { 0 } else { for_writes * series.len() } as u64,
-        )
+        if series.hashes.get().is_some() || series.stems.has_members() {
+            return all;
+        }
+        let (count, width) = (series.len(), series.tags.len());
+        let has_postings = series.tags.last().is_some_and(|it| it.postings.get().is_some());
+        let stems =
+            series.stems.leaders().len() * (STEM_BYTES + (TAG_BYTES + POSTING_BYTES) * width);
+        let own = (READ_SERIES_BYTES + POSTING_BYTES * usize::from(has_postings)) * count
+            + series.runs.as_deref().map_or(0, size_of_val);
+        let of_values = all.saturating_sub(((SERIES_BYTES + TAG_BYTES * width) * count) as u64);
+        all.min(of_values + (own + stems + RANK_BYTES * ranks + outlines) as u64)
     }
 
     /// About how much more memory it would take with the series of these rows. `counted` has a hash of
@@ -204,6 +231,17 @@ impl Dictionary {
         rankings.retain(|other| other.order != order);
         rankings.push(Arc::clone(&ranking));
         ranking
+    }
+
+    /// A cheaper way than a ranking to compare so many series in a layout, if there is one.
+    fn outline(&self, order: &[usize], places: usize) -> Option<Arc<Outline>> {
+        (!self.rankings.lock().iter().any(|it| it.order == order)).then_some(())?;
+        let series = self.read();
+        let (runs, mut outlines) = (series.runs.clone()?, self.outlines.lock());
+        let known = outlines.iter().find(|it| it.order == order).cloned();
+        let new =
+            || outlines.push_mut(Outline::new(&self.table, order, &series, runs).into()).clone();
+        Some(known.unwrap_or_else(new)).filter(|it| it.is_worth(places))
     }
 
     /// The values of one of [`Table::tags`] for these series.
@@ -411,6 +449,7 @@ impl Series {
         if (id as usize) < known {
             return id;
         }
+        self.runs = None;
         for (tag, &code) in self.tags.iter_mut().zip(key) {
             tag.counts[code as usize] += 1;
             tag.postings.get_mut().into_iter().for_each(|all| all[code as usize].push(id..id + 1));

@@ -61,7 +61,7 @@ impl Ranking {
 }
 
 /// The place of each of a tag's codes in the order of its values.
-fn ranks_of_values(all: &Series, tag: usize) -> Vec<u32> {
+pub(super) fn ranks_of_values(all: &Series, tag: usize) -> Vec<u32> {
     let values = &all.tags[tag].values;
     let mut codes = Vec::from_iter(0..values.len());
     codes.sort_unstable_by_key(|&code| &values[code]);
@@ -71,7 +71,7 @@ fn ranks_of_values(all: &Series, tag: usize) -> Vec<u32> {
 }
 
 /// The place of each stem in the order of some of its tags. Stems that agree in those share one.
-fn ranks_of_stems(all: &Series, tags: &[usize]) -> Vec<u32> {
+pub(super) fn ranks_of_stems(all: &Series, tags: &[usize]) -> Vec<u32> {
     let leaders = all.stems.leaders();
     let code = |stem: u32, tag: usize| all.code(leaders[stem as usize], tag);
     let mut stems = Vec::from_iter(0..leaders.len() as u32);

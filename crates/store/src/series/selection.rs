@@ -7,6 +7,7 @@ use std::sync::Arc;
 use trefoil_kernels::bitset::{BitSet, IndexedBitSet};
 use trefoil_model::{ColumnRole, Filter, TagSet};
 
+use super::outline::{self, Outline, Place};
 use super::verdicts::Failures;
 use super::{Dictionary, Ranking, Series, TagValues};
 
@@ -89,6 +90,14 @@ impl Selection {
 
         let mut ids: Vec<u32> = Vec::new();
         match allowed.first() {
+            Some((tag, codes))
+                if let Some(runs) =
+                    series.runs.as_ref().filter(|_| *tag + 1 == series.tags.len())
+                    && series.tags[*tag].postings.get().is_none()
+                    && codes.iter().count() * runs.len() <= series.len() =>
+            {
+                codes.iter().for_each(|code| ids.extend(outline::having(runs, code)))
+            }
             Some((tag, codes)) => {
                 codes.iter().for_each(|code| ids.extend(postings(*tag, code).runs().flatten()))
             }
@@ -188,21 +197,33 @@ impl Selection {
             .then(|| BitSet::of(all.codes_of(all.tag_count() - 1), codes).iter().collect())
     }
 
-    /// The ranks of those members that `ranking` knows.
-    pub fn ranks(&self, ranking: Arc<Ranking>) -> SelectedRanks {
+    /// The members as they lie in a layout's order. Only the first so many series need to.
+    pub fn ranks(&self, dictionary: &Dictionary, order: &[usize], series: usize) -> SelectedRanks {
+        if let Some(outline) = dictionary.outline(order, self.len()) {
+            let mut places = Vec::from_iter(self.ids.iter().filter_map(|&id| outline.places(id)));
+            places.sort_unstable();
+            return SelectedRanks::Outlined(outline, places);
+        }
+        let ranking = dictionary.ranking(order, series);
         let ranks = self.ids.iter().filter_map(|&id| ranking.ranks.get(id as usize).copied());
         let ranks = Vec::from_iter(ranks);
         let hull =
             ranks.iter().fold([u32::MAX, 0], |[least, most], &it| [least.min(it), most.max(it)]);
         let len = hull[1].saturating_sub(hull[0]) as usize + 1;
         let members = BitSet::of(len, ranks.into_iter().map(|rank| rank - hull[0])).indexed();
-        SelectedRanks { members, hull, ranking }
+        SelectedRanks::Ranked(Ranked { members, hull, ranking })
     }
 }
 
 /// A selection as it lies in one order.
-pub struct SelectedRanks {
-    pub ranking: Arc<Ranking>,
+pub enum SelectedRanks {
+    Ranked(Ranked),
+    /// With the members' places, in order.
+    Outlined(Arc<Outline>, Vec<[Place; 2]>),
+}
+
+pub struct Ranked {
+    ranking: Arc<Ranking>,
     /// Counted from the least, since those of a layout that suits them lie close together.
     members: IndexedBitSet,
     /// The least and the greatest, if there are any.
@@ -210,9 +231,51 @@ pub struct SelectedRanks {
 }
 
 impl SelectedRanks {
+    /// Whether it is in this order, and is still the cheapest way to compare series in it.
+    pub fn serves(&self, order: &[usize]) -> bool {
+        match self {
+            Self::Ranked(ranked) => ranked.ranking.order == order,
+            Self::Outlined(outline, _) => outline.order == order && outline.is_worth(0),
+        }
+    }
+
     /// The positions of those `items` that lie among the members' groups. They are in the layout's
     /// order, and `ends` gives the first and the last series of one.
     pub fn among<T>(&self, items: &[T], ends: impl Fn(&T) -> [u32; 2]) -> Range<usize> {
+        let (outline, members) = match self {
+            Self::Ranked(ranked) => return ranked.among(items, ends),
+            Self::Outlined(outline, members) => (outline, members),
+        };
+        let Some(([_, first], [_, last])) = members.first().zip(members.last()) else {
+            return 0..0;
+        };
+        let group = |series: u32| places_of(outline, series)[1];
+        items.partition_point(|item| group(ends(item)[1]) < *first)
+            ..items.partition_point(|item| group(ends(item)[0]) <= *last)
+    }
+
+    /// Whether a member lies from one series to another, both included.
+    #[inline]
+    pub fn any_in(&self, ends: [u32; 2]) -> bool {
+        match self {
+            Self::Ranked(ranked) => ranked.any_in(ends),
+            Self::Outlined(outline, members) => {
+                let [first, last] = ends.map(|series| places_of(outline, series)[0]);
+                members
+                    .get(members.partition_point(|it| it[0] < first))
+                    .is_some_and(|it| it[0] <= last)
+            }
+        }
+    }
+}
+
+#[inline(never)]
+fn places_of(outline: &Outline, series: u32) -> [Place; 2] {
+    outline.places(series).expect("the dictionary had every series of the version's files")
+}
+
+impl Ranked {
+    fn among<T>(&self, items: &[T], ends: impl Fn(&T) -> [u32; 2]) -> Range<usize> {
         let Ranking { ranks, groups, .. } = &*self.ranking;
         let Some(&first) = groups.get(self.hull[0] as usize) else { return 0..0 };
         let group = |series: u32| groups[ranks[series as usize] as usize];
@@ -220,9 +283,8 @@ impl SelectedRanks {
             ..items.partition_point(|item| group(ends(item)[0]) <= groups[self.hull[1] as usize])
     }
 
-    /// Whether a member lies from one series to another, both included.
     #[inline]
-    pub fn any_in(&self, ends: [u32; 2]) -> bool {
+    fn any_in(&self, ends: [u32; 2]) -> bool {
         let [first, last] = ends.map(|series| self.ranking.ranks[series as usize]);
         let [least, most] = self.hull;
         first.max(least) <= last.min(most)

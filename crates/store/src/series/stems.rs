@@ -12,6 +12,8 @@ use std::sync::OnceLock;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
+use super::outline::Run;
+
 /// Neither a code nor a series: not in the dictionary yet.
 pub const UNKNOWN: u32 = u32::MAX;
 
@@ -168,6 +170,10 @@ impl Stems {
         self.find(stem).map(|at| &self.all_members()[at as usize])
     }
 
+    pub fn has_members(&self) -> bool {
+        self.members.get().is_some()
+    }
+
     fn all_members(&self) -> &[Members] {
         self.members.get_or_init(|| {
             let mut all = Vec::from_iter(self.leaders.iter().map(|_| Members::Sparse(Vec::new())));
@@ -184,9 +190,11 @@ impl Stems {
 
     /// Adds the series with these codes, and so many after it by the last code. All must be new, and none
     /// may have been looked for yet.
-    pub fn add_run(&mut self, key: &[u32], length: u32) {
+    pub fn add_run(&mut self, key: &[u32], length: u32) -> Run {
         let (stem, first) = (self.find_or_add(key), key.last().copied().unwrap_or(0));
+        let id = self.series.len() as u32;
         self.series.extend((first..first + length).map(|last| (stem, last)));
+        Run { id, stem, last: first, length }
     }
 
     fn find_or_add(&mut self, key: &[u32]) -> u32 {

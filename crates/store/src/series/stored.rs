@@ -10,6 +10,9 @@ use trefoil_model::{Result, Table, Tag};
 use super::{Dictionary, Series};
 use crate::files::directory::{corrupt, seal, unseal};
 
+/// Runs that are shorter than this on average are not worth keeping.
+const LONG_RUN: usize = 3;
+
 /// A *run* here is of consecutive series that have one stem, and consecutive codes of the last tag.
 #[derive(Serialize, Deserialize)]
 struct Stored {
@@ -101,7 +104,11 @@ impl Series {
             }
         }
         self.stems.reserve(series);
-        (0..runs).map(run).for_each(|(key, length)| self.stems.add_run(key, length));
+        let added = (0..runs).map(run).map(|(key, length)| self.stems.add_run(key, length));
+        match runs * LONG_RUN <= series {
+            true => self.runs = Some(added.collect()),
+            false => added.for_each(drop),
+        }
         Some(())
     }
 }
@@ -173,6 +180,19 @@ mod tests {
 
         let load = || Dictionary::load(table.clone(), &path, series).unwrap();
         assert_eq!(described(&load()), described(&kept_up));
+        for order in [[0, 1, 2, 3], [3, 0, 1, 2], [1, 3, 2, 0], [1, 0, 3, 2], [2, 1, 0, 3]] {
+            let loaded = load();
+            let (outline, ranking) =
+                (loaded.outline(&order, 0).unwrap(), loaded.ranking(&order, 0));
+            let places =
+                Vec::from_iter(ranking.series.iter().map(|&id| outline.places(id).unwrap()));
+            for (pair, groups) in places.windows(2).zip(ranking.groups.windows(2)) {
+                assert!(
+                    pair[0][0] < pair[1][0]
+                        && pair[0][1].cmp(&pair[1][1]) == groups[0].cmp(&groups[1])
+                );
+            }
+        }
         let late = load();
         assert_eq!(add(&late, 100..400), add(&kept_up, 100..400));
         assert_eq!(described(&late), described(&kept_up));
