@@ -25,9 +25,9 @@ QUERIES = [
     "SELECT sum(step) FROM (SELECT kw - lag(kw) OVER (PARTITION BY turbine ORDER BY time) AS step FROM {0}) x",
     """SELECT * FROM (SELECT time, turbine, kw, lag(kw) OVER (PARTITION BY turbine ORDER BY time) FROM {0}
         WHERE unit = 0) x WHERE kw <> lag ORDER BY time DESC, turbine LIMIT 9""",
-    # No cached plan has `ntile`, so the replicas run this.
-    """SELECT turbine, sum(part) FROM (SELECT turbine, ntile(3) OVER (PARTITION BY turbine ORDER BY time) AS part
-        FROM {0} a FULL JOIN {0} b USING (time, turbine)) x GROUP BY 1 ORDER BY 1""",
+    # In brackets it has no cached plan, so the replicas run it.
+    """(SELECT turbine, sum(place) FROM (SELECT turbine, rank() OVER (PARTITION BY turbine ORDER BY time) AS place
+        FROM {0} a LEFT JOIN {0} b USING (time, turbine)) x GROUP BY 1 ORDER BY 1)""",
     "SELECT * FROM {0} WHERE upper(turbine) ~ '[15]' ORDER BY 1, 2, 3",
 ]
 CONDITIONS = [
