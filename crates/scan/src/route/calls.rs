@@ -20,7 +20,7 @@ use super::cancellation::CancellationId;
 use super::dispatcher::Dispatcher;
 use super::stats::{Reading, StatsId};
 use crate::messages::{Estimates, Listed, Piece, Read, Subject};
-use crate::pools;
+use crate::{advice, pools};
 
 /// Most messages are shorter than this.
 const USUAL_BYTES: usize = 512;
@@ -35,6 +35,7 @@ enum Call {
     Report(StatsId, Reading),
     /// To a query's gateway. It ends, without a reply, once the work is no longer wanted.
     Watch(CancellationId),
+    Advice(advice::Request),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +44,7 @@ enum Reply {
     Listings(Vec<Option<Listed>>),
     Reached(PartitionId),
     Piece(Piece<Bytes>),
+    Advice(Result<Bytes>),
 }
 
 pub(super) async fn estimate(
@@ -94,6 +96,17 @@ pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream
 
 pub(super) async fn report(cluster: &dyn Cluster, stats: StatsId, reading: Reading) -> Result<()> {
     call(cluster, stats.gateway, &Call::Report(stats, reading)).try_next().await.map(drop)
+}
+
+pub(crate) async fn advice(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    request: advice::Request,
+) -> Result<Bytes> {
+    match call(cluster, node, &Call::Advice(request)).try_next().await? {
+        Some(Reply::Advice(reply)) => reply,
+        _ => Err(unreachable_node(node, "it sent no advice")),
+    }
 }
 
 impl Dispatcher {
@@ -174,6 +187,9 @@ impl Dispatcher {
             Call::Report(stats, reading) => {
                 self.stats_registry.add(stats, reading);
                 stream::empty().boxed()
+            }
+            Call::Advice(request) => {
+                stream::iter([Reply::Advice(Box::pin(self.answer_adviser(request)).await)]).boxed()
             }
             Call::Watch(work) => {
                 self.cancellations.wait(work).await;

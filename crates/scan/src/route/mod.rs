@@ -16,7 +16,7 @@
 mod apart;
 pub mod batches;
 mod buckets;
-mod calls;
+pub(crate) mod calls;
 mod cancellation;
 mod directory;
 mod dispatcher;
