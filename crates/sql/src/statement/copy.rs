@@ -287,6 +287,6 @@ mod tests {
     fn copying_a_table_out_is_a_query() {
         assert_eq!(parsed("system.nodes TO STDOUT").unwrap(), "SELECT * FROM system.nodes");
         assert_eq!(parsed("t (a, b) TO STDOUT").unwrap(), "SELECT a, b FROM t");
-        assert_eq!(parsed("(select a from t) TO STDOUT").unwrap(), "(SELECT a FROM t)");
+        assert_eq!(parsed("(select a from t) TO STDOUT").unwrap(), "SELECT a FROM t");
     }
 }
