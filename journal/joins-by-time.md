@@ -36,8 +36,7 @@ the join's own logic alone. It costs one more reading of both sides for each sha
 
 ## What is left
 
-- **The join is not on the replicas.** Both sides cross the network, and one node joins them at about 55 ns of wall time a row. A replica could decode both sensors for about 2 ns a row
-  and add the pairs where they lie. That needs a proof that a turbine is in only one shard, since the table is sharded by site and the query does not join on it.
+- A join that is not [local to a partition](local-plans.md) brings both sides to one node, which joins them at about 55 ns of wall time a row.
 - These plans have one lane above the join, so a large sort or grouping of their rows is no longer spread.
 - The scalar subquery spends its time grouping 2 million rows twice, for the domain and for the check that there is one row. Its profile is flat.
 - Each slice asks all of the scan's partitions, also those of other days.

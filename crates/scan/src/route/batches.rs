@@ -21,6 +21,10 @@ use crate::operators::names::Names;
 /// A reply is long if its first batch has this many rows.
 const LONG: usize = 256;
 const TAG_BYTES: usize = 64;
+/// About what a column's description and padding take.
+const COLUMN_BYTES: usize = 256;
+/// A part is copied five times on its way, and should stay in the processor's cache meanwhile.
+const PART_BYTES: usize = 512 << 10;
 
 /// Encodes the batches of one reply.
 #[derive(Default)]
@@ -47,11 +51,32 @@ impl Encoder {
         });
         let columns = columns.collect::<Result<_, _>>()?;
         let batch = coded::batch(schema, columns, batch.num_rows())?;
-        let fixed_bytes = batch.columns().iter().filter_map(|it| it.data_type().primitive_width());
-        writer.get_mut().reserve((fixed_bytes.sum::<usize>() + 12) * batch.num_rows());
+        let bytes = (fixed_width(&batch) + batch.num_columns().div_ceil(8) + 12) * batch.num_rows();
+        writer.get_mut().reserve(bytes + COLUMN_BYTES * batch.num_columns());
         writer.write(&batch)?;
         Ok(std::mem::take(writer.get_mut()).into())
     }
+}
+
+/// The same rows, in batches that make parts of a good size.
+pub(super) fn in_parts(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    let (rows, step) = (batch.num_rows(), (PART_BYTES / fixed_width(&batch).max(1)).max(LONG));
+    // Each part would bring all of a dictionary's texts, or of a view's, again.
+    let has_long_text = batch
+        .columns()
+        .iter()
+        .any(|it| !it.data_type().is_primitive() && it.get_buffer_memory_size() > PART_BYTES / 4);
+    let step = if has_long_text { rows.max(1) } else { step };
+    (0..rows).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
+}
+
+/// The bytes of a row's numbers and codes.
+fn fixed_width(batch: &RecordBatch) -> usize {
+    let width = |column: &ArrayRef| match column.data_type() {
+        DataType::Dictionary(key, _) => key.primitive_width(),
+        other => other.primitive_width(),
+    };
+    batch.columns().iter().filter_map(width).sum()
 }
 
 fn travelling_schema(first: &RecordBatch) -> SchemaRef {

@@ -182,7 +182,13 @@ impl Dispatcher {
                         .map_or_else(|error| failed(from_arrow(error)), Piece::Batch),
                     Piece::End(end) => Piece::End(end),
                 };
-                scanner.read(read).map(encode).map(Reply::Piece).boxed()
+                let cut = |piece| match piece {
+                    Piece::Batch(batch) => {
+                        stream::iter(batches::in_parts(batch).map(Piece::Batch)).left_stream()
+                    }
+                    end => stream::iter([end]).right_stream(),
+                };
+                scanner.read(read).flat_map(cut).map(encode).map(Reply::Piece).boxed()
             }
             Call::Report(stats, reading) => {
                 self.stats_registry.add(stats, reading);
