@@ -122,6 +122,31 @@ def test_any_aggregate_is_stored_as_it_is_computed(db, query):
     assert_current(db, query)
 
 
+@pytest.mark.parametrize("bucket", ["'1 month', time", "'1 day', time, 'Europe/Paris'", "'1 week', time, 'America/Havana'"])
+def test_buckets_may_follow_a_calendar(db, bucket):
+    query = f"SELECT time_bucket({bucket}) AS bucket, count(*), avg(kw) FROM {{}} GROUP BY 1"
+    create(db, query, window="50 days")
+    db.execute("""TRUNCATE r; INSERT INTO r SELECT start + n * interval '30 minutes', 'T1', n FROM generate_series(0, 4000) n,
+        (VALUES (timestamptz '1969-11-20'), ('2024-09-20')) starts (start)""")
+    for late in ["2024-10-27 22:59:59Z", "2024-11-03 04:30:01Z", "1969-12-01 00:00:01Z", "2024-10-01 00:00:01Z"]:
+        store_all(db)
+        db.execute(f"INSERT INTO r VALUES ('{late}', 'T1', 1e6)")
+        assert states(db) == {"stored", "computed"}
+        assert_current(db, query)
+
+
+def test_an_aggregate_of_its_buckets_is_left_to_the_store_and_stays_exact(db):
+    create(db)
+    db.execute("INSERT INTO r VALUES (now() - interval '280 minutes', 'T0', 1e100)")
+    store_all(db)
+    db.execute("INSERT INTO r VALUES (now(), 'T0', -1e100), (now() - interval '200 minutes', 'T0', 0.1)")
+    measures = "count(*), count(deviation), sum(n), sum(mean), avg(mean), min(least), max(most) FILTER (WHERE n > 1)"
+    for keys, rest in [("", ""), ("", "WHERE n < 0"), ("turbine,", "GROUP BY 1"), ("time_bucket('1 hour', bucket),", "GROUP BY 1")]:
+        query = f"SELECT {keys} {measures} FROM ten {rest}"
+        assert rows(db, query) == rows(db, f"WITH ten AS ({STATISTICS.format('r')}) {query}")
+        assert "part of sum(mean)" in str(rows(db, f"EXPLAIN {query}"))
+
+
 def test_buckets_outlive_their_rows_without_a_refresh_and_only_those_can_be_deleted(db):
     create(db)
     before = rows(db, "TABLE ten")
@@ -203,6 +228,7 @@ def test_a_query_whose_buckets_could_change_by_themselves_is_refused(db):
         "SELECT time_bucket('1 hour', bucket), sum(n) FROM ten GROUP BY 1",
     ]:
         assert refusal(db, f"CREATE MATERIALIZED VIEW v WITH (timescaledb.continuous) AS {query}") == "0A000", query
+    assert refusal(db, "SELECT trefoil_sum_of_parts(1.5::numeric)") == "42883"
     assert refusal(db, "CALL refresh_continuous_aggregate('r', NULL, NULL)") == "42809"
     assert refusal(db, "SELECT add_continuous_aggregate_policy('none', NULL, NULL, '1 hour')") == "42P01"
 

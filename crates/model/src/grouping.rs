@@ -240,6 +240,8 @@ pub enum Function {
     SumElseZero,
     /// The same for `avg`.
     MeanElseZero,
+    /// The count and the unrounded sum of floats, as bytes, to be added to others later.
+    PartOfSum,
     /// `min`.
     Min,
     /// `max`.

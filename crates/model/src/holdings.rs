@@ -16,7 +16,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::timeline::Timeline;
-use crate::{Grid, Stamp, TimeRange, TimeSet};
+use crate::{Buckets, Stamp, TimeRange, TimeSet};
 
 /// Stands for any stamp that is far below the horizon, so that neighbouring pieces become one.
 const LONG_AGO: Stamp = Stamp(0);
@@ -46,7 +46,7 @@ enum Raw {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holdings {
     /// The buckets.
-    pub grid: Grid,
+    pub grid: Buckets,
     buckets: Timeline<(Bucket, Stamp)>,
     raw: Timeline<(Raw, Stamp)>,
     /// The stamp of the last change.
@@ -57,7 +57,7 @@ pub struct Holdings {
 
 impl Holdings {
     /// It holds nothing, and takes the raw table to have rows at any time.
-    pub fn new(grid: Grid) -> Self {
+    pub fn new(grid: Buckets) -> Self {
         let buckets = Timeline::always((Bucket::Open, LONG_AGO));
         let raw = Timeline::always((Raw::Kept, LONG_AGO));
         Self { grid, buckets, raw, changed: LONG_AGO, former: Vec::new() }
@@ -124,7 +124,7 @@ impl Holdings {
     }
 
     fn without_history(&self) -> Self {
-        Self { buckets: self.buckets.clone(), raw: self.raw.clone(), ..Self::new(self.grid) }
+        Self { buckets: self.buckets.clone(), raw: self.raw.clone(), ..Self::new(self.grid.clone()) }
     }
 
     /// Whether it still knows which of its states began before `stamp`.

@@ -51,7 +51,7 @@ pub use id::{
 };
 pub use inventory::{InventoryItem, InventoryKind};
 pub use layout::{ColumnSet, Layout, NamedLayout};
-pub use materialized::{AggregatePart, Bucketing, Continuous, GroupKey, Materialized};
+pub use materialized::{AggregatePart, Bucketing, Buckets, Continuous, GroupKey, Materialized};
 pub use name::{MAX_NAME_BYTES, NAME_BYTES, check_name, cut_name, find_named};
 pub use problem::{Problem, Severity};
 pub use report::{

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::table::DAWN;
 use crate::{Grid, Holdings, Scope, Stamp, Table, TableId, TableKind, TagSet, TimeRange, View};
 
 /// What makes a table a materialized view.
@@ -45,11 +46,40 @@ pub struct GroupKey {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bucketing {
     /// The buckets.
-    pub grid: Grid,
+    pub grid: Buckets,
     /// The column of its answer that has their starts.
     pub column: usize,
     /// The other keys.
     pub keys: Vec<GroupKey>,
+}
+
+/// Cuts all of time into buckets. Each grid holds from its origin to the next one's, and the first before that too.
+///
+/// A calendar is listed, so that the catalog needs no rules of time zones, which another release may have otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Buckets(Arc<Vec<Grid>>);
+
+impl From<Grid> for Buckets {
+    fn from(only: Grid) -> Self {
+        Self(vec![only].into())
+    }
+}
+
+impl Buckets {
+    /// Those with these starts, which ascend. All earlier ones are treated as one, and so are all later ones.
+    pub fn starting_at(starts: &[i64]) -> Self {
+        let starts = starts.iter().copied().filter(|&it| it > DAWN);
+        let all = Vec::from_iter([DAWN].into_iter().chain(starts).chain([i64::MAX / 2]));
+        let each = all.windows(2).map(|pair| Grid { origin: pair[0], width: pair[1] - pair[0] });
+        let mut grids = Vec::from_iter(each);
+        grids.dedup_by_key(|it| it.width);
+        Self(grids.into())
+    }
+
+    /// The one that holds `time`.
+    pub fn bucket(&self, time: i64) -> TimeRange {
+        self.0[self.0.partition_point(|it| it.origin <= time).saturating_sub(1)].bucket(time)
+    }
 }
 
 /// Some of a continuous aggregate's rows, for the server's own queries.

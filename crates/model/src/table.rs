@@ -25,7 +25,7 @@ const MAX_LEAD: Duration = Duration::from_secs(3600);
 /// How long what is dropped or expires waits in the trash, unless its table says otherwise.
 const TRASH_RETENTION: Duration = Duration::from_secs(86_400);
 /// 0001-01-01: the oldest time of a table without retention, so that window arithmetic is safe.
-const DAWN: i64 = -62_135_596_800_000_000;
+pub(crate) const DAWN: i64 = -62_135_596_800_000_000;
 
 /// The types that a column can have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,12 +3,13 @@
 //! Each row of its answer must follow from the raw rows of one bucket and from nothing else: not from another table,
 //! the time, chance or the connection. Then a bucket that was stored earlier is what any reader would compute.
 
+use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Volatility};
 use trefoil_dialect::{Bucket, called};
-use trefoil_model::{Bucketing, Error, ErrorKind, Grid, GroupKey, Result, Table, TableKind};
+use trefoil_model::{Bucketing, Buckets, Error, ErrorKind, Grid, GroupKey, Result, Table, TableKind};
 
 use crate::logical::Planner;
 use crate::table::UserTable;
@@ -74,7 +75,7 @@ fn origin(expr: Expr, plan: &LogicalPlan) -> Expr {
     }
 }
 
-fn grid_of(key: &Expr, aggregate: &Aggregate, table: &Table, planner: &Planner) -> Option<Grid> {
+fn grid_of(key: &Expr, aggregate: &Aggregate, table: &Table, planner: &Planner) -> Option<Buckets> {
     let Expr::ScalarFunction(call) = key else { return None };
     let [width, time, rest @ ..] = &call.args[..] else { return None };
     let ty = time.get_type(aggregate.input.schema()).ok()?;
@@ -86,8 +87,11 @@ fn grid_of(key: &Expr, aggregate: &Aggregate, table: &Table, planner: &Planner) 
         _ => return None,
     };
     let bucket = call.func.inner().downcast_ref::<Bucket>()?;
-    let (width, origin) = bucket.even_grid(&value_of(width, planner)?, third.as_ref(), &ty)?;
-    Some(Grid { width, origin })
+    let width = &value_of(width, planner)?;
+    Some(match bucket.even_grid(width, third.as_ref(), &ty) {
+        Some((width, origin)) => Grid { width, origin }.into(),
+        None => Buckets::starting_at(&bucket.calendar(width, third.as_ref(), &ty)?),
+    })
 }
 
 fn value_of(expr: &Expr, planner: &Planner) -> Option<ScalarValue> {
@@ -104,8 +108,8 @@ fn check(expr: &Expr, schema: &DFSchema, planner: &Planner) -> Result<()> {
     ) {
         Err(refusal("with a function such as now() or random()"))
     } else if has(&|it| depends_on_zone(it, schema, planner)) {
-        Err(refusal("that depends on a time zone")
-            .with_hint("Use time_bucket without one, and write time AT TIME ZONE '...' elsewhere."))
+        Err(refusal("that depends on the connection's time zone")
+            .with_hint("Give time_bucket a zone, and write time AT TIME ZONE '...' elsewhere."))
     } else {
         Ok(())
     }
@@ -128,7 +132,8 @@ fn depends_on_zone(expr: &Expr, schema: &DFSchema, planner: &Planner) -> bool {
         (_, None) => false,
         (_, Some(("time_bucket" | "date_bin", [_, _, rest @ ..]))) => {
             let is_offset = |it: &Expr| matches!(it.get_type(schema), Ok(DataType::Interval(_)));
-            zoned(expr) && !rest.iter().all(|it| zoned(it) || is_offset(it))
+            let is_zone = |it| value_of(it, planner).is_some_and(|it| it.to_string().parse::<Tz>().is_ok());
+            zoned(expr) && !rest.iter().all(|it| zoned(it) || is_offset(it) || is_zone(it))
         }
         (_, Some((name, _))) if ZONELESS.contains(&name) => false,
         (_, Some(("-", [later, earlier]))) if zoned(later) && zoned(earlier) => false,
@@ -148,5 +153,5 @@ pub fn refusal(what: &str) -> Error {
 fn needs_buckets() -> Error {
     ErrorKind::Unsupported
         .error("a continuous aggregate must group its table once, by time_bucket of the key's time")
-        .with_hint("The buckets must be of one width, so without months or a time zone. Add those up in a plain view.")
+        .with_hint("Give it an offset, an origin or a time zone, but only one of those, and a zone only with whole days.")
 }

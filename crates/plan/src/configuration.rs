@@ -9,6 +9,7 @@ use trefoil_scan::leaf::PushIntoLeaves;
 
 use super::constant_keys::ConstantKeys;
 use super::rounds::EqualRows;
+use super::united::AggregateOfUnion;
 use super::{clock, identity, origin};
 
 /// Makes a builder with DataFusion's default features into one of ours.
@@ -35,6 +36,7 @@ pub fn configure(
     let functions = identity::functions().chain(clock::functions(zone));
     builder.scalar_functions().get_or_insert_default().extend(functions);
     builder.optimizer().get_or_insert_default().rules.insert(0, Arc::new(ConstantKeys));
+    builder.optimizer().get_or_insert_default().rules.push(Arc::new(AggregateOfUnion));
     let rules = &mut builder.physical_optimizers().get_or_insert_default().rules;
     rules.insert(0, Arc::new(PushIntoLeaves));
     rules.insert(1, Arc::new(BarrierKind::Forget));

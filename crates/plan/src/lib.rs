@@ -38,6 +38,7 @@ pub mod table;
 pub mod tag_lookup;
 mod tag_set;
 pub mod top_n;
+mod united;
 mod value_range;
 
 use std::sync::Arc;

@@ -77,7 +77,7 @@ impl World {
         let (written, columns, used, stored) = Default::default();
         let sources = vec![ViewSource { written, table: "t".into(), columns, used, stored }];
         let (text, zone, date_order, keys, source, switched, is_following) = Default::default();
-        let holdings = Holdings::new(Grid { width: 3 * CELL, origin: 0 });
+        let holdings = Holdings::new(Grid { width: 3 * CELL, origin: 0 }.into());
         Arc::make_mut(&mut Arc::make_mut(&mut table).declaration).materialized =
             Some(Materialized {
                 view: View { text, sources, zone, date_order },

@@ -11,6 +11,7 @@ mod kept;
 mod keys;
 mod numerics;
 mod ordered;
+mod parts;
 mod percentile;
 mod refused;
 mod sliding;
@@ -58,6 +59,17 @@ pub static STEPS: Shared = LazyLock::new(|| function(&["trefoil_steps"], steps::
 pub static STEP_COUNT: Shared =
     LazyLock::new(|| function(&["trefoil_step_count"], steps::Steps::Counted));
 
+/// The aggregate `sum`.
+pub static SUM: Shared = LazyLock::new(|| function(&["sum"], Total::Sum));
+/// The exact sum of some doubles, with their count.
+pub static PART_OF_SUM: Shared = LazyLock::new(|| function(&["trefoil_part_of_sum"], parts::Part));
+/// What `sum` gives for the doubles in some [`PART_OF_SUM`]s.
+pub static SUM_OF_PARTS: Shared =
+    LazyLock::new(|| function(&["trefoil_sum_of_parts"], parts::Whole(Total::Sum)));
+/// The same for `avg`.
+pub static MEAN_OF_PARTS: Shared =
+    LazyLock::new(|| function(&["trefoil_mean_of_parts"], parts::Whole(Total::Mean)));
+
 static WALKS: LazyLock<[Arc<AggregateUDF>; 9]> = LazyLock::new(|| {
     [
         function(&["trefoil_average"], Measure::Average),
@@ -80,7 +92,10 @@ pub fn is_walk(name: &str) -> bool {
 /// Every aggregate that is defined here. Each takes the place of any other with one of its names.
 pub fn all() -> Vec<Arc<AggregateUDF>> {
     [
-        function(&["sum"], Total::Sum),
+        Arc::clone(&SUM),
+        Arc::clone(&PART_OF_SUM),
+        Arc::clone(&SUM_OF_PARTS),
+        Arc::clone(&MEAN_OF_PARTS),
         function(&["avg", "mean"], Total::Mean),
         Arc::clone(&MIN),
         Arc::clone(&MAX),

@@ -75,7 +75,7 @@ impl Definition for Total {
 }
 
 #[derive(Debug)]
-struct Doubles(Total);
+pub(super) struct Doubles(pub Total);
 
 impl Fold for Doubles {
     type State = (u64, Sum);

@@ -86,6 +86,24 @@ impl Bucket {
         }
     }
 
+    /// The starts of the buckets for these arguments from 1970 to 2100, if they are of months or of whole days.
+    pub fn calendar(
+        &self,
+        width: &ScalarValue,
+        third: Option<&ScalarValue>,
+        times: &DataType,
+    ) -> Option<Vec<i64>> {
+        let grid = self.grid(width, third, times).ok()??;
+        (!matches!(grid.width, Width::Micros(width) if width % DAY != 0)).then_some(())?;
+        let (mut starts, mut end) = (Vec::new(), START_OF_2000 + 36_525 * DAY);
+        while end > 0 {
+            end = Some(grid.span(end - 1)?.value).filter(|&start| start < end)?;
+            starts.push(end);
+        }
+        starts.reverse();
+        Some(starts)
+    }
+
     /// The grid that the arguments describe, unless one of them is null.
     pub(super) fn grid(
         &self,

@@ -190,6 +190,7 @@ fn own_measure(request: &mut Request, call: &AggregateFunction) -> Option<(Funct
             (Function::Count, it)
         }
         ("sum", [it]) => (Function::Sum, unwidened(request, it)),
+        ("trefoil_part_of_sum", [it]) => (Function::PartOfSum, unwidened(request, it)),
         ("avg", [it]) => (Function::Mean, unwidened(request, it)),
         ("min", [time]) if is_time(time) => (Function::First, time),
         ("max", [time]) if is_time(time) => (Function::Last, time),

@@ -56,7 +56,7 @@ fn inline(expr: Expr, plan: &LogicalPlan, steps_left: &Cell<usize>) -> Option<Ex
 }
 
 /// An expression with each of its columns replaced.
-pub(super) fn with_columns(
+pub(crate) fn with_columns(
     expr: Expr,
     definition: impl Fn(&Column) -> Option<Expr>,
 ) -> Option<Expr> {

@@ -224,6 +224,7 @@ impl<'a> Request<'a> {
             Function::Sum | Function::Mean | Function::SumElseZero | Function::MeanElseZero => {
                 DataType::Float64
             }
+            Function::PartOfSum => DataType::LargeBinary,
             _ => of.clone(),
         }
     }

@@ -100,6 +100,7 @@ fn describe(table: &Table, grouping: &Grouping) -> String {
         let call = match measure.function {
             Function::Count => format!("count({of})"),
             Function::Sum => format!("sum({of})"),
+            Function::PartOfSum => format!("part of sum({of})"),
             Function::Mean => format!("avg({of})"),
             Function::SumElseZero => format!("sum({of} ELSE 0)"),
             Function::MeanElseZero => format!("avg({of} ELSE 0)"),

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use trefoil_catalog::{Change, TableEntry, Upkeep};
 use trefoil_cluster::{Answer, Distribute, Settings, Snapshot, recency};
 use trefoil_model::{
-    AggregatePart, Deletion, Error, ErrorKind, GroupKey, Result, Table, TableId, TimeRange, TimeSet,
+    AggregatePart, Buckets, Deletion, Error, ErrorKind, GroupKey, Result, Table, TableId, TimeRange, TimeSet,
 };
 use trefoil_query::Engine;
 use trefoil_scalar::quote_name;
@@ -55,44 +55,42 @@ impl Filler {
 
     /// Stores the buckets of some time that have ended, but for those that others write or store meanwhile.
     pub async fn fill_now(&self, time: TimeRange) -> Result<()> {
-        let wanted = |aggregate: &Table, snapshot: &Snapshot| {
-            let holdings = &aggregate.continuous()?.holdings;
-            let ended = TimeRange { last: time.last.min(snapshot.now()), ..time };
-            Some(holdings.buckets_within(ended).without(&holdings.held()))
-        };
-        // Whatever it has done, no answer has changed.
-        let outcome = self.fill(wanted, Duration::MAX).await;
-        outcome.map_err(crate::definitions::never_seen).map_err(recency::for_unpinned)
+        // Those that another job has are left to the last, by when it has probably finished.
+        for takes_over in [false, true] {
+            let wanted = |aggregate: &Table, snapshot: &Snapshot| {
+                let holdings = &aggregate.continuous()?.holdings;
+                let ended = TimeRange { last: time.last.min(snapshot.now()), ..time };
+                let ended = holdings.buckets_within(ended).without(&holdings.held());
+                Some(if takes_over { ended } else { ended.without(&holdings.closed_among(&ended)) })
+            };
+            // Whatever it has done, no answer has changed.
+            let outcome = self.fill(wanted, Duration::MAX).await;
+            outcome.map_err(crate::definitions::never_seen).map_err(recency::for_unpinned)?;
+        }
+        Ok(())
     }
 
-    /// Stores the buckets that are `wanted`, oldest first. It begins no job after its `turn`.
+    /// Stores the buckets that are `wanted`, in one pass from the oldest. It begins no job after its `turn`.
     pub async fn fill(
         &self,
-        wanted: impl FnOnce(&Table, &Snapshot) -> Option<TimeSet>,
+        wanted: impl Fn(&Table, &Snapshot) -> Option<TimeSet>,
         turn: Duration,
     ) -> Result<()> {
-        let Some(Look { snapshot, aggregate, raw }) = self.look().await? else { return Ok(()) };
-        let grid = aggregate.continuous().expect("it was looked at").holdings.grid;
-        let ends = Vec::from_iter(raw.windows.values().map(|it| grid.bucket(it.time.last).last));
-        let retained = snapshot.catalog.retained_buckets(&aggregate, snapshot.stamp);
-        let wanted = wanted(&aggregate, &snapshot).unwrap_or_default().intersect(&retained);
-        let (turn_began, mut windows) = (Instant::now(), 1);
-        for mut left in Vec::from_iter(wanted.iter()) {
-            while let Some(&end) =
-                ends.iter().filter(|&&end| end >= left.first).take(windows).last()
-                && !left.is_empty()
-                && turn_began.elapsed() < turn
+        let (turn_began, mut left, mut windows) = (Instant::now(), TimeRange::default(), 1);
+        while turn_began.elapsed() < turn
+            && let Some(look) = self.look().await?
+            && let Some(wanted) = wanted(&look.aggregate, &look.snapshot)
+            && let Some(time) = look.first_job(&wanted.intersect(&left.into()), windows)
+        {
+            let (job, began) = (Job { number: rand::random(), time }, Instant::now());
+            self.engine.cluster().change(Change::Upkeep(Upkeep::Begin(self.id, job.number, time))).await?;
+            if let Err(error) = Box::pin(self.run(job)).await
+                && self.look_for(job).await.err() != Some(taken_over())
             {
-                let time = TimeRange { last: end.min(left.last), ..left };
-                let began = Instant::now();
-                match Box::pin(self.run(Job { number: rand::random(), time })).await {
-                    Err(error) if error.kind == ErrorKind::Conflict => {}
-                    outcome => outcome?,
-                }
-                windows =
-                    if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
-                left.first = time.last + 1;
+                return Err(error);
             }
+            windows = if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
+            left.first = time.last + 1;
         }
         Ok(())
     }
@@ -117,23 +115,21 @@ impl Filler {
 
     async fn run(&self, job: Job) -> Result<()> {
         let cluster = self.engine.cluster();
-        cluster.change(Change::Upkeep(Upkeep::Begin(self.id, job.number, job.time))).await?;
         let look = self.look_for(job).await?;
         let stale = Deletion { time: job.time, ..Deletion::default() };
         cluster.delete(cluster.count_to_delete(&look.snapshot, self.id, stale).await?).await?;
 
         let look = self.look_for(job).await?;
-        let (key, grid) =
-            (look.key_to_cut_by(), look.aggregate.continuous().map(|it| it.holdings.grid));
-        let (census, grid) =
-            (self.census(&look, job.time, key).await?, grid.ok_or_else(taken_over)?);
+        let (key, grid) = (look.key_to_cut_by(), look.grid());
+        let census = self.census(&look, job.time, key).await?;
         let (mut left, mut at_once) = (&census[..], 1);
         while !left.is_empty() {
             let some = left.split_off(..at_once.min(left.len())).expect("there are as many");
             let times = TimeSet::from_iter(some.iter().map(|it| it.1)).hull().unwrap_or(job.time);
             let (mut first, mut most) = (grid.bucket(times.first).first, 1);
             while first <= times.last {
-                let last = first.saturating_add(grid.width.saturating_mul(PIECE_BUCKETS) - 1);
+                let width = grid.bucket(first).length() as i64;
+ let last = first.saturating_add(width.saturating_mul(PIECE_BUCKETS) - 1);
                 let time = TimeRange { first, last: grid.bucket(last.min(times.last)).last };
                 let values = key.map(|key| (key, [&some[0].0, &some[some.len() - 1].0]));
                 most = most.max(self.store_piece(job, time, values).await?);
@@ -201,6 +197,19 @@ impl Filler {
 }
 
 impl Look {
+    fn grid(&self) -> &Buckets {
+        &self.aggregate.continuous().expect("only aggregates are looked at").holdings.grid
+    }
+
+    /// The first range of some buckets that the aggregate retains, as far as so many windows of the raw table reach.
+    fn first_job(&self, buckets: &TimeSet, windows: usize) -> Option<TimeRange> {
+        let retained = self.snapshot.catalog.retained_buckets(&self.aggregate, self.snapshot.stamp);
+        let time = buckets.intersect(&retained).iter().next()?;
+        let ends = self.raw.windows.values().map(|it| self.grid().bucket(it.time.last).last);
+        let end = ends.filter(|&end| end >= time.first).take(windows).last()?;
+        Some(TimeRange { last: end.min(time.last), ..time })
+    }
+
     fn settings(&self) -> Settings {
         let (snapshot, distribute) = (Some(self.snapshot.id()), Distribute::Off);
         // Nobody will ask for the same again.

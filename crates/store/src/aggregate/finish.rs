@@ -227,6 +227,10 @@ fn finish(
         (Function::Mean | Function::MeanElseZero, Some(Column::IntegerSums(sums))) => {
             floats(&|at| quotient(sums[at], count(at)))
         }
+        (Function::PartOfSum, Some(Column::Sums(sums))) => {
+            let part = |&at: &usize| postcard::to_stdvec(&(count(at), &sums[at])).ok();
+            Arc::new(cells.iter().map(part).collect::<arrow::array::LargeBinaryArray>())
+        }
         (_, Some(Column::Sums(sums))) => floats(&|at| sums[at].value()),
         (_, Some(Column::IntegerSums(sums))) if ty == ColumnType::Int64 => {
             let sums = present.map(|cell| cell.map(|at| sums[at]));

@@ -48,7 +48,7 @@ impl Part {
         let kinds: &[Kind] = match function {
             _ if measure == Measure::ROWS => &[],
             Function::Count => &[Kind::Count],
-            Function::Sum | Function::Mean | Function::SumElseZero | Function::MeanElseZero => {
+            Function::Sum | Function::PartOfSum | Function::Mean | Function::SumElseZero | Function::MeanElseZero => {
                 &[Kind::Count, Kind::Sum]
             }
             Function::Min => &[Kind::Count, Kind::Least],
