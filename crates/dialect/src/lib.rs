@@ -19,7 +19,10 @@ use std::sync::Arc;
 use datafusion::execution::SessionStateBuilder;
 
 pub use aggregate::all as aggregates;
-pub use aggregate::{COUNT_DISTINCT, MEAN_OF_PARTS, PART_OF_SUM, SUM, SUM_OF_PARTS, Framed, LAST, keep_the_same};
+pub use aggregate::{
+    COUNT_DISTINCT, Framed, LAST, MEAN_OF_PARTS, PART_OF_SUM, SUM, SUM_OF_PARTS, is_of_parts,
+    keep_the_same,
+};
 pub use aggregate::{STEP_COUNT, STEPS, closing, from_bits, is_walk};
 pub use rewrite::IsTableTime;
 pub use rewrite::{COUNTERS, ORDERED, RANKS};

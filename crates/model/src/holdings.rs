@@ -124,7 +124,11 @@ impl Holdings {
     }
 
     fn without_history(&self) -> Self {
-        Self { buckets: self.buckets.clone(), raw: self.raw.clone(), ..Self::new(self.grid.clone()) }
+        Self {
+            buckets: self.buckets.clone(),
+            raw: self.raw.clone(),
+            ..Self::new(self.grid.clone())
+        }
     }
 
     /// Whether it still knows which of its states began before `stamp`.

@@ -9,7 +9,9 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Volatility};
 use trefoil_dialect::{Bucket, called};
-use trefoil_model::{Bucketing, Buckets, Error, ErrorKind, Grid, GroupKey, Result, Table, TableKind};
+use trefoil_model::{
+    Bucketing, Buckets, Error, ErrorKind, Grid, GroupKey, Result, Table, TableKind,
+};
 
 use crate::logical::Planner;
 use crate::table::UserTable;
@@ -132,7 +134,8 @@ fn depends_on_zone(expr: &Expr, schema: &DFSchema, planner: &Planner) -> bool {
         (_, None) => false,
         (_, Some(("time_bucket" | "date_bin", [_, _, rest @ ..]))) => {
             let is_offset = |it: &Expr| matches!(it.get_type(schema), Ok(DataType::Interval(_)));
-            let is_zone = |it| value_of(it, planner).is_some_and(|it| it.to_string().parse::<Tz>().is_ok());
+            let is_zone =
+                |it| value_of(it, planner).is_some_and(|it| it.to_string().parse::<Tz>().is_ok());
             zoned(expr) && !rest.iter().all(|it| zoned(it) || is_offset(it) || is_zone(it))
         }
         (_, Some((name, _))) if ZONELESS.contains(&name) => false,

@@ -407,7 +407,12 @@ impl ContextProvider for Planner<'_> {
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.states.narrow.aggregate_functions().get(name).cloned()
+        self.states
+            .narrow
+            .aggregate_functions()
+            .get(name)
+            .filter(|it| !trefoil_dialect::is_of_parts(it.name()))
+            .cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {

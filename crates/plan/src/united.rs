@@ -39,7 +39,9 @@ impl OptimizerRule for AggregateOfUnion {
     }
 }
 
-fn split(Aggregate { input, group_expr, aggr_expr, schema, .. }: &Aggregate) -> Option<LogicalPlan> {
+fn split(
+    Aggregate { input, group_expr, aggr_expr, schema, .. }: &Aggregate,
+) -> Option<LogicalPlan> {
     let LogicalPlan::Union(union) = inline::source(input) else { return None };
     let scans = union.inputs.iter().filter_map(|it| inline::scan_under(it));
     scans.filter_map(UserTable::of).find(|it| it.entry.table.continuous().is_some())?;
@@ -51,11 +53,14 @@ fn split(Aggregate { input, group_expr, aggr_expr, schema, .. }: &Aggregate) -> 
     let (mut parts, mut wholes) = (inline::all(group_expr, input)?, Vec::new());
     for call in inline::all(aggr_expr, input)? {
         let Expr::AggregateFunction(AggregateFunction { func, params }) = call else { return None };
-        let ([argument], false, []) = (&params.args[..], params.distinct, &params.order_by[..]) else {
+        let ([argument], false, []) = (&params.args[..], params.distinct, &params.order_by[..])
+        else {
             return None;
         };
         let (part, whole) = match (func.name(), argument.get_type(&union.schema).ok()?) {
-            ("min" | "max", _) | ("sum", DataType::Int64 | DataType::Decimal128(..)) => (&func, &func),
+            ("min" | "max", _) | ("sum", DataType::Int64 | DataType::Decimal128(..)) => {
+                (&func, &func)
+            }
             ("count", _) => (&func, &*SUM),
             ("sum", DataType::Float64) => (&*PART_OF_SUM, &*SUM_OF_PARTS),
             ("avg", DataType::Float64) => (&*PART_OF_SUM, &*MEAN_OF_PARTS),
@@ -70,10 +75,13 @@ fn split(Aggregate { input, group_expr, aggr_expr, schema, .. }: &Aggregate) -> 
             Some(Column::from(branch.schema().qualified_field(at)).into())
         };
         let parts = parts.iter().enumerate();
-        let parts = parts.map(|(at, it)| Some(inline::with_columns(it.clone(), own)?.alias(name(at))));
+        let parts =
+            parts.map(|(at, it)| Some(inline::with_columns(it.clone(), own)?.alias(name(at))));
         let mut keys: Vec<_> = parts.collect::<Option<_>>()?;
         let calls = keys.split_off(group_expr.len());
-        Some(Arc::new(LogicalPlan::Aggregate(Aggregate::try_new(branch.clone(), keys, calls).ok()?)))
+        Some(Arc::new(LogicalPlan::Aggregate(
+            Aggregate::try_new(branch.clone(), keys, calls).ok()?,
+        )))
     };
     let branches = Union::try_new(union.inputs.iter().map(over).collect::<Option<_>>()?).ok()?;
     let keys = (0..group_expr.len()).map(column).collect();

@@ -70,6 +70,11 @@ pub static SUM_OF_PARTS: Shared =
 pub static MEAN_OF_PARTS: Shared =
     LazyLock::new(|| function(&["trefoil_mean_of_parts"], parts::Whole(Total::Mean)));
 
+/// Whether the aggregate of this name is one of those three. Their bytes are not for clients to see or to give.
+pub fn is_of_parts(name: &str) -> bool {
+    [&PART_OF_SUM, &SUM_OF_PARTS, &MEAN_OF_PARTS].iter().any(|it| it.name() == name)
+}
+
 static WALKS: LazyLock<[Arc<AggregateUDF>; 9]> = LazyLock::new(|| {
     [
         function(&["trefoil_average"], Measure::Average),

@@ -63,7 +63,8 @@ impl Fold for Part {
     }
 
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {
-        let encoded = states.iter().map(|it| postcard::to_stdvec(it).expect("plain data serialises"));
+        let encoded =
+            states.iter().map(|it| postcard::to_stdvec(it).expect("plain data serialises"));
         Ok(Arc::new(LargeBinaryArray::from_iter_values(encoded)))
     }
 
@@ -95,7 +96,8 @@ impl Fold for Whole {
     type Rows = Vec<Self::State>;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
-        let part = |bytes: Option<&[u8]>| bytes.map_or(Ok(Default::default()), postcard::from_bytes);
+        let part =
+            |bytes: Option<&[u8]>| bytes.map_or(Ok(Default::default()), postcard::from_bytes);
         let parts: Result<_, _> = args[0].as_binary::<i64>().iter().map(part).collect();
         parts.map_err(|error| exec_datafusion_err!("a part of a sum does not decode: {error}"))
     }

@@ -52,6 +52,9 @@ const AGGREGATES: &[&str] = &[
     "stddev",
     "stddev_",
     "sum",
+    "trefoil_mean_of_parts",
+    "trefoil_part_of_sum",
+    "trefoil_sum_of_parts",
     "trefoil_count_distinct",
     "var_",
 ];

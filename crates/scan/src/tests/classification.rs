@@ -91,6 +91,7 @@ fn arguments(name: &str) -> &'static str {
 async fn every_aggregate_has_one_answer_alone_in_groups_and_over_frames() {
     let state = context(SessionConfig::new()).state();
     let names: BTreeSet<_> = state.aggregate_functions().values().map(|f| f.name()).collect();
+    let names = Vec::from_iter(names.into_iter().filter(|it| !trefoil_dialect::is_of_parts(it)));
     let rows = Arc::new(awkward().slice(0, 120));
     let mut checks = tokio::task::JoinSet::new();
     for name in names.into_iter().filter(|name| ![GROUPING, REFUSED].contains(name)) {
@@ -110,6 +111,18 @@ async fn every_aggregate_has_one_answer_alone_in_groups_and_over_frames() {
         });
     }
     checks.join_all().await;
+}
+
+#[tokio::test]
+async fn a_sum_of_parts_is_the_sum_of_their_rows() {
+    for rows in ["t", "t WHERE tag <> 'odd'", "t WHERE false"] {
+        let whole = format!("SELECT sum(v) AS s, avg(v) AS a FROM {rows}");
+        let in_parts = format!(
+            "SELECT trefoil_sum_of_parts(p) AS s, trefoil_mean_of_parts(p) AS a \
+             FROM (SELECT trefoil_part_of_sum(v) AS p FROM {rows} GROUP BY n)"
+        );
+        assert_eq!(answer(&awkward(), &in_parts).await, answer(&awkward(), &whole).await);
+    }
 }
 
 #[tokio::test]

@@ -214,7 +214,8 @@ fn continuous(
         stored.shards = Some(raw.shards);
         stored.shard_by = raw.shard_by.iter().filter_map(own_name).collect();
     }
-    let window = Duration::from_micros(grid.bucket(0).length() as u64).saturating_mul(BUCKETS_IN_A_WINDOW);
+    let window =
+        Duration::from_micros(grid.bucket(0).length() as u64).saturating_mul(BUCKETS_IN_A_WINDOW);
     stored.time_window.get_or_insert(window.min(LONGEST_WINDOW).max(raw.time_window));
 
     let hidden = shown..columns.len();

@@ -11,7 +11,8 @@ use futures::TryStreamExt;
 use trefoil_catalog::{Change, TableEntry, Upkeep};
 use trefoil_cluster::{Answer, Distribute, Settings, Snapshot, recency};
 use trefoil_model::{
-    AggregatePart, Buckets, Deletion, Error, ErrorKind, GroupKey, Result, Table, TableId, TimeRange, TimeSet,
+    AggregatePart, Buckets, Deletion, Error, ErrorKind, GroupKey, Result, Table, TableId,
+    TimeRange, TimeSet,
 };
 use trefoil_query::Engine;
 use trefoil_scalar::quote_name;
@@ -83,7 +84,10 @@ impl Filler {
             && let Some(time) = look.first_job(&wanted.intersect(&left.into()), windows)
         {
             let (job, began) = (Job { number: rand::random(), time }, Instant::now());
-            self.engine.cluster().change(Change::Upkeep(Upkeep::Begin(self.id, job.number, time))).await?;
+            self.engine
+                .cluster()
+                .change(Change::Upkeep(Upkeep::Begin(self.id, job.number, time)))
+                .await?;
             if let Err(error) = Box::pin(self.run(job)).await
                 && self.look_for(job).await.err() != Some(taken_over())
             {
@@ -129,7 +133,7 @@ impl Filler {
             let (mut first, mut most) = (grid.bucket(times.first).first, 1);
             while first <= times.last {
                 let width = grid.bucket(first).length() as i64;
- let last = first.saturating_add(width.saturating_mul(PIECE_BUCKETS) - 1);
+                let last = first.saturating_add(width.saturating_mul(PIECE_BUCKETS) - 1);
                 let time = TimeRange { first, last: grid.bucket(last.min(times.last)).last };
                 let values = key.map(|key| (key, [&some[0].0, &some[some.len() - 1].0]));
                 most = most.max(self.store_piece(job, time, values).await?);

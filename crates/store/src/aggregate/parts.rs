@@ -48,9 +48,11 @@ impl Part {
         let kinds: &[Kind] = match function {
             _ if measure == Measure::ROWS => &[],
             Function::Count => &[Kind::Count],
-            Function::Sum | Function::PartOfSum | Function::Mean | Function::SumElseZero | Function::MeanElseZero => {
-                &[Kind::Count, Kind::Sum]
-            }
+            Function::Sum
+            | Function::PartOfSum
+            | Function::Mean
+            | Function::SumElseZero
+            | Function::MeanElseZero => &[Kind::Count, Kind::Sum],
             Function::Min => &[Kind::Count, Kind::Least],
             Function::Max => &[Kind::Count, Kind::Greatest],
             Function::First => &[Kind::First],
