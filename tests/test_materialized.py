@@ -45,7 +45,7 @@ def store(db):
 
 
 def states(db):
-    own = "view_name IN ('ten', current_schema() || '.ten')"
+    own = "view_name IN ('ten', current_schema() || '.ten') AND range_end <= now()"
     return {state for (state,) in db.execute(f"SELECT state FROM system.continuous_aggregates WHERE {own}")}
 
 
@@ -255,6 +255,12 @@ def test_an_aggregate_comes_back_from_the_trash_and_from_a_backup(up, tmp_path):
         store_all(db)
         db.execute("INSERT INTO r VALUES (now() - interval '130 minutes', 'T1', 1)")
         assert len(rows(db, "TABLE ten")) == len(before) + 1
+
+
+def test_a_temporary_view_fails_once_another_connection_has_dropped_its_column(db, shared_cluster):
+    db.execute("CREATE TABLE t (k int, v int); CREATE TEMP VIEW own AS SELECT v FROM t")
+    shared_cluster.sql(f"ALTER TABLE {db.execute('SELECT current_schema()').fetchone()[0]}.t DROP v")
+    assert refusal(db, "TABLE own") == "42P01"
 
 
 def test_a_plain_materialized_view_behaves_as_in_postgresql(db, postgres):

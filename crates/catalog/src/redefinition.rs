@@ -148,15 +148,7 @@ impl Catalog {
             }
             Redefinition::Tie(view, sources) => {
                 let view = table(view)?;
-                let is_whole = |name: &str, entry: &TableEntry| {
-                    let is_gone = |at| entry.table.declared_at(at).is_none();
-                    let read = view.query().into_iter().flat_map(|it| &it.sources);
-                    let mut used = read.filter(|it| it.table == name).flat_map(|it| &it.used);
-                    !used.any(|&at| is_gone(at))
-                };
-                match sources.iter().find(|(name, id)| {
-                    !self.tied_to(*id, stamp).is_some_and(|it| is_whole(name, it))
-                }) {
+                match sources.iter().find(|source| self.tied_to(view, source, stamp).is_none()) {
                     Some((name, _)) => Err(ErrorKind::UndefinedTable.error(format!(
                         "table \"{name}\", or a column of it, was dropped meanwhile"
                     ))),
@@ -207,17 +199,25 @@ impl Catalog {
         Ok(())
     }
 
-    /// The table that has this [first id](TableEntry::first_id) at `stamp`.
-    fn tied_to(&self, id: TableId, stamp: Stamp) -> Option<&Arc<TableEntry>> {
-        let own = self.tables.get(&id).filter(|it| it.name_at(stamp).is_some());
-        own.or_else(|| self.tables_at(stamp).find(|it| it.copy_of == Some(id)))
+    /// The table that a view knew by a name, given its [first id](TableEntry::first_id), if it still has all that the view may use.
+    fn tied_to(
+        &self,
+        view: &Table,
+        (name, id): &(String, TableId),
+        stamp: Stamp,
+    ) -> Option<&Arc<TableEntry>> {
+        let own = self.tables.get(id).filter(|it| it.name_at(stamp).is_some());
+        let entry = own.or_else(|| self.tables_at(stamp).find(|it| it.copy_of == Some(*id)))?;
+        let read = view.query().into_iter().flat_map(|it| &it.sources);
+        let mut used = read.filter(|it| it.table == *name).flat_map(|it| &it.used);
+        used.all(|&at| entry.table.declared_at(at).is_some()).then_some(entry)
     }
 
     fn tie(&mut self, stamp: Stamp, id: TableId, sources: &[(String, TableId)]) -> Result<()> {
         let before = self.tables.get(&id).ok_or_else(was_lost)?.table.clone();
         let after = following(&before, |old| {
-            let (_, table) = sources.iter().find(|it| it.0 == old)?;
-            let name = self.tied_to(*table, stamp).and_then(|it| it.name_at(stamp));
+            let source = sources.iter().find(|it| it.0 == old)?;
+            let name = self.tied_to(&before, source, stamp).and_then(|it| it.name_at(stamp));
             Some(name.map_or_else(|| format!("{old} (dropped)"), Into::into))
         });
         if after.declaration != before.declaration {

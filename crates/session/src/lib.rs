@@ -702,15 +702,17 @@ impl Session {
     async fn load(&self, table: &TableName) -> Result<Load> {
         self.check_writable()?;
         let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        let load = self.load_at(snapshot, table, Privilege::Insert)?;
-        write::check_not_materialized(load.table())?;
-        load.with_defaults(self).await
+        self.load_at(snapshot, table, Privilege::Insert)?.with_defaults(self).await
     }
 
     fn load_at(&self, snapshot: Snapshot, table: &TableName, privilege: Privilege) -> Result<Load> {
         // Every write begins here, with or without a statement, and the catalog is now up to date.
         self.require(Access::Write, || trefoil_sql::statement::writing_to(&table.to_string()))?;
         let load = Load::begin(self, snapshot, table, self.variables.settings.uncommitted.clone())?;
+        let deletes = matches!(privilege, Privilege::Delete | Privilege::Truncate);
+        if !deletes || load.table().continuous().is_none() {
+            write::check_not_materialized(load.table())?;
+        }
         self.require_on(load.table(), privilege).map(|_| load)
     }
 

@@ -115,9 +115,6 @@ impl Session {
     ) -> Result<usize> {
         let snapshot = self.engine.cluster().snapshot_to_write().await?;
         let load = self.load_at(snapshot, &statement.table, privilege_for(statement))?;
-        if settings.aggregate_part.is_none() {
-            check_not_materialized(load.table())?;
-        }
         let (query, columns) = new_rows(statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
         insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await
@@ -168,6 +165,9 @@ impl Session {
         let noun = settings.aggregate_part.map_or(Noun::Table, |_| Noun::MaterializedView);
         let entry = self.find_as(&snapshot, &delete.table, Some(noun))?;
         let (id, table) = (entry.id, &entry.table);
+        if table.continuous().is_none() {
+            check_not_materialized(table)?;
+        }
         let clearance = self.cleared_settings().clearance.clone();
         let settings = Settings { snapshot: Some(snapshot.id()), clearance, ..settings.clone() };
         if self.require_on(table, privilege_for(delete))?.is_some()

@@ -131,7 +131,8 @@ impl Session {
 
     /// Fills a copy of a plain materialized view, which then takes its place at one stamp.
     async fn refresh(&mut self, name: &TableName, with_data: bool) -> Result<()> {
-        let snapshot = self.fresh_snapshot().await?;
+        let settings = self.at_held_snapshot(self.variables.settings_for("")).into_owned();
+        let snapshot = settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
         let old = self.find_as(&snapshot, name, Some(Noun::MaterializedView))?;
         if old.table.continuous().is_some() {
             if !with_data {
@@ -153,7 +154,7 @@ impl Session {
             let settings = Settings {
                 aggregate_part: Some((old.id, AggregatePart::Computed(TimeRange::default()))),
                 plan_cache: false,
-                ..self.at_held_snapshot(self.variables.settings_for("")).into_owned()
+                ..settings
             };
             let query = Query::new(&format!("SELECT * FROM {}", sql_name(&copy)));
             let name = TableName::new(copy.schema(), copy.own_name());
