@@ -50,7 +50,12 @@ The whole fleet was not run with a view. Its series would be in memory twice.
 
 | three years of one turbine | rows | as a plain union | with the aggregate split |
 | --- | --- | --- | --- |
-READS
+| one sensor, every bucket sent | 157,680 | 69 ms (160 of CPU) | the same plan: 190 ms (240), with the host's load at about 300 |
+| one sensor, by day | 157,680 | 30 ms (90) | 66 ms (100), at that load |
+| 120 sensors, by sensor | 18.9 million | 395 ms (2,280) | 51 ms (70) |
+| 120 sensors, by 30 days | 18.9 million | 513 ms (1,900) | 51 ms (70) |
+
+The view had two turbines, in 37 partitions. Sending all 18.9 million rows in 100 ms was not tried: they are a gigabyte.
 
 The view is a `UNION ALL`, so at first an aggregate over it had every stored row sent to it. It is now split into one for each branch, and the store works out its own from summaries.
 Rounded sums would have changed the last bits with what happens to be stored, so the parts are exact sums.
