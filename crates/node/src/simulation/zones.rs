@@ -132,10 +132,16 @@ impl World {
                     .all(|it| it.incoming.is_none() && !it.unsettled)
                     .then_some(())
             };
-            self.until("the moves to end", is_still).await;
-            nearly_fill_disks(&catalog());
-            // The catalog's leader must have heard of it.
-            sleep(ms(5000)).await;
+            let holders = || Vec::from_iter(catalog().partitions().flat_map(|it| it.nodes()));
+            // Moves that were planned for the larger disks may yet begin, and leave one half empty.
+            let mut filled_for = None;
+            while filled_for != Some(holders()) || is_still().await.is_none() {
+                self.until("the moves to end", is_still).await;
+                nearly_fill_disks(&catalog());
+                filled_for = Some(holders());
+                // The catalog's leader must have heard of it.
+                sleep(ms(5000)).await;
+            }
             self.until("any zone to be dispensable", || self.can_lose_a_zone()).await;
         }
         let (lost, others): (Vec<_>, Vec<_>) =
