@@ -43,7 +43,7 @@ A [plate](../crates/store/src/aggregate/plates) is made only for a span whose la
 The row of 3.9 took 2.5 cores in a quiet minute. The changes within one row were not measured apart. Plates now reach half a minute ahead again, since first sights make better use of that memory.
 
 - A **stack** puts the blocks of one group above one another in a strip. An edge has ten rows, and setting up a strip costs more than adding those.
-- The **core** of a table is most of its tiles merged. The *middle* that it replaces was made anew for any correction, and five-minute windows had none. An overview with a sketch went from 108 to 81 ms.
+- The **core** of a table is most of its tiles merged. The *middle* that it replaces was made anew for any correction, and five-minute windows had none. Its gain by itself did not show above the noise.
 - A chart's **old buckets** were kept for eleven minutes, and all of them for its first minute. Now they are kept as far back as askers have lacked any, and a large chart drops the others at first sight.
 
 ## First sights
@@ -60,6 +60,18 @@ One sensor has a fifth of all panels, so its last hour is read about three times
 So the threshold rises as the cache fills. With 4 GB for plates and an hour of history, edges take most of that, and no gain for first sights showed above the noise.
 The fleet's nodes held 4.3 GiB of 8 meanwhile, and evicted warm tiles. So tiles now borrow up to 1.5 GiB there, which the governor takes back before it does anything else that costs.
 
+## Plates by themselves
+
+The last code with each use of plates switched off, for refreshes and first sights together, with the memory of six nodes of 8 GiB. The three ran side by side, three times.
+
+| plates for | cores | of which first sights | µs to refresh a plain chart | blocks for a request | plates |
+| --- | --- | --- | --- | ---: | ---: |
+| nothing | 8.8, 9.2, 8.2 | 3.4, 3.5, 3.2 | 287, 299, 262 | 65 | |
+| edges | 7.1, 6.6, 7.7 | 3.6, 3.2, 3.8 | 158, 150, 173 | 30 | 2.4 GB |
+| edges and first sights | 7.2, 6.0, 5.9 | 3.4, 2.9, 2.9 | 165, 138, 133 | 24 | 4.6 GB |
+
+Five faults were planted, such as a write that a rack ignores, a plate from after the snapshot, and a stack across groups. The random tests caught each.
+
 ## Wrong guesses
 
 - **That one sensor has one scale.** Half the models send their decimals through a float. One scale for a plate then fell through to eight bytes a value.
@@ -75,10 +87,10 @@ Half of that is reading, which is about 110 ns a series for both edges, where it
 
 | cores | what | the lead |
 | ---: | --- | --- |
-| 0.6 | making plates, mostly at trailing edges | Uneven times take two fifths of a plate, and are the same for all of a turbine's sensors. |
+| 0.6 | making plates, mostly at trailing edges | Uneven times take about two fifths of a plate, and are the same for all of a turbine's sensors. |
 | 0.55 | adding plates | |
 | 0.5 | the newest seconds from frames, and edges that too few want | |
 | 0.7 | planning, in which no function has over a tenth | One entry for all of a node's partitions would divide this by ten. But it would go cold whenever one of them is routed elsewhere, and a correction that cannot be subtracted would have all ten read again. |
 | 1.2 | merging tiles and states, and naming groups | A ranking with a sketch sends a state for every turbine at each refresh. |
 
-Overviews of all sensors take 1.5 cores more in the other layouts, where they took 2.0. Their trailing edge is still decoded at each refresh. So is that of an aggregate which reads two values, or goes row by row.
+Overviews of all sensors take 1.5 to 1.9 cores more in the other layouts, where they took 2.0. Their trailing edge is still decoded at each refresh. So is that of an aggregate which reads two values, or goes row by row.
