@@ -30,3 +30,19 @@ Rare rows are asked for as groups of one row each, so that tiles keep them and s
 
 Arrays are never bounded, so a template could not have one. Its step now takes the set's arguments, and calls the same function with a limit of 20,000 values.
 
+## Measured
+
+Ten minutes of 1,250 series, in single runs on a crowded host.
+
+| | first sight | refresh |
+| --- | --- | --- |
+| events, counters and weighted means | 35 to 47 ms | 5 to 10 ms, and up to 20 in a crowd |
+| the newest rows, where they are rare | 9 to 19 ms | 4 to 6 ms |
+
+A first sight takes about 55 ns a row. Decoding is 35% of that, so it is three times its floor. One round of refreshes took 98 to 141 ms. It was probably routed to another layout, but that was not traced.
+
+`mixed` on 1,875 turbines, at 150 panels a second, missed none and had none wrong, with a p99 of 89 ms. It has not been run on the whole fleet, nor against a peer.
+
+**A wrong guess.** A stretch first claimed all the time of the slice that closed it, not only that of its rows. Neighbours then seemed to overlap, and queries fell back to scans. The answers were right, so no test saw it until that run of `mixed` did. The test now reads `EXPLAIN ANALYZE`.
+
+`lag` is still a scan where times tie, where a turbine is in two places, over text or several columns of values, and for tests of the gap in time.

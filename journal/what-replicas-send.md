@@ -31,3 +31,25 @@ A region's gain more.
 A partition's best ten hold the fleet's, provided that no group is in two partitions. Outer aggregates check that by claims, which would be a hash for each group again. The directory of tags proves it beforehand, and the verdict is kept under the lists' ids.
 Ties go by the tags on the replica too, since nearly all readings of a state are zero. A window that crosses midnight has each turbine twice, and gains nothing.
 
+## Measured
+
+Cores on the whole fleet at 1,200 panels a second, one run each, on a crowded host. The second run has the first two causes mended, but also jemalloc and other changes of that hour, so the gain is not this work's alone.
+
+| | before | after |
+| --- | --- | --- |
+| merging on the asker | 0.86 | 0.27 |
+| merging on the nodes | 0.68 | 0.32 |
+| finishing | 0.55 | 0.32 |
+| serialising, and the reverse | 0.36 | 0.23 |
+| receiving | 0.31 | 0.22 |
+| all outside the store | 5.8 | 5.3 |
+
+Moving the parts costs half, but most of that went elsewhere: sending and awaiting fragments rose by 0.36 cores, with the added round. The shortened rankings came later, and were not measured apart.
+
+## What is left
+
+An answer still takes about 5.4 ms of the query threads, against a goal of 2. Of that, 2.5 ms is the store's reading, done inline. The floor is the kernel's share of the messages, 0.6 to 0.75 cores. Merging sketches takes about 1.5.
+
+A new shape takes about 3 ms of CPU to plan, twice: in a worker, and then in the node. That is 0.5 to 0.6 cores, and no optimiser rule takes over 0.03. The second build stays, since the first is what shows the statement to be safe.
+
+Whether a merge runs on the thread that received it goes by the number of groups, not their bytes. So a few large sketches can hold a query thread up. That was not tried otherwise.
