@@ -78,6 +78,8 @@ Five faults were planted, such as a write that a rack ignores, a plate from afte
 - **That a correction could just take its second out of a plate.** In a layout that begins with time, making that second again reads every block, once for each sensor. The new value is now put in.
 - **That overviews of all sensors would gain.** They need 120 racks for a sixth of the lanes: 1.41 cores in place of 1.56, for 1.7 GB. A question of over 32 racks uses none.
 - **That a new cache entry lives until its refresh.** The cache gave entries that had not been used again 3% of its room, which the pages that are opened fill in five seconds.
+- **That plates could take their room from tiles.** With a third for them and no loan, a node of the whole fleet missed about 80,000 tiles and as many selections in 100 s. Panels come round in a cycle,
+  so a cache that is a little too small misses a lot.
 - **That a refresh would cost 35 µs to read and 35 to plan.** Nearly every line that it touches has left the processor's cache in ten seconds.
 
 ## The distance to the roofline

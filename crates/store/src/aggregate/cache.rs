@@ -32,7 +32,7 @@ const KEY_BYTES: usize = 384;
 /// Finding the groups of so many series takes longer than looking them up, so their scope is kept, in this
 /// share of the cache.
 const CROWD: usize = 32;
-const SCOPES_SHARE: u64 = 10;
+const SCOPES_SHARE: u64 = 7;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
 const WHOLES_SHARE: u64 = 16;
 /// That for [plates](super::plates), and what a rack of them is expected to weigh.
