@@ -3,7 +3,7 @@
 ## The problem
 
 On the whole fleet, 34 of 119 studies took over five seconds or were refused. A join or a window brought all its rows to one worker: through an IPC stream, a socket, the asking node, and another stream and socket.
-There they were hashed or sorted in tables far larger than the processor's cache. A power curve cost 180 ns for each row that it read, of which reading was under 10.
+There they were hashed or sorted in tables far larger than the processor's cache. A power curve cost 180 ns for each row that it read, of which decoding is about 3.
 
 ## The options
 
@@ -43,6 +43,21 @@ The changes were not built one at a time, so the last column is read from profil
 - **`date_trunc` with a zone** took 400 ns a row. It is now worked out once for each local hour that a run passes through.
 - **No pruning.** One sensor of some turbines was run first, to find the turbines and times of the other side, which already had the same. `double-groupby` worked out its 520,000 groups to prune a table of 40,000 rows, and threw them away as too many.
 - **Counting.** A percentile counts its values in a hash table from 1,024 on, where it had sorted them from 262,144 on. Values that do not repeat soon stop being looked for.
+
+On the whole fleet, 11 of 130 studies are now missed, and ten of those are percentiles. Just before this change it was 25 of 119, of which 15 were. Each is one run on saturated cores, and panels became cheaper between them too.
+
+**The bar against the peers is missed:** at 1,000 turbines, studies take 2.06 times the better tuned peer's CPU, where it asks for 0.5. The host's load was 250 to 450, which costs six processes more than it costs one thread.
+
+| ms | ours | peer | | ours | peer |
+| --- | ---: | ---: | --- | ---: | ---: |
+| `steps` | 19 | 30 | `extract` | 24 | 12 |
+| `export` | 8 | 7 | `after_events` | 38 | 17 |
+| `threshold` | 14 | 10 | `quantiles` | 27 | 11 |
+| `power_curve` | 24 | 13 | `percentiles` | 59 | 13 |
+| `episodes` | 24 | 12 | `daily_peaks` | 58 | 7 |
+| `correlation` | 28 | 14 | | | |
+
+`daily_peaks` was not profiled there. It names several time zones, for each of which every process may have to build DataFusion's states.
 
 ## What went wrong
 

@@ -38,6 +38,28 @@ What is left is the kernel's share of 100 bytes a row (about 50 ns here, since i
 
 We first meant to spare a new query the trip through its worker. But once tags are codes, that trip is two copies of 36 bytes. We did not try sending the large pieces of `COPY` as one message: drivers rely on one row in each.
 
+### A second round, which gained little
+
+| change | share of its profile, before and after |
+| --- | --- |
+| `COPY (SELECT ...)` drops its brackets. With them it had no cached plan, so every export went through a worker. | the worker's 17%, and some of the node's |
+| Neighbouring tags are one field for each run of a series, and a batch spells each time once. | 20% of narrow text; under 8% |
+| Flight copies a tag once for a run, and doubles it. | 11% of narrow rows; 6% |
+| The tags and nulls of a row share one cell of its hash. | 11% of the same; about 8% |
+| Wide rows cross the network in parts of 512 KiB, and not of 4 MiB, which are reserved whole. | encoding and moving buffers, 32% of wide rows by Flight; under 10% |
+
+Against 39a38d22, run at the same time on a host with a load of 250, narrow exports went from 525 to 429 ns a row as CSV, and from 487 to 318 as Parquet. The other narrow ways were within 7%, and
+most wide ones 6 to 30% dearer, before the last change. But the benchmark does not fix whether the replica that is read lies on the node that is asked. With that fixed, and a load of 50, these are the medians of three:
+
+| `SELECT`, ns a row, before and after | narrow, same node | another node | wide, same node | another node |
+| --- | --- | --- | --- | --- |
+| text | 233, 165 | 267, 238 | 5,167, 5,583 | 5,583, 5,500 |
+| binary | 152, 142 | 212, 175 | 3,583, 2,833 | 3,750, 4,000 |
+
+That is 1.1 times as a geometric mean, and nothing certain for wide rows. Flight's total did not move. **Both aims are still missed.**
+
+Five times cheaper by Flight would be 48 ns a row. A row of plain strings is about 75 bytes, which HTTP/2 and the kernel alone take that long to send. It needs dictionaries on the wire, which would change the types that clients get.
+
 ## `executemany`
 
 Each row ran as a statement: three messages, each under four supervised futures, its text lexed three times, and a `ScalarValue` for each parameter. That was 12,000 ns. Now the first runs so, and those that have arrived behind
