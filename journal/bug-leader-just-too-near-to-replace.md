@@ -11,6 +11,6 @@ behind the partition's last batch. The test's proxy also holds a message on a bu
 Two mends were worked through, and not built. A threshold of one tick would take 50 ms for a fault. Busy machines and distant sites reach that without one, and would lose their leaders for it. Two requests for stamps
 at a time would halve the wait, but their answers could then arrive in either order, and freshness rests on how a node takes them in. Neither risk is worth 0.3 s.
 
-**Still open.** `a_leader_that_is_just_under_two_ticks_from_the_others_gives_way_too` is expected to fail. It shows the cause, in the log's simulation, since the stall itself depends on the machine.
+**Since [mended](failures-at-peak.md#leaders-on-bad-links).** `a_leader_that_is_just_under_two_ticks_from_the_others_gives_way_too` was expected to fail. It shows the cause, in the log's simulation, since the stall itself depends on the machine.
 
 **Review.** An independent review ran that test 200 times, with the same outcome each time: it has a fixed seed and a simulated clock. It did not try to mend the stall.

@@ -32,3 +32,25 @@ That was not enough: mixed layouts still had half of the replicas' time in a lat
 Saturation is a late sign: at four fifths of the cores no queue is long, yet replies are often late. So detours also have an allowance, as hedges do, and a node that has spent it routes as if the cluster were busy.
 
 Forbidding all detours in a busy cluster was rejected without a trial: a node that is paused or far behind must still be left. The weights are judgements, and were not tuned.
+
+## The second round
+
+We set out to remember each panel's route, so that a refresh would rank nothing. The profile said not to: routing took 0.2 of 26 cores, quotes 0.15, and probes and hedges 0.07. Quotes are now only renewed a fifth as often.
+
+Queries that read more than one layout had 4% of the replicas' time in one run of the whole fleet, and 24% in the next, where nodes were short of memory. Whole pages left one node together. These were found by reading, and not measured apart:
+
+| cause | change |
+| --- | --- |
+| A detour was charged 10 ms at most, so the allowance bounded their number and not their work. | 10 ms for each thread |
+| In a busy cluster, lateness of half a second moved scans of 35 ms. | Their work counts 32 times, where it was 8. |
+| A page that began in the wrong layout stayed, unless the right one was three times better. | one and a half times |
+| A replica that was behind, as all are in an election, was shunned for 2 s at any price. | until a probe finds it prompt |
+| In a scan without witnesses, a late quote lost a replica its turn. | In a busy cluster, another of its layout speaks for it. |
+| Waits of 8 ms are usual under load. | 20 ms are tolerated. |
+
+The share was then 12% and 10% in two runs, and 7% in the last run before, so **these runs show no gain by that measure.** Some of it is right: a large partition and a small one can have different best layouts.
+
+**Load was uneven.** One node was the slowest for 70% of the wide panels. A table's first window is placed without weights, and that node had 1.3 times the mean of the `by_sensor` rows, which take 87% of the scans' time. No route mends that, since
+another layout costs five to eight times as much. Once young windows exchanged layouts, the nodes' CPU time went from 108 to 136 seconds to 108 to 116.
+
+The prices were not fitted again. Before the engine changed further, 93% of 91 first sights and 96% of scans went within 10% of the cheapest layout, at 1.03 and 1.04 times its cost.

@@ -61,9 +61,35 @@ The final rule ran once on four partitions of full size, with three nodes on thr
 capacity, which was a guess. Nothing was abandoned, the p99 of refusals was 107 ms once sent, and the next stage was clean. But the writes' p99 was 488 ms, and **45% of the turbines' panels were refused**. We infer that those were first sights, whose planning is
 among the dearest work at this size. Counting a worker as 8 ms gave 0.71 and 52%, on a host twice as busy, which decides nothing.
 
-## What is left
+## What was left
 
 - The bars for turbines' and sites' panels and for writes under overload have not been shown to hold. The final rule has not run on the whole fleet.
 - A server cannot tell a load that it just carries from one that is queueing in the client. A load with a mean wait of over 200 ms on busy processors is shed, even if the pools are large enough for it.
 - Refusals are prompt only once the overload has been noticed.
 - A pool that is exhausted at a mean wait of under 100 ms, or with under eight connections to a node, is never noticed.
+
+## The second round
+
+Each figure is one run of the whole fleet at 1,200 panels a second, on 32 saturated cores. The engine got cheaper between the runs, so only the shares of the classes can be put down to the shedder.
+
+| version | missed in all | of turbines' panels | of sites' |
+| --- | ---: | ---: | ---: |
+| 39a38d2 | 12% | 5.8% | 8.1% |
+| a worker counts as 3 ms, where it was 16 | 14% | 2.7% | 4.5% |
+| a cheaper engine | 5.7% | 0.4% | 0.9% |
+| a refresh is priced by its last answers, and [fewer detours](detours.md) | 1.8% | 0.3% | 0.6% |
+| places follow the cost and the share that is refused; 90 s of warm-up, where it was 45 | 0.5% | 0 | 0.2% |
+
+- **Planning is shared by the refreshes that follow.** At its full cost, a turbine's new panel went before a refresh of the fleet. So did any `system` query that the node had not seen, which is why `system.queries` once came back empty.
+- **A slight overload kept itself going.** It began at twice the wait that it then enforced. The cluster refused 64 panels a second while 71 of 400 connections were in use, and a burst cost a middling panel its place as soon as a dear one. In the last run 17 queries were refused, and 140 timed out.
+- **Stuck queries have a bound of their own again,** of two on a node of two threads. The one rule had let any node keep eight.
+- **A cold start refused nothing for 14 s,** while clients gave up on some 6,000 panels. We blamed a pool full of dear panels, which looked like a stall, and mended that. The next run took 14 s too. No panel has been refreshed in the first
+  ten seconds, so the node took its clients for patient ones. Clients that give up now count as impatient. That is tested in the model only.
+
+**The bars for overload are still missed.** From 600 to 3,000 panels a second, four in five are new, and planning them is by our estimate more than the host can do. Goodput was 0.58 of a guessed capacity of 1,000. Of the turbines' panels 35% were missed, and
+of the sites' 43%. A refusal took 428 ms at p99 once sent, and a write 118 ms. That was before the last change above.
+
+    scripts/bench.sh --profile wide --panels varied --seed 48113 --history 5m --warmup 25s --duration 20s --timeout 5s \
+        --capacity 1000 --scenario overload,loss
+
+Refusing at once when arrivals surge was considered, and not built. It would refuse in bursts that the cluster answers a second late.

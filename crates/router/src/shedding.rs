@@ -115,6 +115,8 @@ pub struct Shedder {
     /// How much of a [`BURST`] it has had.
     arrears: Duration,
     overloaded_since: Option<Instant>,
+    /// Whether clients are giving up, or have during this overload. They are then not [`PATIENT`].
+    is_deserted: bool,
 }
 
 impl Shedder {
@@ -135,6 +137,7 @@ impl Shedder {
             last_displaced: None,
             arrears: Duration::ZERO,
             overloaded_since: None,
+            is_deserted: false,
         }
     }
 
@@ -243,7 +246,7 @@ impl Shedder {
         let is_patient = self
             .last_dashboard
             .is_none_or(|last| self.now.saturating_duration_since(last) > PATIENT.1);
-        ahead < if is_patient { places.max(PATIENT.0) } else { places }
+        ahead < if is_patient && !self.is_deserted { places.max(PATIENT.0) } else { places }
             || own < places.div_ceil(users)
             || cost < typical
     }
@@ -313,6 +316,8 @@ impl Shedder {
             .for_each(|sum| *sum *= kept);
 
         let may_refuse = self.was_busy_within(2 * SLOW) && now >= self.excused_until;
+        self.is_deserted = self.recent.abandoned > FEWEST_PLACES.max(self.recent.answered / 4.0)
+            || self.is_deserted && self.overloaded_since.is_some();
         if let Some(since) = self.overloaded_since {
             let is_calm = self.recent.refused_work
                 < CALM_SHARE * self.recent.answered_work.iter().sum::<f64>();
@@ -327,8 +332,7 @@ impl Shedder {
             _ => self.arrears.saturating_sub(elapsed),
         };
         // Nothing excuses the waits once clients are giving up.
-        let is_deserted = self.recent.abandoned > FEWEST_PLACES.max(self.recent.answered / 4.0);
-        if self.arrears > BURST || is_deserted && excess > 0.0 && self.was_busy_within(SLOW) {
+        if self.arrears > BURST || self.is_deserted && excess > 0.0 && self.was_busy_within(SLOW) {
             (self.overloaded_since, self.excused_until) = (Some(now), now);
             // It begins as a great one, since the clients have a backlog.
             self.recent.refused = self.recent.answered;

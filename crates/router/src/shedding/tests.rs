@@ -240,3 +240,20 @@ fn stuck_queries_do_not_take_the_pool_although_the_processors_are_idle() {
     assert_eq!(share(&queries, 4, ALWAYS, true, 100), 1.0);
     assert_eq!(share(&queries, 2, 12_000..50_000, false, 4_100), 1.0);
 }
+
+#[test]
+fn clients_that_give_up_are_not_taken_for_patient_although_none_has_refreshed() {
+    for gives_up in [false, true] {
+        let start = Instant::now();
+        let (mut shedder, mut open) = (Shedder::new(THREADS, start), Vec::new());
+        let is_any_refused = (0..3_000).step_by(10).any(|ms| {
+            let now = start + MS * ms;
+            shedder.tick(true, now);
+            if open.len() == POOL {
+                shedder.leave(open.remove(0), !gives_up, now);
+            }
+            shedder.enter(Demand::default(), now).map(|id| open.push(id)).is_none()
+        });
+        assert_eq!(is_any_refused, gives_up);
+    }
+}
