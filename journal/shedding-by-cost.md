@@ -86,6 +86,8 @@ Each figure is one run of the whole fleet at 1,200 panels a second, on 32 satura
 - **A cold start refused nothing for 14 s,** while clients gave up on some 6,000 panels. We blamed a pool full of dear panels, which looked like a stall, and mended that. The next run took 14 s too. No panel has been refreshed in the first
   ten seconds, so the node took its clients for patient ones. Clients that give up now count as impatient. That is tested in the model only.
 
+The panels that still time out are mostly the same ones at each refresh, such as a table of all sensors of a region. A replica keeps the tiles of the partitions that it has finished, and **loses the work on the others.**
+
 **The bars for overload are still missed.** From 600 to 3,000 panels a second, four in five are new, and planning them is by our estimate more than the host can do. Goodput was 0.58 of a guessed capacity of 1,000. Of the turbines' panels 35% were missed, and
 of the sites' 43%. A refusal took 428 ms at p99 once sent, and a write 118 ms. That was before the last change above.
 
