@@ -131,7 +131,8 @@ impl Session {
 
     /// Fills a copy of a plain materialized view, which then takes its place at one stamp.
     async fn refresh(&mut self, name: &TableName, with_data: bool) -> Result<()> {
-        let snapshot = self.fresh_snapshot().await?;
+        let settings = self.at_held_snapshot(self.variables.settings_for("")).into_owned();
+        let snapshot = settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
         let old = self.find_as(&snapshot, name, Some(Noun::MaterializedView))?;
         if old.table.continuous().is_some() {
             if !with_data {
@@ -153,7 +154,7 @@ impl Session {
             let settings = Settings {
                 aggregate_part: Some((old.id, AggregatePart::Computed(TimeRange::default()))),
                 plan_cache: false,
-                ..self.at_held_snapshot(self.variables.settings_for("")).into_owned()
+                ..settings
             };
             let query = Query::new(&format!("SELECT * FROM {}", sql_name(&copy)));
             let name = TableName::new(copy.schema(), copy.own_name());
@@ -214,7 +215,8 @@ fn continuous(
         stored.shards = Some(raw.shards);
         stored.shard_by = raw.shard_by.iter().filter_map(own_name).collect();
     }
-    let window = Duration::from_micros(grid.width as u64).saturating_mul(BUCKETS_IN_A_WINDOW);
+    let window =
+        Duration::from_micros(grid.bucket(0).length() as u64).saturating_mul(BUCKETS_IN_A_WINDOW);
     stored.time_window.get_or_insert(window.min(LONGEST_WINDOW).max(raw.time_window));
 
     let hidden = shown..columns.len();
