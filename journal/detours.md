@@ -53,4 +53,4 @@ The share was then 12% and 10% in two runs, and 7% in the last run before, so **
 **Load was uneven.** One node was the slowest for 70% of the wide panels. A table's first window is placed without weights, and that node had 1.3 times the mean of the `by_sensor` rows, which take 87% of the scans' time. No route mends that, since
 another layout costs five to eight times as much. Once young windows exchanged layouts, the nodes' CPU time went from 108 to 136 seconds to 108 to 116.
 
-The prices were not fitted again. Before the engine changed further, 93% of 91 first sights and 96% of scans went within 10% of the cheapest layout, at 1.03 and 1.04 times its cost.
+The prices were not fitted again. Before the engine changed further, 93% of 91 first sights and 96% of scans went within 10% of the cheapest layout, at 1.03 and 1.04 times its cost. On the newer engine it was 98% and 97% of 88, at 1.03 and 1.08. Each is one run of `routing`, on two partitions of full size.
