@@ -30,7 +30,7 @@ pub enum Steps {
     Counted,
 }
 
-/// The values of a type that [`Steps`] lists as these integers.
+/// The values of a type that `Steps` lists as these integers.
 pub fn from_bits(bits: Int64Array, ty: &DataType) -> Result<ArrayRef> {
     Ok(match ty {
         DataType::Float64 => Arc::new(bits.unary::<_, Float64Type>(|it| f64::from_bits(it as u64))),
