@@ -42,7 +42,7 @@ Queries that read more than one layout had 4% of the replicas' time in one run o
 | cause | change |
 | --- | --- |
 | A detour was charged 10 ms at most, so the allowance bounded their number and not their work. | 10 ms for each thread |
-| In a busy cluster, lateness of half a second moved scans of 35 ms. | Their work counts 32 times, where it was 8. |
+| In a busy cluster, lateness of half a second moved scans of 35 ms. | Their work was counted 32 times. That went back to 8: it showed no gain, and kept scans at a replica that was stuck for half a second. |
 | A page that began in the wrong layout stayed, unless the right one was three times better. | one and a half times |
 | A replica that was behind, as all are in an election, was shunned for 2 s at any price. | until a probe finds it prompt |
 | In a scan without witnesses, a late quote lost a replica its turn. | In a busy cluster, another of its layout speaks for it. |

@@ -41,7 +41,7 @@ def test_advice_that_is_taken_reads_far_less_and_is_then_not_repeated(up):
 
     before = ask(cluster, 12)
     cluster.node(3).kill()
-    eventually(lambda: first.value("SELECT trefoil_snapshot()"))
+    eventually(lambda: first.value(f"SELECT count(*) FROM {TABLE} WHERE mast = 1"))
     advice = advice_from(first, 12)
     assert '"by_Signal" ("Signal", ' in advice["best_layouts"]
     assert advice["best_cost"] < 0.7 * advice["present_cost"]
@@ -52,7 +52,8 @@ def test_advice_that_is_taken_reads_far_less_and_is_then_not_repeated(up):
     cluster.sql(advice["statement"])
     cluster.settle()
     assert advise(first)["scans"] == 0
-    plan = str(cluster.sql(f'EXPLAIN SELECT stddev(v) FROM {TABLE} WHERE "Signal" = 20'))
+    explain = f'EXPLAIN SELECT stddev(v) FROM {TABLE} WHERE "Signal" = 20'
+    plan = wait_until(lambda: "no estimate" not in (it := str(cluster.sql(explain))) and it, "all replicas quote")
     assert 12 * int(re.search(r"by_Signal: (\d+) blocks", plan)[1]) < before / 4
     ask(cluster, 24)
     assert advice_from(first, 12)["statement"] is None

@@ -13,15 +13,16 @@ PANEL = "SELECT count(*) FROM readings WHERE time > now() - interval '3 days'"
 ENDLESS = "SELECT max(n % 7) FROM generate_series(1, 1000000000000000) AS numbers(n)"
 
 
-def test_dashboards_slow_queries_are_refused_while_their_panels_and_an_analyst_go_on(up):
+@pytest.mark.parametrize("stuck", [5, 14])
+def test_dashboards_slow_queries_are_refused_while_their_panels_and_an_analyst_go_on(up, stuck):
     cluster = up(threads=2)
     cluster.sql(readings.create())
     rows = readings.grid(2)
     readings.copy(cluster, rows)
     node = cluster.node(1)
 
-    with ThreadPoolExecutor(8) as threads, ExitStack() as stack:
-        analyst, viewer, *pool = [stack.enter_context(node.connect()) for _ in range(7)]
+    with ThreadPoolExecutor(stuck + 3) as threads, ExitStack() as stack:
+        analyst, viewer, *pool = [stack.enter_context(node.connect()) for _ in range(stuck + 2)]
 
         def refresh(connection):
             assert connection.execute(PANEL).fetchone() == (len(rows),)

@@ -155,7 +155,8 @@ def test_buckets_outlive_their_rows_without_a_refresh_and_only_those_can_be_dele
 
     assert refusal(db, "DELETE FROM ten WHERE turbine = 'T1'") == "42809"
     assert refusal(db, "UPDATE ten SET n = 0") == refusal(db, "INSERT INTO ten TABLE ten") == "42809"
-    old = "bucket < now() - interval '250 minutes'"
+    [(cutoff,)] = db.execute("SELECT now() - interval '250 minutes'")
+    old = f"bucket < '{cutoff}'"
     left = rows(db, f"SELECT * FROM ten WHERE turbine <> 'T1' AND NOT ({old} AND mean > 0)")
     assert db.execute(f"DELETE FROM ten WHERE {old} AND mean > 0").rowcount > 0
     db.execute("DELETE FROM r WHERE turbine = 'T1'")

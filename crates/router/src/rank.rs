@@ -29,8 +29,8 @@ const SMALL_FILL: Duration = Duration::from_micros(500);
 
 /// A panel that leaves home for being late or busy is expected back after so many runs at most.
 const DETOUR_RUNS: u32 = 4;
-/// In a busy cluster, the work of a detour counts so many times, and that of a hedge, which is for a replica that is stuck.
-const BUSY_WEIGHTS: (u32, u32) = (32, 8);
+/// In a busy cluster, work away from home counts so many times.
+const BUSY_WEIGHT: u32 = 8;
 /// In a busy cluster, no wait up to this long is a reason to go elsewhere.
 pub const BUSY_PATIENCE: Duration = Duration::from_millis(150);
 
@@ -113,10 +113,9 @@ fn rank_by_finish(
     together: u32,
 ) -> Duration {
     let home = home(candidates, runs, together);
-    let (weights, detour_runs) =
-        if is_busy { (BUSY_WEIGHTS, 1) } else { ((1, 1), runs.min(DETOUR_RUNS)) };
+    let (weight, detour_runs) = if is_busy { (BUSY_WEIGHT, 1) } else { (1, runs.min(DETOUR_RUNS)) };
     let finish = |candidate: &Candidate| {
-        let detour = candidate.price_over(detour_runs) * together * weights.0;
+        let detour = candidate.price_over(detour_runs) * together * weight;
         let work = match Some(candidate.node) == home {
             true if is_busy => Duration::ZERO,
             true => candidate.price_over(runs) * together,
@@ -132,7 +131,7 @@ fn rank_by_finish(
     };
     candidates.sort_by_cached_key(finish);
     for one in candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero()) {
-        one.hedge_price = one.quote.map(|quote| quote.price() * weights.1);
+        one.hedge_price = one.quote.map(|quote| quote.price() * weight);
     }
     let first = candidates.iter().find(|it| it.is_doubtful() == (false, false));
     first.filter(|first| Some(first.node) != home).map_or(Duration::ZERO, |it| it.price_over(1))
@@ -297,9 +296,8 @@ mod tests {
             ("many that would all be as dear", 64, 200, (queue, Duration::ZERO), false, false),
             ("a queue, when all are busy", 1, 25, (queue, Duration::ZERO), true, false),
             ("a little late, when all are busy", 1, 11, (queue, MS * 140), true, false),
-            ("very late, when all are busy", 1, 25, (queue, late), true, false),
-            ("a stuck replica, when all are busy", 1, 25, (Load::default(), 3 * late), true, true),
-            ("the same, and a far dearer one", 1, 200, (Load::default(), 3 * late), true, false),
+            ("a stuck replica, when all are busy", 1, 25, (Load::default(), late), true, true),
+            ("the same, and a far dearer one", 1, 200, (Load::default(), late), true, false),
         ] {
             let mut partitions = vec![replicas([9_000, other_ms, 10]); count];
             partitions.iter_mut().for_each(|it| (it[0].load, it[0].lateness) = (load, lateness));

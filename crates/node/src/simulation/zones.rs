@@ -134,8 +134,9 @@ impl World {
             };
             let holders = || Vec::from_iter(catalog().partitions().flat_map(|it| it.nodes()));
             // Moves that were planned for the larger disks may yet begin, and leave one half empty.
-            let mut filled_for = None;
+            let (mut filled_for, mut rounds) = (None, 0..5);
             while filled_for != Some(holders()) || is_still().await.is_none() {
+                rounds.next().expect("replicas stop moving");
                 self.until("the moves to end", is_still).await;
                 nearly_fill_disks(&catalog());
                 filled_for = Some(holders());
