@@ -132,7 +132,8 @@ impl Clocks {
                 (Some(page), start, own.beats[at].clone())
             }
         };
-        self.last_beat = beat.clone().map(|beat| (beat, len));
+        // Jumps are named by their places in a page, so those of two pages cannot be compared.
+        self.last_beat = beat.clone().filter(|it| it.jumps.is_empty()).map(|beat| (beat, len));
         if let Some(like) = self.all.last().filter(|_| last.is_some() && last == self.last_beat) {
             return Ok(Clock { page, start: start as u32, ..like.clone() });
         }
