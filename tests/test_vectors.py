@@ -72,3 +72,20 @@ def test_a_row_that_takes_the_else_0_of_a_sum_or_a_mean_counts_and_a_null_does_n
 def test_instructions_that_the_processor_lacks_are_refused_by_name(tmp_path):
     done = trefoil("node", "--data-dir", tmp_path, "--vectors", "neon9", check=False)
     assert done.returncode != 0 and "--vectors cannot be neon9" in done.stderr and "portable" in done.stderr
+
+
+def test_series_whose_clocks_differ_only_in_the_length_of_a_pause_keep_their_own_times(cluster):
+    """Series 102 has the clock of 101, after its pause. Those before fill a page, so each pause is its page's first."""
+    cluster.sql("CREATE TABLE pauses (time timestamptz, k int, d float8, PRIMARY KEY (k, time)) WITH (shards = 1)")
+    rows = """INSERT INTO pauses SELECT to_timestamp(1700000100 + s + {}), k, s
+        FROM generate_series(0, 199) AS s, generate_series({}, {}) AS k"""
+    cluster.sql(rows.format("CASE WHEN s > 50 THEN 3 ELSE 0 END", 0, 0))
+    cluster.sql(rows.format("k / 1000.0", 1, 100))
+    cluster.sql(rows.format("CASE WHEN s > 50 THEN 40 ELSE 0 END", 101, 102) + " WHERE k = 101 OR s > 50")
+    cluster.sql("CHECKPOINT")
+    sql = "SELECT date_bin('7 s', time), sum(d) FROM pauses WHERE k IN (0, 102) GROUP BY 1 ORDER BY 1"
+    with cluster.connect() as connection:
+        connection.execute("SET trefoil.layout = by_k")
+        quick = connection.execute(sql).fetchall()
+        connection.execute("SET trefoil.shortcuts = off")
+        assert quick == connection.execute(sql).fetchall()
