@@ -32,7 +32,8 @@ class Workload(NamedTuple):
 
 def pick(of: str, salt: int, count: int) -> str:
     """One of so many numbers, which depends on `of` as if by chance."""
-    return f"(({of} + {salt}) * 7919 % 100003 * (({of}) % 99991 + {salt * 131}) % 1000003 % {count})"
+    mixed = f"((({of}) * {48271 + 7919 * salt**3} + {salt}) % 2147483647)"
+    return f"({mixed} * {mixed} % 2147483629 % {count})"
 
 
 def span(dice: random.Random, hours: float) -> str:

@@ -160,13 +160,15 @@ def test_an_inner_bucket_that_spans_the_end_of_an_older_window_is_one_group(shar
     shared_cluster.sql("ALTER TABLE cut SET (time_window = '1000 days')")
     shared_cluster.sql(
         """INSERT INTO cut SELECT timestamptz '2020-01-10' + n / 50 * interval '1 minute', (n % 50)::text, n % 977
-           FROM generate_series(0, 3 * 1440 * 50 - 1) n"""
+           FROM generate_series(0, 2 * 1440 * 50 - 1) n"""
     )
+    shared_cluster.sql(WEATHER.format("daily"))
+    shared_cluster.sql("INSERT INTO daily SELECT * FROM cut")
     for width in ["7 minutes", "2 days"]:
         inner = f"SELECT time_bucket('{width}', time) b, station, max(wind) m FROM cut GROUP BY 1, 2"
-        for outer in ["count(*), sum(m) FROM ({}) t", "station, count(*), sum(m) FROM ({}) t GROUP BY 1 ORDER BY 1"]:
-            query = "SELECT " + outer.format(inner)
-            assert shared_cluster.sql(query) == shared_cluster.sql(query, shortcuts="off")
+        for outer in ["b", "time_bucket('14 days', b)"]:
+            query = f"SELECT {outer}, count(*), sum(m) FROM ({inner}) t GROUP BY 1 ORDER BY 1"
+            assert shared_cluster.sql(query) == shared_cluster.sql(query.replace("FROM cut", "FROM daily"))
 
 
 @pytest.mark.parametrize("batch", [35_064, 1_461])
