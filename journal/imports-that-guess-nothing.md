@@ -28,3 +28,8 @@ reaches the source. Comparing each range again needs no state, and makes the sam
 A window outlives its retention by up to its length, and a new table refuses those rows. Making the table without a retention and
 setting it at the end would carry them. But a resumed run could not tell its own unfinished table from one that a user made to keep
 rows for ever, and would expire that user's rows. So they are counted and named instead.
+
+## Variants of a file
+
+Of 73 variants of a small SCADA file, as spreadsheets and people save it, 44 load with no flag and give the same rows. Nine differ only as they were meant to, or keep a text as it was typed. Twenty are refused. We read 17 of
+those messages: each names the cause, and the flag if one would help. None is misread.
