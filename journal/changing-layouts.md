@@ -41,4 +41,5 @@ It stops below 1.1. An exchange cannot change what a node holds in all: with syn
 - The router prices the far past of a long scan by a few windows. While older windows wait their turn, it may pick a replica there that is not in its order yet.
 - A replica whose order stays keeps its old cohorts, so it gains no summaries from the change.
 - Sorting costs what a rebuild's does. Nothing was done to make it quicker.
-  One replica of 48 million rows went from `(region, model, time)` to the similar `(region, model, site, time)` in 1.6 s, under 100 panels a second. No change was measured on the whole fleet.
+  One replica of 48 million rows went from `(region, model, time)` to the similar `(region, model, site, time)` in 1.6 s, under 100 panels a second. No panel was missed or wrong. Their p99 was 159 ms over that run, on a host too crowded to say whether a change keeps it under 100.
+  No change was measured on the whole fleet.
