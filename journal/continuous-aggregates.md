@@ -35,6 +35,8 @@ It fails without any one of these rules:
 Two more rules came from reading. A window waits until the last bucket that overlaps it is past the retention, or a row could still be accepted into a final bucket.
 And only a window from the trash makes a bucket live again: a new, empty window for the same time would otherwise wipe out the statistics.
 
+The differential test found another. Arrays are stored as text, so a stored `array_agg` of floats lost the sign of a NaN, and a snapshot had two answers. Such a column is now refused.
+
 ## What it costs
 
 `tests/measure_aggregates.py`, on three nodes of a crowded host, one run each. The view has a count, a mean, both extremes and a deviation.

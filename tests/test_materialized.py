@@ -103,7 +103,7 @@ def test_a_cached_plan_does_not_outlive_the_buckets_that_it_was_made_for(db):
         """SELECT date_bin('7 minutes', time, timestamptz '2020-01-01 00:01') AS t, state, kw > 0 AS up,
             lower(turbine) AS name, sum(state::bigint) AS s, avg(state) AS a, sum(kw::numeric(9, 2)) AS d,
             max(time) AS latest, max(time) - min(time) AS span, last(kw, time), avg(kw)::real AS short,
-            percentile_cont(0.5) WITHIN GROUP (ORDER BY kw) AS median, array_agg(kw ORDER BY time) AS list
+            percentile_cont(0.5) WITHIN GROUP (ORDER BY kw) AS median, array_agg(state ORDER BY time) AS list
             FROM {} WHERE turbine <> 'T3' GROUP BY 1, 2, 3, 4 HAVING min(kw) < 900""",
         """SELECT turbine, time_bucket(interval '30 minutes', x.time) AS t, count(DISTINCT state) AS states,
             count(*) FILTER (WHERE extract(hour FROM time AT TIME ZONE 'Asia/Tokyo') < 12) AS mornings
@@ -219,6 +219,7 @@ def test_a_query_whose_buckets_could_change_by_themselves_is_refused(db):
         f"SELECT {bucket}, count(*) FROM r WHERE kw > (SELECT avg(kw) FROM r) GROUP BY 1",
         f"SELECT {bucket}, count(*) FROM r TABLESAMPLE BERNOULLI (50) GROUP BY 1",
         f"SELECT {bucket}, count(*) FROM r, generate_series(1, 2) GROUP BY 1",
+        f"SELECT {bucket}, array_agg(kw) FROM r GROUP BY 1",
         f"SELECT {bucket}, sum(random()) FROM r GROUP BY 1",
         f"SELECT {bucket}, sum(count(*)) OVER () FROM r GROUP BY 1",
         f"SELECT {bucket}, max(extract(hour FROM time)) FROM r GROUP BY 1",

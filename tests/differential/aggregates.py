@@ -43,7 +43,7 @@ class AggregateTrial(Trial):
                 )
                 return name, query
             except psycopg.errors.FeatureNotSupported as error:
-                if "time zone" not in str(error) and "now()" not in str(error):
+                if not any(it in str(error) for it in ("time zone", "now()", "array of floats")):
                     self.report(name, "UTC", query, error)
 
     def store_some(self):

@@ -50,9 +50,10 @@ pub fn check(history: &[Event], report: &mut Report) {
     if acts.is_empty() {
         return;
     }
+    let may_lose =
+        |by: &Recovery, it: &Done| by.may_lose(&it.call, [Recovery::OTHER_TABLES].into_iter());
     let is_kept = |it: &Done| {
-        let may_lose = |by: &&Recovery| by.may_lose(&it.call, [Recovery::OTHER_TABLES].into_iter());
-        it.call.outcome() == Outcome::Saved && !recoveries.iter().any(may_lose)
+        it.call.outcome() == Outcome::Saved && !recoveries.iter().any(|by| may_lose(by, it))
     };
     acts.retain(|it| {
         it.call.outcome() != Outcome::Refused
@@ -75,6 +76,10 @@ pub fn check(history: &[Event], report: &mut Report) {
         let sent = acts.iter().filter(|it| it.call.start < sight.call.end);
         let saved = sent.clone().filter(|it| is_kept(it) && it.call.end < sight.call.start);
         let (sent, saved) = (sent.map(|it| it.act), saved.map(|it| it.act));
+        let was_at_risk = |act: Act| {
+            let earlier = recoveries.iter().filter(|it| it.start < sight.call.end);
+            acts.iter().any(|it| it.act == act && earlier.clone().any(|by| may_lose(by, it)))
+        };
         let violation = match (sight.subject, &sight.numbers[..]) {
             (Subject::Tally(tally), &[seen]) => {
                 let is_own = |act: &Act| *act == Act::Raise(tally);
@@ -83,8 +88,8 @@ pub fn check(history: &[Event], report: &mut Report) {
                     .then_some(Violation::MissedWrite)
                     .or((seen > most as u64).then_some(Violation::StrangeRow))
             }
-            (Subject::Swapped(node), all @ &[_, seen, ..])
-                if all == [SWAPPED_ROWS, seen, seen].repeat(2) =>
+            (Subject::Swapped(node), all)
+                if let Some(seen) = generation(all, |it| was_at_risk(Act::Swap(node, it))) =>
             {
                 let is_later = |act| matches!(act, Act::Swap(of, it) if of == node && it > seen);
                 let was_sent = seen == 0 || { sent }.any(|act| act == Act::Swap(node, seen));
@@ -112,6 +117,14 @@ pub fn check(history: &[Event], report: &mut Report) {
             report.add(Violation::Vacuous, format_args!("no {kind}"));
         }
     }
+}
+
+/// The one generation that a view and its copy have whole. Either may be empty, if a forced recovery was allowed to lose its rows.
+fn generation(numbers: &[u64], was_at_risk: impl Fn(u64) -> bool) -> Option<u64> {
+    let filled = Vec::from_iter(numbers.chunks(3).filter(|it| it[0] > 0));
+    let seen = *filled.first()?.get(1)?;
+    let is_whole = filled.iter().all(|it| **it == [SWAPPED_ROWS, seen, seen]);
+    (is_whole && (filled.len() == 2 || was_at_risk(seen))).then_some(seen)
 }
 
 /// Windows expire oldest first, so every bucket after the first that has raw rows has all of its own.
@@ -165,6 +178,7 @@ mod tests {
                 saw(Subject::Swapped(1), &[20, 8, 8, 20, 8, 8], ""),
                 Some(Violation::RefusedButVisible),
             ),
+            (saw(Subject::Swapped(1), &[20, 7, 7, 0, 0, 0], ""), Some(Violation::WrongRows)),
             (saw(Subject::Buckets, &[], "b"), None),
             (saw(Subject::Buckets, &[], "c"), Some(Violation::StaleAggregate)),
             (did(claim), Some(Violation::WrongCount)),

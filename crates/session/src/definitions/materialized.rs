@@ -174,6 +174,10 @@ fn continuous(
     if sources.iter().any(|it| it.query().is_some()) {
         return Err(refusal("of a view or of another aggregate"));
     }
+    // An array is stored as text, which has only one NaN.
+    if columns.iter().any(|it| matches!(&*it.ty.name, "float4[]" | "float8[]")) {
+        return Err(refusal("with an array of floats").with_hint("Cast its elements to numeric."));
+    }
     let mut words = Lexer::new(&view.text);
     while !words.rest().is_empty() {
         if let Some(word) = words.any_of(&OF_THE_CONNECTION) {
