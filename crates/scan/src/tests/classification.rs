@@ -4,6 +4,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arrow::array::AsArray;
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::TimestampMicrosecondType;
 use datafusion::prelude::SessionConfig;
 use trefoil_dialect::{COUNTERS, ORDERED, RANKS};
 
@@ -80,6 +83,7 @@ fn arguments(name: &str) -> &'static str {
         "trefoil_in_order" => "v, 5, n",
         "trefoil_average" | "trefoil_integral" => "time, v, 'linear'",
         "trefoil_count_distinct" => "v",
+        "trefoil_steps" | "trefoil_step_count" => "time, v, v < 1, n > 0, true",
         _ if name.starts_with("trefoil_") => "time, v",
         _ if name.starts_with("regr_") || name.starts_with("covar") => "v, n",
         _ if name.contains("percentile") => "v, 0.3",
@@ -93,9 +97,15 @@ async fn every_aggregate_has_one_answer_alone_in_groups_and_over_frames() {
     let names: BTreeSet<_> = state.aggregate_functions().values().map(|f| f.name()).collect();
     let names = Vec::from_iter(names.into_iter().filter(|it| !trefoil_dialect::is_of_parts(it)));
     let rows = Arc::new(awkward().slice(0, 120));
+    // Steps refuse two rows of one time, so they get only the first.
+    let times = rows["time"].as_primitive::<TimestampMicrosecondType>();
+    let mut seen = BTreeSet::new();
+    let are_first = Vec::from_iter(times.iter().map(|time| seen.insert(time)));
+    let untied = Arc::new(filter_record_batch(&rows, &are_first.into()).unwrap());
     let mut checks = tokio::task::JoinSet::new();
     for name in names.into_iter().filter(|name| ![GROUPING, REFUSED].contains(name)) {
-        let (rows, call) = (Arc::clone(&rows), format!("{name}({})", arguments(name)));
+        let rows = if name.starts_with("trefoil_step") { &untied } else { &rows };
+        let (rows, call) = (Arc::clone(rows), format!("{name}({})", arguments(name)));
         // DataFusion's own cannot take a row out of a frame again, and say so.
         let slides = ["count", "bit_xor"].contains(&name) || KEPT.iter().all(|kept| kept.0 != name);
         checks.spawn(async move {
