@@ -45,7 +45,7 @@ def store(db):
 
 
 def states(db):
-    own = "view_name IN ('ten', current_schema() || '.ten')"
+    own = "view_name IN ('ten', current_schema() || '.ten') AND range_end <= now()"
     return {state for (state,) in db.execute(f"SELECT state FROM system.continuous_aggregates WHERE {own}")}
 
 
@@ -103,7 +103,7 @@ def test_a_cached_plan_does_not_outlive_the_buckets_that_it_was_made_for(db):
         """SELECT date_bin('7 minutes', time, timestamptz '2020-01-01 00:01') AS t, state, kw > 0 AS up,
             lower(turbine) AS name, sum(state::bigint) AS s, avg(state) AS a, sum(kw::numeric(9, 2)) AS d,
             max(time) AS latest, max(time) - min(time) AS span, last(kw, time), avg(kw)::real AS short,
-            percentile_cont(0.5) WITHIN GROUP (ORDER BY kw) AS median, array_agg(kw ORDER BY time) AS list
+            percentile_cont(0.5) WITHIN GROUP (ORDER BY kw) AS median, array_agg(state ORDER BY time) AS list
             FROM {} WHERE turbine <> 'T3' GROUP BY 1, 2, 3, 4 HAVING min(kw) < 900""",
         """SELECT turbine, time_bucket(interval '30 minutes', x.time) AS t, count(DISTINCT state) AS states,
             count(*) FILTER (WHERE extract(hour FROM time AT TIME ZONE 'Asia/Tokyo') < 12) AS mornings
@@ -122,6 +122,31 @@ def test_any_aggregate_is_stored_as_it_is_computed(db, query):
     assert_current(db, query)
 
 
+@pytest.mark.parametrize("bucket", ["'1 month', time", "'1 day', time, 'Europe/Paris'", "'1 week', time, 'America/Havana'"])
+def test_buckets_may_follow_a_calendar(db, bucket):
+    query = f"SELECT time_bucket({bucket}) AS bucket, count(*), avg(kw) FROM {{}} GROUP BY 1"
+    create(db, query, window="50 days")
+    db.execute("""TRUNCATE r; INSERT INTO r SELECT start + n * interval '30 minutes', 'T1', n FROM generate_series(0, 4000) n,
+        (VALUES (timestamptz '1969-11-20'), ('2024-09-20')) starts (start)""")
+    for late in ["2024-10-27 22:59:59Z", "2024-11-03 04:30:01Z", "1969-12-01 00:00:01Z", "2024-10-01 00:00:01Z"]:
+        store_all(db)
+        db.execute(f"INSERT INTO r VALUES ('{late}', 'T1', 1e6)")
+        assert states(db) == {"stored", "computed"}
+        assert_current(db, query)
+
+
+def test_an_aggregate_of_its_buckets_is_left_to_the_store_and_stays_exact(db):
+    create(db)
+    db.execute("INSERT INTO r VALUES (now() - interval '280 minutes', 'T0', 1e100)")
+    store_all(db)
+    db.execute("INSERT INTO r VALUES (now(), 'T0', -1e100), (now() - interval '200 minutes', 'T0', 0.1)")
+    measures = "count(*), count(deviation), sum(n), sum(mean), avg(mean), min(least), max(most) FILTER (WHERE n > 1)"
+    for keys, rest in [("", ""), ("", "WHERE n < 0"), ("turbine,", "GROUP BY 1"), ("time_bucket('1 hour', bucket),", "GROUP BY 1")]:
+        query = f"SELECT {keys} {measures} FROM ten {rest}"
+        assert rows(db, query) == rows(db, f"WITH ten AS ({STATISTICS.format('r')}) {query}")
+        assert "part of sum(mean)" in str(rows(db, f"EXPLAIN {query}"))
+
+
 def test_buckets_outlive_their_rows_without_a_refresh_and_only_those_can_be_deleted(db):
     create(db)
     before = rows(db, "TABLE ten")
@@ -130,7 +155,8 @@ def test_buckets_outlive_their_rows_without_a_refresh_and_only_those_can_be_dele
 
     assert refusal(db, "DELETE FROM ten WHERE turbine = 'T1'") == "42809"
     assert refusal(db, "UPDATE ten SET n = 0") == refusal(db, "INSERT INTO ten TABLE ten") == "42809"
-    old = "bucket < now() - interval '250 minutes'"
+    [(cutoff,)] = db.execute("SELECT now() - interval '250 minutes'")
+    old = f"bucket < '{cutoff}'"
     left = rows(db, f"SELECT * FROM ten WHERE turbine <> 'T1' AND NOT ({old} AND mean > 0)")
     assert db.execute(f"DELETE FROM ten WHERE {old} AND mean > 0").rowcount > 0
     db.execute("DELETE FROM r WHERE turbine = 'T1'")
@@ -194,6 +220,7 @@ def test_a_query_whose_buckets_could_change_by_themselves_is_refused(db):
         f"SELECT {bucket}, count(*) FROM r WHERE kw > (SELECT avg(kw) FROM r) GROUP BY 1",
         f"SELECT {bucket}, count(*) FROM r TABLESAMPLE BERNOULLI (50) GROUP BY 1",
         f"SELECT {bucket}, count(*) FROM r, generate_series(1, 2) GROUP BY 1",
+        f"SELECT {bucket}, array_agg(kw) FROM r GROUP BY 1",
         f"SELECT {bucket}, sum(random()) FROM r GROUP BY 1",
         f"SELECT {bucket}, sum(count(*)) OVER () FROM r GROUP BY 1",
         f"SELECT {bucket}, max(extract(hour FROM time)) FROM r GROUP BY 1",
@@ -203,6 +230,7 @@ def test_a_query_whose_buckets_could_change_by_themselves_is_refused(db):
         "SELECT time_bucket('1 hour', bucket), sum(n) FROM ten GROUP BY 1",
     ]:
         assert refusal(db, f"CREATE MATERIALIZED VIEW v WITH (timescaledb.continuous) AS {query}") == "0A000", query
+    assert refusal(db, "SELECT trefoil_sum_of_parts(1.5::numeric)") == "42883"
     assert refusal(db, "CALL refresh_continuous_aggregate('r', NULL, NULL)") == "42809"
     assert refusal(db, "SELECT add_continuous_aggregate_policy('none', NULL, NULL, '1 hour')") == "42P01"
 
@@ -229,6 +257,12 @@ def test_an_aggregate_comes_back_from_the_trash_and_from_a_backup(up, tmp_path):
         store_all(db)
         db.execute("INSERT INTO r VALUES (now() - interval '130 minutes', 'T1', 1)")
         assert len(rows(db, "TABLE ten")) == len(before) + 1
+
+
+def test_a_temporary_view_fails_once_another_connection_has_dropped_its_column(db, shared_cluster):
+    db.execute("CREATE TABLE t (k int, v int); CREATE TEMP VIEW own AS SELECT v FROM t")
+    shared_cluster.sql(f"ALTER TABLE {db.execute('SELECT current_schema()').fetchone()[0]}.t DROP v")
+    assert refusal(db, "TABLE own") == "42P01"
 
 
 def test_a_plain_materialized_view_behaves_as_in_postgresql(db, postgres):
