@@ -46,6 +46,7 @@ mod fold;
 mod gather;
 mod places;
 mod portable;
+mod predict;
 mod simd;
 mod stretch;
 mod sums;

@@ -19,6 +19,7 @@ pub(crate) mod ahead;
 mod beat;
 mod blocks;
 mod bounds;
+mod braid;
 mod cached;
 pub(crate) mod census;
 mod clocks;
