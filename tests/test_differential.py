@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import beside, panels, rules, trial
+from differential import aggregates, beside, panels, rules, studies, trial
 from differential.table import LAYOUTS
 from harness import eventually, listing, wait_until
 
@@ -53,6 +53,15 @@ def test_refreshed_panels_with_any_keys_measures_and_conditions_give_the_oracles
     assert counts["panels that read fewer blocks by shortcuts"] > 0.15 * counts["panels"]
 
 
+def test_joins_and_windows_that_the_replicas_run_give_the_oracles_answer(unstarted):
+    cluster, outcome = trial.start(unstarted()), trial.Outcome()
+    for seed in range(1, 3):
+        outcome.add(studies.StudyTrial([node.url for node in cluster.nodes], seed).run())
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+    assert outcome.counts["studies that the replicas run"] > 0.15 * outcome.counts["queries"]
+
+
 def test_refreshed_aggregates_of_aggregates_give_the_oracles_answer(unstarted):
     cluster, outcome = trial.start(unstarted()), trial.Outcome()
     for seed in range(1, 4):
@@ -73,6 +82,15 @@ def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, 
     counts = outcome.counts
     assert counts["queries beside PostgreSQL: equal"] > 0.95 * beside.StructureTrial.QUERIES
     assert counts["queries that return rows"] > 0.75 * beside.StructureTrial.QUERIES
+
+
+def test_continuous_aggregates_give_the_oracles_answer_whichever_buckets_are_stored(unstarted):
+    cluster = trial.start(unstarted())
+    outcome = aggregates.AggregateTrial([node.url for node in cluster.nodes], seed=1).run()
+    print(outcome)
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+    assert outcome.counts["queries that return rows"] > 0.6 * aggregates.AggregateTrial.QUERIES
+    assert outcome.counts["aggregates read with stored buckets"] > 0.3 * aggregates.AggregateTrial.QUERIES
 
 
 def test_shapes_that_mislead_an_optimiser_give_postgresqls_answer_and_delete_its_rows(unstarted):

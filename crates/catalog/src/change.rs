@@ -120,6 +120,8 @@ pub enum Change {
     },
     /// Changes tables, views and schemas.
     Redefine(Vec<crate::Redefinition>),
+    /// Changes which buckets a continuous aggregate holds.
+    Upkeep(crate::Upkeep),
 }
 
 /// A node that asks to be in the cluster.
@@ -141,6 +143,7 @@ impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
         self.make(stamp, change)?;
+        self.reconcile_aggregates(stamp);
         self.begin_version(stamp);
         Ok(())
     }
@@ -198,6 +201,7 @@ impl Catalog {
             }
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),
+            Change::Upkeep(step) => self.keep_up(stamp, step),
             Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;
@@ -350,6 +354,7 @@ impl Catalog {
             restoring: None,
             columns_added: Vec::new(),
             former_declarations: Vec::new(),
+            copy_of: None,
         };
         Ok(Arc::make_mut(self.tables.entry(entry.id).or_insert(entry.into())))
     }

@@ -94,6 +94,7 @@ impl Host for Statement {
             self.enter(Phase::Routing);
             let is_explained = is_explained || self.run.is_none();
             self.settings.check_clearance(&self.engine.cluster().catalog())?;
+            self.settings.clearance.check_not_withheld(entry)?;
             let scope = self.settings.clearance.scope(entry.id);
             let shown = scope.map(|it| narrowed(&entry.table, filter, it)).transpose()?;
             let filter = shown.as_ref().unwrap_or(filter);

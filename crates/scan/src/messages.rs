@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_dialect::bounded::Footprint;
 use trefoil_model::{Error, Filter, Grouping, PartitionId, Result, Stamp, Tag, Threshold};
 use trefoil_router::{Load, Quote};
-use trefoil_store::{Known, Reads, Totals};
+use trefoil_store::{Known, Reads, Shortening, Totals};
 
 /// Which rows to read, and what to make of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +25,13 @@ pub(crate) enum Work {
     /// Run DataFusion's operators over them, and send the batches that come out.
     Fragment(Fragment),
     /// Have the store aggregate them, and send the totals with the [`Summary`].
-    Totals { grouping: Arc<Grouping>, shortcuts: bool, tiles: bool, known: Option<Known> },
+    Totals {
+        grouping: Arc<Grouping>,
+        shortcuts: bool,
+        tiles: bool,
+        known: Option<Known>,
+        shortening: Shortening,
+    },
     /// Send totals that only say which of the known buckets have changed.
     Changes { grouping: Arc<Grouping>, known: Known },
 }
@@ -39,6 +45,26 @@ pub(crate) struct Fragment {
     /// Whether it must run even if there is no block to read.
     pub needs_empty_input: bool,
     pub footprint: Footprint,
+    /// If it has this, its scans read these rows in place of the request's.
+    pub local: Option<Arc<Local>>,
+}
+
+/// The scans of a plan that is local to each partition, and the columns by which it may be run in pieces.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Local {
+    pub sides: Vec<Side>,
+    pub is_by_time: bool,
+    pub tags: Vec<usize>,
+    /// About what it takes to read one partition.
+    pub price: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Side {
+    pub filter: Filter,
+    pub columns: Vec<usize>,
+    /// Whether an operator may keep all its rows.
+    pub is_kept: bool,
 }
 
 /// A request to scan some of one node's replicas.

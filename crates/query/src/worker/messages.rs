@@ -59,6 +59,7 @@ pub(crate) enum Report {
         columns: Bytes,
         tables: Option<Vec<Arc<Table>>>,
         sources: Vec<trefoil_model::ViewSource>,
+        bucketing: Option<Result<trefoil_model::Bucketing>>,
     },
     /// How the node can build the query's template, if it can.
     Rehearsed(Option<Rehearsal>),
@@ -101,7 +102,8 @@ pub(super) enum Question {
     Proceed(Option<Stamp>, Vec<StatsId>, Option<Kind>),
     Readings(Vec<StatsId>),
     EstimateRows(StatsId, Filter),
-    Groups(StatsId, Arc<Grouping>),
+    Apart(Vec<StatsId>, Vec<usize>),
+    Groups(StatsId, Arc<Grouping>, Option<trefoil_store::Best>),
     SystemColumns(SystemTable),
     /// The replies are batches, and then `None`.
     SystemRows(SystemTable),

@@ -28,9 +28,10 @@ use trefoil_scan::messages::Scan;
 use trefoil_scan::operators::coded;
 use trefoil_scan::pools;
 use trefoil_scan::route::{
-    CancellationId, Groups, Reading, Replicas, Route, ScanStats, StatsId, Target, batches,
+    Apart, CancellationId, Groups, Reading, Replicas, Route, ScanStats, StatsId, Target, batches,
 };
 use trefoil_sql::failure::{from_arrow, from_datafusion, into_datafusion};
+use trefoil_store::Best;
 use trefoil_wire::{Caller, Replies};
 
 use super::columns::{decode_batch, decode_schema, encode_scalars};
@@ -201,14 +202,24 @@ impl Replicas for Remote {
         })
     }
 
+    fn apart<'a>(
+        self: Arc<Self>,
+        routes: &'a [Arc<Route>],
+        tags: Vec<usize>,
+    ) -> BoxFuture<'a, Apart> {
+        let question = Question::Apart(routes.iter().map(|route| id_of(route)).collect(), tags);
+        Box::pin(async move { self.ask(question).await.unwrap_or_default() })
+    }
+
     fn groups<'a>(
         self: Arc<Self>,
         route: &'a Route,
         grouping: &'a Arc<Grouping>,
+        best: Option<Best>,
     ) -> BoxFuture<'a, Result<Option<Groups>>> {
         Box::pin(async move {
             let groups: Option<Bytes> =
-                self.ask(Question::Groups(id_of(route), grouping.clone())).await?;
+                self.ask(Question::Groups(id_of(route), grouping.clone(), best)).await?;
             let Some(groups) = groups else { return Ok(None) };
             let pool = &self.worker.states.runtime.memory_pool;
             let memory = MemoryConsumer::new("an aggregate's groups").register(pool);

@@ -103,7 +103,13 @@ impl Formulas {
             if all.is_empty() { Arc::default() } else { self.0.get_or_load(all, load)? };
         let outer = grouping.outer.as_ref().map(|it| self.compile(&it.grouping, states));
         let outer = outer.transpose()?.map(Arc::new);
-        Ok(Aggregate { grouping: grouping.clone(), formulas, known: None, outer })
+        Ok(Aggregate {
+            grouping: grouping.clone(),
+            formulas,
+            known: None,
+            shortening: Default::default(),
+            outer,
+        })
     }
 }
 
@@ -122,7 +128,7 @@ struct Decoded {
 impl Decoded {
     fn of(formula: &Formula, states: &States) -> Result<Self> {
         let task = &states.in_zone(&formula.zone)?.task;
-        let plan = fragment::decode(&formula.code, task, None, 1).map_err(declined)?;
+        let plan = fragment::decode(&formula.code, task, &[], 1).map_err(declined)?;
         let footprint = footprint::of(&plan).ok_or_else(|| declined("it is not bounded"))?;
         let input = plan.children().first().map_or_else(|| plan.schema(), |scan| scan.schema());
         if let Some([call]) = plan.downcast_ref::<AggregateExec>().map(AggregateExec::aggr_expr) {

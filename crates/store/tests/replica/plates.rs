@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
-use trefoil_model::{Deletion, Filter, Function, Grid, Measure, Tag, TagSet, TimeRange};
+use trefoil_model::{Deletion, Filter, Function, Grid, Grouping, Measure, Tag, TagSet, TimeRange};
 use trefoil_store::{Cache, Options};
 
 use crate::aggregates::{aggregate, rows};
@@ -153,4 +153,80 @@ fn an_edge_that_many_want_is_read_once_whatever_is_corrected_flushed_or_merged()
     assert_ne!(one[4], other[4]);
     model.write(1, &[[&one[..4], &other[4..]].concat()]);
     assert_eq!(blocks(&model, Function::Sum, 25), 0);
+}
+
+#[test]
+fn first_sights_read_a_popular_sensor_from_plates_and_the_others_from_their_files() {
+    for seed in seeds(0..6) {
+        println!("seed {seed}");
+        let (mut random, mut model, dir) =
+            (Random::new(seed), model(0), tempfile::tempdir().unwrap());
+        let (table, cache) = (model.table.clone(), Cache::new(256 << 20));
+        let replica = open(dir.path(), &table, seed as usize, &Options::default()).unwrap();
+        for second in 0..400 {
+            model.write(SECOND, &batch(second, (seed % 6, 0, seed % 4 == 3), &mut random.rng));
+            if second % 130 == 129 {
+                model.catch_up(&replica);
+                replica.flush().unwrap();
+            }
+        }
+        model.catch_up(&replica);
+        let blocks = |grouping: &Grouping, sensors: TagSet, [first, last]: [i64; 2]| {
+            let time = TimeRange { first: EPOCH + first, last: EPOCH + last };
+            let filter = Filter { time, tags: [(3, sensors)].into(), ..Filter::default() };
+            let ask = |cache| {
+                aggregate(&replica.view(), model.stamp(), &filter, grouping, cache).unwrap()
+            };
+            let (totals, blocks) = ask(Some(&cache));
+            assert_eq!(
+                rows(totals, &table, grouping),
+                rows(ask(None).0, &table, grouping),
+                "{filter:?} {grouping:?}"
+            );
+            blocks
+        };
+        let new_chart = |origin| {
+            let grouping = by(
+                vec![],
+                Some(Grid { width: 7 * SECOND, origin }),
+                vec![Measure::of(Function::Max, 4)],
+            );
+            blocks(&grouping, only([1]), [100 * SECOND, 380 * SECOND])
+        };
+        let all = Vec::from_iter((0..20).map(new_chart));
+        assert!(all[0] > 0 && (all[19] == 0 || seed % 6 == 4), "{all:?}");
+        for _ in 0..10 {
+            let (grouping, rng) = (panel(&mut random, &table).1, &mut random.rng);
+            let time =
+                [rng.random_range(0..200 * SECOND), rng.random_range(280 * SECOND..420 * SECOND)];
+            blocks(&grouping, only([1, rng.random_range(0..SENSORS)]), time);
+        }
+    }
+}
+
+#[test]
+fn rows_that_do_not_suit_plates_are_read_from_their_files() {
+    let (mut model, dir, rng) =
+        (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+    let replica = open(dir.path(), &model.table, 1, &Options::default()).unwrap();
+    for second in 0..60 {
+        let mut batch = batch(second, (0, 0, false), rng);
+        // One machine reports one sensor 500 times a second.
+        let at = |at: i64| [EPOCH + second * SECOND + at * 1_000, 0, 0, 0].map(Cell::Integer);
+        batch.extend((1..500).map(|it| [&at(it)[..], &[Cell::double(it as f64)]].concat()));
+        model.write(SECOND, &batch);
+    }
+    model.catch_up(&replica);
+    let (cache, grouping) =
+        (Cache::new(256 << 20), by(vec![3], None, vec![Measure::of(Function::Sum, 4)]));
+    for second in 0..4 * VIEWERS as i64 {
+        let time = TimeRange { first: EPOCH + second * SECOND + 1, last: EPOCH + 50 * SECOND };
+        let filter = Filter { time, ..Filter::default() };
+        let ask =
+            |cache| aggregate(&replica.view(), model.stamp(), &filter, &grouping, cache).unwrap().0;
+        assert_eq!(
+            rows(ask(Some(&cache)), &model.table, &grouping),
+            rows(ask(None), &model.table, &grouping)
+        );
+    }
 }
