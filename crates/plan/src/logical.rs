@@ -359,9 +359,9 @@ impl ContextProvider for Planner<'_> {
         let arguments: Vec<Expr> =
             arguments.into_iter().map(|argument| self.constant(argument)).collect::<Result<_>>()?;
         let state = &self.states.narrow;
-        let table = if name == "trefoil_verify" {
+        let table = if crate::system::FUNCTIONS.contains(&name) {
             self.need(Needs::Catalog);
-            self.system.verify(&arguments, self.snapshot).map_err(into_datafusion)?
+            self.system.function(name, &arguments, self.snapshot).map_err(into_datafusion)?
         } else if let Some(function) = state.table_functions().get(name) {
             function.create_table_provider_with_args(TableFunctionArgs::new(&arguments, state))?
         } else if trefoil_scalar::is_in_postgres(name) {
@@ -407,7 +407,12 @@ impl ContextProvider for Planner<'_> {
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.states.narrow.aggregate_functions().get(name).cloned()
+        self.states
+            .narrow
+            .aggregate_functions()
+            .get(name)
+            .filter(|it| !trefoil_dialect::is_of_parts(it.name()))
+            .cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {

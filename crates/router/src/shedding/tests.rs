@@ -52,6 +52,9 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
         let is_busy =
             queue.load().is_saturated(Class::Panel) || queue.ready(Tier::Small) > 8 * THREADS;
         let is_due = ms % 25 == 0 && shedder.needs_ticks();
+        if is_due && is_busy && !stall.contains(&ms) {
+            shedder.note_work(MS * 25);
+        }
         let refused = if is_due { shedder.tick(is_busy, now) } else { Vec::new() };
         for (at, request, _) in refused.iter().filter_map(|id| open.remove(id)) {
             queue.leave(request);
@@ -218,6 +221,12 @@ fn a_statement_is_expected_to_cost_what_its_cheapest_recent_run_did() {
 }
 
 #[test]
+fn a_pool_that_is_full_of_dear_panels_is_not_taken_for_a_stall() {
+    let queries = run(&[(query(2), 10, ALWAYS), (query(900), 10, ALWAYS)], 0..0);
+    assert!(share(&queries, 2, 6_000..59_000, true, 100) > 0.99);
+}
+
+#[test]
 fn a_few_slow_panels_are_no_overload() {
     let slow = (0..58_000).step_by(600).map(|ms| (query(1_900), 1, ms..ms + 1));
     let queries = run(&Vec::from_iter(slow.chain([(query(4), 10, ALWAYS)])), 0..0);
@@ -230,4 +239,21 @@ fn stuck_queries_do_not_take_the_pool_although_the_processors_are_idle() {
     let queries = run(&[(query(4), 50, ALWAYS), (stuck, 300, ALWAYS)], 0..0);
     assert_eq!(share(&queries, 4, ALWAYS, true, 100), 1.0);
     assert_eq!(share(&queries, 2, 12_000..50_000, false, 4_100), 1.0);
+}
+
+#[test]
+fn clients_that_give_up_are_not_taken_for_patient_although_none_has_refreshed() {
+    for gives_up in [false, true] {
+        let start = Instant::now();
+        let (mut shedder, mut open) = (Shedder::new(THREADS, start), Vec::new());
+        let is_any_refused = (0..3_000).step_by(10).any(|ms| {
+            let now = start + MS * ms;
+            shedder.tick(true, now);
+            if open.len() == POOL {
+                shedder.leave(open.remove(0), !gives_up, now);
+            }
+            shedder.enter(Demand::default(), now).map(|id| open.push(id)).is_none()
+        });
+        assert_eq!(is_any_refused, gives_up);
+    }
 }

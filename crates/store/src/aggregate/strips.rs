@@ -98,11 +98,13 @@ pub struct Room {
 
 impl AllSubtotals {
     fn settle(&mut self, bands: &Bands, sheet: &mut Sheet, moments: &mut [Vec<Moments>]) {
+        bands.reduce_lanes(Reduction::SumOfIntegers, &mut self.rows);
+        bands.for_each_total(&self.rows, |cell, [count]| sheet.rows[cell] += count);
         for &at in &self.counting_rows {
-            self.parts[at].integers.clone_from(&self.rows);
+            if let Column::Counts(all) = &mut sheet.columns[at] {
+                bands.for_each_total(&self.rows, |cell, [count]| all[cell] += count);
+            }
         }
-        let rows = &mut sheet.rows[..];
-        bands.reduce(Reduction::SumOfIntegers, &mut self.rows, |cell, [count]| rows[cell] += count);
         self.rows.clear();
         for (at, (own, column)) in self.parts.iter_mut().zip(&mut sheet.columns).enumerate() {
             own.settle(bands, column, moments.get_mut(at).map_or(&mut [], |it| it));
@@ -294,11 +296,12 @@ impl StripAdder {
                 continue;
             }
             let (mut rows, mut nulls, mut ty) = (&[][..], &[][..], ColumnType::Timestamp);
-            let mut are_ordered = false;
+            let (mut are_ordered, mut portions) = (false, bands.portions(passing));
             if let Input::Value(at, arithmetic) = input {
                 let numbers = &strip.columns[*at];
                 (rows, nulls, ty) = (&numbers.rows[..len], &numbers.nulls, numbers.ty);
                 are_ordered = numbers.are_decimals && !arithmetic.may_negate_zero();
+                portions.magnitudes = numbers.magnitudes.filter(|_| arithmetic.is_empty());
                 if !arithmetic.is_empty() {
                     if !(nulls.is_empty() && (numbers.are_decimals || isa.are_usual(rows, passing)))
                     {
@@ -310,7 +313,6 @@ impl StripAdder {
                     rows = &computed[..len];
                 }
             }
-            let mut portions = bands.portions(passing);
             if !nulls.is_empty() {
                 not_null.clear();
                 not_null.extend(passing.iter().zip(nulls).map(|(mask, nulls)| mask & !nulls));
