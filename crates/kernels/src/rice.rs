@@ -166,12 +166,14 @@ impl Packer {
 fn push(packer: &mut Packer, values: &[i64], chosen: Option<(Predictor, i64)>) {
     let Packer { heads, exceptions, unary, low, since_exception, residuals, scratch } = packer;
     let centre = centre(values);
-    let narrow = chosen.is_none().then(|| Isa::chosen().predict(values, centre, scratch, residuals));
+    let narrow =
+        chosen.is_none().then(|| Isa::chosen().predict(values, centre, scratch, residuals));
     let (predictor, totals) = match narrow.flatten() {
         Some(found) => found,
         None => predict(values, chosen, residuals),
     };
-    let first = chosen.map_or(if predictor == Predictor::Centre { centre } else { values[0] }, |it| it.1);
+    let first =
+        chosen.map_or(if predictor == Predictor::Centre { centre } else { values[0] }, |it| it.1);
     let count = values.len() - predictor.unpredicted();
     let (k, has_exceptions) = choose_parameter(&residuals[..count], totals);
 
@@ -198,9 +200,12 @@ fn push(packer: &mut Packer, values: &[i64], chosen: Option<(Predictor, i64)>) {
             width += (residual >> k) as u32 + 1;
             word |= 1u64.wrapping_shl(width - 1);
         }
-        match width - (LANES - own) as u32 {
-            width @ ..=LOAD_BITS if own == LANES || width <= LOAD_BITS - 8 => unary.put(word & mask(width), width),
-            _ => unary.put_all(some[..own].iter().map(|it| (1 << (it >> k), (it >> k) as u32 + 1))),
+        if width <= LOAD_BITS {
+            // Each zero of the padding has added a bit.
+            let width = width - (LANES - own) as u32;
+            unary.put(word & mask(width), width);
+        } else {
+            unary.put_all(some[..own].iter().map(|it| (1 << (it >> k), (it >> k) as u32 + 1)));
         }
     }
     match LOAD_BITS.checked_div(k) {
@@ -217,16 +222,23 @@ fn push(packer: &mut Packer, values: &[i64], chosen: Option<(Predictor, i64)>) {
 #[inline(always)]
 fn put_low<const N: usize>(residuals: &[u64], count: usize, k: u32, low: &mut BitWriter) {
     let mut left = count * k as usize;
-    low.put_all(residuals.as_chunks::<N>().0[..count.div_ceil(N)].iter().map(#[inline(always)] |some| {
-        let width = left.min(N * k as usize);
-        left -= width;
-        (some.iter().rfold(0, |word, residual| word << k | residual & mask(k)), width as u32)
-    }));
+    low.put_all(residuals.as_chunks::<N>().0[..count.div_ceil(N)].iter().map(
+        #[inline(always)]
+        |some| {
+            let width = left.min(N * k as usize);
+            left -= width;
+            (some.iter().rfold(0, |word, residual| word << k | residual & mask(k)), width as u32)
+        },
+    ));
 }
 
 /// What [`Isa::predict`] does, for any values, and perhaps with a predictor and a first value that are `chosen`.
 #[inline(always)]
-fn predict(values: &[i64], chosen: Option<(Predictor, i64)>, out: &mut Vec<u64>) -> (Predictor, Totals) {
+fn predict(
+    values: &[i64],
+    chosen: Option<(Predictor, i64)>,
+    out: &mut Vec<u64>,
+) -> (Predictor, Totals) {
     let (predictor, first) = match chosen {
         Some(chosen) => chosen,
         None => choose_predictor(values),
@@ -245,7 +257,8 @@ fn predict(values: &[i64], chosen: Option<(Predictor, i64)>, out: &mut Vec<u64>)
 #[inline(always)]
 fn centre(values: &[i64]) -> i64 {
     let len = values.len();
-    let mut samples = [values[0], values[len / 4], values[len / 2], values[len * 3 / 4], values[len - 1]];
+    let mut samples =
+        [values[0], values[len / 4], values[len / 2], values[len * 3 / 4], values[len - 1]];
     for (a, b) in [(0, 1), (3, 4), (0, 3), (1, 4), (1, 2), (2, 3), (1, 2)] {
         (samples[a], samples[b]) = (samples[a].min(samples[b]), samples[a].max(samples[b]));
     }
@@ -298,7 +311,10 @@ fn find_residuals(predictor: Predictor, first: i64, values: &[i64], out: &mut Ve
 
 /// The Rice parameter, or none if only exceptions should be written, and whether there are any.
 #[inline(always)]
-fn choose_parameter(residuals: &[u64], Totals { sum, all, nonzero }: Totals) -> (Option<u32>, bool) {
+fn choose_parameter(
+    residuals: &[u64],
+    Totals { sum, all, nonzero }: Totals,
+) -> (Option<u32>, bool) {
     let len = residuals.len() as u64;
     if nonzero * 16 <= len {
         return (None, nonzero > 0);
@@ -598,10 +614,20 @@ mod tests {
         let (mut rng, mut compared) = (StdRng::seed_from_u64(2), 0);
         let (mut scratch, mut found, mut expected) = Default::default();
         for values in (0..5000).map(|_| sequence(&mut rng)).filter(|it| it.len() > 3) {
-            for (isa, len) in Isa::all().flat_map(|isa| [16, 17, 29, values.len()].map(|len| (isa, len))) {
+            for (isa, len) in
+                Isa::all().flat_map(|isa| [16, 17, 29, values.len()].map(|len| (isa, len)))
+            {
                 let values = &values[..len];
-                let Some(own) = isa.predict(values, centre(values), &mut scratch, &mut found) else { continue };
-                assert_eq!((own, &found), (predict(values, None, &mut expected), &expected), "{}", isa.name());
+                let Some(own) = isa.predict(values, centre(values), &mut scratch, &mut found)
+                else {
+                    continue;
+                };
+                assert_eq!(
+                    (own, &found),
+                    (predict(values, None, &mut expected), &expected),
+                    "{}",
+                    isa.name()
+                );
                 compared += 1;
             }
         }

@@ -217,7 +217,8 @@ pub fn to_cells(scale: Scale, integers: &[i64], cells: &mut Vec<u64>) {
 /// Whether a cell is a float that no decimal stands for: NaN, an infinity or -0.
 #[inline(always)]
 pub fn is_odd(ty: ColumnType, bits: u64) -> bool {
-    let (value, is_float) = (float(ty, bits), matches!(ty, ColumnType::Float32 | ColumnType::Float64));
+    let (value, is_float) =
+        (float(ty, bits), matches!(ty, ColumnType::Float32 | ColumnType::Float64));
     is_float & (!value.is_finite() | (value.to_bits() == (-0.0f64).to_bits()))
 }
 

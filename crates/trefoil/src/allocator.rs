@@ -26,9 +26,11 @@ const ALL_ARENAS: u32 = 4096;
 const CORES_PER_ARENA: usize = 16;
 
 /// jemalloc reads this as it starts. Each thread keeps a few of the blocks that it has freed, and takes the warmest first.
+/// With an `oversize_threshold`, free space would be unmapped as soon as 8 MiB of it lay together.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 = &b"narenas:4,dirty_decay_ms:1000,cache_oblivious:false,tcache_max:262144,\
-    tcache_ncached_max:1025-4096:16|4097-16384:8|16385-65536:4|65537-262144:2\0"[0];
+static OPTIONS: &u8 = &b"narenas:4,dirty_decay_ms:1000,cache_oblivious:false,oversize_threshold:0,\
+    tcache_max:262144,tcache_gc_incr_bytes:4194304,\
+    tcache_ncached_max:1-128:512|129-1024:96|1025-4096:16|4097-16384:8|16385-65536:4|65537-262144:2\0"[0];
 
 pub struct Allocator;
 

@@ -43,7 +43,8 @@ fn predict<S: Simd>(
     }
     let (mut predictor, mut sum) = (Predictor::Last, u64::MAX);
     for (&lanes, other) in sums.iter().zip(Predictor::ALL) {
-        let own = total(simd, lanes) + if other == Predictor::Centre { zigzag(from_centre) } else { 0 };
+        let own =
+            total(simd, lanes) + if other == Predictor::Centre { zigzag(from_centre) } else { 0 };
         (predictor, sum) = if own < sum { (other, own) } else { (predictor, sum) };
     }
 
@@ -87,7 +88,12 @@ fn distances<'a>(values: &[i64], scratch: &'a mut Vec<i32>) -> Option<&'a [i32]>
 
 /// Those of the last 16 of some values.
 #[inline(always)]
-fn residuals<S: Simd>(simd: S, predictor: Predictor, near: &[i32; LANES + 2], centre: S::Narrow) -> Option<S::Narrow> {
+fn residuals<S: Simd>(
+    simd: S,
+    predictor: Predictor,
+    near: &[i32; LANES + 2],
+    centre: S::Narrow,
+) -> Option<S::Narrow> {
     let last = simd.load32(near[1..].first_chunk()?);
     let fall = simd.minus32(simd.load32(near.first_chunk()?), last);
     let prediction = match predictor {

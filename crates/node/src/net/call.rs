@@ -93,7 +93,10 @@ impl Service for Handlers {
     fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes> {
         let reply = async move {
             let (name, fields) = postcard::take_from_bytes::<&str>(&request).ok()?;
-            Self::answer(&self, name, request.slice_ref(fields)).await
+            let answering = self.0.get(name)?(request.slice_ref(fields));
+            // A large write would otherwise stay in memory beside its entry, until that is saved.
+            drop(request);
+            answering.await
         };
         reply.map(stream::iter).flatten_stream().boxed()
     }

@@ -143,28 +143,37 @@ impl Reel<'_> {
 
         let mut clocks = Clocks::new(self, predicate);
         let (mut scales, mut integers) = (vec![0; types.len()], vec![Vec::new(); types.len()]);
-        let (mut cells, mut tile, mut absent) = ([0; MAX_FRAMES], vec![[0; TILE]; columns.len()], Vec::new());
+        let (mut cells, mut tile, mut absent) =
+            ([0; MAX_FRAMES], vec![[0; TILE]; columns.len()], Vec::new());
         // The slots of each frame whose series has a number that no scale stands for.
         let mut odd = vec![Vec::new(); frames];
         for first in (0..roster.series.len()).step_by(64) {
             let window = |slots: &BitSet| slots.window(first as u32);
             let some = wanted.map_or(u64::MAX, window);
-            let some = if some == 0 { 0 } else { some & live.iter().fold(0, |any, live| any | window(live)) };
+            let some = if some == 0 {
+                0
+            } else {
+                some & live.iter().fold(0, |any, live| any | window(live))
+            };
             if some == 0 {
                 continue;
             }
             let (mut lacking, mut fetched) = ([Mask::default(); 64], usize::MAX);
             for (frame, live) in live.iter().enumerate() {
-                ones(some & !window(live)).for_each(|at| lacking[at as usize][frame / 64] |= 1 << (frame % 64));
+                ones(some & !window(live))
+                    .for_each(|at| lacking[at as usize][frame / 64] |= 1 << (frame % 64));
             }
             for slot in ones(some).map(|at| first + at as usize) {
                 if std::mem::replace(&mut fetched, slot / TILE) != fetched {
                     fetch(&columns, fetched * TILE, &mut tile);
                 }
-                let ((clock, ticks), mut has) = (clocks.of(slot % roster.lines, out), Mask::default());
+                let ((clock, ticks), mut has) =
+                    (clocks.of(slot % roster.lines, out), Mask::default());
                 let mut before = 0;
                 absent.clear();
-                for ((has, ticks), lacking) in has[..words].iter_mut().zip(ticks).zip(&lacking[slot - first]) {
+                for ((has, ticks), lacking) in
+                    has[..words].iter_mut().zip(ticks).zip(&lacking[slot - first])
+                {
                     let place = |frame: u32| before + (ticks & !(u64::MAX << frame)).count_ones();
                     absent.extend(ones(ticks & lacking).map(place));
                     (*has, before) = (ticks & !lacking, before + ticks.count_ones());
@@ -216,14 +225,15 @@ impl<'a> Clocks<'a> {
     fn of(&mut self, line: usize, out: &mut Runs) -> &(Clock, Mask) {
         let line = line.min(self.made.len() - 1);
         self.made[line].get_or_insert_with(|| {
-            let (mut times, mut stamps, mut ticks) = ([0; MAX_FRAMES], [0; MAX_FRAMES], Mask::default());
+            let (mut times, mut stamps, mut ticks) =
+                ([0; MAX_FRAMES], [0; MAX_FRAMES], Mask::default());
             let mut len = 0;
             for (at, (_, frame)) in self.reel.frames.iter().enumerate() {
                 if let Some(time) = tick(frame, line).filter(|&it| self.predicate.time.contains(it))
                 {
                     (times[len], stamps[len]) = (time, frame.stamp.0);
                     ticks[at / 64] |= 1 << (at % 64);
- len += 1;
+                    len += 1;
                 }
             }
             (out.add_clock(&times[..len], &stamps[..len]), ticks)
@@ -264,7 +274,12 @@ fn fetch(columns: &[&[u64]], first: usize, tile: &mut [[u64; TILE]]) {
 
 /// The cells in a slot of those of a tile's frames that have a bit in `has`.
 #[inline]
-fn gather<'a>(tile: &[[u64; TILE]], slot: usize, has: &Mask, out: &'a mut [u64; MAX_FRAMES]) -> &'a [u64] {
+fn gather<'a>(
+    tile: &[[u64; TILE]],
+    slot: usize,
+    has: &Mask,
+    out: &'a mut [u64; MAX_FRAMES],
+) -> &'a [u64] {
     let mut len = 0;
     for (frames, &(mut has)) in tile.chunks(64).zip(has) {
         for cells in frames {

@@ -74,12 +74,19 @@ impl Braids {
             None if *room == 0 => return false,
             None => {
                 *room -= 1;
-                &*all.entry(clocks.clone()).insert_entry(braid(runs, clocks, wanted, sharing)).into_mut()
+                &*all
+                    .entry(clocks.clone())
+                    .insert_entry(braid(runs, clocks, wanted, sharing))
+                    .into_mut()
             }
         };
         let Some(spans) = braid else { return false };
 
-        let cursor = |rows: Range<usize>| Cursor { row: rows.start, gaps: 0, left: Gap { kept: 0, skipped: 0 } };
+        let cursor = |rows: Range<usize>| Cursor {
+            row: rows.start,
+            gaps: 0,
+            left: Gap { kept: 0, skipped: 0 },
+        };
         cursors.clear();
         cursors.extend(strand.begin(runs, pieces, &[]).map(cursor));
         let mut rows = 0;
@@ -128,7 +135,8 @@ impl Cursor {
         let start = self.row;
         while len > 0 {
             if self.left.kept == 0 && self.left.skipped == 0 {
-                self.left = gaps.get(self.gaps).copied().unwrap_or(Gap { kept: u32::MAX, skipped: 0 });
+                self.left =
+                    gaps.get(self.gaps).copied().unwrap_or(Gap { kept: u32::MAX, skipped: 0 });
                 self.gaps += 1;
             }
             let kept = self.left.kept.min(len);
@@ -141,16 +149,25 @@ impl Cursor {
     }
 }
 
-fn braid(runs: &Runs, clocks: &[u32], (time, order): (TimeRange, &Order), sharing: &mut Sharing) -> Option<Vec<Span>> {
+fn braid(
+    runs: &Runs,
+    clocks: &[u32],
+    (time, order): (TimeRange, &Order),
+    sharing: &mut Sharing,
+) -> Option<Vec<Span>> {
     let clocks = Vec::from_iter(clocks.iter().map(|&clock| runs.clock(Clock(clock))));
     let keys = [0, 1].map(|at| Vec::from_iter(clocks.iter().map(|clock| clock[at])).concat());
     let mut laps = Vec::new();
     interleave(&keys[0], clocks.iter().map(|clock| clock[0].len()), &mut laps);
-    let [times, stamps] = keys.map(|all| Vec::from_iter(laps.iter().map(|lap| &all[lap.rows.clone()])).concat());
+    let [times, stamps] =
+        keys.map(|all| Vec::from_iter(laps.iter().map(|lap| &all[lap.rows.clone()])).concat());
     times.is_sorted_by(|a, b| a < b).then_some(())?;
-    let parts = Vec::from_iter(laps.iter().flat_map(|lap| lap.rows.clone().map(|_| lap.part as u32)));
+    let parts =
+        Vec::from_iter(laps.iter().flat_map(|lap| lap.rows.clone().map(|_| lap.part as u32)));
 
-    let steps = |parts: &[u32]| parts.chunk_by(PartialEq::eq).map(|same| (same[0], same.len() as u32)).collect();
+    let steps = |parts: &[u32]| {
+        parts.chunk_by(PartialEq::eq).map(|same| (same[0], same.len() as u32)).collect()
+    };
     let wanted = within(&times, time);
     let mut spans = vec![Span { fit: None, steps: steps(&parts[..wanted.start]) }];
     for cut in order.cuts(&times, wanted) {

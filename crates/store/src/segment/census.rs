@@ -206,7 +206,8 @@ impl Census {
     pub fn encode_page(&self, period: usize, roster: usize, out: &mut Vec<u8>) {
         let ranks = roster * PAGE_RANKS..self.ranks.min((roster + 1) * PAGE_RANKS);
         let places = || ranks.clone().map(|rank| self.place(rank, period));
-        let columns = self.columns.iter().map(|(ty, all)| (*ty, places().map_while(|at| all.get(at))));
+        let columns =
+            self.columns.iter().map(|(ty, all)| (*ty, places().map_while(|at| all.get(at))));
         page::encode(&Vec::from_iter(places().map(|at| self.rows[at])), columns, out);
     }
 }

@@ -44,7 +44,10 @@ impl WithReplacements<Segment> {
         while reader.next_keys(index, predicate, STORED)? {
             lifter.is_lifted.clear();
             let keys = reader.keys();
-            if may_lift && !keys.runs.is_empty() && keys.rows() >= MIN_MEAN_ROWS * keys.vectors.len() {
+            if may_lift
+                && !keys.runs.is_empty()
+                && keys.rows() >= MIN_MEAN_ROWS * keys.vectors.len()
+            {
                 lifter.choose(keys, |series| {
                     predicate.wants(series) && !replacements.has(series) && !is_deleted(series)
                 });

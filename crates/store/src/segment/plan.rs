@@ -101,7 +101,9 @@ impl Plan {
             let (rank, first_run) = (some.start + at as u32, self.runs.len() as u32);
             let [mut live, replaced] = self.sorter.sort(&all.rows, at, order.horizon);
             let own = self.pieces_of(at);
-            if !(own.is_empty() || live.is_empty() && self.take_by_clocks(all, (at, rank), (time, order))?) {
+            if !(own.is_empty()
+                || live.is_empty() && self.take_by_clocks(all, (at, rank), (time, order))?)
+            {
                 let stamp_of =
                     |row: u32| of_visibilities[all.rows.visibility[row as usize] as usize];
                 let loose = (&self.sorter.rows[std::mem::take(&mut live)], stamp_of);
@@ -169,12 +171,18 @@ impl Plan {
 
     /// Makes runs of the pieces of the rank at this position without copying their times, and says whether it could.
     #[inline]
-    fn take_by_clocks(&mut self, all: &mut Runs, (at, rank): (usize, u32), wanted: (TimeRange, &Order)) -> Result<bool> {
+    fn take_by_clocks(
+        &mut self,
+        all: &mut Runs,
+        (at, rank): (usize, u32),
+        wanted: (TimeRange, &Order),
+    ) -> Result<bool> {
         let own = self.pieces_of(at);
         if self.keep_pieces(all, rank, own.clone()) {
             return Ok(true);
         }
-        let is_braided = self.braids.join((all, &self.pieces[own]), wanted, &mut self.sharing, &mut self.strand);
+        let is_braided =
+            self.braids.join((all, &self.pieces[own]), wanted, &mut self.sharing, &mut self.strand);
         if is_braided {
             self.take_strand(all, rank)?;
         }

@@ -56,7 +56,11 @@ impl Order<'_> {
     }
 
     /// The runs that some of a series' live times make.
-    pub fn cuts(&self, times: &[i64], mut rest: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    pub fn cuts(
+        &self,
+        times: &[i64],
+        mut rest: Range<usize>,
+    ) -> impl Iterator<Item = Range<usize>> {
         std::iter::from_fn(move || {
             let start = Some(rest.start).filter(|_| !rest.is_empty())?;
             rest.start += self.run_length(&times[rest.clone()], false);

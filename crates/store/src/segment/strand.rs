@@ -53,7 +53,12 @@ pub struct Cut {
 impl Strand {
     /// Begins on some pieces, and on some loose rows that are in order. Says which rows each piece is.
     #[inline]
-    pub fn begin(&mut self, runs: &Runs, pieces: &[u32], loose: &[u32]) -> impl Iterator<Item = Range<usize>> {
+    pub fn begin(
+        &mut self,
+        runs: &Runs,
+        pieces: &[u32],
+        loose: &[u32],
+    ) -> impl Iterator<Item = Range<usize>> {
         self.laps.clear();
         self.cuts.clear();
         self.pieces.clear();
@@ -99,12 +104,15 @@ impl Strand {
         out.resize(first + self.cuts.len() * width, Scaled::default());
         for column in 0..width {
             let ty = runs.rows.values[column].ty;
-            let common = if self.wholes.contains(&None) { self.decode(runs, column)? } else { None };
+            let common =
+                if self.wholes.contains(&None) { self.decode(runs, column)? } else { None };
             let ([integers, _], [cells, _]) = (&mut self.integers, &self.cells);
             for (at, (cut, whole)) in self.cuts.iter().zip(&self.wholes).enumerate() {
                 out[first + at * width + column] = match (whole, common) {
                     (Some(piece), _) => runs.columns[piece * width + column],
-                    (None, Some(scale)) => Scaled { scale, integers: runs.shelf.code(&integers[cut.rows.clone()]) },
+                    (None, Some(scale)) => {
+                        Scaled { scale, integers: runs.shelf.code(&integers[cut.rows.clone()]) }
+                    }
                     (None, None) => {
                         let scale = to_integers(ty, &cells[cut.rows.clone()], integers) as u8;
                         Scaled { scale, integers: runs.shelf.code(integers) }
@@ -124,7 +132,8 @@ impl Strand {
                 (lap, start) = (lap + 1, start + self.laps[lap].rows.len());
             }
             let Lap { part, rows } = &self.laps[lap];
-            let is_cut = |it: &&mut Member| it.rows == *rows && cut.rows == (start..start + rows.len());
+            let is_cut =
+                |it: &&mut Member| it.rows == *rows && cut.rows == (start..start + rows.len());
             self.wholes.push(self.pieces.get_mut(*part).filter(is_cut).map(|member| {
                 member.is_whole = true;
                 member.piece
@@ -137,7 +146,8 @@ impl Strand {
     fn decode(&mut self, runs: &Runs, column: usize) -> Result<Option<u8>> {
         let (width, loose) = (runs.rows.values.len(), &runs.rows.values[column]);
         let of = |member: &Member| runs.columns[member.piece * width + column];
-        let ([integers, spare_integers], [cells, spare_cells]) = (&mut self.integers, &mut self.cells);
+        let ([integers, spare_integers], [cells, spare_cells]) =
+            (&mut self.integers, &mut self.cells);
         integers.resize(self.pieces.last().map_or(0, |last| last.rows.end), 0);
         let mut scales = 0u64;
         for member in self.pieces.iter().filter(|it| !it.is_whole) {
@@ -150,7 +160,11 @@ impl Strand {
         }
         cells.clear();
         for member in &self.pieces {
-            to_cells(ladder(loose.ty)[usize::from(of(member).scale)], &integers[member.rows.clone()], cells);
+            to_cells(
+                ladder(loose.ty)[usize::from(of(member).scale)],
+                &integers[member.rows.clone()],
+                cells,
+            );
         }
         cells.extend(self.loose.iter().map(|&row| loose.bits[row as usize]));
         arrange(&self.laps, cells, spare_cells);
@@ -162,12 +176,16 @@ impl Strand {
 pub fn interleave(times: &[i64], lens: impl Iterator<Item = usize>, laps: &mut Vec<Lap>) {
     let parts = lens.scan(0, |end, len| Some(std::mem::replace(end, *end + len)..*end));
     laps.clear();
-    laps.extend(parts.enumerate().map(|(part, rows)| Lap { part, rows }).filter(|lap| !lap.rows.is_empty()));
+    laps.extend(
+        parts.enumerate().map(|(part, rows)| Lap { part, rows }).filter(|lap| !lap.rows.is_empty()),
+    );
     if laps.is_sorted_by(|a, b| times[a.rows.end - 1] <= times[b.rows.start]) {
         return;
     }
     let rest = |part, start: usize, end| Reverse((times[start], part, start, end));
-    let mut rests = BinaryHeap::from_iter(laps.drain(..).map(|lap| rest(lap.part, lap.rows.start, lap.rows.end)));
+    let mut rests = BinaryHeap::from_iter(
+        laps.drain(..).map(|lap| rest(lap.part, lap.rows.start, lap.rows.end)),
+    );
     while let Some(Reverse((_, part, start, end))) = rests.pop() {
         let next = rests.peek().map_or(i64::MAX, |Reverse(other)| other.0);
         let stop = start + times[start..end].iter().take_while(|&&time| time <= next).count();
