@@ -1,5 +1,7 @@
 # Taking freed memory again while it is warm
 
+This was later [replaced](one-heap-for-many-threads.md), with mimalloc itself.
+
 ## The problem
 
 Under the whole fleet's varied panels, the allocator, `memmove` and `memset` took 2.3 of 26 cores. Call graphs showed no caller above 0.35%, so there was no one buffer to use again.
