@@ -62,3 +62,18 @@ The kernels alone (`cargo bench -p trefoil-kernels --bench rewriting`), for runs
 
 The profile is flat. Runs of 30 rows cost 500 to 900 ns each, spread over a dozen steps. `by_time` codes every run again in its merge, since flushes do not end where its periods do.
 Overdue merges were not measured under an overload of panels.
+
+## Joining by clocks, which gained too little
+
+b4516a43 joined the clocks of a machine's series once, which left only each series' gaps to go through. It also chose predictors in lanes of 32 bits, wrote 16 residuals to a word,
+and coded a flush's runs while they were in the cache. We expected flushes and merges to cost 40% less. Old and new ran the command above side by side on one core of a crowded host, once:
+
+| ns a row: time; region; sensor | before | after |
+| --- | --- | --- |
+| flush | 67; 72; 59 | 58; 62; 55 |
+| merge | 42; 32; 40 | 37; 31; 40 |
+| a rebuild's sort, over the six pairs | 12 to 40 | 14 to 38 |
+| apply, which hardly changed | 29; 33; 33 | 28; 32; 30 |
+
+An earlier pair, on separate cores, went both ways. The programs also had different allocators, and the changes were not timed apart. Files were up to 2% smaller. It was a third path for a gain near the noise, so it was removed.
+No function then had much over a tenth of the profile. Flushing every 60 s, and not 30, saved 2 to 8% of a flush in one run, and would double the frames that queries go through.

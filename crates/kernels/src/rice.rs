@@ -20,7 +20,6 @@ use multiversion::multiversion;
 pub use shelf::{Shelf, Shelved};
 
 use super::bits::{BitWriter, LOAD_BITS, bits_of, load, load_wide, mask};
-use crate::lanes::{Isa, LANES};
 use crate::varint::{Cursor, put_section, put_unsigned, unzigzag, zigzag};
 
 /// A residual whose unary part would have more bits than this is an exception.
@@ -103,17 +102,7 @@ pub struct Packer {
     low: BitWriter,
     /// How many residuals there have been since the last exception.
     since_exception: usize,
-    /// Those of the sequence at hand, and then zeros up to a multiple of [`LANES`].
     residuals: Vec<u64>,
-    scratch: Vec<i32>,
-}
-
-/// What some residuals come to: their wrapping sum, all their bits, and how many are not zero.
-#[derive(Debug, Default, PartialEq)]
-pub(crate) struct Totals {
-    pub(crate) sum: u64,
-    pub(crate) all: u64,
-    pub(crate) nonzero: u64,
 }
 
 impl Packer {
@@ -164,18 +153,13 @@ impl Packer {
     "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
 ))]
 fn push(packer: &mut Packer, values: &[i64], chosen: Option<(Predictor, i64)>) {
-    let Packer { heads, exceptions, unary, low, since_exception, residuals, scratch } = packer;
-    let centre = centre(values);
-    let narrow =
-        chosen.is_none().then(|| Isa::chosen().predict(values, centre, scratch, residuals));
-    let (predictor, totals) = match narrow.flatten() {
-        Some(found) => found,
-        None => predict(values, chosen, residuals),
+    let Packer { heads, exceptions, unary, low, since_exception, residuals } = packer;
+    let (predictor, first) = match chosen {
+        Some(chosen) => chosen,
+        None => choose_predictor(values),
     };
-    let first =
-        chosen.map_or(if predictor == Predictor::Centre { centre } else { values[0] }, |it| it.1);
-    let count = values.len() - predictor.unpredicted();
-    let (k, has_exceptions) = choose_parameter(&residuals[..count], totals);
+    find_residuals(predictor, first, values, residuals);
+    let (k, has_exceptions) = choose_parameter(residuals);
 
     let width = bits_of(zigzag(first));
     heads.push([k.map_or(0, |k| k + 1) << 2 | predictor as u32, width]);
@@ -191,87 +175,32 @@ fn push(packer: &mut Packer, values: &[i64], chosen: Option<(Predictor, i64)>) {
             listed = at + 1;
         }
     }
-    *since_exception += count - listed;
+    *since_exception += residuals.len() - listed;
 
     let Some(k) = k else { return };
-    for (done, some) in (0..).step_by(LANES).zip(residuals.as_chunks::<LANES>().0) {
-        let (own, mut word, mut width) = (LANES.min(count - done), 0, 0);
-        for residual in some {
-            width += (residual >> k) as u32 + 1;
-            word |= 1u64.wrapping_shl(width - 1);
-        }
-        if width <= LOAD_BITS {
-            // Each zero of the padding has added a bit.
-            let width = width - (LANES - own) as u32;
-            unary.put(word & mask(width), width);
-        } else {
-            unary.put_all(some[..own].iter().map(|it| (1 << (it >> k), (it >> k) as u32 + 1)));
-        }
+    unary.put_all(residuals.iter().map(|residual| {
+        let high = (residual >> k) as u32;
+        (1 << high, high + 1)
+    }));
+    match k {
+        0 => {}
+        1..=LOAD_BITS => low.put_all(residuals.iter().map(|residual| (residual & mask(k), k))),
+        _ => residuals.iter().for_each(|residual| low.put_wide(residual & mask(k), k)),
     }
-    match LOAD_BITS.checked_div(k) {
-        None => {}
-        Some(16..) => put_low::<16>(residuals, count, k, low),
-        Some(8..) => put_low::<8>(residuals, count, k, low),
-        Some(4..) => put_low::<4>(residuals, count, k, low),
-        Some(1..) => put_low::<1>(residuals, count, k, low),
-        Some(0) => residuals[..count].iter().for_each(|it| low.put_wide(it & mask(k), k)),
-    }
-}
-
-/// Appends the low bits of so many residuals, `N` to a word, since each word must wait for the last.
-#[inline(always)]
-fn put_low<const N: usize>(residuals: &[u64], count: usize, k: u32, low: &mut BitWriter) {
-    let mut left = count * k as usize;
-    low.put_all(residuals.as_chunks::<N>().0[..count.div_ceil(N)].iter().map(
-        #[inline(always)]
-        |some| {
-            let width = left.min(N * k as usize);
-            left -= width;
-            (some.iter().rfold(0, |word, residual| word << k | residual & mask(k)), width as u32)
-        },
-    ));
-}
-
-/// What [`Isa::predict`] does, for any values, and perhaps with a predictor and a first value that are `chosen`.
-#[inline(always)]
-fn predict(
-    values: &[i64],
-    chosen: Option<(Predictor, i64)>,
-    out: &mut Vec<u64>,
-) -> (Predictor, Totals) {
-    let (predictor, first) = match chosen {
-        Some(chosen) => chosen,
-        None => choose_predictor(values),
-    };
-    find_residuals(predictor, first, values, out);
-    let totals = out.iter().fold(Totals::default(), |Totals { sum, all, nonzero }, &it| Totals {
-        sum: sum.wrapping_add(it),
-        all: all | it,
-        nonzero: nonzero + u64::from(it != 0),
-    });
-    out.resize(out.len().next_multiple_of(LANES), 0);
-    (predictor, totals)
-}
-
-/// The median of five of the values.
-#[inline(always)]
-fn centre(values: &[i64]) -> i64 {
-    let len = values.len();
-    let mut samples =
-        [values[0], values[len / 4], values[len / 2], values[len * 3 / 4], values[len - 1]];
-    for (a, b) in [(0, 1), (3, 4), (0, 3), (1, 4), (1, 2), (2, 3), (1, 2)] {
-        (samples[a], samples[b]) = (samples[a].min(samples[b]), samples[a].max(samples[b]));
-    }
-    samples[2]
 }
 
 /// The predictor whose residuals are least, and the first value that goes with it.
 #[inline(always)]
 fn choose_predictor(values: &[i64]) -> (Predictor, i64) {
-    if values.len() < 3 {
+    let len = values.len();
+    if len < 3 {
         return (Predictor::Last, values[0]);
     }
-    let centre = centre(values);
+    let mut samples = [0, len / 4, len / 2, len * 3 / 4, len - 1].map(|at| values[at]);
+    for (a, b) in [(0, 1), (3, 4), (0, 3), (1, 4), (1, 2), (2, 3), (1, 2)] {
+        (samples[a], samples[b]) = (samples[a].min(samples[b]), samples[a].max(samples[b]));
+    }
+    let centre = samples[2];
 
     // An overflow can only lead to a poorer choice.
     let size = |value: i64, prediction: i64| zigzag(value.wrapping_sub(prediction));
@@ -311,11 +240,11 @@ fn find_residuals(predictor: Predictor, first: i64, values: &[i64], out: &mut Ve
 
 /// The Rice parameter, or none if only exceptions should be written, and whether there are any.
 #[inline(always)]
-fn choose_parameter(
-    residuals: &[u64],
-    Totals { sum, all, nonzero }: Totals,
-) -> (Option<u32>, bool) {
+fn choose_parameter(residuals: &[u64]) -> (Option<u32>, bool) {
     let len = residuals.len() as u64;
+    let (sum, all, nonzero) = residuals.iter().fold((0u64, 0, 0), |(sum, all, nonzero), &it| {
+        (sum.wrapping_add(it), all | it, nonzero + u64::from(it != 0))
+    });
     if nonzero * 16 <= len {
         return (None, nonzero > 0);
     }
@@ -607,31 +536,6 @@ mod tests {
                 assert_eq!(out, values[..out.len()]);
             }
         }
-    }
-
-    #[test]
-    fn every_set_of_instructions_predicts_as_plain_arithmetic_does() {
-        let (mut rng, mut compared) = (StdRng::seed_from_u64(2), 0);
-        let (mut scratch, mut found, mut expected) = Default::default();
-        for values in (0..5000).map(|_| sequence(&mut rng)).filter(|it| it.len() > 3) {
-            for (isa, len) in
-                Isa::all().flat_map(|isa| [16, 17, 29, values.len()].map(|len| (isa, len)))
-            {
-                let values = &values[..len];
-                let Some(own) = isa.predict(values, centre(values), &mut scratch, &mut found)
-                else {
-                    continue;
-                };
-                assert_eq!(
-                    (own, &found),
-                    (predict(values, None, &mut expected), &expected),
-                    "{}",
-                    isa.name()
-                );
-                compared += 1;
-            }
-        }
-        assert!(compared > 500);
     }
 
     #[test]

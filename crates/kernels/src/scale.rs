@@ -214,28 +214,6 @@ pub fn to_cells(scale: Scale, integers: &[i64], cells: &mut Vec<u64>) {
     });
 }
 
-/// Whether a cell is a float that no decimal stands for: NaN, an infinity or -0.
-#[inline(always)]
-pub fn is_odd(ty: ColumnType, bits: u64) -> bool {
-    let (value, is_float) =
-        (float(ty, bits), matches!(ty, ColumnType::Float32 | ColumnType::Float64));
-    is_float & (!value.is_finite() | (value.to_bits() == (-0.0f64).to_bits()))
-}
-
-/// Whether any of some cells [is odd](is_odd).
-#[multiversion(targets(
-    "x86_64+avx512f+avx512dq+avx512vl+bmi1+bmi2+lzcnt+popcnt",
-    "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
-))]
-pub fn has_odd(ty: ColumnType, cells: &[u64]) -> bool {
-    use ColumnType::{Float32, Float64};
-    match ty {
-        Float64 => cells.iter().fold(false, |any, &bits| any | is_odd(Float64, bits)),
-        Float32 => cells.iter().fold(false, |any, &bits| any | is_odd(Float32, bits)),
-        _ => false,
-    }
-}
-
 /// The number that a float's cell stands for.
 #[inline(always)]
 pub fn float(ty: ColumnType, bits: u64) -> f64 {

@@ -9,12 +9,19 @@ use arrow::array::{
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{Float32Type, Float64Type, Int16Type, Int32Type, Int64Type};
 use trefoil_exact::rank;
-use trefoil_kernels::scale::{float, is_odd};
+use trefoil_kernels::scale::float;
 use trefoil_model::{ColumnType, ErrorKind, Result, Table};
 
 #[inline(always)]
 pub fn is_float(ty: ColumnType) -> bool {
     matches!(ty, ColumnType::Float32 | ColumnType::Float64)
+}
+
+/// Whether a cell is a float that no decimal stands for.
+#[inline(always)]
+pub fn is_odd(ty: ColumnType, bits: u64) -> bool {
+    let value = float(ty, bits);
+    is_float(ty) & (!value.is_finite() | (value.to_bits() == (-0.0f64).to_bits()))
 }
 
 /// An integer that sorts as a cell's number does, and gives it back.

@@ -47,7 +47,6 @@ mod gather;
 mod heads;
 mod places;
 mod portable;
-mod predict;
 mod simd;
 mod stretch;
 mod sums;

@@ -13,7 +13,7 @@ use crate::varint::{Cursor, put_unsigned};
 const HEADER_BYTES: usize = 12;
 
 /// Where a sequence is on its shelf. Whoever has it also knows its length, which is not zero.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Shelved(u32);
 
 /// Some sequences, which take under 4 GiB in all.

@@ -77,13 +77,6 @@ impl Roster {
         size_of_val(&*self.series) + size_of_val(&*self.slots) + 10 * self.stretches.len()
     }
 
-    /// Whether each series of another has the same slot and line in this one.
-    pub fn extends(&self, other: &Self) -> bool {
-        let mut slots = self.series.iter().zip(&other.series);
-        (self.lines, self.series.len()) == (other.lines, other.series.len())
-            && slots.all(|(&own, &its)| its == own || its == VACANT)
-    }
-
     /// How many series it has.
     pub fn members(&self) -> usize {
         self.slots.len()

@@ -1,23 +1,18 @@
 //! The memtable as a flush takes it: each series' cells in successive frames of a roster are a run.
 
-use std::cmp::Reverse;
-
-use foldhash::HashMap;
 use trefoil_kernels::bitset::{BitSet, ones};
-use trefoil_kernels::scale::{has_odd, to_integers};
+use trefoil_kernels::scale::to_integers;
 use trefoil_model::{ColumnType, Result};
 
-use super::{Chunk, Frame, Roster, Times};
+use super::{Chunk, Frame, Times};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility};
 use crate::segment::{Clock, Runs};
+use crate::value_column::is_odd;
 
 /// The frames of a reel are the bits of a mask.
-type Mask = [u64; MAX_FRAMES / 64];
-const MAX_FRAMES: usize = 320;
-/// So many slots are fetched from all the frames together, since those misses of the cache overlap.
-const TILE: usize = 16;
+const MAX_FRAMES: usize = u64::BITS as usize;
 /// Runs that are shorter on average cost more than their rows would, one by one.
 const MIN_FRAMES: usize = 3;
 /// A frame may continue any of the last so many reels. Corrections have the same times as the rows that they replace.
@@ -43,20 +38,17 @@ pub fn read_runs(
             None => loose.push(chunk),
         }
     }
-    let heirs = heirs(frames.iter().map(|(_, frame)| &*frame.roster).collect());
-    let heir = |frame: &Frame| heirs[&frame.roster.id];
-    frames.sort_by_cached_key(|(chunk, frame)| (heir(frame).id, chunk.time.first));
-    for alike in frames.chunk_by(|(_, a), (_, b)| heir(a).id == heir(b).id) {
+    frames.sort_by_key(|(chunk, frame)| (frame.roster.id, chunk.time.first));
+    for alike in frames.chunk_by(|(_, a), (_, b)| a.roster.id == b.roster.id) {
         let period = |(chunk, _): &(Held, &Frame)| chunk.time.first.div_euclid(grain);
         let reels = Vec::from_iter(alike.chunk_by(|a, b| period(a) == period(b)).flat_map(reels));
         if alike.len() < MIN_FRAMES * reels.len() {
             loose.extend(alike.iter().map(|&(chunk, _)| chunk));
             continue;
         }
-        let roster = heir(alike[0].1);
-        let wanted = roster.select(predicate.series.as_ref());
+        let wanted = alike[0].1.roster.select(predicate.series.as_ref());
         for reel in reels {
-            if !reel.read(predicate, (roster, wanted.as_ref()), out, most_bytes)? {
+            if !reel.read(predicate, wanted.as_ref(), out, most_bytes)? {
                 return Ok(false);
             }
         }
@@ -69,19 +61,6 @@ pub fn read_runs(
         }
     }
     Ok(true)
-}
-
-/// For each of some rosters, by its id, a later one that has only filled its vacant slots, or else itself.
-fn heirs(mut rosters: Vec<&Roster>) -> HashMap<u64, &Roster> {
-    rosters.sort_unstable_by_key(|roster| Reverse(roster.id));
-    rosters.dedup_by_key(|roster| roster.id);
-    let mut latest = HashMap::default();
-    let all = rosters.into_iter().map(|roster| {
-        let heir: &mut &Roster = latest.entry(roster.ends()[0]).or_insert(roster);
-        *heir = if heir.id != roster.id && heir.extends(roster) { *heir } else { roster };
-        (roster.id, *heir)
-    });
-    all.collect()
 }
 
 /// Frames of one roster in which each line's times rise.
@@ -127,11 +106,11 @@ impl Reel<'_> {
     fn read(
         &self,
         predicate: &Predicate,
-        (roster, wanted): (&Roster, Option<&BitSet>),
+        wanted: Option<&BitSet>,
         out: &mut Runs,
         most_bytes: usize,
     ) -> Result<bool> {
-        let (frames, words) = (self.frames.len(), self.frames.len().div_ceil(64));
+        let (roster, frames) = (&*self.frames[0].1.roster, self.frames.len());
         let live = self.frames.iter().map(|&it| take_ended(it, predicate, &mut out.rows));
         let live: Vec<Option<BitSet>> = live.collect::<Result<_>>()?;
         let live =
@@ -143,56 +122,41 @@ impl Reel<'_> {
 
         let mut clocks = Clocks::new(self, predicate);
         let (mut scales, mut integers) = (vec![0; types.len()], vec![Vec::new(); types.len()]);
-        let (mut cells, mut tile, mut absent) =
-            ([0; MAX_FRAMES], vec![[0; TILE]; columns.len()], Vec::new());
+        let mut cells = [0; MAX_FRAMES + 1];
         // The slots of each frame whose series has a number that no scale stands for.
         let mut odd = vec![Vec::new(); frames];
-        for first in (0..roster.series.len()).step_by(64) {
-            let window = |slots: &BitSet| slots.window(first as u32);
-            let some = wanted.map_or(u64::MAX, window);
-            let some = if some == 0 {
-                0
-            } else {
-                some & live.iter().fold(0, |any, live| any | window(live))
-            };
-            if some == 0 {
-                continue;
+        for first in (0..roster.series.len() as u32).step_by(64) {
+            let any = live.iter().fold(0, |any, live| any | live.window(first));
+            let some = any & wanted.map_or(u64::MAX, |wanted| wanted.window(first));
+            let mut lacking = [0u64; 64];
+            for (frame, live) in live.iter().enumerate().filter(|_| some != 0) {
+                ones(some & !live.window(first)).for_each(|at| lacking[at as usize] |= 1 << frame);
             }
-            let (mut lacking, mut fetched) = ([Mask::default(); 64], usize::MAX);
-            for (frame, live) in live.iter().enumerate() {
-                ones(some & !window(live))
-                    .for_each(|at| lacking[at as usize][frame / 64] |= 1 << (frame % 64));
-            }
-            for slot in ones(some).map(|at| first + at as usize) {
-                if std::mem::replace(&mut fetched, slot / TILE) != fetched {
-                    fetch(&columns, fetched * TILE, &mut tile);
-                }
-                let ((clock, ticks), mut has) =
-                    (clocks.of(slot % roster.lines, out), Mask::default());
-                let mut before = 0;
-                absent.clear();
-                for ((has, ticks), lacking) in
-                    has[..words].iter_mut().zip(ticks).zip(&lacking[slot - first])
-                {
-                    let place = |frame: u32| before + (ticks & !(u64::MAX << frame)).count_ones();
-                    absent.extend(ones(ticks & lacking).map(place));
-                    (*has, before) = (ticks & !lacking, before + ticks.count_ones());
-                }
-                let scale = |value: usize| {
-                    let cells = gather(&tile[value * frames..][..frames], slot, &has, &mut cells);
-                    let is_plain = !has_odd(types[value], cells);
+            for at in ones(some) {
+                let slot = first + at;
+                let (clock, ticks) = clocks.of(slot as usize % roster.lines, out);
+                let has = ticks & !lacking[at as usize];
+                let mut scale = |value: usize| {
+                    let cells = gather(&columns[value * frames..][..frames], slot, has, &mut cells);
+                    let is_plain =
+                        !cells.iter().fold(false, |any, &it| any | is_odd(types[value], it));
                     if is_plain {
                         scales[value] =
                             to_integers(types[value], cells, &mut integers[value]) as u8;
                     }
                     is_plain
                 };
-                if absent.len() < before as usize && (0..types.len()).all(scale) {
+                if has != 0 && (0..types.len()).all(&mut scale) {
+                    let place = |frame: u32| (ticks & !(u64::MAX << frame)).count_ones();
                     let columns = scales.iter().copied().zip(integers.iter().map(Vec::as_slice));
-                    out.push(roster.series[slot], *clock, absent.iter().copied(), columns);
+                    out.push(
+                        roster.series[slot as usize],
+                        clock,
+                        ones(ticks & !has).map(place),
+                        columns,
+                    );
                 } else {
-                    let own = (0..frames).filter(|frame| has[frame / 64] >> (frame % 64) & 1 == 1);
-                    own.for_each(|frame| odd[frame].push(slot as u32));
+                    ones(has).for_each(|frame| odd[frame as usize].push(slot));
                 }
             }
             if out.bytes() > most_bytes {
@@ -212,7 +176,7 @@ struct Clocks<'a> {
     reel: &'a Reel<'a>,
     predicate: &'a Predicate,
     /// With a bit for each frame that it has the time of. There is only one if all the lines keep in step.
-    made: Vec<Option<(Clock, Mask)>>,
+    made: Vec<Option<(Clock, u64)>>,
 }
 
 impl<'a> Clocks<'a> {
@@ -222,18 +186,16 @@ impl<'a> Clocks<'a> {
     }
 
     #[inline]
-    fn of(&mut self, line: usize, out: &mut Runs) -> &(Clock, Mask) {
+    fn of(&mut self, line: usize, out: &mut Runs) -> (Clock, u64) {
         let line = line.min(self.made.len() - 1);
-        self.made[line].get_or_insert_with(|| {
-            let (mut times, mut stamps, mut ticks) =
-                ([0; MAX_FRAMES], [0; MAX_FRAMES], Mask::default());
+        *self.made[line].get_or_insert_with(|| {
+            let (mut times, mut stamps, mut ticks) = ([0; MAX_FRAMES], [0; MAX_FRAMES], 0u64);
             let mut len = 0;
             for (at, (_, frame)) in self.reel.frames.iter().enumerate() {
                 if let Some(time) = tick(frame, line).filter(|&it| self.predicate.time.contains(it))
                 {
                     (times[len], stamps[len]) = (time, frame.stamp.0);
-                    ticks[at / 64] |= 1 << (at % 64);
-                    len += 1;
+                    (ticks, len) = (ticks | 1 << at, len + 1);
                 }
             }
             (out.add_clock(&times[..len], &stamps[..len]), ticks)
@@ -262,30 +224,18 @@ fn take_ended(
     Ok(Some(live))
 }
 
-/// Copies the cells of each column from a slot on.
-fn fetch(columns: &[&[u64]], first: usize, tile: &mut [[u64; TILE]]) {
-    for (own, cells) in tile.iter_mut().zip(columns) {
-        match cells[first..].first_chunk() {
-            Some(all) => *own = *all,
-            None => own[..cells.len() - first].copy_from_slice(&cells[first..]),
-        }
-    }
-}
-
-/// The cells in a slot of those of a tile's frames that have a bit in `has`.
+/// The cells in a slot of those of some frames that have a bit in `has`.
 #[inline]
 fn gather<'a>(
-    tile: &[[u64; TILE]],
-    slot: usize,
-    has: &Mask,
-    out: &'a mut [u64; MAX_FRAMES],
+    frames: &[&[u64]],
+    slot: u32,
+    mut has: u64,
+    out: &'a mut [u64; MAX_FRAMES + 1],
 ) -> &'a [u64] {
     let mut len = 0;
-    for (frames, &(mut has)) in tile.chunks(64).zip(has) {
-        for cells in frames {
-            out[len] = cells[slot % TILE];
-            (len, has) = (len + (has & 1) as usize, has >> 1);
-        }
+    for cells in frames {
+        out[len] = cells[slot as usize];
+        (len, has) = (len + (has & 1) as usize, has >> 1);
     }
     &out[..len]
 }

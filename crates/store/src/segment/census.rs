@@ -50,7 +50,7 @@ impl<'a> Values<'a> {
                 } else {
                     times[..len].partition_point(|&it| it <= last)
                 };
-                (census.place(*rank as usize, period), &mut **census)
+                (period * census.ranks + *rank as usize, &mut **census)
             });
             let mut has_counted = false;
             for (column, &(cells, splitter)) in self.columns.iter().enumerate() {
@@ -66,8 +66,8 @@ impl<'a> Values<'a> {
                             &mut self.stretches,
                         );
                         for stretch in &self.stretches {
-                            let place = fine.place(rank as usize, first + stretch.period);
-                            fine.columns[column].1[place].add_doubles(stretch);
+                            let place = (first + stretch.period) * fine.ranks + rank as usize;
+                            fine.columns[column].1[place].merge(&Summary::of_doubles(*stretch));
                             fine.rows[place] += if has_counted { 0 } else { stretch.len as u32 };
                         }
                         has_counted = true;
@@ -107,7 +107,7 @@ pub struct Census {
     ranks: usize,
     /// The period that was last asked for, and its time.
     recent: (usize, TimeRange),
-    /// The live rows of the first rank in each period, then of the next, and so on. A run so finds its own together.
+    /// The live rows of each rank in the first period, then in the next, and so on.
     rows: Vec<u32>,
     /// For each value column, its type and a summary of the same rows, unless it is text.
     columns: Vec<(ColumnType, Vec<Summary>)>,
@@ -134,11 +134,6 @@ impl Census {
         periods.len() * (size_of::<u32>() + columns * size_of::<Summary>())
     }
 
-    #[inline(always)]
-    fn place(&self, rank: usize, period: usize) -> usize {
-        rank * self.periods.len() + period
-    }
-
     pub fn ranks(&self) -> usize {
         self.ranks
     }
@@ -159,7 +154,7 @@ impl Census {
         while let Some(&first) = times.get(start) {
             let (period, last) = self.period_of(first);
             let end = start + times[start..].iter().take_while(|&&time| time <= last).count();
-            visit(self, self.place(rank as usize, period), start..end);
+            visit(self, period * self.ranks + rank as usize, start..end);
             start = end;
         }
     }
@@ -184,7 +179,7 @@ impl Census {
         rows: u32,
         summaries: impl Iterator<Item = &'a Summary>,
     ) -> Option<()> {
-        let place = self.place(rank, period);
+        let place = period * self.ranks + rank;
         self.rows[place] = self.rows[place].checked_add(rows)?;
         let own = self.columns.iter_mut().filter_map(|(_, all)| all.get_mut(place));
         own.zip(summaries).for_each(|(own, other)| own.merge(other));
@@ -195,19 +190,19 @@ impl Census {
     /// nothing if there are then too many rows to count.
     pub fn add_up(&mut self, finer: &Self) -> Option<()> {
         for (place, &rows) in finer.rows.iter().enumerate() {
-            let period = self.periods.of(finer.periods.time(place % finer.periods.len()).first);
+            let period = self.periods.of(finer.periods.time(place / self.ranks).first);
             let summaries = finer.columns.iter().filter_map(|(_, all)| all.get(place));
-            self.add_summaries((place / finer.periods.len(), period), rows, summaries)?;
+            self.add_summaries((place % self.ranks, period), rows, summaries)?;
         }
         Some(())
     }
 
     /// Appends the page of one period and one roster, counting from its own first rank.
     pub fn encode_page(&self, period: usize, roster: usize, out: &mut Vec<u8>) {
-        let ranks = roster * PAGE_RANKS..self.ranks.min((roster + 1) * PAGE_RANKS);
-        let places = || ranks.clone().map(|rank| self.place(rank, period));
-        let columns =
-            self.columns.iter().map(|(ty, all)| (*ty, places().map_while(|at| all.get(at))));
-        page::encode(&Vec::from_iter(places().map(|at| self.rows[at])), columns, out);
+        let place = |roster: usize| period * self.ranks + self.ranks.min(roster * PAGE_RANKS);
+        let places: Range<usize> = place(roster)..place(roster + 1);
+        let columns = self.columns.iter();
+        let columns = columns.map(|(ty, all)| (*ty, all.get(places.clone()).unwrap_or_default()));
+        page::encode(&self.rows[places.clone()], columns, out);
     }
 }

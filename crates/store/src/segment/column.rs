@@ -12,14 +12,14 @@
 
 use std::ops::Range;
 
-use trefoil_kernels::rice::{Packer, Shelf, Unpacker};
-use trefoil_kernels::scale::{has_odd, is_odd, ladder, to_cells, to_integers};
+use trefoil_kernels::rice::{Packer, Unpacker};
+use trefoil_kernels::scale::{ladder, to_cells, to_integers};
 use trefoil_kernels::varint::{Cursor, put_compressed, put_section, put_unsigned};
 use trefoil_model::ColumnType;
 
 use super::keys::Run;
-use super::runs::Scaled;
-use crate::value_column::{ValueColumn, is_float};
+use super::runs::{Scaled, Stock};
+use crate::value_column::{ValueColumn, is_float, is_odd};
 
 /// Codes one column after another, in the same memory.
 #[derive(Default)]
@@ -32,16 +32,18 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    /// Appends a column of `runs`. Those that `scaled` gives are on the `shelf`, and `cells` are the rows of the others.
+    /// Appends a column of `runs`. Those that `scaled` gives are in `stock`, and `cells` are the rows of the others.
     pub(super) fn encode(
         &mut self,
         runs: &[Run],
-        (scaled, shelf): (impl Fn(usize) -> Option<Scaled>, &Shelf),
+        (scaled, stock): (impl Fn(usize) -> Option<Scaled>, &Stock),
         cells: &ValueColumn,
         out: &mut Vec<u8>,
     ) {
+        let has_odd_floats =
+            cells.bits.iter().fold(false, |any, &bits| any | is_odd(cells.ty, bits));
         let is_ordinary = |row: usize| !(cells.is_null(row) || is_odd(cells.ty, cells.bits[row]));
-        let has_oddities = has_odd(cells.ty, &cells.bits) || cells.has_nulls();
+        let has_oddities = has_odd_floats || cells.has_nulls();
         let loose = (0..runs.len()).filter(|&at| scaled(at).is_none());
         let (places, rows) =
             (loose.flat_map(|at| runs[at].rows()), runs[runs.len() - 1].rows().end);
@@ -82,7 +84,7 @@ impl Encoder {
         let mut start = 0;
         for (at, len) in runs.iter().map(|run| run.len as usize).enumerate() {
             match scaled(at) {
-                Some(scaled) => shelf.put(scaled.integers, len, packer),
+                Some(scaled) => stock.pack(scaled.integers, len, packer),
                 None => {
                     packer.push(&all[start..start + len]);
                     start += len;

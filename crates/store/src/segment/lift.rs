@@ -11,13 +11,13 @@ use trefoil_model::{ColumnType, Result};
 
 use super::keys::{Keys, Place};
 use super::read::Wanted;
-use super::runs::{Clock, Runs, Scaled};
+use super::runs::{Clock, Integers, Runs, Scaled};
 use super::{Reader, Segment, malformed};
 use crate::predicate::Predicate;
 use crate::replacements::{Absorber, WithReplacements};
 use crate::rowset::RowSet;
 
-/// With fewer rows for each time vector, they take less memory and time as rows.
+/// Shorter runs take less memory and time as rows.
 const MIN_MEAN_ROWS: usize = 2;
 const STORED: Wanted = Wanted { replaced: true, visibilities: true };
 
@@ -44,10 +44,7 @@ impl WithReplacements<Segment> {
         while reader.next_keys(index, predicate, STORED)? {
             lifter.is_lifted.clear();
             let keys = reader.keys();
-            if may_lift
-                && !keys.runs.is_empty()
-                && keys.rows() >= MIN_MEAN_ROWS * keys.vectors.len()
-            {
+            if may_lift && !keys.runs.is_empty() && keys.rows() >= MIN_MEAN_ROWS * keys.runs.len() {
                 lifter.choose(keys, |series| {
                     predicate.wants(series) && !replacements.has(series) && !is_deleted(series)
                 });
@@ -88,7 +85,7 @@ impl Lifter {
     /// Adds the chosen runs, or chooses none after all.
     fn lift(&mut self, segment: &Segment, reader: &mut Reader, out: &mut Runs) -> Result<()> {
         let (index, path) = (&*segment.index, &segment.file.path);
-        let (first, blank) = (out.columns.len(), Scaled::default());
+        let (first, blank) = (out.columns.len(), Scaled { scale: 0, integers: Integers::Plain(0) });
         let count = self.is_lifted.iter().filter(|&&is_lifted| is_lifted).count();
         out.columns.resize(first + count * index.values, blank);
         for value in (0..index.values).filter(|_| count > 0) {
@@ -137,7 +134,7 @@ impl Lifter {
                 pack.skip(run.len as usize);
                 continue;
             }
-            let integers = out.shelf.take(&mut pack, run.len as usize)?;
+            let integers = Integers::Coded(out.stock.shelf.take(&mut pack, run.len as usize)?);
             let scale = u8::try_from(scale).ok().filter(|&scale| usize::from(scale) < scales)?;
             out.columns[place] = Scaled { scale, integers };
             place += out.rows.values.len();

@@ -19,7 +19,6 @@ pub(crate) mod ahead;
 mod beat;
 mod blocks;
 mod bounds;
-mod braid;
 mod cached;
 pub(crate) mod census;
 mod clocks;

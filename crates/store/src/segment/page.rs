@@ -67,7 +67,7 @@ pub fn decode_roster(
 /// column of text has none.
 pub fn encode<'a>(
     rows: &[u32],
-    columns: impl Iterator<Item = (ColumnType, impl Iterator<Item = &'a Summary>)>,
+    columns: impl Iterator<Item = (ColumnType, &'a [Summary])>,
     out: &mut Vec<u8>,
 ) {
     if rows.iter().all(|&rows| rows == 0) {
@@ -76,7 +76,7 @@ pub fn encode<'a>(
     put_numbers(out, rows);
     let (mut section, mut records, mut lengths) = (Vec::new(), Vec::new(), Vec::new());
     for (ty, summaries) in columns {
-        for (summary, &rows) in summaries.zip(rows) {
+        for (summary, &rows) in summaries.iter().zip(rows) {
             let start = records.len();
             summary.encode(ty, rows, &mut records);
             lengths.push((records.len() - start) as u32);

@@ -1,13 +1,12 @@
 //! Deciding the runs of a segment, and putting them in a layout's order: (group, time at the grain, rank, time).
 //!
-//! Each series in turn is [braided](super::braid), [joined](super::strand) or [sorted](super::sort), cut where the grain's periods end, and
+//! Each series in turn is [joined](super::strand) or [sorted](super::sort), cut where the grain's periods end, and
 //! given [time vectors](super::sharing). Only the runs, of which there are far fewer than rows, are sorted by comparing.
 
 use std::ops::Range;
 
 use trefoil_model::{Result, TimeRange};
 
-use super::braid::Braids;
 use super::runs::{Clock, Runs, Scaled, within};
 use super::sharing::{Fit, Sharing};
 use super::sort::{Order, Sorter};
@@ -44,7 +43,6 @@ pub struct Plan {
     order: Vec<(i64, u32)>,
     columns: Vec<Scaled>,
     strand: Strand,
-    braids: Braids,
     /// The positions of the pieces by rank, and where each rank's end.
     pieces: Vec<u32>,
     ends: Vec<u32>,
@@ -85,30 +83,23 @@ impl Plan {
         self.of_ranks.clear();
         self.of_ranks.resize(some.len(), 0..0);
 
-        self.braids.begin(all);
-
-        // Series that keep to their clocks go first, so that no vector takes the stamp of a corrected row.
-        let (mut others, mut stamps) = (Vec::new(), Vec::new());
+        let (mut cuts, mut stamps) = (Vec::new(), Vec::new());
         for at in self.visiting_order(all, (some.clone(), time), order) {
             let (at, rank, first_run) = (at as usize, some.start + at, self.runs.len() as u32);
-            if !self.sorter.has_rows(at) && self.take_by_clocks(all, (at, rank), (time, order))? {
-                self.of_ranks[at] = first_run..self.runs.len() as u32;
-            } else {
-                others.push(at);
-            }
-        }
-        for at in others {
-            let (rank, first_run) = (some.start + at as u32, self.runs.len() as u32);
             let [mut live, replaced] = self.sorter.sort(&all.rows, at, order.horizon);
             let own = self.pieces_of(at);
-            if !(own.is_empty()
-                || live.is_empty() && self.take_by_clocks(all, (at, rank), (time, order))?)
-            {
+            if !(own.is_empty() || live.is_empty() && self.keep_pieces(all, rank, own.clone())) {
+                let pieces = &self.pieces[own];
                 let stamp_of =
                     |row: u32| of_visibilities[all.rows.visibility[row as usize] as usize];
-                let loose = (&self.sorter.rows[std::mem::take(&mut live)], stamp_of);
-                self.strand.join((all, &self.pieces[own]), loose, (time, order), &mut self.sharing);
-                self.take_strand(all, rank)?;
+                self.strand.join(
+                    all,
+                    pieces,
+                    &self.sorter.rows[std::mem::take(&mut live)],
+                    stamp_of,
+                );
+                self.cut_strand(rank, (time, order), all.rows.values.len(), &mut cuts);
+                self.strand.code(all, &cuts, &mut self.columns)?;
             }
             for (mut pile, is_replaced) in [(live, false), (replaced, true)] {
                 while !pile.is_empty() {
@@ -159,34 +150,13 @@ impl Plan {
         order: &Order,
     ) -> Vec<u32> {
         let periods = time.last.abs_diff(time.first) / order.grain as u64 + 1;
-        let ranks = 0..some.len() as u32;
-        if all.pieces.len() as u64 / periods <= some.len() as u64 * 3 / 2 {
-            return ranks.collect();
+        let mut ranks = Vec::from_iter(0..some.len() as u32);
+        if all.pieces.len() as u64 / periods > some.len() as u64 / 2 {
+            ranks.sort_by_cached_key(|&at| {
+                self.pieces[self.pieces_of(at as usize)].first().copied()
+            });
         }
-        let first = |at: u32| self.pieces[self.pieces_of(at as usize)].first().copied();
-        let of_pieces = all.pieces.iter().map(|it| order.ranks.of[it.series as usize] - some.start);
-        let firsts = of_pieces.zip(0..).filter(|&(at, piece)| first(at) == Some(piece));
-        firsts.map(|(at, _)| at).chain(ranks.filter(|&at| first(at).is_none())).collect()
-    }
-
-    /// Makes runs of the pieces of the rank at this position without copying their times, and says whether it could.
-    #[inline]
-    fn take_by_clocks(
-        &mut self,
-        all: &mut Runs,
-        (at, rank): (usize, u32),
-        wanted: (TimeRange, &Order),
-    ) -> Result<bool> {
-        let own = self.pieces_of(at);
-        if self.keep_pieces(all, rank, own.clone()) {
-            return Ok(true);
-        }
-        let is_braided =
-            self.braids.join((all, &self.pieces[own]), wanted, &mut self.sharing, &mut self.strand);
-        if is_braided {
-            self.take_strand(all, rank)?;
-        }
-        Ok(is_braided)
+        ranks
     }
 
     /// Where those of the rank at this position are in [`Self::pieces`].
@@ -239,17 +209,25 @@ impl Plan {
         }
     }
 
-    /// Adds a run for each of the strand's cuts.
-    fn take_strand(&mut self, all: &mut Runs, rank: u32) -> Result<()> {
-        let (first, values) = (self.columns.len(), all.rows.values.len());
-        self.runs.extend(self.strand.cuts.iter().enumerate().map(|(at, cut)| Planned {
-            rank,
-            len: cut.rows.len() as u32,
-            time: cut.time,
-            fit: cut.fit.clone(),
-            source: Source::Scaled((first + at * values) as u32),
-        }));
-        self.strand.code(all, &mut self.columns)
+    /// Adds the runs of the strand's rows in `time`, and says where they are in it.
+    fn cut_strand(
+        &mut self,
+        rank: u32,
+        (time, order): (TimeRange, &Order),
+        values: usize,
+        cuts: &mut Vec<Range<usize>>,
+    ) {
+        let Strand { times, stamps, .. } = &self.strand;
+        let mut rest = within(times, time);
+        cuts.clear();
+        while !rest.is_empty() {
+            let cut = rest.start..rest.start + order.run_length(&times[rest.clone()], false);
+            let fit = self.sharing.find(&times[cut.clone()], &stamps[cut.clone()]);
+            let source = Source::Scaled((self.columns.len() + cuts.len() * values) as u32);
+            self.runs.push(Planned::new(rank, &times[cut.clone()], fit, source));
+            rest.start = cut.end;
+            cuts.push(cut);
+        }
     }
 
     /// Sorts the pieces by rank, keeping their order.

@@ -1,7 +1,7 @@
 //! What the [writer](super::Writer) takes: runs of scaled integers, and any other rows beside them.
 //!
 //! A *piece* is some live rows of one series whose values are all plain numbers. It has no time or stamp for each
-//! row: it names a *clock*, which many pieces share, and lists its gaps. Its values are coded, as they are
+//! row: it names a *clock*, which many pieces share, and lists its gaps. Its values may still be coded, as they were
 //! in a file. So a piece takes a byte or two a row, where a *loose* row takes 24.
 //!
 //! Pieces come in any order. Those of one series may overlap in time, with one another and with its loose rows.
@@ -9,9 +9,9 @@
 use std::ops::Range;
 
 use trefoil_kernels::bitset::BitSet;
-use trefoil_kernels::rice::{Shelf, Shelved};
+use trefoil_kernels::rice::{Packer, Shelf, Shelved};
 use trefoil_kernels::scale::{ladder, to_cells};
-use trefoil_model::{Error, ErrorKind, Result, Stamp, TimeRange};
+use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use super::keys::{Gap, Keys, Run, for_each_kept};
 use crate::rowset::{RowSet, Visibility};
@@ -30,11 +30,25 @@ pub(super) struct Piece {
 }
 
 /// One column of a piece.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Scaled {
     /// A position on the type's [ladder].
     pub scale: u8,
-    pub integers: Shelved,
+    pub integers: Integers,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Integers {
+    Coded(Shelved),
+    /// From this position of [`Stock::plain`] on.
+    Plain(u32),
+}
+
+/// The integers of pieces, and of the runs that are made from them.
+#[derive(Default)]
+pub(super) struct Stock {
+    pub shelf: Shelf,
+    plain: Vec<i64>,
 }
 
 pub struct Runs {
@@ -43,7 +57,7 @@ pub struct Runs {
     pub(super) pieces: Vec<Piece>,
     /// The columns of the first piece, then of the next, and so on.
     pub(super) columns: Vec<Scaled>,
-    pub(super) shelf: Shelf,
+    pub(super) stock: Stock,
     gaps: Vec<Gap>,
     /// Rows of pieces whose stamps are not their clocks', each with its own.
     restamped: Vec<(u32, i64)>,
@@ -55,15 +69,16 @@ pub struct Runs {
 
 impl Runs {
     pub fn new(rows: RowSet) -> Self {
-        let (pieces, columns, shelf, gaps, restamped, clocks, times, stamps) = Default::default();
-        Self { rows, pieces, columns, shelf, gaps, restamped, clocks, times, stamps }
+        let (pieces, columns, stock, gaps, restamped, clocks, times, stamps) = Default::default();
+        Self { rows, pieces, columns, stock, gaps, restamped, clocks, times, stamps }
     }
 
     pub fn clear(&mut self) {
         self.rows.clear();
         self.pieces.clear();
         self.columns.clear();
-        self.shelf.clear();
+        self.stock.shelf.clear();
+        self.stock.plain.clear();
         self.gaps.clear();
         self.restamped.clear();
         self.clocks.clear();
@@ -76,7 +91,8 @@ impl Runs {
         let keys = size_of_val(&*self.pieces)
             + size_of_val(&*self.gaps)
             + 16 * (self.times.len() + self.restamped.len());
-        self.rows.bytes() + keys + size_of_val(&*self.columns) + self.shelf.bytes()
+        let integers = self.stock.shelf.bytes() + size_of_val(&*self.stock.plain);
+        self.rows.bytes() + keys + size_of_val(&*self.columns) + integers
     }
 
     pub fn add_clock(&mut self, times: &[i64], stamps: &[i64]) -> Clock {
@@ -91,7 +107,7 @@ impl Runs {
     #[inline]
     pub(super) fn clock(&self, Clock(at): Clock) -> [&[i64]; 2] {
         let Range { start, end } = self.clocks[at as usize];
-        [&self.times[start as usize..end as usize], &self.stamps[start as usize..end as usize]]
+        [&self.times, &self.stamps].map(|all| &all[start as usize..end as usize])
     }
 
     pub(super) fn clocks(&self) -> usize {
@@ -128,7 +144,9 @@ impl Runs {
         self.pieces.push(Piece { series, len, clock, gaps, restamped: 0..0 });
         for (scale, integers) in columns {
             assert_eq!(integers.len(), len as usize, "each row has an integer");
-            self.columns.push(Scaled { scale, integers: self.shelf.code(integers) });
+            let at = self.stock.plain.len() as u32;
+            self.stock.plain.extend_from_slice(integers);
+            self.columns.push(Scaled { scale, integers: Integers::Plain(at) });
         }
         assert_eq!(self.columns.len(), self.pieces.len() * self.rows.values.len());
     }
@@ -211,7 +229,7 @@ impl Runs {
             }
             integers.resize(times.len(), 0);
             for (cells, column) in rows.values.iter_mut().zip(columns) {
-                self.shelf.read(column.integers, &mut integers).ok_or_else(undecodable)?;
+                self.stock.read(column.integers, &mut integers)?;
                 let scale = ladder(cells.ty)[usize::from(column.scale)];
                 to_cells(scale, &integers[wanted.clone()], &mut cells.bits);
             }
@@ -221,16 +239,30 @@ impl Runs {
         }
         Ok(true)
     }
-
-    /// Fills `out`, which is as long as they are.
-    #[inline]
-    pub(super) fn read(&self, integers: Shelved, out: &mut [i64]) -> Result<()> {
-        self.shelf.read(integers, out).ok_or_else(undecodable)
-    }
 }
 
-fn undecodable() -> Error {
-    ErrorKind::Corrupt.error("a run passes its checksum but does not decode")
+impl Stock {
+    /// Fills `out`, which is as long as they are.
+    #[inline]
+    pub fn read(&self, integers: Integers, out: &mut [i64]) -> Result<()> {
+        match integers {
+            Integers::Coded(at) => self.shelf.read(at, out).ok_or_else(|| {
+                ErrorKind::Corrupt.error("a run passes its checksum but does not decode")
+            }),
+            Integers::Plain(at) => {
+                out.copy_from_slice(&self.plain[at as usize..][..out.len()]);
+                Ok(())
+            }
+        }
+    }
+
+    #[inline]
+    pub fn pack(&self, integers: Integers, len: usize, packer: &mut Packer) {
+        match integers {
+            Integers::Coded(at) => self.shelf.put(at, len, packer),
+            Integers::Plain(at) => packer.push(&self.plain[at as usize..][..len]),
+        }
+    }
 }
 
 /// The positions of those of some rising times that lie in a range.

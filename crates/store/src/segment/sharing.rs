@@ -101,7 +101,9 @@ impl Sharing {
     /// The fit of a run of so many rows that has these gaps in some times, given theirs, if those are just a vector's.
     #[inline]
     pub fn with_gaps(&mut self, whole: &Fit, gaps: &[Gap], rows: usize) -> Option<Fit> {
-        (self.is_current(whole)
+        let is_current =
+            self.vectors[whole.vector as usize].times.len() == whole.vector_len as usize;
+        (is_current
             && whole.gaps.is_empty()
             && whole.restamped.is_empty()
             && are_few(gaps.len(), rows))
@@ -112,16 +114,10 @@ impl Sharing {
         })
     }
 
-    /// Whether its vector is as it was when the fit was found.
-    #[inline]
-    pub fn is_current(&self, fit: &Fit) -> bool {
-        self.vectors[fit.vector as usize].times.len() == fit.vector_len as usize
-    }
-
     /// Brings a fit up to date, if its vector has grown since it was found.
     #[inline]
     pub fn refresh(&mut self, fit: &mut Fit) {
-        if !self.is_current(fit) {
+        if self.vectors[fit.vector as usize].times.len() != fit.vector_len as usize {
             let TimeVector { times, stamps } = self.run_of(fit);
             *fit = self.refit(fit.vector, &times, &stamps);
         }

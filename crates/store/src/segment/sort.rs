@@ -54,19 +54,6 @@ impl Order<'_> {
         let is_whole = times[times.len() - 1] <= last;
         if is_whole { times.len() } else { times.partition_point(|&it| it <= last) }
     }
-
-    /// The runs that some of a series' live times make.
-    pub fn cuts(
-        &self,
-        times: &[i64],
-        mut rest: Range<usize>,
-    ) -> impl Iterator<Item = Range<usize>> {
-        std::iter::from_fn(move || {
-            let start = Some(rest.start).filter(|_| !rest.is_empty())?;
-            rest.start += self.run_length(&times[rest.clone()], false);
-            Some(start..rest.start)
-        })
-    }
 }
 
 /// Sorts one set of rows after another, in the same memory.
@@ -88,12 +75,6 @@ impl Sorter {
         self.times.clear();
         self.times.extend(self.rows.iter().map(|&row| rows.times[row as usize]));
         self.expired.clear();
-    }
-
-    /// Whether the rank at this position has any rows.
-    #[inline]
-    pub fn has_rows(&self, at: usize) -> bool {
-        self.places[2 * at + 1] > if at == 0 { 0 } else { self.places[2 * at - 1] }
     }
 
     /// Sorts the live rows and the replaced ones of the rank at this position, and says where they are.

@@ -3,203 +3,180 @@
 //! Only one series is ever decoded at a time, so all of this stays in the processor's nearest cache. A run that is
 //! just one piece is not decoded at all.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use trefoil_kernels::scale::{ladder, to_cells, to_integers};
-use trefoil_model::{Result, TimeRange};
+use trefoil_model::Result;
 
-use super::runs::{Runs, Scaled, within};
-use super::sharing::{Fit, Sharing};
-use super::sort::Order;
+use super::runs::{Integers, Runs, Scaled};
 
-/// One series after another, in the same memory. Its *parts* are its pieces and then its loose rows, end to end.
+/// One series after another, in the same memory.
 #[derive(Default)]
 pub struct Strand {
-    /// Its rows in order of time, and the runs that they make.
-    pub laps: Vec<Lap>,
-    pub cuts: Vec<Cut>,
-    pieces: Vec<Member>,
+    /// Those of its rows, in order of time.
+    pub times: Vec<i64>,
+    pub stamps: Vec<i64>,
+    /// Its pieces, each with where its rows begin before any are moved. The loose rows come after them all.
+    pieces: Vec<(u32, usize)>,
     loose: Vec<u32>,
+    moves: Moves,
     /// For each run, the piece that is just that, if there is one.
-    wholes: Vec<Option<usize>>,
-    times: Vec<i64>,
-    stamps: Vec<i64>,
-    integers: [Vec<i64>; 2],
-    cells: [Vec<u64>; 2],
+    wholes: Vec<Option<u32>>,
+    integers: Vec<i64>,
+    cells: Vec<u64>,
 }
 
-struct Member {
-    piece: usize,
-    rows: Range<usize>,
-    is_whole: bool,
-}
-
-/// Rows of one part, between which no other has any.
-pub struct Lap {
-    pub part: usize,
-    pub rows: Range<usize>,
-}
-
-/// A run.
-pub struct Cut {
-    /// Positions in the laps, end to end.
-    pub rows: Range<usize>,
-    pub time: TimeRange,
-    pub fit: Fit,
+/// What brings rows into order where one part overlaps those before it, as a late write does.
+#[derive(Default)]
+struct Moves {
+    /// Stretches of rows, and for each of their rows in turn, where it comes from.
+    windows: Vec<Range<usize>>,
+    sources: Vec<u32>,
+    scratch: Vec<i64>,
 }
 
 impl Strand {
-    /// Begins on some pieces, and on some loose rows that are in order. Says which rows each piece is.
-    #[inline]
-    pub fn begin(
+    /// Begins on some pieces, and on some loose rows that are in order. `stamp_of` gives a loose row's stamp.
+    pub fn join(
         &mut self,
         runs: &Runs,
         pieces: &[u32],
         loose: &[u32],
-    ) -> impl Iterator<Item = Range<usize>> {
-        self.laps.clear();
-        self.cuts.clear();
-        self.pieces.clear();
-        let mut end = 0;
-        self.pieces.extend(pieces.iter().map(|&piece| {
-            let (piece, start) = (piece as usize, end);
-            end += runs.pieces[piece].len as usize;
-            Member { piece, rows: start..end, is_whole: false }
-        }));
-        loose.clone_into(&mut self.loose);
-        self.pieces.iter().map(|member| member.rows.clone())
-    }
-
-    /// Begins, and finds the laps and the cuts in `time` from the time of each row.
-    pub fn join(
-        &mut self,
-        (runs, pieces): (&Runs, &[u32]),
-        (loose, stamp_of): (&[u32], impl Fn(u32) -> i64),
-        (time, order): (TimeRange, &Order),
-        sharing: &mut Sharing,
+        stamp_of: impl Fn(u32) -> i64,
     ) {
-        _ = self.begin(runs, pieces, loose);
-        let Self { times, stamps, laps, integers: [scratch, _], .. } = self;
+        let Self { times, stamps, moves, .. } = self;
         times.clear();
         stamps.clear();
-        pieces.iter().for_each(|&piece| runs.keys_of(&runs.pieces[piece as usize], times, stamps));
+        moves.windows.clear();
+        moves.sources.clear();
+        self.pieces.clear();
+        for &piece in pieces {
+            let start = times.len();
+            self.pieces.push((piece, start));
+            runs.keys_of(&runs.pieces[piece as usize], times, stamps);
+            moves.merge(times, start);
+        }
+        let start = times.len();
         times.extend(loose.iter().map(|&row| runs.rows.times[row as usize]));
         stamps.extend(loose.iter().map(|&row| stamp_of(row)));
-        interleave(times, self.pieces.iter().map(|it| it.rows.len()).chain([loose.len()]), laps);
-        arrange(laps, times, scratch);
-        arrange(laps, stamps, scratch);
-        self.cuts.extend(order.cuts(times, within(times, time)).map(|rows| Cut {
-            time: TimeRange { first: times[rows.start], last: times[rows.end - 1] },
-            fit: sharing.find(&times[rows.clone()], &stamps[rows.clone()]),
-            rows,
-        }));
+        moves.merge(times, start);
+        moves.apply(stamps, |it| it, |it| it);
+        self.loose.clear();
+        self.loose.extend_from_slice(loose);
     }
 
-    /// Appends the columns of each of its cuts.
-    pub fn code(&mut self, runs: &mut Runs, out: &mut Vec<Scaled>) -> Result<()> {
-        let (width, first) = (runs.rows.values.len(), out.len());
-        self.find_wholes();
-        out.resize(first + self.cuts.len() * width, Scaled::default());
+    /// Appends the columns of the run at each of `cuts`, which are ascending positions in [`Self::times`].
+    pub fn code(
+        &mut self,
+        runs: &mut Runs,
+        cuts: &[Range<usize>],
+        out: &mut Vec<Scaled>,
+    ) -> Result<()> {
+        let width = runs.rows.values.len();
+        self.find_wholes(runs, cuts);
+        let first = out.len();
+        out.resize(first + cuts.len() * width, Scaled { scale: 0, integers: Integers::Plain(0) });
         for column in 0..width {
             let ty = runs.rows.values[column].ty;
-            let common =
-                if self.wholes.contains(&None) { self.decode(runs, column)? } else { None };
-            let ([integers, _], [cells, _]) = (&mut self.integers, &self.cells);
-            for (at, (cut, whole)) in self.cuts.iter().zip(&self.wholes).enumerate() {
-                out[first + at * width + column] = match (whole, common) {
-                    (Some(piece), _) => runs.columns[piece * width + column],
-                    (None, Some(scale)) => {
-                        Scaled { scale, integers: runs.shelf.code(&integers[cut.rows.clone()]) }
+            let must_decode = self.wholes.contains(&None);
+            let common = if must_decode { self.decode(runs, column)? } else { None };
+            for (at, (cut, whole)) in cuts.iter().zip(&self.wholes).enumerate() {
+                let (scale, integers) = match (whole, common) {
+                    (Some(piece), _) => {
+                        out[first + at * width + column] =
+                            runs.columns[*piece as usize * width + column];
+                        continue;
                     }
+                    (None, Some(scale)) => (scale, &self.integers[cut.clone()]),
                     (None, None) => {
-                        let scale = to_integers(ty, &cells[cut.rows.clone()], integers) as u8;
-                        Scaled { scale, integers: runs.shelf.code(integers) }
+                        let scale = to_integers(ty, &self.cells[cut.clone()], &mut self.integers);
+                        (scale as u8, &self.integers[..])
                     }
                 };
+                let integers = Integers::Coded(runs.stock.shelf.code(integers));
+                out[first + at * width + column] = Scaled { scale, integers };
             }
         }
         Ok(())
     }
 
-    #[inline]
-    fn find_wholes(&mut self) {
-        let (mut lap, mut start) = (0, 0);
+    fn find_wholes(&mut self, runs: &Runs, cuts: &[Range<usize>]) {
+        let mut pieces = self.pieces.iter().peekable();
         self.wholes.clear();
-        for cut in &self.cuts {
-            while start + self.laps[lap].rows.len() <= cut.rows.start {
-                (lap, start) = (lap + 1, start + self.laps[lap].rows.len());
-            }
-            let Lap { part, rows } = &self.laps[lap];
-            let is_cut =
-                |it: &&mut Member| it.rows == *rows && cut.rows == (start..start + rows.len());
-            self.wholes.push(self.pieces.get_mut(*part).filter(is_cut).map(|member| {
-                member.is_whole = true;
-                member.piece
-            }));
+        for cut in cuts {
+            while pieces.next_if(|it| it.1 < cut.start).is_some() {}
+            let is_cut = |&&&(piece, start): &&&(u32, usize)| {
+                (start..start + runs.pieces[piece as usize].len as usize) == *cut
+                    && self
+                        .moves
+                        .windows
+                        .iter()
+                        .all(|it| it.end <= cut.start || cut.end <= it.start)
+            };
+            self.wholes.push(pieces.peek().filter(is_cut).map(|it| it.0));
         }
     }
 
     /// Fills in the integers of a column and gives their scale, if they all have one. Otherwise it fills in the cells.
-    /// Whole pieces' rows have anything.
     fn decode(&mut self, runs: &Runs, column: usize) -> Result<Option<u8>> {
         let (width, loose) = (runs.rows.values.len(), &runs.rows.values[column]);
-        let of = |member: &Member| runs.columns[member.piece * width + column];
-        let ([integers, spare_integers], [cells, spare_cells]) =
-            (&mut self.integers, &mut self.cells);
-        integers.resize(self.pieces.last().map_or(0, |last| last.rows.end), 0);
-        let mut scales = 0u64;
-        for member in self.pieces.iter().filter(|it| !it.is_whole) {
-            runs.read(of(member).integers, &mut integers[member.rows.clone()])?;
-            scales |= 1 << of(member).scale;
+        let of = |piece: u32| runs.columns[piece as usize * width + column];
+        let rows = |&(piece, start): &(u32, usize)| {
+            start..start + runs.pieces[piece as usize].len as usize
+        };
+        self.integers.resize(self.times.len(), 0);
+        for piece in &self.pieces {
+            runs.stock.read(of(piece.0).integers, &mut self.integers[rows(piece)])?;
         }
-        if self.loose.is_empty() && scales.is_power_of_two() {
-            arrange(&self.laps, integers, spare_integers);
-            return Ok(Some(scales.ilog2() as u8));
+        let scale = of(self.pieces[0].0).scale;
+        if self.loose.is_empty() && self.pieces.iter().all(|it| of(it.0).scale == scale) {
+            self.moves.apply(&mut self.integers, |it| it, |it| it);
+            return Ok(Some(scale));
         }
-        cells.clear();
-        for member in &self.pieces {
-            to_cells(
-                ladder(loose.ty)[usize::from(of(member).scale)],
-                &integers[member.rows.clone()],
-                cells,
-            );
+        self.cells.clear();
+        for piece in &self.pieces {
+            let scale = ladder(loose.ty)[usize::from(of(piece.0).scale)];
+            to_cells(scale, &self.integers[rows(piece)], &mut self.cells);
         }
-        cells.extend(self.loose.iter().map(|&row| loose.bits[row as usize]));
-        arrange(&self.laps, cells, spare_cells);
+        self.cells.extend(self.loose.iter().map(|&row| loose.bits[row as usize]));
+        self.moves.apply(&mut self.cells, |it| it as i64, |it| it as u64);
         Ok(None)
     }
 }
 
-/// Replaces `laps` by those that sort the times of parts of these lengths, each of which is sorted.
-pub fn interleave(times: &[i64], lens: impl Iterator<Item = usize>, laps: &mut Vec<Lap>) {
-    let parts = lens.scan(0, |end, len| Some(std::mem::replace(end, *end + len)..*end));
-    laps.clear();
-    laps.extend(
-        parts.enumerate().map(|(part, rows)| Lap { part, rows }).filter(|lap| !lap.rows.is_empty()),
-    );
-    if laps.is_sorted_by(|a, b| times[a.rows.end - 1] <= times[b.rows.start]) {
-        return;
+impl Moves {
+    /// Sorts times that rise before `start`, and again from there, and notes what that has moved.
+    #[inline]
+    fn merge(&mut self, times: &mut [i64], start: usize) {
+        let (earlier, later) = times.split_at(start);
+        let Some((&last, &first)) = earlier.last().zip(later.first()).filter(|(a, b)| a > b) else {
+            return;
+        };
+        let from = earlier.partition_point(|&time| time <= first);
+        let end = start + later.partition_point(|&time| time < last);
+        let (mut a, mut b) = (from, start);
+        self.scratch.clear();
+        for _ in from..end {
+            let next = if b == end || a < start && times[a] <= times[b] { &mut a } else { &mut b };
+            self.sources.push(*next as u32);
+            self.scratch.push(times[*next]);
+            *next += 1;
+        }
+        times[from..end].copy_from_slice(&self.scratch);
+        self.windows.push(from..end);
     }
-    let rest = |part, start: usize, end| Reverse((times[start], part, start, end));
-    let mut rests = BinaryHeap::from_iter(
-        laps.drain(..).map(|lap| rest(lap.part, lap.rows.start, lap.rows.end)),
-    );
-    while let Some(Reverse((_, part, start, end))) = rests.pop() {
-        let next = rests.peek().map_or(i64::MAX, |Reverse(other)| other.0);
-        let stop = start + times[start..end].iter().take_while(|&&time| time <= next).count();
-        laps.push(Lap { part, rows: start..stop });
-        rests.extend((stop < end).then(|| rest(part, stop, end)));
-    }
-}
 
-/// Makes `items` begin with those of each lap in turn.
-#[inline]
-fn arrange<T: Copy>(laps: &[Lap], items: &mut Vec<T>, spare: &mut Vec<T>) {
-    if laps.iter().try_fold(0, |at, lap| (lap.rows.start == at).then_some(lap.rows.end)).is_none() {
-        spare.clear();
-        laps.iter().for_each(|lap| spare.extend_from_slice(&items[lap.rows.clone()]));
-        std::mem::swap(items, spare);
+    /// Moves other items as the times were moved.
+    fn apply<T: Copy>(&mut self, items: &mut [T], to: impl Fn(T) -> i64, back: impl Fn(i64) -> T) {
+        let mut sources = self.sources.iter();
+        for window in &self.windows {
+            self.scratch.clear();
+            self.scratch
+                .extend(sources.by_ref().take(window.len()).map(|&at| to(items[at as usize])));
+            items[window.clone()]
+                .iter_mut()
+                .zip(&self.scratch)
+                .for_each(|(item, &it)| *item = back(it));
+        }
     }
 }

@@ -72,16 +72,8 @@ impl Summary {
         Self { count: len as u32, least, greatest, sum, integer_sum: 0 }
     }
 
-    /// Takes in some doubles.
-    #[inline(always)]
-    pub fn add_doubles(&mut self, &Stretch { len, sums, least, greatest, .. }: &Stretch) {
-        self.count += len as u32;
-        (self.least, self.greatest) = (self.least.min(least), self.greatest.max(greatest));
-        self.sum.add_pair(sums[0], sums[1]);
-    }
-
     /// Takes in the values of another.
-    #[inline(always)]
+    #[inline]
     pub fn merge(&mut self, other: &Self) {
         self.count += other.count;
         self.least = self.least.min(other.least);

@@ -194,7 +194,7 @@ impl<'a> Writer<'a> {
         for cells in &self.values {
             let part = &mut parts[part_with(cells.value, index.values)];
             let scaled = |at: usize| plan.scaled(runs[at], cells.value);
-            self.encoder.encode(&keys.runs, (scaled, &all.shelf), cells, part);
+            self.encoder.encode(&keys.runs, (scaled, &all.stock), cells, part);
         }
         let is_single = parts.len() == 1;
         self.group.push(parts);

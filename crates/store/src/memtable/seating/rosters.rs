@@ -36,7 +36,7 @@ pub fn rosters(mut series: Vec<Arrival>, all: &Series, most: usize) -> Vec<(Rost
     let [early, late] = [quarter, timed - 1 - quarter].map(|at| *times.select_nth_unstable(at).1);
     let reach = late.abs_diff(early).saturating_mul(3).max(LEAST_REACH);
 
-    series.sort_by_key(|&(id, _)| id);
+    series.sort_unstable_by_key(|&(id, _)| id);
     let (mut stems, mut codes) = (Numbering::default(), Numbering::default());
     let (mut stem_times, mut in_step) = (Vec::new(), 0);
     let place = |&(id, time): &Arrival| {
