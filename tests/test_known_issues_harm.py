@@ -20,7 +20,7 @@ class OverBudget(Exception):
 def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
     """A leader that also received the write holds its parts, its call, its entry and the log's batch.
 
-    That comes to 500 to 530 MiB, so it fits one time and not the next. It must fit with room to spare.
+    That comes to 500 to 564 MiB, so it fits one time and not the next. It must fit with room to spare.
     """
     cluster = up(memory=MEMORY)
     cluster.sql(f"{NOTES} WITH (shards = 1)")
