@@ -21,7 +21,9 @@ CREATE TABLE readings_rest PARTITION OF readings DEFAULT;
 INSERT INTO readings SELECT now() + n * interval '1 hour', 'T' || n % 2, n FROM generate_series(-30, 30) n;
 CREATE TABLE alarms (raised timestamptz, code int);
 CREATE INDEX ON alarms (raised);
-INSERT INTO alarms VALUES ('2026-03-01', 1), ('2026-03-01', 1), (NULL, 2);
+INSERT INTO alarms VALUES ('2026-03-01', 1), ('2026-03-01', 1);
+CREATE TABLE old_alarms () INHERITS (alarms);
+INSERT INTO old_alarms VALUES (NULL, 2);
 CREATE VIEW recent AS SELECT * FROM alarms;
 """
 TABLES = ['"Site A".assets', "readings", "alarms"]
@@ -53,7 +55,7 @@ def test_tables_arrive_with_their_types_and_keys_and_the_rest_is_named(source, u
     target = up(1)
     said = migrate(source, target).stdout
     assert "verified 66 rows of 3 tables" in said and contents(target) == contents(source)
-    for left in ["views and foreign tables: recent", "the type jsonb of notes", "DEFAULT nextval", "unique constraints"]:
+    for left in ["views and foreign tables: recent", "the type jsonb of notes", "DEFAULT nextval", "columns: old_alarms"]:
         assert left in said
     keys = target.sql("SELECT table_name, time_column, tags FROM system.tables ORDER BY 1")
     assert keys == [("Site A.assets", None, "id"), ("alarms", None, ""), ("readings", "time", "turbine")]

@@ -214,3 +214,40 @@ def test_rights_come_back_from_a_backup_and_do_not_pass_to_a_new_user_of_the_nam
     secure.sql(f"DROP USER {name}; CREATE USER {name} PASSWORD '{maker.password}'")
     with refused("42501"):
         maker.run("postgres", count)
+
+
+def test_a_stored_view_is_not_opened_by_an_old_snapshot_or_by_a_new_table_of_its_sources_name(secure, maker):
+    name, count = maker.name, f"SELECT n FROM {maker.name}_m"
+    restrict(secure, name, "true")
+    secure.sql(f"CREATE MATERIALIZED VIEW {name}_m AS SELECT count(*) AS n FROM {name}")
+    secure.sql(f"GRANT SELECT ON {name}_m TO {name}")
+    with maker.postgres() as connection:
+        connection.execute(f"SET trefoil.snapshot = {secure.value('SELECT trefoil_snapshot()')}")
+        secure.sql(f"REFRESH MATERIALIZED VIEW {name}_m")
+        secure.sql(f"GRANT INSERT ON {name} TO {name}")
+        assert connection.execute(count).fetchall() == [(240,)]
+        secure.sql(f"REVOKE ALL ON {name}_m FROM {name}")
+        with refused("42501"):
+            connection.execute(count)
+    secure.sql(f"GRANT SELECT ON {name}_m TO {name}; DROP POLICY own ON {name}")
+    for statement in [f"DROP TABLE {name} CASCADE", FLEET.format(name), f"RESTORE TABLE {name}_m"]:
+        secure.sql(statement)
+    with refused("42501"):
+        maker.run("postgres", count)
+    secure.sql(f"ALTER TABLE {name}_m DISABLE ROW LEVEL SECURITY")
+    assert maker.run("postgres", count) == [(240,)]
+
+
+def test_insert_alone_changes_no_row_of_an_ordinary_table(secure, maker):
+    name = maker.name
+    secure.sql(f"CREATE TABLE {name} (id int PRIMARY KEY, n int); GRANT INSERT ON {name} TO {name}")
+    maker.run("postgres", f"INSERT INTO {name} VALUES (1, 1)")
+    with refused("42501"):
+        maker.run("postgres", f"INSERT INTO {name} VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET n = excluded.n")
+
+
+def test_migrate_leaves_out_no_hidden_table_in_silence(secure, maker, up):
+    restrict(secure, maker.name)
+    secure.sql(f"ALTER USER {maker.name} PASSWORD '{secure.password}'")
+    source = secure.url.replace("//trefoil:", f"//{maker.name}:")
+    assert "the source hides some" in trefoil("migrate", "--from", source, "--url", up(1).url, check=False).stderr

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId, cut_name,
-    full_name,
+    ColumnEdit, Edit, Error, ErrorKind, Result, RightsEdit, Stamp, TEMPORARY, Table, TableId,
+    cut_name, full_name,
 };
 
 use crate::{Catalog, TableEntry};
@@ -175,6 +175,7 @@ impl Catalog {
                 (entry.created, entry.restoring) = (stamp, None);
             }
             Redefinition::Drop(table) => {
+                self.lock_stored_view(stamp, *table)?;
                 if let Some(entry) = self.tables.get_mut(table) {
                     let dropped = &mut Arc::make_mut(entry).dropped;
                     *dropped = Some(dropped.map_or(stamp, |earlier| earlier.min(stamp)));
@@ -211,6 +212,27 @@ impl Catalog {
         let read = view.query().into_iter().flat_map(|it| &it.sources);
         let mut used = read.filter(|it| it.table == *name).flat_map(|it| &it.used);
         used.all(|&at| entry.table.declared_at(at).is_some()).then_some(entry)
+    }
+
+    /// Turns on a materialized view's own row security as it is dropped, if a table behind it has that. By the
+    /// time that it is restored, its names may mean other tables, with other policies.
+    fn lock_stored_view(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
+        let stored = self.tables.get(&id).filter(|it| it.table.materialized().is_some());
+        let (mut next, mut seen) = (Vec::from_iter(stored), BTreeSet::new());
+        while let Some(entry) = next.pop() {
+            if entry.table.declaration.rights.has_row_security {
+                let entry = Arc::make_mut(self.table_mut(id)?);
+                entry.table =
+                    entry.table.edited(&Edit::Rights(RightsEdit::RowSecurity(true)))?.into();
+                break;
+            }
+            // They may be dropped at the same stamp.
+            let sources = entry.table.query().into_iter().flat_map(|it| &it.sources);
+            let meant = sources
+                .flat_map(|it| [stamp, Stamp(stamp.0 - 1)].map(|at| self.table_at(&it.table, at)));
+            next.extend(meant.flatten().filter(|it| seen.insert(it.id)));
+        }
+        Ok(())
     }
 
     fn tie(&mut self, stamp: Stamp, id: TableId, sources: &[(String, TableId)]) -> Result<()> {

@@ -77,6 +77,9 @@ impl Limits {
         for entry in catalog.tables.values().filter(|it| it.table.materialized().is_some()) {
             // Renames pass a dropped view by.
             let stamp = Stamp(entry.dropped.map_or(i64::MAX, |it| it.0 - 1));
+            if self.scopes.get(&entry.id).is_some_and(|own| own.0.is_empty()) {
+                self.withheld.insert(entry.id);
+            }
             if !self.hides_rows_behind(&entry.table, catalog, stamp) {
                 continue;
             }
@@ -114,7 +117,14 @@ impl Clearance {
             return Self(Some(Limits { granted: Some([].into()), ..Limits::default() }.into()));
         };
         // Dropped tables count too, since an earlier snapshot can read them.
-        let all = || catalog.tables.values().map(|it| (it.id, &it.table.declaration.rights));
+        // A materialized view's earlier copies go by the rights of its latest.
+        let copies = catalog.tables.values().filter(|it| it.restoring.is_none());
+        let latest = BTreeMap::from_iter(copies.filter_map(|it| Some((it.copy_of?, it))));
+        let all = || {
+            let with_latest = catalog.tables.values().map(|it| (it, latest.get(&it.first_id())));
+            with_latest
+                .map(|(it, latest)| (it.id, &latest.map_or(it, |it| *it).table.declaration.rights))
+        };
         let granted = || all().filter(|it| it.1.allow(user, Privilege::Select)).map(|it| it.0);
         let scopes = all().filter_map(|(id, it)| Some((id, it.scope(user, Privilege::Select)?)));
         let mut limits = Limits {

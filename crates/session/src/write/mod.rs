@@ -370,26 +370,35 @@ impl Load {
             let message = format!("table \"{}\" was dropped meanwhile", self.name);
             return Err(ErrorKind::UndefinedTable.error(message));
         }
-        self.scope().map(drop)
+        self.scopes().map(drop)
     }
 
-    /// The rows that its user may write, unless those are all.
-    fn scope(&self) -> Result<Option<Scope>> {
-        let privilege = match self.on_conflict {
-            OnConflict::UpdateAsRead(..) => Privilege::Update,
-            OnConflict::DeleteAsRead(_) => Privilege::Delete,
-            _ => Privilege::Insert,
+    /// The scopes that each of its rows must lie in, if its user may write at all.
+    fn scopes(&self) -> Result<Vec<Scope>> {
+        let privileges: &[_] = match self.on_conflict {
+            OnConflict::UpdateAsRead(..) => &[Privilege::Update],
+            OnConflict::DeleteAsRead(_) => &[Privilege::Delete],
+            OnConflict::Update(_) if self.table.declaration.kind == TableKind::Keyed => {
+                &[Privilege::Insert, Privilege::Update]
+            }
+            _ => &[Privilege::Insert],
         };
         let catalog = &self.snapshot.catalog;
-        require_on(catalog, &self.client, &catalog.tables[&self.id].table, privilege)
+        let scope = |&it| require_on(catalog, &self.client, &catalog.tables[&self.id].table, it);
+        privileges.iter().filter_map(|it| scope(it).transpose()).collect()
     }
 
     /// Refuses the next rows if the policies keep one of them from its user.
     fn check_scope(&self, rows: &Rows) -> Result<()> {
-        let Some(scope) = self.scope()? else { return Ok(()) };
+        let scopes = self.scopes()?;
+        if scopes.is_empty() {
+            return Ok(());
+        }
         let tag =
             |column| self.table.tags.iter().position(|&it| it == column).expect("it is a tag");
-        let is_outside = |&place: &_| !scope.contains(|column| rows.keys.tag(tag(column), place));
+        let is_outside = |&place: &_| {
+            !scopes.iter().all(|it| it.contains(|column| rows.keys.tag(tag(column), place)))
+        };
         let Some((_, row)) = off_the_reactor(rows.len(), || rows.keys.rows().find(is_outside))
         else {
             return Ok(());

@@ -66,6 +66,11 @@ pub async fn run(Options { tables, from, jobs, client }: Options) -> Result<()> 
         }
         listed => (listed.context(CANNOT_LIST)?, Vec::new(), trefoil::others()),
     };
+    let is_denied = |error: anyhow::Error| error.to_string().contains("(SQLSTATE 42501)");
+    ensure!(
+        !tables.is_empty() || !source.run("SELECT * FROM system.users").await.is_err_and(is_denied),
+        "the source hides some tables or rows from this user; log in as an admin, or name the tables"
+    );
     let own = listed.iter().filter_map(|it| it["table_name"].as_str());
     let all = Vec::from_iter(own.chain(foreign.iter().map(|it| &*it.name)));
     let named = Vec::from_iter(tables.iter().map(|it| client::without_schema(it)));

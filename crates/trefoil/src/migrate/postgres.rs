@@ -22,6 +22,8 @@ const RELATIONS: &str = "SELECT c.oid, relkind, nspname::text AS schema, relname
     WHERE NOT relispartition AND nspname !~ '^(pg_|_?timescaledb_|information_schema$)'
         AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = c.oid AND deptype = 'e')";
 
+const INHERITS: &str = "oid IN (SELECT inhrelid FROM pg_inherits)";
+
 /// One of the source's tables.
 #[derive(Deserialize)]
 pub struct Table {
@@ -71,7 +73,7 @@ impl Column {
 pub async fn tables(source: &Client) -> Result<Vec<Table>> {
     let query = format!(
         "SELECT oid::bigint, schema, own_name, name FROM ({RELATIONS}) c
-        WHERE relkind IN ('r', 'p') ORDER BY name"
+        WHERE relkind IN ('r', 'p') AND NOT {INHERITS} ORDER BY name"
     );
     typed(&source.records(&query).await?)
 }
@@ -84,6 +86,10 @@ pub fn others() -> Vec<(&'static str, String)> {
     vec![
         ("users, who must be created again with their passwords and grants", users.into()),
         ("views and foreign tables", which("relkind IN ('v', 'm', 'f')")),
+        (
+            "child tables, whose rows come with their parents but without their own columns",
+            which(INHERITS),
+        ),
         ("the row policies of", which("oid IN (SELECT polrelid FROM pg_policy)")),
         (
             "the triggers of",
