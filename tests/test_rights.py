@@ -238,6 +238,16 @@ def test_a_stored_view_is_not_opened_by_an_old_snapshot_or_by_a_new_table_of_its
     assert maker.run("postgres", count) == [(240,)]
 
 
+def test_a_stored_view_is_not_opened_by_replacing_the_view_that_filled_it(secure, maker):
+    name = maker.name
+    restrict(secure, name)
+    secure.sql(f"CREATE VIEW {name}_v AS SELECT kw FROM {name}; CREATE MATERIALIZED VIEW {name}_m AS TABLE {name}_v")
+    secure.sql(f"GRANT SELECT ON {name}_m TO {name}; CREATE OR REPLACE VIEW {name}_v AS SELECT 1::float8 AS kw")
+    with refused("42501"):
+        maker.run("postgres", f"TABLE {name}_m")
+    secure.sql(f"ALTER TABLE {name}_m DISABLE ROW LEVEL SECURITY; DROP VIEW {name}_v CASCADE")
+
+
 def test_insert_alone_changes_no_row_of_an_ordinary_table(secure, maker):
     name = maker.name
     secure.sql(f"CREATE TABLE {name} (id int PRIMARY KEY, n int); GRANT INSERT ON {name} TO {name}")

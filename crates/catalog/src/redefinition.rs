@@ -214,8 +214,8 @@ impl Catalog {
         used.all(|&at| entry.table.declared_at(at).is_some()).then_some(entry)
     }
 
-    /// Turns on a materialized view's own row security as it is dropped, if a table behind it has that. By the
-    /// time that it is restored, its names may mean other tables, with other policies.
+    /// Turns on a materialized view's own row security, if a table behind it has that. It is for one whose names
+    /// may no longer lead to the tables that its rows came from, as it is dropped or a view that it reads is replaced.
     fn lock_stored_view(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
         let stored = self.tables.get(&id).filter(|it| it.table.materialized().is_some());
         let (mut next, mut seen) = (Vec::from_iter(stored), BTreeSet::new());
@@ -252,6 +252,15 @@ impl Catalog {
         let entry = self.tables.get(&id).filter(|it| it.dropped.is_none());
         let before = entry.ok_or_else(crate::table_was_dropped)?.table.clone();
         let after = before.edited(edit)?;
+        let mut sources = before.view().into_iter().flat_map(|it| &it.sources);
+        if sources.any(|it| !after.reads(&it.table)) {
+            let (mut next, mut seen) = (vec![before.name.clone()], BTreeSet::new());
+            while let Some(name) = next.pop() {
+                let readers = self.views_of(&name, stamp).filter(|it| seen.insert(it.id));
+                next.extend(readers.map(|it| it.table.name.clone()));
+            }
+            seen.into_iter().try_for_each(|id| self.lock_stored_view(stamp, id))?;
+        }
         if let Edit::Move(..) = edit {
             self.check_name_is_free(&after.name, stamp)?;
             for id in Vec::from_iter(self.views_of(&before.name, stamp).map(|it| it.id)) {

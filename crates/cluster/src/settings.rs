@@ -70,7 +70,8 @@ impl Settings {
         if self.newer_clearance(catalog).is_none_or(|it| it == self.clearance) {
             return Ok(());
         }
-        let error = ErrorKind::Conflict.error("the user's rights changed as the statement began");
+        let error =
+            ErrorKind::Unavailable.error("the user's rights changed as the statement began");
         Err(error.with_hint("Send it again."))
     }
 

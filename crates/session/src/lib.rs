@@ -401,7 +401,6 @@ impl Session {
         if access == Access::Read {
             // Its snapshot has brought the catalog up to date, perhaps with a `REVOKE`.
             self.authorize(statement)?;
-            self.variables.settings.check_clearance(&self.engine.cluster().catalog())?;
         }
         Ok(outcome)
     }
@@ -491,7 +490,25 @@ impl Session {
         outcome
     }
 
+    /// A query's snapshot may bring a change of its user's rights. It then begins again, once.
     async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
+        let answer = self.query_as_cleared(query, parameters.clone()).await;
+        let catalog = self.engine.cluster().catalog();
+        if self.variables.settings.check_clearance(&catalog).is_ok() {
+            return answer;
+        }
+        drop(answer);
+        self.variables.settings.clear_by(&catalog);
+        let answer = Box::pin(self.query_as_cleared(query, parameters)).await;
+        self.require(Access::Read, || "run a query".into())?;
+        self.variables.settings.check_clearance(&self.engine.cluster().catalog()).and(answer)
+    }
+
+    async fn query_as_cleared(
+        &mut self,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Answer> {
         let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
         let settings = self.at_held_snapshot(self.variables.settings_for(&query.text));
         let mut answer = self.engine.run_coded(&answered.query, parameters, &settings).await;
