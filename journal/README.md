@@ -4,6 +4,7 @@ Why things are as they are, with what was tried and what failed.
 
 ## Decisions and measurements
 
+- [Advice on layouts](advice.md)
 - [The analysts' queries](analysts.md)
 - [Backups](backups.md)
 - [Failed fsyncs, stuck replicas and forgetful founders](bad-disks.md)
@@ -14,6 +15,7 @@ Why things are as they are, with what was tried and what failed.
 - [The times of the build and of CI](build-and-ci-times.md)
 - [Correcting rows in bulk](bulk-corrections.md)
 - [Chaining the log, and keeping what is given up](chained-log.md)
+- [Changing layouts online](changing-layouts.md)
 - [What a small write costs, and what did not help](cheap-writes.md)
 - [Checking the answers that were timed](checking-answers.md)
 - [Checking the promises](checking-the-promises.md)
@@ -21,6 +23,7 @@ Why things are as they are, with what was tried and what failed.
 - [The doors: PostgreSQL, Flight SQL, and one way to write](client-protocols.md)
 - [Cohorts: making a cold replica cheap](cohorts.md)
 - [Measuring what the layouts are worth](cold-reads.md)
+- [Continuous aggregates](continuous-aggregates.md)
 - [How many nodes share a partition](copysets.md)
 - [Where a warm panel's CPU goes](cost-of-a-panel.md)
 - [What naming clusters and chaining logs cost](cost-of-naming-and-chaining.md)
@@ -33,9 +36,11 @@ Why things are as they are, with what was tried and what failed.
 - [Ending the snapshots that a power cut or a restore may have changed](ending-snapshots.md)
 - [Exact sums](exact-sums.md)
 - [Replacing a leader in a third of a second](failover.md)
+- [Failures under varied panels](failures-at-peak.md)
 - [The fault test](fault-tests.md)
 - [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
 - [The first and last rows](first-and-last-rows.md)
+- [What a first sight costs, and why it is not less](first-sights.md)
 - [What a panel costs besides its rows](fixed-costs.md)
 - [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
@@ -50,6 +55,8 @@ Why things are as they are, with what was tried and what failed.
 - [Keeping a client's SQL away from the node](isolation.md)
 - [Joins by time, and joins that do not fit](joins-by-time.md)
 - [Series as lanes: one vector engine for aggregates](lanes.md)
+- [Why the release has no link-time optimisation](link-time-optimisation.md)
+- [Joins and windows on the replicas](local-plans.md)
 - [Names have 63 bytes](long-names.md)
 - [When can the next node go?](losing-a-node.md)
 - [One budget for memory](memory-budget.md)
@@ -61,12 +68,14 @@ Why things are as they are, with what was tried and what failed.
 - [A disk that goes back in time](old-disks.md)
 - [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
 - [Aggregates of aggregates](outer-aggregates.md)
+- [Dictionaries that are only glanced at](outlines.md)
 - [A voter that stays silent loses its vote](overdue-voters.md)
 - [Changing only the columns that a write names](partial-rows.md)
 - [Partitioning](partitioning.md)
 - [Between nodes](peers.md)
 - [Answering queries of pg_catalog](pg-catalog.md)
 - [Planning a panel once](plan-cache.md)
+- [What a refresh reads and keeps on a replica](plates.md)
 - [Prices, queues and shedding](prices.md)
 - [What C-Store and heterogeneous replicas teach](prior-work.md)
 - [The leaf of a query plan](query-leaf.md)
@@ -81,6 +90,7 @@ Why things are as they are, with what was tried and what failed.
 - [Bad lines in line protocol](refused-lines.md)
 - [Replacing rows](replacing-rows.md)
 - [The limit on replicas](replica-limit.md)
+- [Where grants and row policies are enforced](rights.md)
 - [What a small fresh query pays besides planning and scanning](round-trips.md)
 - [The router](router.md)
 - [Series in runs](runs.md)
@@ -97,6 +107,7 @@ Why things are as they are, with what was tried and what failed.
 - [Splitting `query`, and what made it slow to build](splitting-query.md)
 - [Stalls after losing a leader](stalls.md)
 - [Taking the catalog's leader off the path of each request](stamp-proxies.md)
+- [Steps from row to row, and the newest rows](steps-from-row-to-row.md)
 - [One survey at every start](surveys.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [One voter replaces another by joint consensus](swapping-voters.md)
@@ -107,7 +118,9 @@ Why things are as they are, with what was tried and what failed.
 - [Rolling upgrades](upgrades.md)
 - [Panels that cannot be tuned to](varied-panels.md)
 - [The ways in and out](ways-in-and-out.md)
+- [What replicas send at a refresh](what-replicas-send.md)
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
+- [Windows of any length](windows.md)
 - [Wrong clocks, and the trash](wrong-clocks.md)
 - [Losing a zone](zones.md)
 
@@ -133,6 +146,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [CASE did not protect a correlated subquery](bug-case-around-a-correlated-subquery.md)
 - [ILIKE and regular expressions ignored case by other rules](bug-case-of-letters.md)
 - [Casts to `"char"` and `name` kept the whole text](bug-casts-to-char-and-name.md)
+- [A run was given the clock of another page's vector](bug-clock-of-another-page.md)
 - [A column named `user` could not follow its table's name](bug-column-named-user.md)
 - [Conditions on one column were merged wrongly](bug-conditions-merged-wrongly.md)
 - [A current row was refused as too old, just as a wrong time was taken back](bug-current-row-refused-as-time-moved-back.md)
