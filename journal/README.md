@@ -66,6 +66,7 @@ Why things are as they are, with what was tried and what failed.
 - [Metrics, slow queries and the console](monitoring.md)
 - [Naming a cluster, and saying what a restore is for](naming-a-cluster.md)
 - [A disk that goes back in time](old-disks.md)
+- [Where a node's memory went](one-heap-for-many-threads.md)
 - [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
 - [Aggregates of aggregates](outer-aggregates.md)
 - [Dictionaries that are only glanced at](outlines.md)

@@ -15,10 +15,19 @@ The test of errors has both of the tricks in the first row.
 - **A policy's condition is worked out once,** by the planner of `DELETE`, which already says whether a condition is exactly a box of tags. That planner would also have run a subquery, or read `current_user`, and kept
   the result for ever. So a condition may have only the names of tags and a short list of words.
 - **Rights are read from the node's newest catalog,** and not at the query's stamp. Otherwise a pinned snapshot would undo a `REVOKE` for ten minutes.
-- **The key holds the clearance, and not the user,** so that 2,000 dashboards with different logins still share plans. If the clearance changes between the key's making and the route, the statement gets `40001`.
+- **The key holds the clearance, and not the user,** so that 2,000 dashboards with different logins still share plans. If the clearance changes between the key's making and the route, the query begins again. At first it got `40001`, and a busy reader met that whenever any materialized view was refreshed.
   Applying the newer one would have been safe for that user, but would have cached its narrower subquery for everyone else.
 - **No restrictive policies.** Policies name users by id, and a restore beside a user of the same name loses the match. With permissive policies alone, that can only hide rows.
 - **An `UPDATE` of a row that is visible but not changeable fails,** where PostgreSQL passes over it. Narrowing only the statement's own scan, and not its subqueries of the same table, would have needed a second place.
+
+## What two independent reviews found
+
+| way round | mend |
+| --- | --- |
+| A stored view came back from the trash beside a new table of its source's name, or a view that it read was replaced. Its hidden rows then showed, since sources are found by name. | Either step turns on the stored view's own row security. A view that is restored alone from a backup still goes by names. |
+| A pinned snapshot read a materialized view's copy from before a refresh, which kept the revoked grant. | All copies go by the latest one's rights. |
+| `INSERT ... DO UPDATE` changed an ordinary table without `UPDATE`. | It needs both. |
+| `migrate` copied the rows of an inheriting table twice, and left out tables that were hidden from its user. | Children come only through their parents, and such a user is refused. |
 
 ## Migrating from PostgreSQL
 
