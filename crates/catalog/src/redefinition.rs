@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId, cut_name,
-    full_name,
+    ColumnEdit, Edit, Error, ErrorKind, Result, RightsEdit, Stamp, TEMPORARY, Table, TableId,
+    cut_name, full_name,
 };
 
 use crate::{Catalog, TableEntry};
@@ -175,6 +175,7 @@ impl Catalog {
                 (entry.created, entry.restoring) = (stamp, None);
             }
             Redefinition::Drop(table) => {
+                self.lock_stored_view(stamp, *table)?;
                 if let Some(entry) = self.tables.get_mut(table) {
                     let dropped = &mut Arc::make_mut(entry).dropped;
                     *dropped = Some(dropped.map_or(stamp, |earlier| earlier.min(stamp)));
@@ -213,6 +214,27 @@ impl Catalog {
         used.all(|&at| entry.table.declared_at(at).is_some()).then_some(entry)
     }
 
+    /// Turns on a materialized view's own row security, if a table behind it has that. It is for one whose names
+    /// may no longer lead to the tables that its rows came from, as it is dropped or a view that it reads is replaced.
+    fn lock_stored_view(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
+        let stored = self.tables.get(&id).filter(|it| it.table.materialized().is_some());
+        let (mut next, mut seen) = (Vec::from_iter(stored), BTreeSet::new());
+        while let Some(entry) = next.pop() {
+            if entry.table.declaration.rights.has_row_security {
+                let entry = Arc::make_mut(self.table_mut(id)?);
+                entry.table =
+                    entry.table.edited(&Edit::Rights(RightsEdit::RowSecurity(true)))?.into();
+                break;
+            }
+            // They may be dropped at the same stamp.
+            let sources = entry.table.query().into_iter().flat_map(|it| &it.sources);
+            let meant = sources
+                .flat_map(|it| [stamp, Stamp(stamp.0 - 1)].map(|at| self.table_at(&it.table, at)));
+            next.extend(meant.flatten().filter(|it| seen.insert(it.id)));
+        }
+        Ok(())
+    }
+
     fn tie(&mut self, stamp: Stamp, id: TableId, sources: &[(String, TableId)]) -> Result<()> {
         let before = self.tables.get(&id).ok_or_else(was_lost)?.table.clone();
         let after = following(&before, |old| {
@@ -230,6 +252,15 @@ impl Catalog {
         let entry = self.tables.get(&id).filter(|it| it.dropped.is_none());
         let before = entry.ok_or_else(crate::table_was_dropped)?.table.clone();
         let after = before.edited(edit)?;
+        let mut sources = before.view().into_iter().flat_map(|it| &it.sources);
+        if sources.any(|it| !after.reads(&it.table)) {
+            let (mut next, mut seen) = (vec![before.name.clone()], BTreeSet::new());
+            while let Some(name) = next.pop() {
+                let readers = self.views_of(&name, stamp).filter(|it| seen.insert(it.id));
+                next.extend(readers.map(|it| it.table.name.clone()));
+            }
+            seen.into_iter().try_for_each(|id| self.lock_stored_view(stamp, id))?;
+        }
         if let Edit::Move(..) = edit {
             self.check_name_is_free(&after.name, stamp)?;
             for id in Vec::from_iter(self.views_of(&before.name, stamp).map(|it| it.id)) {
