@@ -452,3 +452,8 @@ The *new clients* ran on the record's cluster and faults, in place of its reader
 - [Tag values of writes that a forced recovery lost](bug-tags-of-lost-writes.md), which a review found meanwhile. The new clients ran through no recovery.
 - The cases of former bugs, and the direct tests.
 - Overload, caches that are full, stalls on a quiet machine, fsync, real power cuts, separate machines and large tables.
+
+The two runs that did not recover, for [the known issues](../docs/known-issues.md) about `grace` and the trash, were of `trefoil-faults --nodes 4 --derived --layouts --changes` with:
+
+    --seed 20302 --duration 150s --faults kill,wipe,roll-back,reboot,corrupt-segment,corrupt-manifest,lose,restore,recover,rolling
+    --seed 20304 --duration 130s --faults kill,pause,isolate,wipe,roll-back,corrupt-segment,lose,restore,recover,rolling

@@ -54,3 +54,21 @@ The last run answered 1,020 panels a second on 28 cores. Ingest and merges took 
 | 6.7 | query threads | Over 6 ms for each answer, with a flat profile. A partition costs about 120 µs besides its reading. |
 | 1.9 | analysts | Joins and percentiles bring their rows to one node. |
 | 1.1 | the governor | A node held 7.4 GB, of which its shares account for 1.9. So it purged without pause. The rest is not traced: long-lived cache entries among scratch space, in the heaps of many threads, are the suspect. |
+
+## The second round
+
+The same host and seed, again one run each and beside compilers. The first three had 6 minutes of history and 45 s of warm-up, which still lies in the cold start. The last three had 5 minutes and 90 s, which flatters them.
+
+| code, each with what is above it | missed | p99, ms | cores |
+| --- | ---: | ---: | ---: |
+| 39a38d2 | 12% | missed | 25.7 |
+| [plates](plates.md) for the edges | 14% | missed | 26.6 |
+| [one heap](one-heap-for-many-threads.md), and [only changed buckets](what-replicas-send.md) | 5.7% | missed | 27.4 |
+| [cheaper first sights](first-sights.md), [local plans](local-plans.md), and layouts evened out | 0.5% | 1,563 | 26.8 |
+| tiles borrow free memory | 0.01% | 280 | 24.0 |
+| 6bcc8bb, with little else on the host | none | 173 | 23.2 |
+
+The last but one is void: it gave four [wrong answers](bug-clock-of-another-page.md), which no smaller test had shown. In the last, 2,679 panels were checked, and none was wrong.
+
+The two largest steps were both memory, and not arithmetic. A panel that is evicted costs a first sight at each refresh.
+A panel still takes about 15 ms of CPU, against a floor of 6.3 with a whole day of history. An hour of history was not run.
