@@ -452,3 +452,59 @@ The *new clients* ran on the record's cluster and faults, in place of its reader
 - [Tag values of writes that a forced recovery lost](bug-tags-of-lost-writes.md), which a review found meanwhile. The new clients ran through no recovery.
 - The cases of former bugs, and the direct tests.
 - Overload, caches that are full, stalls on a quiet machine, fsync, real power cuts, separate machines and large tables.
+
+## A ninth check
+
+Someone else again, who wrote none of the code, checked the new features and shortcuts. **It found a leak of hidden rows and a needless error, both since mended, and two runs of the fault test failed.**
+In 12 runs, with 120 faults, 124,932 saved writes and 144,061 checked answers, no saved write was found lost, no answer was wrong, and no node died. The two that failed were not read back at their end.
+The program had no debug assertions, its folders were on tmpfs, and the load was between 15 and 155 on 32 cores.
+
+| commit | test | faults | nodes | seeds | number | writes saved | answers | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a40e47eb | the fault test | the default ones | 3 | 20301 | 24 | 25,686 | 19,663 | |
+| a40e47eb | the record | the mix | 3 | 20303 | 8 | 1,943 | 4,414 | **2** |
+| a40e47eb | panels | none; kills, pauses, an emptied disk | 3 | 20310, 20311 | 8 | 2,214 | 6,740 | **2** |
+| 4afcca97 | panels | none | 3 | 20313 | 0 | 3,897 | 13,385 | **2** |
+| 4afcca97 | the record | restores, a forced recovery, a wrong clock | 5 | 20305 | 4 | 2,602 | 6,128 | |
+| 4afcca97 | the fault test | `kill,wipe,roll-back,reboot,corrupt-segment,corrupt-manifest,lose,restore,recover,rolling` | 4 | 20302 | 8 | 19,997 | 18,063 | **4** |
+| 6bcc8bb0 | the record | the mix: 20303 again, after the mend | 3, 5 | 20303, 20315 | 29 | 8,877 | 20,168 | 7 |
+| 6bcc8bb0 | panels | kills, pauses, reboots, emptied disks | 4 | 20314 | 11 | 2,395 | 8,010 | |
+| 6bcc8bb0 | the fault test | `kill,pause,isolate,wipe,roll-back,corrupt-segment,lose,restore,recover,rolling` | 4 | 20304 | 11 | 37,362 | 30,563 | **3**, 6 |
+| 6bcc8bb0 | the fault test | the default ones | 5 | 20306 | 17 | 19,959 | 16,927 | |
+
+The record is the eighth check's, unchanged. The fault test always had `--derived --layouts --changes`, and its driver was from before 743a99ae.
+
+### The new promises
+
+| promise | how it was checked | result |
+| --- | --- | --- |
+| Plates, refreshes of changed buckets, short rankings, distinct counts, `lag`, time-weighted means, counters and local plans change no answer. | The panels. 2,316 answers against PostgreSQL, with NaN, -0, nulls and a turbine in several shards. 720 against plain scans, on tables of a million rows. | held, but see below |
+| New layouts, or a new `time_window`, change no answer. | The panels changed both, and the fault test the layouts. | held |
+| Sparse history gets long windows, and a continuous aggregate equals its query. | 864 answers against PostgreSQL, over windows of 4 to 512 days and four kinds of bucket, computed and stored. The panels and the fault test. | held |
+| A materialized view is replaced at one stamp. | The fault test. | held; 6 |
+| A policy holds through every view, cache and pin, and no error or plan quotes a hidden row. | 8,555 of the panels. Twelve views through renames, expiry and a truncation, and some through the trash and a backup. | **1**, **2** |
+| `migrate` copies PostgreSQL's rows, or says what it has not. | Ten small tables with odd types and names, duplicates, later changes and a policy. | 5 |
+
+The *panels* are four clients, each with a table and a copy in DuckDB. They refreshed 30 kinds of query, some at earlier pins. In between they sent late rows, corrections and deletions, moved turbines to other sites,
+and changed layouts, windows and policies. Answers had to agree within 1e-9, and a fifth also bit for bit with `shortcuts = off`. With DuckDB held back by one write, 151 of 535 answers were reported.
+
+**This check missed a wrong answer that was there.** 4afcca97 could read one cohort with another's clock, which the whole fleet's benchmark found and 0dc3db86 mends. The panels passed on it, and so did tables with gaps that were made to show it.
+
+### What it found
+
+1. **A materialized view showed rows that a policy hides,** once a plain view beneath it was replaced by one that no longer read the table. 18b22711 mends it. The stored view now stays refused to such users, even after a refresh.
+2. **A `SELECT` failed with `40001` if its user's rights changed as it began** (P19). Twenty refreshes of a view that the user never read failed 52 of 933. The first guess was that a change which had returned did it, but 100 such did not.
+   Since 18b22711 the query begins again. Of 2,589, none then got `40001`, and one got `57P03` while its role was changed without a pause.
+3. **`recover --lost` was refused for 90 s over a partition of no live table,** and advised naming a live node too. `system.replicas` did not list it, so it is taken to be one of the trash, where drops and refreshes had left 221 entries.
+   That node had been emptied 80 s before, and still lacked 82 replicas: about three were rebuilt a second, and fewer after another node was lost. The fault test judges by `system.replicas`, took the cluster for whole, and went on to lose nodes. Not mended in this check.
+4. **109 of 285 partitions waited for a lost node, after a survivor was rebooted 5.75 s later** (P47). `grace` was 5 s, and the demotions had only just begun. So the price of old disks lasts a little beyond `grace`.
+   The fault test counts a reboot as harmless after a loss, which the guarantees do not. Not mended in this check.
+5. **`migrate` copied the rows of an inheriting table twice,** there and in its parent. It now lists such a table as not carried.
+6. **After a restore from copies, a materialized view was empty until its next refresh.** It had been refreshed 3 s after the copying began, so P73 allows that. The old driver reports four `WrongRows`, and one with 743a99ae does not.
+7. **One of the record's 18 losses of a node stalled the others for over 2 s** (P54): 2.5 s, with one packet in five lost, which is a known issue.
+
+### What was not checked
+
+- Any commit after 6bcc8bb0. Seeds 20302 and 20304 were stopped once they were stuck, and their histories checked as they stood.
+- Policies by HTTP and Flight SQL, TimescaleDB as a source, and `advise`.
+- Full disks, zones, overload, caches that are full, fsync, real power cuts, separate machines and partitions of full size.
