@@ -72,4 +72,5 @@ The last but one is void: it gave four [wrong answers](bug-clock-of-another-page
 
 The two largest steps were both memory, and not arithmetic. A panel that is evicted costs a first sight at each refresh.
 A panel still takes about 15 ms of CPU, against a floor of 6.3 with a whole day of history. An hour of history was not run.
+This is also the seed that all the tuning used. With a new one, ten minutes and another host, [the same code missed 3 to 5%](../docs/performance.md).
 Of the last run's cores, reading segments took 3.3, the node that was asked 3.2, plates 2.3 and the replicas' planning 1.8. The allocator took 1.6, within those and elsewhere.
