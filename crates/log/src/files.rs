@@ -49,6 +49,8 @@ thread_local! {
     static IS_PURGING: Cell<bool> = const { Cell::new(false) };
     /// Whether the last thing that the engine did on this thread was to sync a new file.
     static IS_CHANGING_FILES: Cell<bool> = const { Cell::new(false) };
+    /// Whether this thread is in a call of the engine that reports any error by a panic.
+    static FAILS_BY_PANIC: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The files in one folder.
@@ -108,9 +110,17 @@ fn is_shortage_but_of_room(error: &io::Error) -> bool {
     is_shortage(error) && error.kind() != ErrorKind::StorageFull
 }
 
-/// Whether a panic on this thread only says that raft-engine could not open its folder, and will be caught.
+/// Whether a panic on this thread only says that raft-engine has met an error of the disk, and will be caught.
 pub fn is_panic_foreseen() -> bool {
-    IS_CHANGING_FILES.get()
+    IS_CHANGING_FILES.get() || FAILS_BY_PANIC.get()
+}
+
+/// Makes a call of the engine that unwraps its errors, and fails if it does.
+pub(crate) fn catch_unwrapped_error<T>(call: impl FnOnce() -> T) -> io::Result<T> {
+    FAILS_BY_PANIC.set(true);
+    let outcome = catch_unwind(AssertUnwindSafe(call));
+    FAILS_BY_PANIC.set(false);
+    outcome.map_err(|panic| io::Error::other(reason_of(&*panic)))
 }
 
 /// Makes a call of the engine, and fails if that panics for want of its folder. It has then closed the old

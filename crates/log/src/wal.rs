@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
+use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,7 +25,7 @@ use trefoil_resources::metrics::FSYNC;
 use crate::Options;
 use crate::disk::{Batch, Disk, Record, gather};
 use crate::doubt::Reboots;
-use crate::files::{Files, catch_folder_failure, purging};
+use crate::files::{Files, catch_folder_failure, catch_unwrapped_error, purging};
 use crate::format::{check_alignment, check_format, note_format};
 use crate::mark::{Mark, boot_for};
 use crate::readers::{Readers, on_own_thread};
@@ -75,6 +76,8 @@ pub(crate) struct Wal {
     /// The number of the last batch. Only one thread writes.
     sequence: AtomicU64,
     lacks_room: AtomicBool,
+    /// How many files held what purges have moved, when all in them was last known to be needed.
+    needed_rewrite_files: AtomicU64,
 }
 
 fn failure(error: raft_engine::Error) -> Error {
@@ -85,6 +88,11 @@ fn failure(error: raft_engine::Error) -> Error {
         _ => ErrorKind::Io.error(error.to_string()),
     }
     .context("the write-ahead log")
+}
+
+/// The files are sound, but the engine may have forgotten what a purge had yet to write to them.
+fn folder_failure(error: std::io::Error) -> Error {
+    ErrorKind::Restart.error(error.to_string())
 }
 
 fn get<T: DeserializeOwned>(engine: &Engine<Files>, group: u64, key: &[u8]) -> Result<Option<T>> {
@@ -184,6 +192,7 @@ impl Wal {
             readers,
             sequence: sequence.into(),
             lacks_room: false.into(),
+            needed_rewrite_files: 0.into(),
         };
         // The doubt is on disk before the mark says that there is no new one.
         let reboots = (!is_current).then_some(wal.reboots()?.one_more(rand::random()));
@@ -290,12 +299,29 @@ impl Wal {
     pub fn purge(&self) -> Result<Vec<PartitionId>> {
         let purge = || purging(|| catch_folder_failure(|| self.engine.purge_expired_files()));
         // It reads the entries that it moves. It may wait for long, so it takes nobody's turn.
-        let purged = on_own_thread(purge);
-        // The files are sound, but the engine may have forgotten what it had yet to write to them.
-        purged
-            .map_err(|error| ErrorKind::Restart.error(error.to_string()))?
-            .map(|groups| groups.into_iter().map(PartitionId).collect())
-            .map_err(failure)
+        let groups = on_own_thread(purge).map_err(folder_failure)?.map_err(failure)?;
+        self.collect_garbage()?;
+        Ok(groups.into_iter().map(PartitionId).collect())
+    }
+
+    /// Rewrites the files of moved entries each time that they have doubled.
+    ///
+    /// raft-engine does so only once most *items* in them have been dropped. The small records of many quiet
+    /// groups would keep any number of bytes in a few large entries from being freed.
+    fn collect_garbage(&self) -> Result<()> {
+        let files = || {
+            let (first, last) = self.engine.file_span(LogQueue::Rewrite);
+            last - first + 1
+        };
+        let needed = self.needed_rewrite_files.fetch_min(files(), Ordering::Relaxed);
+        if files() > (2 * needed).max(FILES / 4) {
+            let rewrite = || self.engine.purge_manager().must_rewrite_rewrite_queue();
+            let caught = || catch_unwrapped_error(|| catch_folder_failure(rewrite));
+            let outcome = on_own_thread(|| purging(caught));
+            outcome.map_err(|error| failure(error.into()))?.map_err(folder_failure)?;
+            self.needed_rewrite_files.store(files(), Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     fn read(&self, group: PartitionId, index: u64) -> Result<Option<Entry>> {
@@ -465,6 +491,31 @@ mod tests {
         *bytes.last_mut().unwrap() ^= 1;
         std::fs::write(&path, bytes).unwrap();
         assert_eq!(read().unwrap_err().kind, ErrorKind::Corrupt);
+    }
+
+    #[test]
+    fn the_records_of_many_quiet_groups_do_not_keep_dropped_entries_on_the_disk() {
+        let options = Options { wal_bytes: 1 << 20, ..Options::default() };
+        let dir = tempfile::tempdir().unwrap();
+        let wal = Wal::open(dir.path(), member_id(1), &options).unwrap();
+        let update = |group, base, entries| {
+            let (mut record, history, given_up): (Record, _, _) = Default::default();
+            (record.base.index.0, record.last) = (base, 1);
+            Update { group: PartitionId(group), reset: false, entries, record, history, given_up }
+        };
+        let quiet = (1000..1200).map(|group| update(group, 1, Vec::new())).collect();
+        wal.write(&Batch { updates: quiet, ..Batch::default() }).unwrap();
+        // Each entry is dropped only after a purge has moved it.
+        for group in 0..150u64 {
+            let entry = Entry { index: 1, data: vec![7; 1 << 16].into(), ..Entry::default() };
+            let mut updates = vec![update(group, 0, vec![entry])];
+            updates.extend(group.checked_sub(16).map(|old| update(old, 1, Vec::new())));
+            wal.write(&Batch { updates, ..Batch::default() }).unwrap();
+            wal.purge().unwrap();
+            let files = std::fs::read_dir(dir.path()).unwrap();
+            let bytes: u64 = files.map(|it| it.unwrap().metadata().unwrap().len()).sum();
+            assert!(bytes < 4 << 20, "{bytes} bytes, of which 1 MiB is needed");
+        }
     }
 
     #[test]
