@@ -199,13 +199,16 @@ impl Member {
                         return;
                     }
                     self.passed_over = doubt.passed_over().map(|emptied| emptied.node);
+                    let is_found_again = doubt.floor == Some(floor);
                     doubt.set_floor(floor);
                     if is_marked {
                         let term = doubt.highest_term();
                         self.spend_vote(term);
                     }
                     match finding {
-                        Finding::Stranded(_) => self.go_after_stranded(floor, context),
+                        Finding::Stranded(_) => {
+                            self.go_after_stranded(floor, is_found_again, context)
+                        }
                         _ => self.enter(context),
                     }
                 }
@@ -214,10 +217,18 @@ impl Member {
     }
 
     /// A checkpoint that came before a keeper's verdict would have this member's replica set aside.
-    fn go_after_stranded(&mut self, floor: LogPosition, context: &mut Context) {
+    ///
+    /// If no report names a keeper, they may only be older than the floor, and the group may have a leader by
+    /// now. So a checkpoint without a verdict waits for a second survey.
+    fn go_after_stranded(
+        &mut self,
+        floor: LogPosition,
+        is_found_again: bool,
+        context: &mut Context,
+    ) {
         let doubt = self.doubt.as_mut().expect("it has surveyed");
         doubt.find_keepers(floor);
-        if doubt.keepers.is_empty() {
+        if doubt.keepers.is_empty() && is_found_again {
             self.ask_for_checkpoint(floor.index);
         }
         self.show_log_to_keepers(context);

@@ -9,7 +9,7 @@ use trefoil_model::Result;
 use super::node::{NODES, member};
 use super::weather::Weather;
 use super::world::World;
-use super::{FIVE, GROWING, SECOND, THREE, endure, endure_all, ms, on_all_cores};
+use super::{FIVE, GROWING, SECOND, THREE, chosen_seeds, endure, endure_all, ms, on_all_cores};
 use crate::driver::Input;
 
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
@@ -58,7 +58,7 @@ fn the_promises_hold_through_every_upheaval_when_peers_remember() {
 
 #[test]
 fn the_promises_hold_when_peers_remember_and_members_clog_or_nobody_tells_of_losses() {
-    on_all_cores(0..600, |seed| {
+    on_all_cores(chosen_seeds().unwrap_or(0..600), |seed| {
         let mut weather = Weather { peers_remember: true, ..Weather::upheavals(seed) };
         if seed.is_multiple_of(2) {
             weather.options.unreleased_bytes = 1000;

@@ -117,7 +117,7 @@ fn the_promises_hold_when_members_keep_clogging() {
         weather.options.unreleased_bytes = 1000;
         weather
     };
-    on_all_cores(0..300, |seed| endure(seed, weather(seed)).unwrap());
+    on_all_cores(chosen_seeds().unwrap_or(0..300), |seed| endure(seed, weather(seed)).unwrap());
 }
 
 #[test]

@@ -141,7 +141,6 @@ fn the_promises_hold_when_silent_voters_are_demoted() {
 }
 
 #[test]
-#[should_panic(expected = "cannot show that it has")]
 fn a_sound_member_that_a_survey_sends_for_a_checkpoint_sets_nothing_aside() {
     let seed = 7_103_359;
     let weather = Weather::upheavals(seed);

@@ -247,3 +247,17 @@ fn a_former_voter_that_alone_has_the_floor_shows_that_it_has_the_rest_too() {
     let status = behind.0.status.borrow();
     assert_eq!((status.needs_checkpoint, status.is_unproven), (Some(LogIndex(20)), false));
 }
+
+#[test]
+fn a_floor_that_no_report_has_committed_calls_for_a_checkpoint_only_after_a_second_survey() {
+    let (mut behind, mut context) = holder(10, history("row", 0));
+    let mut report = behind.report(&context);
+    (report.membership.since, report.membership.term) = (15, 1);
+    behind.doubt = Some(crate::doubt::Doubt::new(7));
+    [2, 3].into_iter().for_each(|peer| behind.reported(peer, 7, report.clone(), &mut context));
+    for wanted in [None, Some(15)] {
+        behind.doubt.as_mut().unwrap().is_surveying = true;
+        behind.survey(false, &mut context);
+        assert_eq!(behind.leaders_base, wanted);
+    }
+}
