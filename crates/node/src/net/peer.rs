@@ -97,8 +97,9 @@ impl Peer {
         *self.suspect.borrow()
     }
 
-    pub fn has_been_silent_for(&self, time: Duration) -> bool {
-        self.is_suspect() && self.judged_at.lock().elapsed() >= time
+    /// For how long it has been a suspect, if it is one.
+    pub fn silence(&self) -> Option<Duration> {
+        self.is_suspect().then(|| self.judged_at.lock().elapsed())
     }
 
     /// Takes a `time` in which this node was not listening out of the peer's silence.
@@ -216,9 +217,9 @@ mod tests {
         let (grace, pause) = (Duration::from_secs(5), Duration::from_secs(6));
         peer.set_suspect(true);
         *peer.judged_at.lock() -= pause + grace / 2;
-        assert!(peer.has_been_silent_for(grace));
+        assert!(peer.silence() >= Some(grace));
         peer.excuse_silence(pause);
-        assert!(peer.has_been_silent_for(grace / 2) && !peer.has_been_silent_for(grace));
+        assert!((grace / 2..grace).contains(&peer.silence().unwrap()));
     }
 
     #[tokio::test]

@@ -310,12 +310,12 @@ impl Peers {
 
     /// The suspects that have been so for at least this long.
     pub fn silent_for(&self, time: Duration) -> Vec<NodeId> {
-        let in_use = self.in_use.lock();
-        in_use
-            .iter()
-            .filter(|(_, it)| it.has_been_silent_for(time))
-            .map(|(&node, _)| node)
-            .collect()
+        self.silences().into_iter().filter(|&(_, it)| it >= time).map(|(node, _)| node).collect()
+    }
+
+    /// Each suspect, and for how long it has been one.
+    pub fn silences(&self) -> Vec<(NodeId, Duration)> {
+        self.in_use.lock().iter().filter_map(|(&node, it)| Some((node, it.silence()?))).collect()
     }
 
     /// Takes a `time` in which this node was not listening out of every peer's silence.

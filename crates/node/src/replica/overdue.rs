@@ -16,31 +16,41 @@ use super::local::LocalReplicas;
 use crate::net::peers::Peers;
 use crate::net::ping_schedule::SMALL_CLUSTER;
 
+/// The longest and the shortest pause between two looks. Within those, it looks just as a grace time ends.
 const ROUND: Duration = Duration::from_secs(1);
+const SHORTEST_ROUND: Duration = Duration::from_millis(20);
+/// Groups are woken this long before then, so that each has a leader which has found the voter silent too.
+const NOTICE: Duration = Duration::from_secs(3);
 
 pub(crate) async fn keep_demoting_and_promoting(
     local: Arc<LocalReplicas>,
     grace: Duration,
 ) -> Result<()> {
     let (peers, mut told) = (&local.context.peers, Vec::new());
-    let mut looked = Instant::now();
+    let (mut looked, mut pause) = (Instant::now(), ROUND);
     loop {
-        tokio::time::sleep(ROUND).await;
-        let mut overdue = peers.silent_for(grace);
+        tokio::time::sleep(pause).await;
+        let mut silences = peers.silences();
         // A node that has stood still does not know who has been back meanwhile.
         let since = std::mem::replace(&mut looked, Instant::now());
-        let missed = (looked - since).saturating_sub(ROUND);
+        let missed = (looked - since).saturating_sub(pause);
         if missed > ROUND / 2 {
             peers.excuse_silence(missed);
             continue;
         }
-        overdue.sort();
+        silences.sort();
+        let time_left = || silences.iter().map(|&(node, it)| (node, grace.saturating_sub(it)));
+        let due_within =
+            |time| Vec::from_iter(time_left().filter(|it| it.1 <= time).map(|it| it.0));
+        let (overdue, nearly_overdue) = (due_within(Duration::ZERO), due_within(NOTICE));
+        let coming = time_left().map(|(_, left)| left).filter(|left| !left.is_zero());
+        pause = coming.fold(ROUND, Duration::min).max(SHORTEST_ROUND);
         if overdue != told {
             local.log.note_overdue(overdue.clone());
         }
         let mut fellows = BTreeSet::new();
         for replica in local.running() {
-            steer_if_concerned(&replica, &overdue, peers, &mut fellows);
+            steer_if_concerned(&replica, &nearly_overdue, peers, &mut fellows);
         }
         // Groups that sleep send nothing, so their members' silence shows only if they are watched.
         let watched =
@@ -53,14 +63,14 @@ pub(crate) async fn keep_demoting_and_promoting(
 /// Also adds the nodes of the group's members to `fellows`.
 fn steer_if_concerned(
     replica: &Replica,
-    overdue: &[NodeId],
+    nearly_overdue: &[NodeId],
     peers: &Peers,
     fellows: &mut BTreeSet<NodeId>,
 ) {
     let watch = replica.group.status();
     let status = watch.borrow();
     fellows.extend(status.voters.iter().chain(&status.learners).map(|member| member.node));
-    let absent = status.voters.iter().filter(|voter| overdue.contains(&voter.node)).count();
+    let absent = status.voters.iter().filter(|voter| nearly_overdue.contains(&voter.node)).count();
     let can_demote = absent > 0 && 2 * absent < status.voters.len();
     if !can_demote && status.learners.is_empty() {
         return;

@@ -23,7 +23,7 @@ use super::machine::Machine;
 use super::network::Link;
 use super::orders::Orders;
 use super::weather::{Setup, Weather, ms};
-use super::{ambient, failing_calls, replacing, zones};
+use super::{ambient, failing_calls, overdue, replacing, zones};
 use crate::report::Report;
 
 /// As fine as tokio's timers.
@@ -72,7 +72,7 @@ pub fn run_what_is_ready(runtime: &Runtime) {
 /// Runs one seed, on a thread that has done nothing else. Panics at a broken promise.
 pub fn run(seed: u64, dir: &Path) -> Tally {
     ambient::take_over(seed);
-    let (setup, runtime) = (zones::adapt(Setup::draw()), new_runtime());
+    let (setup, runtime) = (overdue::adapt(zones::adapt(Setup::draw())), new_runtime());
     let (weather, faults) = (Weather::stormy(), faults::schedule(STORM));
     let machine = |id: u32| Machine::new(NodeId(id), dir.join(id.to_string()));
     let world: &World = Box::leak(Box::new(World {
@@ -137,6 +137,10 @@ impl World {
         }
         if replacing::is_late_join_wanted() {
             self.displace_disk_before_it_runs().await;
+            return Some(());
+        }
+        if overdue::is_wanted() {
+            self.reboot_survivors_just_after_the_grace_time(clients).await;
             return Some(());
         }
         let clock_storm = ClockStorm::prepare(self, clients).await;
