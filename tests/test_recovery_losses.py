@@ -207,6 +207,26 @@ def test_a_disk_that_is_only_unmounted_is_not_given_up_unless_it_is_named(up, no
     assert eventually(lambda: readings.read(behind)) == sorted(rows)
 
 
+@pytest.mark.parametrize("also_lost", ["nothing", "the catalog's majority", "the last replica"])
+def test_the_trash_does_not_keep_a_recovery_waiting_for_a_disk_that_was_replaced(up, also_lost):
+    cluster, rows, holders = start_with_one_partition(up, 5, keep_free="0")
+    survivor, lost, emptied = holders
+    others = [node for node in cluster.nodes if node not in holders]
+    cluster.sql("DROP TABLE readings")
+    trefoil("status", "--wait", "--url", cluster.url)
+    cluster.kill([lost, emptied])
+    shutil.rmtree(emptied.data)
+    emptied.start()
+    eventually(lambda: emptied.value("SELECT trefoil_snapshot()"))
+
+    more = {"nothing": [], "the catalog's majority": others, "the last replica": [survivor]}
+    cluster.kill(more[also_lost])
+    recover(emptied, lost, *more[also_lost])
+    eventually(lambda: emptied.sql("RESTORE TABLE readings"))
+    kept = [] if also_lost == "the last replica" else sorted(rows)
+    assert eventually(lambda: readings.read(emptied)) == kept
+
+
 @pytest.mark.parametrize("nodes", [3, 5])
 def test_a_disk_that_was_named_as_lost_is_kept_and_its_rows_can_be_read(up, unstarted, nodes):
     cluster, rows, (survivor, *lost) = start_with_one_partition(up, nodes)

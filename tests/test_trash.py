@@ -102,6 +102,23 @@ def test_the_trash_is_moved_off_a_drained_node(up):
     assert node.number not in [replica.node for replica in cluster.replicas("t")]
 
 
+def test_the_trash_is_among_the_replicas_only_while_it_lacks_one(cluster):
+    def listed():
+        rows = eventually(lambda: cluster.node(1).sql("SELECT * FROM system.replicas"))
+        return {(row.table_name, row.node, row.state) for row in rows}
+
+    create(cluster)
+    fill(cluster)
+    cluster.sql("DROP TABLE t")
+    wait_until(lambda: not listed(), "nothing is listed")
+    cluster.node(3).kill()
+    states = enumerate(["ready", "ready", "unreachable"], 1)
+    expected = {("t (trash)", node, state) for node, state in states}
+    wait_until(lambda: listed() == expected, "the trash is listed")
+    cluster.node(3).start()
+    wait_until(lambda: not listed(), "the trash is whole")
+
+
 def test_a_purge_deletes_the_files_and_refuses_the_snapshots_that_had_them(cluster):
     create(cluster, ", retention = '30 days'")
     fill(cluster, age="20 days")

@@ -235,8 +235,9 @@ impl Survivors<'_> {
             return Ok(Verdict::NeedsEpoch);
         };
         // The real disk of a node that is back with an empty one may only be unmounted.
-        let mut unnamed = gone.iter().map(|member| member.node);
-        if let Some(emptied) = unnamed.find(|&it| !self.losses.has_disk_of(it, self.catalog)) {
+        let unnamed =
+            gone.iter().find(|&&it| !self.losses.has_replica(it, partition, self.catalog));
+        if let Some(&MemberId { node: emptied, .. }) = unnamed {
             let name = partition.id.describe();
             return Err(ErrorKind::Unavailable
                 .error(format!(

@@ -31,6 +31,17 @@ impl Losses {
         self.nodes.contains(&node) || catalog.nodes.get(&node).is_none_or(|entry| entry.disk == 0)
     }
 
+    /// Whether the disk that held a member of a partition has been given up.
+    ///
+    /// The trash is rebuilt last. Once an operator gives up on nodes, it does not keep the cluster waiting for
+    /// a disk that has been replaced.
+    pub fn has_replica(&self, member: MemberId, partition: &Partition, catalog: &Catalog) -> bool {
+        self.has_disk_of(member.node, catalog)
+            || !self.nodes.is_empty()
+                && !catalog.is_current(member)
+                && catalog.is_in_trash(partition)
+    }
+
     /// Fails unless all these partitions have been given up. `details` follow their list.
     pub fn check_has<'a>(
         &self,
@@ -212,13 +223,17 @@ impl Party {
         }
 
         let is_empty = |member: &&MemberId| match self.get(member.node) {
-            _ if is_named(member.node) => false,
             Some(present) => present.member != **member && !catalog.is_current(**member),
             None => true,
         };
+        let partitions = BTreeMap::from_iter(catalog.partitions().map(|it| (it.id, it)));
         let mut short = groups(catalog).filter_map(|(group, members)| {
-            let named = members.iter().filter(|member| is_named(member.node)).count();
-            let empty = Vec::from_iter(members.iter().filter(is_empty).map(|it| it.node));
+            let unnamed = members.iter().filter(|&&member| match partitions.get(&group) {
+                Some(partition) => !self.losses.has_replica(member, partition, catalog),
+                None => !is_named(member.node),
+            });
+            let named = members.len() - unnamed.clone().count();
+            let empty = Vec::from_iter(unnamed.filter(is_empty).map(|it| it.node));
             // A new disk that was admitted may be all that is left, and the plan judges what it has.
             let is_judged_later =
                 named * 2 >= members.len() && empty.iter().all(|&it| self.has(it));

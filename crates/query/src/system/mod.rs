@@ -97,9 +97,12 @@ impl SystemTables for System {
             "nodes" => guarded(replicas::node_columns, of_all, move || {
                 replicas::nodes(cluster.clone(), catalog.clone())
             }),
-            "replicas" => computed(replicas::replica_columns, move || {
-                replicas::replicas(cluster.clone(), tables.clone())
-            }),
+            "replicas" => {
+                let trash = if of_all().is_ok() { catalog.trash() } else { Vec::new() };
+                computed(replicas::replica_columns, move || {
+                    replicas::replicas(cluster.clone(), tables.clone(), trash.clone())
+                })
+            }
             "tables" => computed(replicas::table_columns, move || {
                 std::future::ready(replicas::tables(&tables, &catalog))
             }),

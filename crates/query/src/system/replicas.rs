@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement, TableEntry};
+use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement, REPLICAS, TableEntry, TrashItem};
 use trefoil_cluster::{Cluster, NodeReport};
 use trefoil_model::{LogIndex, NodeId, PartitionId, ReplicaReport, ReplicaState, Table, Task};
 
@@ -76,11 +76,14 @@ pub(super) struct ReplicaRow {
     is_lost: bool,
     /// Whether any replica that answers counts it among the voters.
     is_voter: bool,
+    is_in_trash: bool,
 }
 
+/// The replicas of these `tables`, and of each partition in the `trash` that lacks a sound one.
 pub(super) async fn replicas(
     cluster: Arc<dyn Cluster>,
     tables: Vec<Arc<TableEntry>>,
+    trash: Vec<TrashItem>,
 ) -> Vec<ReplicaRow> {
     let (mut reports, mut down, mut held_up) = (HashMap::new(), HashMap::new(), HashSet::new());
     let mut voters = HashSet::new();
@@ -99,26 +102,46 @@ pub(super) async fn replicas(
     }
     note_stragglers(&mut reports, &held_up);
     let catalog = cluster.catalog();
+    let mut rows_of = |table: &Arc<Table>, partition: &Arc<Partition>, is_in_trash| {
+        let incoming = partition.incoming.iter().map(|incoming| &incoming.placement);
+        Vec::from_iter(partition.replicas.iter().chain(incoming).map(|&placement| {
+            let (node, is_lost) = (placement.member.node, !catalog.is_current(placement.member));
+            ReplicaRow {
+                table: table.clone(),
+                partition: partition.clone(),
+                placement,
+                report: if is_lost { None } else { reports.remove(&(node, partition.id)) },
+                unreachable: down.get(&node).cloned(),
+                is_lost,
+                is_voter: voters.contains(&(placement.member, partition.id)),
+                is_in_trash,
+            }
+        }))
+    };
     let mut rows = Vec::new();
     for entry in &tables {
-        for partition in entry.partitions() {
-            let incoming = partition.incoming.iter().map(|incoming| &incoming.placement);
-            rows.extend(partition.replicas.iter().chain(incoming).map(|&placement| {
-                let (node, is_lost) =
-                    (placement.member.node, !catalog.is_current(placement.member));
-                ReplicaRow {
-                    table: entry.table.clone(),
-                    partition: partition.clone(),
-                    placement,
-                    report: if is_lost { None } else { reports.remove(&(node, partition.id)) },
-                    unreachable: down.get(&node).cloned(),
-                    is_lost,
-                    is_voter: voters.contains(&(placement.member, partition.id)),
-                }
-            }));
+        rows.extend(entry.partitions().flat_map(|it| rows_of(&entry.table, it, false)));
+    }
+    // An earlier snapshot still has the tables that were dropped since.
+    let listed: HashSet<_> = rows.iter().map(|row| row.partition.id).collect();
+    let staying = catalog.nodes.values().filter(|node| !node.draining && node.disk != 0);
+    let wanted = staying.count().min(REPLICAS);
+    for item in &trash {
+        for partition in item.partitions().filter(|it| !listed.contains(&it.id)) {
+            let own = rows_of(&item.entry.table, partition, true);
+            if own.iter().filter(|row| row.is_sound()).count() < wanted {
+                rows.extend(own);
+            }
         }
     }
     rows
+}
+
+impl ReplicaRow {
+    fn is_sound(&self) -> bool {
+        let state = self.report.as_ref().map(|report| &report.state);
+        self.is_voter && matches!(state, Some(ReplicaState::Ready | ReplicaState::Sorting))
+    }
 }
 
 /// A replica whose log takes no entries, or has yet to be sent those that it missed, knows of none that it
@@ -144,7 +167,9 @@ fn note_stragglers(
 
 pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     let stats = |row: &ReplicaRow| row.report.as_ref().map(|report| report.stats);
-    columns.text("table_name", |row| Some(row.table.name.clone()));
+    columns.text("table_name", |row| {
+        Some(row.table.name.clone() + if row.is_in_trash { " (trash)" } else { "" })
+    });
     columns.integer("partition", |row| Some(row.partition.id.0));
     columns.integer("node", |row| Some(row.placement.member.node.0));
     columns.text("layout", |row| Some(row.table.layouts[row.placement.layout].name.clone()));
