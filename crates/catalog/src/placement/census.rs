@@ -179,7 +179,11 @@ impl<'a> Census<'a> {
 
     /// The bytes that a new replica of a partition should be given room for.
     pub fn size(&self, partition: &Partition) -> u64 {
-        self.sizes.get(&partition.id).copied().unwrap_or(0)
+        self.reported_size(partition).unwrap_or(0)
+    }
+
+    pub fn reported_size(&self, partition: &Partition) -> Option<u64> {
+        self.sizes.get(&partition.id).copied()
     }
 
     fn bytes_on(&self, node: usize, partition: &Partition) -> u64 {

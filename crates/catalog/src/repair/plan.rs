@@ -22,6 +22,9 @@ use crate::{Catalog, Health, Incoming, Partition, Placement, REPLICAS};
 
 /// How many replicas a node builds at once to restore redundancy.
 const REBUILDS_PER_NODE: usize = 4;
+/// The same for those that take no writes and have under [`SMALL_BYTES`]. Their moves are all round trips.
+const SMALL_REBUILDS_PER_NODE: usize = 32;
+const SMALL_BYTES: u64 = 1 << 20;
 /// So many cells on either side share a lost node's replicas with its own, which could not hold them.
 const REBUILD_REACH: usize = 2;
 
@@ -131,7 +134,7 @@ impl Planner<'_> {
                 continue;
             }
             match self.best_taker(&window, need) {
-                Ok(best) => self.assign(&mut window, need, best.node, REBUILDS_PER_NODE),
+                Ok(best) => self.assign(&mut window, need, best.node, self.rebuilds_at_once(need)),
                 Err(None) => {}
                 Err(Some(obstacle)) => {
                     let (node, bytes) =
@@ -139,6 +142,16 @@ impl Planner<'_> {
                     self.plan.held_back.add(obstacle, node, bytes);
                 }
             }
+        }
+    }
+
+    /// Small replicas get no extra turns while a more urgent one waits, since they would keep its node busy.
+    fn rebuilds_at_once(&self, Need { partition, .. }: Need) -> usize {
+        let is_quiet = partition.seal().is_some() || self.catalog.is_in_trash(partition);
+        let is_small = self.census.reported_size(partition).is_some_and(|it| it < SMALL_BYTES);
+        match is_quiet && is_small && !self.is_waiting {
+            true => SMALL_REBUILDS_PER_NODE,
+            false => REBUILDS_PER_NODE,
         }
     }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trefoil_model::{MemberId, NodeId};
 
+use crate::placement::topology::Topology;
 use crate::{Catalog, Incoming, Partition, PartitionKey, Placement};
 
 /// One step of a repair. It does nothing if what it was planned for has changed since.
@@ -71,16 +72,28 @@ impl Partition {
     ///
     /// The group keeps the old member until the new one votes, and with no spare node it would for ever.
     /// Only a voter is taken back, since a copy that was abandoned is leaving too, and may be wrong.
+    ///
+    /// It may also stand in for another replica that was lost, but not for one whose failure domain is
+    /// further from the others. Whether there is room for that is the planner's to say.
     pub fn take_back(
         &self,
         voters: &[MemberId],
         is_lost: impl Fn(MemberId) -> bool,
+        catalog: &Catalog,
     ) -> Option<Action> {
         let lost =
             self.replicas.iter().filter(|it| is_lost(it.member) && !voters.contains(&it.member));
         let pairs = lost.flat_map(|new| self.leaving.iter().map(move |old| (old, new)));
         let pairs = pairs.filter(|(Placement { member: old, .. }, _)| {
             voters.contains(old) && !is_lost(*old) && self.nodes().all(|node| node != old.node)
+        });
+        let pairs = pairs.filter(|&(old, new)| {
+            let topology = Topology::of(catalog);
+            let others = self.nodes().filter(|&node| node != new.member.node);
+            let others = Vec::from_iter(others.map(|node| topology.position(node)));
+            let crowding =
+                |it: &Placement| topology.crowding(topology.position(it.member.node), &others);
+            self.replicas.last() == Some(new) || crowding(old) <= crowding(new)
         });
         // A change of the table's layouts may have hidden which replaced which.
         let (old, new) = pairs.min_by_key(|(old, new)| old.layout != new.layout)?;

@@ -64,6 +64,20 @@ fn the_layout_whose_loss_costs_most_is_rebuilt_first() {
 }
 
 #[test]
+fn many_small_sealed_replicas_are_rebuilt_at_once_unless_a_large_one_waits() {
+    for (large, is_sealed, at_once) in [(0, true, 32), (0, false, 4), (4, true, 32), (5, true, 4)] {
+        let mut story = Story::in_zones("- - -").with_disks(&[1 << 40]);
+        story.fill(10, 6, |_| 1000);
+        story.fill(large, 1, |_| 1 << 30);
+        is_sealed.then(|| story.seal());
+        story.join(3, None);
+        story.report_disks();
+        story.change(Change::Repair(story.plan()));
+        assert_eq!(story.finish(|_| true), at_once, "{large} large ones");
+    }
+}
+
+#[test]
 fn on_three_nodes_the_rebuild_waits_for_a_replacement() {
     let mut story = Story::with(3, 6);
     story.stop(3, true);
@@ -255,12 +269,29 @@ fn a_replica_that_still_votes_is_taken_back_when_its_successor_is_lost() {
 
     let is_lost = |member: trefoil_model::MemberId| member.node == NodeId(4);
     let demoted = Vec::from_iter(voters.iter().copied().filter(|it| it.node != NodeId(1)));
-    assert_eq!(partition(&story).take_back(&demoted, is_lost), None);
-    let action = partition(&story).take_back(&voters, is_lost).unwrap();
+    assert_eq!(partition(&story).take_back(&demoted, is_lost, &story.catalog), None);
+    let action = partition(&story).take_back(&voters, is_lost, &story.catalog).unwrap();
     story.change(Change::Repair([story.plan(), vec![partition(&story).step(action)]].concat()));
     assert!(story.is_whole());
     assert_eq!(story.voters(), ["2.0", "3.0", "1.0"]);
     assert_eq!(story.catalog.leaving_voters, [story.catalog.nodes[&NodeId(4)].member]);
+}
+
+#[test]
+fn a_replica_that_has_just_moved_is_not_taken_back_for_one_of_a_lost_zone() {
+    let mut story = Story::in_zones("a b c");
+    story.open_window(1);
+    let partition = |story: &Story| story.catalog.partitions().next().unwrap().clone();
+    story.join(4, Some("a"));
+    story.change(Change::Drain { node: NodeId(1), draining: true });
+    story.change(Change::Repair(story.plan()));
+    story.change(Change::Repair(vec![partition(&story).step(Action::Finish)]));
+
+    let is_lost = |member: trefoil_model::MemberId| member.node == NodeId(3);
+    let mut voters = Vec::from_iter(partition(&story).placements().map(|it| it.member));
+    voters.retain(|&voter| !is_lost(voter));
+    assert_eq!(voters.len(), 3);
+    assert_eq!(partition(&story).take_back(&voters, is_lost, &story.catalog), None);
 }
 
 #[test]

@@ -93,7 +93,12 @@ impl Rebalancer {
                     let is_lost =
                         |it: &MemberId| health.lost.contains(&it.node) || !catalog.is_current(*it);
                     let lost = members.filter(is_lost).collect();
-                    moves.spawn(advance(self.leaders.clone(), partition.clone(), lost));
+                    moves.spawn(advance(
+                        self.leaders.clone(),
+                        catalog.clone(),
+                        partition.clone(),
+                        lost,
+                    ));
                 }
             }
             while let Some(advanced) = moves.try_join_next() {
@@ -187,6 +192,7 @@ impl Absences {
 /// a new replica has come, unless the rest of its group is what holds it up.
 async fn advance(
     leaders: Arc<Leaders>,
+    catalog: Arc<Catalog>,
     partition: Arc<Partition>,
     lost: Vec<MemberId>,
 ) -> (Arc<Partition>, Option<Step>, Option<Headway>) {
@@ -195,7 +201,7 @@ async fn advance(
         Some(incoming) => {
             build(&leaders, &partition, incoming.placement.member, &mut headway).await
         }
-        None => settle(&leaders, &partition, &lost).await,
+        None => settle(&leaders, &catalog, &partition, &lost).await,
     };
     let action = outcome.unwrap_or_else(|error| {
         tracing::debug!("partition {} cannot move yet: {error}", partition.id);
@@ -260,11 +266,12 @@ async fn agrees_with_a_replica(
 
 async fn settle(
     leaders: &Leaders,
+    catalog: &Catalog,
     partition: &Partition,
     lost: &[MemberId],
 ) -> Result<Option<Action>> {
     let (mut voters, mut learners) = steer(leaders, partition, Vec::new()).await?;
-    if let Some(action) = partition.take_back(&voters, |member| lost.contains(&member)) {
+    if let Some(action) = partition.take_back(&voters, |member| lost.contains(&member), catalog) {
         return Ok(Some(action));
     }
     // A lost replica has no vote until it returns, which is for long if its repair is held back. The move of

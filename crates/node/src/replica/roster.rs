@@ -1,6 +1,7 @@
 //! A replica's part in changing who is in its group. The [rebalancer](crate::rebalancer) and
 //! a [forced recovery](crate::recovery) decide; this only passes their word to the log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,8 +51,13 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
         let mut status = group.status();
         let before = members(&status.borrow());
         let term = leading_term(group)?;
-        group.steer(term, roster);
-        let stepped = status.wait_for(|now| members(now) != before);
+        group.steer(term, roster.clone());
+        let is_met = |now: &trefoil_log::Status| {
+            [(&now.voters, &roster.voters), (&now.learners, &roster.learners)]
+                .iter()
+                .all(|&(are, wanted)| BTreeSet::from_iter(are) == BTreeSet::from_iter(wanted))
+        };
+        let stepped = status.wait_for(|now| members(now) != before || is_met(now));
         let _ = tokio::time::timeout(STEP_PATIENCE, stepped).await;
         let after = members(&status.borrow());
         // Replicas are deleted on the strength of this, and a deposed leader's may be out of date.

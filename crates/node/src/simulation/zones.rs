@@ -1,7 +1,8 @@
 //! A storm of another kind: each of three zones is lost in turn, for longer than the grace time, and returns.
 //!
 //! The weather is as bad as in any storm, and the clients are as busy. In half of the outages the other
-//! zones' disks are nearly full. Nobody ever helps.
+//! zones' disks are nearly full. Nobody ever helps. In a variant they always are, and each outage
+//! comes in the middle of a move.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,10 +20,11 @@ use super::machine::{Machine, RunningNode};
 use super::network::Traffic;
 use super::weather::{Setup, any, ms, up_to};
 use super::world::{World, world};
-use super::{endure_all, seeds_to_run};
+use super::{endure_all, endure_some, seeds_to_run};
 
 /// Set in a process whose seed is to be such a storm.
 const WANTED: &str = "TREFOIL_SIMULATED_ZONES";
+const DURING_MOVES: &str = "during moves";
 const ZONES: [&str; 3] = ["a", "b", "c"];
 const REPLICA_BYTES: u64 = 1 << 30;
 /// Milliseconds for one attempt at something, and more than any outage lasts.
@@ -42,6 +44,10 @@ enum Outage {
 
 pub fn are_wanted() -> bool {
     std::env::var_os(WANTED).is_some()
+}
+
+fn come_during_moves() -> bool {
+    std::env::var(WANTED).is_ok_and(|it| it == DURING_MOVES)
 }
 
 pub fn adapt(setup: Setup) -> Setup {
@@ -67,9 +73,21 @@ pub(crate) fn pretend_sizes(mut disk: DiskReport) -> DiskReport {
 /// Shrinks every disk until its replicas take 72% of it.
 fn nearly_fill_disks(catalog: &Catalog) {
     for &node in catalog.nodes.keys() {
-        let held = catalog.partitions().filter(|it| it.nodes().any(|it| it == node)).count() as u64;
-        CAPACITIES.lock().insert(node, held * REPLICA_BYTES * 100 / 72);
+        resize_disk(node, held_by(node, catalog), 72);
     }
+}
+
+fn held_by(node: NodeId, catalog: &Catalog) -> u64 {
+    catalog.partitions().filter(|it| it.nodes().any(|it| it == node)).count() as u64
+}
+
+/// Gives a node a disk of which so many replicas take so many percent.
+fn resize_disk(node: NodeId, replicas: u64, percent: u64) {
+    CAPACITIES.lock().insert(node, replicas * REPLICA_BYTES * 100 / percent);
+}
+
+fn is_moving(partition: &Arc<Partition>) -> bool {
+    partition.incoming.is_some() || partition.unsettled
 }
 
 /// The partitions that have two replicas in one zone, or are about to.
@@ -122,16 +140,11 @@ impl World {
 
     async fn lose_zone(&'static self, zone: &str, clients: Clients) {
         let outage = any(&[Outage::Crash, Outage::PowerCut, Outage::Pause, Outage::CutOff]);
-        let are_nearly_full = rand::random();
+        let are_nearly_full = rand::random::<bool>() || come_during_moves();
         tracing::info!("zone {zone} is lost: {outage:?}; disks are nearly full: {are_nearly_full}");
         if are_nearly_full {
             let catalog = || self.machines[0].node().expect("it runs").cluster.catalog();
-            let is_still = async || {
-                catalog()
-                    .partitions()
-                    .all(|it| it.incoming.is_none() && !it.unsettled)
-                    .then_some(())
-            };
+            let is_still = async || (!catalog().partitions().any(is_moving)).then_some(());
             let holders = || Vec::from_iter(catalog().partitions().flat_map(|it| it.nodes()));
             // Moves that were planned for the larger disks may yet begin, and leave one half empty.
             let (mut filled_for, mut rounds) = (None, 0..5);
@@ -145,6 +158,7 @@ impl World {
             }
             self.until("any zone to be dispensable", || self.can_lose_a_zone()).await;
         }
+        let moving_zone = if come_during_moves() { self.begin_a_move(zone).await } else { None };
         let (lost, others): (Vec<_>, Vec<_>) =
             self.machines.iter().partition(|it| zone_of(it.id) == Some(zone));
         lost.iter().for_each(|machine| self.take_away(machine, outage, &others));
@@ -156,6 +170,10 @@ impl World {
                 self.problems().await?.iter().any(|it| it.kind == "repair_held_back").then_some(())
             };
             self.until("repairs to be held back", says_so).await;
+            if moving_zone.is_some_and(|it| it != zone) {
+                let is_still = async || (!catalog().partitions().any(is_moving)).then_some(());
+                self.until("the move to end without the zone", is_still).await;
+            }
             sleep(up_to(ms(3000))).await;
             assert_eq!(crowded(&catalog()), [].into(), "a zone is rebuilt on nearly full disks");
             self.checker.count("zones held back", 1);
@@ -183,6 +201,38 @@ impl World {
         }
         self.until("the zone to be back", || self.can_lose_a_zone()).await;
         CAPACITIES.lock().clear();
+    }
+
+    /// Overfills a disk, and leaves another in its zone room for one more replica. Returns that zone, at some
+    /// point of the move.
+    async fn begin_a_move(&self, doomed: &str) -> Option<&'static str> {
+        let catalog = || self.machines[0].node().expect("it runs").cluster.catalog();
+        let before = catalog();
+        let nodes = || before.nodes.keys().copied();
+        let givers = nodes().filter(|&node| held_by(node, &before) > 0);
+        let pairs = givers.flat_map(|from| nodes().map(move |to| (from, to)));
+        let mates = pairs.filter(|&(from, to)| from != to && zone_of(from) == zone_of(to));
+        let (from, to) = any(&Vec::from_iter(mates));
+        resize_disk(from, held_by(from, &before), 97);
+        resize_disk(to, held_by(to, &before) + 1, 84);
+
+        let (is_late, deadline) = (rand::random::<bool>(), Instant::now() + ms(60_000));
+        let has_come_far_enough = |it: &Arc<Partition>| {
+            let has_moved =
+                before.partition(it.key()).is_some_and(|old| old.replicas != it.replicas);
+            has_moved || !is_late && it.incoming.is_some()
+        };
+        while !catalog().partitions().any(has_come_far_enough) {
+            assert!(Instant::now() < deadline, "an overfull disk gives nothing away");
+            sleep(ms(1)).await;
+        }
+        sleep(up_to(ms(if is_late { 300 } else { 1000 }))).await;
+        let what = match zone_of(from) == Some(doomed) {
+            true => "zones lost during their own moves",
+            false => "zones lost during others' moves",
+        };
+        self.checker.count_if(catalog().partitions().any(is_moving), what);
+        zone_of(from)
     }
 
     fn take_away(&self, machine: &Machine, outage: Outage, others: &[&Machine]) {
@@ -223,4 +273,10 @@ fn each_zone_can_be_lost_in_turn_also_with_nearly_full_disks() {
     for what in ["zones held back", "zones rebuilt", "replicas kept"] {
         assert!(2 * total(what) >= storms || storms < 60, "the storms had too few {what}");
     }
+}
+
+#[test]
+fn each_zone_can_be_lost_during_a_move_on_nearly_full_disks() {
+    let wanted = ["zones lost during their own moves", "zones lost during others' moves"];
+    endure_some(0..8, |command| _ = command.env(WANTED, DURING_MOVES), &wanted);
 }
