@@ -57,6 +57,7 @@ const MAX_BOUND_BYTES: usize = 256 << 10;
 static BUILDERS: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_current_thread();
     builder.thread_name("template").thread_stack_size(2 * STACK_BYTES).max_blocking_threads(8);
+    builder.on_thread_start(|| trefoil_resources::Priority::Bulk.take());
     builder.build().expect("it needs nothing of the system yet")
 });
 

@@ -9,6 +9,7 @@
 //! replicas are late, and [`hedge_delay`] when to ask a second one.
 
 mod class;
+mod concurrency;
 mod cost;
 mod fingerprint;
 mod gate;
@@ -20,6 +21,7 @@ mod shedding;
 mod starvation;
 
 pub use class::{Class, Kind, QueryFingerprint};
+pub use concurrency::Concurrency;
 pub use cost::{Quote, price};
 pub use fingerprint::{Agreement, FilterFingerprint, is_refresh};
 pub use gate::{Gate, Ticket, Verdict};

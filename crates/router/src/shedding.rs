@@ -24,6 +24,8 @@ use trefoil_model::UserId;
 const MEAN_WAIT: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(100));
 /// A node is falling behind if the mean wait is so many times that.
 const BEHIND: f64 = 2.0;
+/// Places never allow a longer mean wait. A pool of 100 connections for 300 panels a second is full at 333 ms.
+const LONGEST_MEAN_WAIT: Duration = Duration::from_millis(225);
 const FEWEST_PLACES: f64 = 8.0;
 /// A node is overloaded after so long at twice that wait, and after half as long at three times or more.
 const BURST: Duration = Duration::from_secs(4);
@@ -31,7 +33,7 @@ const BURST: Duration = Duration::from_secs(4);
 const SLOW: Duration = Duration::from_secs(1);
 /// After a [`BURST`], a query costs at least this share of its wait, whatever its price. So what is stuck holds up no cheap one.
 const WAIT_PER_COST: u32 = 16;
-/// An overload is over once less than this share of the work is refused.
+/// An overload is over once less than this share of the work has been refused for a [`BURST`].
 const CALM_SHARE: f64 = 0.1;
 /// For how long a lost replica excuses slowness. Its panels are each dear once, on another.
 const EXCUSE: Duration = Duration::from_secs(30);
@@ -114,7 +116,8 @@ pub struct Shedder {
     last_displaced: Option<Instant>,
     /// How much of a [`BURST`] it has had.
     arrears: Duration,
-    overloaded_since: Option<Instant>,
+    /// While it is overloaded: since when it has refused little.
+    calm_since: Option<Instant>,
     /// Whether clients are giving up, or have during this overload. They are then not [`PATIENT`].
     is_deserted: bool,
 }
@@ -136,7 +139,7 @@ impl Shedder {
             excused_until: now,
             last_displaced: None,
             arrears: Duration::ZERO,
-            overloaded_since: None,
+            calm_since: None,
             is_deserted: false,
         }
     }
@@ -193,7 +196,7 @@ impl Shedder {
 
     /// Whether [`Self::tick`] is needed, some tens of times a second.
     pub fn needs_ticks(&self) -> bool {
-        self.queries.len() > self.fewest_stuck || self.overloaded_since.is_some()
+        self.queries.len() > self.fewest_stuck || self.is_overloaded()
     }
 
     /// Time has passed, and the node `is_busy` if work is waiting for processors. Returns the stuck queries that
@@ -209,7 +212,7 @@ impl Shedder {
             self.add(id, Demand { cost, ..demand }, came);
             stuck.extend(demand.is_dashboards.then_some((demand.user, id)));
         }
-        if self.overloaded_since.is_none() && (self.is_stalled() || now < self.excused_until) {
+        if !self.is_overloaded() && (self.is_stalled() || now < self.excused_until) {
             return Vec::new();
         }
         // Each user keeps the oldest, which have the most work to lose.
@@ -226,7 +229,8 @@ impl Shedder {
     fn under_way(&self, times: f64) -> f64 {
         let wait =
             (Magnitude::UNIT * self.typical_cost().work() as u32).clamp(MEAN_WAIT.0, MEAN_WAIT.1);
-        self.recent.answered * wait.mul_f64(times).max(MEAN_WAIT.0).div_duration_f64(SLOW)
+        self.recent.answered
+            * wait.mul_f64(times).clamp(MEAN_WAIT.0, LONGEST_MEAN_WAIT).div_duration_f64(SLOW)
     }
 
     fn places(&self, times: f64) -> f64 {
@@ -263,7 +267,7 @@ impl Shedder {
     }
 
     fn admits(&mut self, demand: Demand) -> bool {
-        let is_full = self.overloaded_since.is_some() && self.was_busy_within(SLOW / 4);
+        let is_full = self.is_overloaded() && self.was_busy_within(SLOW / 4);
         let admits = !is_full || self.has_place_for(demand);
         if !admits {
             self.recent.refused += 1.0;
@@ -289,6 +293,10 @@ impl Shedder {
         Some(query)
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.calm_since.is_some()
+    }
+
     fn is_stalled(&self) -> bool {
         self.now.saturating_duration_since(self.waiting_since) > SLOW / 2
     }
@@ -299,7 +307,7 @@ impl Shedder {
 
     /// An overload causes stalls and failures of its own, which must not end it.
     fn excuse(&mut self, until: Instant) {
-        if self.overloaded_since.is_none() {
+        if !self.is_overloaded() {
             self.excused_until = self.excused_until.max(until);
         }
     }
@@ -317,23 +325,29 @@ impl Shedder {
 
         let may_refuse = self.was_busy_within(2 * SLOW) && now >= self.excused_until;
         self.is_deserted = self.recent.abandoned > FEWEST_PLACES.max(self.recent.answered / 4.0)
-            || self.is_deserted && self.overloaded_since.is_some();
-        if let Some(since) = self.overloaded_since {
+            || self.is_deserted && self.is_overloaded();
+        if let Some(since) = self.calm_since {
             let is_calm = self.recent.refused_work
                 < CALM_SHARE * self.recent.answered_work.iter().sum::<f64>();
-            if !may_refuse || is_calm && now.saturating_duration_since(since) > SLOW {
-                (self.overloaded_since, self.arrears) = (None, BURST / 2);
+            if !may_refuse || is_calm && now.saturating_duration_since(since) > BURST {
+                (self.calm_since, self.arrears) = (None, BURST / 2);
+            } else if !is_calm {
+                self.calm_since = Some(now);
             }
             return;
         }
         let excess = self.queries.len() as f64 / self.places(BEHIND) - 1.0;
+        // An excuse is for waits that end in answers.
+        if excess > 0.0 && self.recent.abandoned > (self.recent.answered / 50.0).max(2.0) {
+            self.excused_until = self.excused_until.min(now);
+        }
         self.arrears = match may_refuse && !self.is_stalled() {
             true if excess > 0.0 => self.arrears + elapsed.mul_f64(excess.min(2.0)),
             _ => self.arrears.saturating_sub(elapsed),
         };
         // Nothing excuses the waits once clients are giving up.
         if self.arrears > BURST || self.is_deserted && excess > 0.0 && self.was_busy_within(SLOW) {
-            (self.overloaded_since, self.excused_until) = (Some(now), now);
+            (self.calm_since, self.excused_until) = (Some(now), now);
             // It begins as a great one, since the clients have a backlog.
             self.recent.refused = self.recent.answered;
         }

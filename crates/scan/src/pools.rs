@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{ErrorKind, Result};
+use trefoil_resources::Priority;
 use trefoil_router::{Class, Tier};
 use trefoil_sql::failure::contain;
 
@@ -25,10 +26,6 @@ use crate::meter::Meter;
 
 /// How far a producer may run ahead of its consumer.
 const ITEMS_AHEAD: usize = 2;
-/// For each [`Tier`]. A queued scan gives way a little to writes and small panels, a dear one to most panels, and an
-/// analyst to all of them and to merges.
-/// At 13, a thread gets a twentieth of a core that another wants: little, but its work does end.
-pub const NICENESS: [i32; 3] = [2, 8, 13];
 
 thread_local! {
     static CLASS: Cell<Class> = const { Cell::new(Class::Panel) };
@@ -106,7 +103,7 @@ impl ScanPools {
 
 fn serve(tier: Tier) {
     CLASS.set(if tier == Tier::Lowest { Class::Analyst } else { Class::Panel });
-    trefoil_resources::step_aside(NICENESS[tier as usize]);
+    [Priority::Bulk, Priority::Dear, Priority::Lowest][tier as usize].take();
 }
 
 impl Drop for ScanPools {

@@ -141,6 +141,7 @@ pub async fn run(options: Options) -> Result<()> {
 
 /// `trefoil worker`, which a node starts. What it prints, the node copies into its own log.
 pub fn work() -> Result<()> {
+    trefoil_resources::Priority::count_from_parent();
     logging::start_in_worker()?;
     Err(trefoil_query::run_worker().into())
 }
@@ -152,6 +153,8 @@ async fn start(
 ) -> Result<(&'static Node, Arc<Engine>)> {
     let (started, starting) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("start".into()).spawn(move || {
+        // The threads that take no other priority inherit this one.
+        trefoil_resources::Priority::Writes.take();
         let retired =
             std::env::var(STALE_DISK).map_or(Ok(()), |why| finish_retiring(&config, &why));
         let _ = started.send(retired.and_then(|()| start_with_engine(config, peers)));

@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use trefoil_cluster::STACK_BYTES;
+use trefoil_resources::Priority;
 
 use super::executor::Executor;
 
@@ -28,7 +29,7 @@ pub(crate) struct Threads {
     pub applying: Executor,
     /// Flushes. The allocator keeps memory for each thread, so few should ever need that much.
     pub flushing: Handle,
-    /// Merges and audits, at a lower priority than everything else.
+    /// Merges and audits, at a low priority.
     pub background: Handle,
     /// Sending files to backups and fetching them, at the same priority.
     pub backups: Handle,
@@ -43,15 +44,22 @@ impl Threads {
             builder
         };
         let control = runtime("control", 1).max_blocking_threads(JOBS_PER_CORE * cores).build()?;
-        let queries = runtime("query", cores).thread_stack_size(STACK_BYTES).build()?;
+        let queries = runtime("query", cores)
+            .thread_stack_size(STACK_BYTES)
+            .on_thread_start(|| Priority::Queries.take())
+            .build()?;
         let intake = runtime("intake", 1).thread_stack_size(STACK_BYTES).build()?;
         // These run only blocking jobs, and so have no thread while they have no job.
-        let flushing = Builder::new_current_thread().thread_name("flush").build()?;
+        let flushing = Builder::new_current_thread()
+            .thread_name("flush")
+            .on_thread_start(|| Priority::Queries.take())
+            .build()?;
         let background = Builder::new_current_thread()
             .thread_name("background")
-            .on_thread_start(step_aside)
+            .on_thread_start(|| Priority::Background.take())
             .build()?;
-        let backups = runtime("backup", 1).on_thread_start(step_aside).build()?;
+        let backups =
+            runtime("backup", 1).on_thread_start(|| Priority::Background.take()).build()?;
         Ok(Self {
             backups: backups.handle().clone(),
             control: control.handle().clone(),
@@ -81,12 +89,6 @@ impl Drop for Threads {
         self.applying.dismiss();
         self.runtimes.drain(..).for_each(Runtime::shutdown_background);
     }
-}
-
-/// A rebuild keeps these threads busy just when panels are dearest, so they get a tenth of a core that
-/// a panel wants.
-fn step_aside() {
-    trefoil_resources::step_aside(10);
 }
 
 /// Runs blocking jobs of one kind, a few at a time. That bounds their memory as well.

@@ -75,6 +75,7 @@ fn serve() -> Result<std::convert::Infallible> {
         .enable_all()
         .worker_threads(1)
         .thread_name("statement")
+        .on_thread_start(|| trefoil_resources::Priority::Bulk.take())
         .thread_stack_size(STACK_BYTES)
         .build()?;
     let worker = Arc::new(Worker {

@@ -16,8 +16,6 @@ use rustix::process::{Pid, setpriority_process};
 use trefoil_cluster::WorkerUsage;
 use trefoil_model::{Error, ErrorKind};
 use trefoil_resources::{Budget, Share, note_worker_bytes, page_bytes, resident_memory};
-use trefoil_router::Tier;
-use trefoil_scan::pools::NICENESS;
 
 const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(5);
@@ -256,11 +254,9 @@ impl Watched {
             return;
         };
         progress.looked = Instant::now();
-        let lowest = NICENESS[Tier::Lowest as usize];
-        let own = Stat::read("/proc/self").map_or(0, |stat| stat.niceness);
         let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
         let threads = threads.filter_map(|thread| Stat::read(thread.ok()?.path()));
-        let niceness = (own + lowest).min(19);
+        let niceness = trefoil_resources::Priority::Lowest.niceness();
         let prompt: Vec<_> =
             threads.filter(|it| it.id != self.pid && it.niceness < niceness).collect();
         let cpu = prompt.iter().map(|thread| thread.cpu).sum::<Duration>();

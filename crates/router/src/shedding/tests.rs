@@ -152,6 +152,17 @@ fn an_overload_refuses_only_the_dearest_and_at_once_whatever_the_scale_of_the_pr
 }
 
 #[test]
+fn a_slight_overload_does_not_keep_ending_and_filling_the_pool() {
+    for period in [45, 60] {
+        let kinds =
+            [(2, 7), (12, 60), (30, 60), (60, period), (110, period), (200, 200), (400, 600)];
+        let queries = run(&kinds.map(|(work, period)| (query(work), period, ALWAYS)), 0..0);
+        assert!(share(&queries, 2, 20_000..59_000, true, 100) > 0.99, "{period}");
+        assert!(useful(&queries, LATER) > 0.95, "{period}");
+    }
+}
+
+#[test]
 fn neither_studies_nor_long_waits_make_the_dearest_panels_look_cheap() {
     let study = Query { is_patient: true, user: 0, ..query(4_000) };
     let kinds = [

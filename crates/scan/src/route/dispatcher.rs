@@ -87,11 +87,6 @@ impl Dispatcher {
         self.scanner.is_saturated(class)
     }
 
-    /// Whether this node's threads are waiting for cores.
-    pub fn is_starved(&self) -> bool {
-        self.scanner.is_starved()
-    }
-
     /// Whether the cluster has lately had no processors to spare, as far as this node can tell.
     pub(super) fn is_busy(&self) -> bool {
         self.health.is_busy(self.scanner.is_saturated(Class::Panel))

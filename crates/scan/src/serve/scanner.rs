@@ -105,11 +105,9 @@ impl Scanner {
 
     /// Whether scans are waiting for threads, or panels' threads for cores.
     pub(crate) fn is_saturated(&self, class: Class) -> bool {
-        self.load().is_saturated(class) || self.is_starved()
-    }
-
-    pub(crate) fn is_starved(&self) -> bool {
-        self.starvation.lock().holds(Instant::now())
+        self.load().is_saturated(class)
+            || self.scheduler.is_short_of_cores()
+            || self.starvation.lock().holds(Instant::now())
     }
 
     /// Runs a scan, until it ends or the stream is dropped.

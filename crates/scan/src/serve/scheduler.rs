@@ -3,7 +3,7 @@
 //! A scan's work is futures that yield after each short turn. While the scan is [small](SMALL), they
 //! are polled by whoever awaits them, which saves waking another thread. Once its price or its
 //! processor time says that it is not, they become tasks in the queue. *Runners*, at most one for
-//! each of the bulk threads, take the first task from there, poll it once, and look again.
+//! each thread that their tier's [`Concurrency`] allows, take the first task from there, poll it once, and look again.
 
 use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 use async_task::Runnable;
 use parking_lot::{Mutex, MutexGuard};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
-use trefoil_router::{Class, Load, Queue, RequestId, SMALL, Tier};
+use trefoil_router::{Class, Concurrency, Load, Queue, RequestId, SMALL, Tier};
 use trefoil_sql::failure::contain;
 
-use crate::meter::Meter;
+use crate::meter::{Meter, thread_time};
 use crate::pools::{self, ScanPools};
 
 /// A scan gets a thread for each so much of its price.
@@ -34,6 +34,7 @@ struct State {
     /// For each tier: how many runners there are, and how many of them are polling a task.
     runners: [usize; 3],
     busy: [usize; 3],
+    concurrency: [Concurrency; 3],
 }
 
 /// One query's work on this node. Dropping it drops its tasks.
@@ -49,7 +50,9 @@ pub(crate) struct Request {
 
 impl Scheduler {
     pub fn new(node: NodeId, threads: usize, pools: Arc<ScanPools>) -> Arc<Self> {
-        let state = State { queue: Queue::new(threads), runners: [0; 3], busy: [0; 3] };
+        let concurrency = [Concurrency::new(threads, Instant::now()); 3];
+        let state =
+            State { queue: Queue::new(threads), runners: [0; 3], busy: [0; 3], concurrency };
         Arc::new(Self { node, threads, pools, state: Mutex::new(state) })
     }
 
@@ -65,6 +68,15 @@ impl Scheduler {
         queue.load()
     }
 
+    /// Whether panels' scans are waiting although there are threads, because those would get no cores.
+    pub fn is_short_of_cores(&self) -> bool {
+        let (state, now) = (self.state.lock(), Instant::now());
+        [Tier::Small, Tier::Large].into_iter().any(|tier| {
+            state.queue.ready(tier) > 0
+                && state.concurrency[tier as usize].limit(now) < self.threads
+        })
+    }
+
     fn push(self: &Arc<Self>, id: RequestId, task: Runnable, meter: Duration) {
         let mut state = self.state.lock();
         let unwanted = state.queue.push(id, task, meter, Instant::now());
@@ -75,8 +87,10 @@ impl Scheduler {
 
     /// Sees to it that each task that is ready has a runner on its way, as far as there are threads.
     fn start_runners(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        let now = Instant::now();
         let missing = Tier::ALL.map(|tier| {
-            let wanted = (state.busy[tier as usize] + state.queue.ready(tier)).min(self.threads);
+            let limit = state.concurrency[tier as usize].limit(now);
+            let wanted = (state.busy[tier as usize] + state.queue.ready(tier)).min(limit);
             let missing = wanted.saturating_sub(state.runners[tier as usize]);
             state.runners[tier as usize] += missing;
             (tier, missing)
@@ -89,23 +103,26 @@ impl Scheduler {
 
     async fn run(self: Arc<Self>, tier: Tier) {
         while let Some((id, task)) = self.take(tier) {
+            let (began, before) = (Instant::now(), thread_time());
             task.run();
-            self.end_turn(tier, id);
+            self.end_turn(tier, id, thread_time().saturating_sub(before), began);
             // A task that has yielded is woken only once its thread has, and may then be first again.
             tokio::task::yield_now().await;
         }
     }
 
-    fn end_turn(&self, tier: Tier, id: RequestId) {
-        let mut state = self.state.lock();
+    fn end_turn(&self, tier: Tier, id: RequestId, work: Duration, began: Instant) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
         state.busy[tier as usize] -= 1;
-        state.queue.end_turn(id, Instant::now());
+        state.concurrency[tier as usize].note(work, now - began, now);
+        state.queue.end_turn(id, now);
     }
 
     /// A runner's next task. If there is none, the runner must end.
     fn take(&self, tier: Tier) -> Option<(RequestId, Runnable)> {
-        let mut state = self.state.lock();
-        let next = state.queue.pop(tier, Instant::now());
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let is_spare = state.runners[tier as usize] > state.concurrency[tier as usize].limit(now);
+        let next = if is_spare { None } else { state.queue.pop(tier, now) };
         match next {
             Some(_) => state.busy[tier as usize] += 1,
             None => state.runners[tier as usize] -= 1,
