@@ -76,6 +76,16 @@ def test_a_purge_outlives_reads_that_fail(unstarted, fsyncs):
     assert rows_served(cluster, fsyncs) == rows
 
 
+def test_the_catalog_is_saved_once_its_entries_hold_up_a_purge(up):
+    node = up(nodes=1, wal_size="256KiB").node(1)
+    node.sql(readings.create())
+    for days in range(1, 41):
+        node.sql(f"ALTER TABLE readings SET (trash_retention = '{days} days')")
+    state = lambda: [file.read_bytes() for file in node.data.glob("voter")]
+    before = state()
+    wait_until(lambda: readings.copy(node, grid(10)) or state() != before, "it has been saved")
+
+
 def test_a_node_starts_over_by_itself_if_a_purge_cannot_open_the_logs_folder(unstarted, fsyncs):
     cluster = unstarted(nodes=1, wal_size="64KiB").start(fsyncs.env)
     node, tables = cluster.node(1), (f"quiet_{number}" for number in itertools.count())

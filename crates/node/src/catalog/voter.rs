@@ -268,9 +268,11 @@ impl Voter {
         loop {
             let now = status.borrow_and_update().clone();
             let applied = self.state.borrow().applied.index;
+            // A few small entries would keep whole files of the write-ahead log from being deleted.
+            let most_unsaved = if now.is_overdue { 1 } else { SAVE_EVERY_ENTRIES };
             if let Some(at_least) = now.needs_checkpoint {
                 self.copy_state(group, at_least).await?;
-            } else if applied.0 >= saved.0 + SAVE_EVERY_ENTRIES {
+            } else if applied.0 >= saved.0 + most_unsaved {
                 saved = applied;
                 let state = self.state.borrow().clone();
                 match self.save(state).await {
