@@ -32,7 +32,7 @@ def run_node(options):
     options.out.mkdir(parents=True, exist_ok=True)
     join = ",".join(f"{host}:{BASE_PORT + 3}" for host in options.join.split(","))
     command = [options.binary, "node", "--id", options.id, "--data-dir", options.data]
-    command += ["--listen", "0.0.0.0", "--insecure", "--advertise", options.address, "--join", join]
+    command += ["--listen", options.listen, "--insecure", "--advertise", options.address, "--join", join]
     command += ["--log-file", options.out / "log", "--grace", "10s", *options.rest]
     if options.address == options.join.split(",")[0]:
         # Release 0.1 has no such command, and needs none.
@@ -172,6 +172,7 @@ def main():
         command.add_argument("rest", nargs="*", help="after --, more arguments for trefoil")
     node.add_argument("--id", required=True, help="this node's number, from 1")
     node.add_argument("--address", required=True, help="the name by which the others reach this machine")
+    node.add_argument("--listen", default="0.0.0.0", help="to try it on one machine, give each node its own of 127.0.0.x")
     node.add_argument("--join", required=True, help="the same few servers' names on every machine")
     node.add_argument("--data", required=True, help="an empty folder for the node's data")
     driver.add_argument("--address", required=True, help="any server's name")

@@ -1,0 +1,10 @@
+# What more machines give
+
+## The questions
+
+The whole fleet saturates one host of 32 cores with ten minutes of history, so that host cannot answer these:
+
+1. **Given enough cores, does the whole fleet hold its targets with an hour of history, and while a node is lost and rebuilt?**
+2. **Do four times the machines give 3.4 times the panels?** If not, what stops them?
+
+The fewest machines that answer both are six of four cores, which is about what the host gives the nodes, and 24 of the same.
