@@ -10,11 +10,13 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::Instant;
 
 use crate::Pipe;
 use crate::frame::{self, Frame, Kind};
@@ -100,7 +102,7 @@ async fn keep_probing(end: &impl End, heard: &AtomicBool, tick: Duration) -> io:
             end.concerned().await;
         }
         for _ in 0..LOOKS_PER_TICK {
-            tokio::time::sleep(tick / LOOKS_PER_TICK).await;
+            tokio::time::sleep_until(next_beat(tick / LOOKS_PER_TICK)).await;
             if end.is_impatient() {
                 end.outlet().signal(Kind::Probe, 0);
             }
@@ -112,6 +114,14 @@ async fn keep_probing(end: &impl End, heard: &AtomicBool, tick: Duration) -> io:
             _ => return io::Error::new(io::ErrorKind::TimedOut, "the other end has gone silent"),
         }
     }
+}
+
+/// All connections look on the same beat, so that a thousand of them wake a thread no more often than one.
+fn next_beat(period: Duration) -> Instant {
+    static FIRST_BEAT: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let (first, now) = (*FIRST_BEAT, Instant::now());
+    let since_last = now.saturating_duration_since(first).as_nanos() % period.as_nanos();
+    now + (period - Duration::from_nanos(since_last as u64))
 }
 
 /// Whatever is already queued will show as well that this end is alive.
