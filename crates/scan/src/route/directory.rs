@@ -2,7 +2,7 @@
 //!
 //! A node keeps a *listing* of each partition that its queries have come across. It comes from any one replica, and
 //! is used only while it [covers](Coverage) every write that may have brought a new value. A partition that
-//! has no such listing is read as if there were no directory, and is listed on the side. So are the sealed
+//! has no such listing is read as if there were no directory, and is listed on the side. In a small cluster, so are the sealed
 //! partitions of a table that is in use, ahead of the first query that goes so far back.
 //!
 //! One window of a shard has mostly the same values as the next, and every shard may have the same sensors. So equal
@@ -38,6 +38,9 @@ const WORTH_WAITING_FOR: usize = 256;
 /// How often a table in use has its sealed partitions listed ahead, and how many of the latest.
 const AHEAD_EVERY: Duration = Duration::from_secs(60);
 const MOST_AHEAD: usize = 8192;
+/// With more nodes than this, that would connect each to all the others, even if its queries are about one site.
+/// Each then has so few partitions that they are soon listed when they are wanted.
+const MOST_NODES_AHEAD: usize = 32;
 /// About the memory of a listing without its values, and of a test's outcome.
 const LISTING_BYTES: usize = 256;
 const OUTCOME_BYTES: u64 = 64;
@@ -137,6 +140,9 @@ impl Dispatcher {
         }
         last.retain(|_, at| now - *at < AHEAD_EVERY);
         last.insert(entry.id, now);
+        if self.cluster.catalog().nodes.len() > MOST_NODES_AHEAD {
+            return;
+        }
         let latest = entry.windows.values().rev().flat_map(|window| &window.partitions);
         let mut sealed =
             Vec::from_iter(latest.filter(|it| it.seal().is_some()).take(MOST_AHEAD).cloned());
