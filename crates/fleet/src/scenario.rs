@@ -28,6 +28,8 @@ pub enum Scenario {
     Steady,
     /// Three times the panels
     Burst,
+    /// Once, twice, three and four times the panels, each after a warm-up
+    Ramp,
     /// Twice the varied panels for a minute, the extra ones all of newly opened pages
     Opening,
     /// Every dashboard turns to a new page of varied panels, as at a change of shifts
@@ -175,6 +177,16 @@ impl Scenario {
                 Stage { panel_rate: 3.0 * steady.panel_rate, ..main("burst") },
                 after,
             ]),
+            Self::Ramp => {
+                let times = |name, factor: f64| Stage {
+                    name,
+                    panel_rate: factor * steady.panel_rate,
+                    ..steady
+                };
+                let last = Stage { role: Role::Headline, ..times("four times", 4.0) };
+                let stages = [steady, times("twice", 2.0), times("three times", 3.0), last];
+                stages.map(|stage| vec![stage.warm_up(setup), stage]).into()
+            }
             Self::Opening => {
                 let (mix, panel_rate) = (Mix::Opening, 2.0 * steady.panel_rate);
                 beside_steady(&[briefly(60, Stage { mix, panel_rate, ..main("opening") }), after])
@@ -240,6 +252,11 @@ mod tests {
         let setup = Setup::parse(&["--profile=wide"]).unwrap();
         for (scenario, capacity, rates) in [
             (Scenario::Burst, Some(5_000.0), &[1_200.0, 1_200.0, 3_600.0, 1_200.0][..]),
+            (
+                Scenario::Ramp,
+                None,
+                &[1.0, 1.0, 2.0, 2.0, 3.0, 3.0, 4.0, 4.0].map(|it| it * 1_200.0),
+            ),
             (Scenario::Loss, None, &[1_200.0; 3]),
             (Scenario::Loss, Some(5_000.0), &[3_000.0; 3]),
             (Scenario::Overload, Some(5_000.0), &[3_000.0, 3_000.0, 15_000.0, 3_000.0]),

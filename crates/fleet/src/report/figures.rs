@@ -85,7 +85,7 @@ pub fn figures(
     };
 
     match trial.scenario {
-        Scenario::Steady => vec![],
+        Scenario::Steady | Scenario::Ramp => vec![],
         Scenario::Cold => super::cold::figures(&run.cold),
         Scenario::Burst => vec![slowdown(), recovery(named("after").0)],
         Scenario::Opening => [targets(main), vec![recovery(named("after").0)]].concat(),
