@@ -6,6 +6,7 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
+from statistics import median
 
 import psycopg
 
@@ -165,6 +166,21 @@ class Trial:
         waits = [seconds(self.check_history) for _ in range(3)]
         verifying = seconds(lambda: self.cluster.verify())
         return {"first_query_seconds": waits[0], "query_seconds": min(waits), "verify_seconds": verifying}
+
+    @step
+    def panel(self):
+        """The median wait for a site's panel and for the fleet's, one at a time through each of a few nodes."""
+        recent = f"SELECT count(*), sum(value) FROM readings WHERE sensor = 'history' AND time >= '{self.today}'"
+        panels = {"site_ms": (f"{recent} AND site = 's6'", (1, 7)), "fleet_ms": (recent, (SITES, sum(range(SITES + 1))))}
+        waits = defaultdict(list)
+        for node in self.living[:: max(1, len(self.living) // 5)]:
+            with node.connect() as connection:
+                for name, (query, expected) in panels.items():
+                    for _ in range(200):
+                        began = time.monotonic()
+                        assert connection.execute(query, prepare=False).fetchone() == expected
+                        waits[name].append(1000 * (time.monotonic() - began))
+        return {name: median(each) for name, each in waits.items()}
 
     @step
     def load(self):
