@@ -24,7 +24,7 @@ The test of errors has both of the tricks in the first row.
 
 | way round | mend |
 | --- | --- |
-| A stored view came back from the trash beside a new table of its source's name, or a view that it read was replaced. Its hidden rows then showed, since sources are found by name. | Either step turns on the stored view's own row security. A view that is restored alone from a backup still goes by names. |
+| A stored view came back from the trash beside a new table of its source's name, or a view that it read was replaced. Its hidden rows then showed, since sources are found by name. | Either step turns on the stored view's own row security. So does restoring it alone from a backup, by the policies in that backup. |
 | A pinned snapshot read a materialized view's copy from before a refresh, which kept the revoked grant. | All copies go by the latest one's rights. |
 | `INSERT ... DO UPDATE` changed an ordinary table without `UPDATE`. | It needs both. |
 | `migrate` copied the rows of an inheriting table twice, and left out tables that were hidden from its user. | Children come only through their parents, and such a user is refused. |

@@ -261,3 +261,19 @@ def test_migrate_leaves_out_no_hidden_table_in_silence(secure, maker, up):
     secure.sql(f"ALTER USER {maker.name} PASSWORD '{secure.password}'")
     source = secure.url.replace("//trefoil:", f"//{maker.name}:")
     assert "the source hides some" in trefoil("migrate", "--from", source, "--url", up(1).url, check=False).stderr
+
+
+def test_a_stored_view_that_is_restored_alone_goes_by_the_policies_in_its_backup(secure, maker, tmp_path):
+    name, count = maker.name, f"SELECT n FROM {maker.name}_m"
+    restrict(secure, name)
+    secure.sql(f"CREATE VIEW {name}_v AS SELECT * FROM {name}")
+    secure.sql(f"CREATE MATERIALIZED VIEW {name}_m AS SELECT count(*) AS n FROM {name}_v")
+    secure.sql(f"GRANT SELECT ON {name}_m TO {name}")
+    trefoil("backup", "--url", secure.url, tmp_path / "place")
+    secure.sql(f"DROP TABLE {name} CASCADE")
+    secure.sql(f"{FLEET.format(name)}; CREATE VIEW {name}_v AS SELECT * FROM {name}")
+    secure.sql(f"RESTORE FROM '{tmp_path}/place' WITH (table = '{name}_m')")
+    with refused("42501"):
+        maker.run("postgres", count)
+    secure.sql(f"ALTER TABLE {name}_m DISABLE ROW LEVEL SECURITY")
+    assert maker.run("postgres", count) == [(240,)]

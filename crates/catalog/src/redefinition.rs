@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, Result, RightsEdit, Stamp, TEMPORARY, Table, TableId,
-    cut_name, full_name,
+    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId, cut_name,
+    full_name,
 };
 
 use crate::{Catalog, TableEntry};
@@ -214,23 +214,15 @@ impl Catalog {
         used.all(|&at| entry.table.declared_at(at).is_some()).then_some(entry)
     }
 
-    /// Turns on a materialized view's own row security, if a table behind it has that. It is for one whose names
-    /// may no longer lead to the tables that its rows came from, as it is dropped or a view that it reads is replaced.
+    /// [Locks](Table::locked) a materialized view as it is dropped, or as a view that it reads is replaced.
     fn lock_stored_view(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
-        let stored = self.tables.get(&id).filter(|it| it.table.materialized().is_some());
-        let (mut next, mut seen) = (Vec::from_iter(stored), BTreeSet::new());
-        while let Some(entry) = next.pop() {
-            if entry.table.declaration.rights.has_row_security {
-                let entry = Arc::make_mut(self.table_mut(id)?);
-                entry.table =
-                    entry.table.edited(&Edit::Rights(RightsEdit::RowSecurity(true)))?.into();
-                break;
-            }
-            // They may be dropped at the same stamp.
-            let sources = entry.table.query().into_iter().flat_map(|it| &it.sources);
-            let meant = sources
-                .flat_map(|it| [stamp, Stamp(stamp.0 - 1)].map(|at| self.table_at(&it.table, at)));
-            next.extend(meant.flatten().filter(|it| seen.insert(it.id)));
+        // Its sources may be dropped at the same stamp.
+        let named = |name: &str| {
+            let entries = [stamp, Stamp(stamp.0 - 1)].map(|at| self.table_at(name, at));
+            entries.into_iter().flatten().map(|it| &*it.table).collect()
+        };
+        if let Some(locked) = self.tables.get(&id).and_then(|it| it.table.locked(named)) {
+            Arc::make_mut(self.table_mut(id)?).table = locked.into();
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Views whose rows are stored. To its replicas, such a view is a table like any other.
 
+use std::collections::BTreeSet;
+use std::ptr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -121,6 +123,25 @@ impl Table {
             TableKind::View(view) => Some(view),
             _ => declaration.materialized.as_mut().map(|it| &mut it.view),
         }
+    }
+
+    /// A materialized view with its own row security turned on, if a table behind it has that. It is for one whose names
+    /// will no longer lead to the tables that its rows came from. `named` gives those that a name leads to so far.
+    pub fn locked<'a>(&'a self, named: impl Fn(&str) -> Vec<&'a Self>) -> Option<Self> {
+        self.materialized()?;
+        let (mut next, mut seen) = (vec![self], BTreeSet::new());
+        while let Some(table) = next.pop() {
+            if table.declaration.rights.has_row_security {
+                let mut locked = self.clone();
+                let rights = &mut Arc::make_mut(&mut locked.declaration).rights;
+                Arc::make_mut(rights).has_row_security = true;
+                return Some(locked);
+            }
+            let sources = table.query().into_iter().flat_map(|it| &it.sources);
+            let meant = sources.flat_map(|it| named(&it.table));
+            next.extend(meant.filter(|&it| seen.insert(ptr::from_ref(it))));
+        }
+        None
     }
 
     /// What makes it a continuous aggregate, if it is one.

@@ -349,12 +349,16 @@ fn narrow(backup: &mut Backup, table: &str, name: String) -> Result<()> {
     (backup.users, backup.decoys) = Default::default();
     let names = backup.tables.iter().map(|it| (&*it.table.name, &it.table.name));
     let stored = trefoil_model::find_named(names, table).cloned().unwrap_or_default();
+    let named = |name: &str| {
+        Vec::from_iter(backup.tables.iter().map(|it| &*it.table).filter(|it| it.name == name))
+    };
+    let locked = named(&stored).first().and_then(|it| it.locked(named));
     backup.tables.retain(|it| it.table.name == stored);
     let name = if name == table { stored } else { trefoil_model::cut_name(&name).into() };
     let missing =
         || ErrorKind::UndefinedTable.error(format!("the backup has no table \"{table}\""));
     let only = backup.tables.first_mut().ok_or_else(missing)?;
-    only.table = Arc::new(Table { name, ..Table::clone(&only.table) });
+    only.table = Arc::new(Table { name, ..locked.unwrap_or_else(|| Table::clone(&only.table)) });
     backup.schemas.retain(|schema| schema == only.table.schema());
     Ok(())
 }
