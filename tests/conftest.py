@@ -8,6 +8,7 @@ import pytest
 from harness import Cluster, container, ports
 from harness.command import BINARY
 from harness.postgres import shared
+from harness.fsync import Fsyncs
 
 LOG_LINES_SHOWN = 40
 
@@ -24,6 +25,11 @@ def _cluster(dir, base_port, nodes, **options):
     finally:
         _open.remove(cluster)
         cluster.close()
+
+
+@pytest.fixture
+def fsyncs(tmp_path):
+    return Fsyncs(tmp_path)
 
 
 @pytest.fixture

@@ -7,16 +7,10 @@ import psycopg
 import pytest
 
 from harness import Load, eventually, readings, wait_until
-from harness.fsync import Fsyncs
 from harness.readings import LAYOUTS, grid, row
 from test_repair import assert_sound, until_held_by
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD and /proc")
-
-
-@pytest.fixture
-def fsyncs(tmp_path):
-    return Fsyncs(tmp_path)
 
 
 def failed(node):

@@ -19,7 +19,7 @@ import psycopg
 import pytest
 
 from harness import Load, eventually, listing, readings, trefoil, wait_until
-from harness.fsync import CALLS, Fsyncs, Power
+from harness.fsync import CALLS, Power
 from harness.readings import LAYOUTS, grid, row
 from test_corruption import flip
 from test_verify import swap_in_forgery
@@ -28,11 +28,6 @@ pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOA
 
 #: Settings under which the log changes files and purges them, and replicas flush and merge, all the time.
 CHURNING = {"wal_size": "256KiB", "log_tail": "1KiB", "buffer": "16KiB"}
-
-
-@pytest.fixture
-def fsyncs(tmp_path):
-    return Fsyncs(tmp_path)
 
 
 def revive(cluster, fsyncs):

@@ -7,7 +7,9 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import listing, trefoil
+from harness import listing, trefoil, wait_until
+from harness.command import spawn
+from harness.fsync import Power
 from old_data import contents
 
 ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("*.tar.xz"))
@@ -72,6 +74,25 @@ def test_a_folder_that_was_killed_opens_with_every_row_and_user(old):
     assert_has_users(old)
     assert old.value("SELECT max(incarnation) FROM system.nodes") == 0
     old.sql("RESTORE TABLE dropped")
+
+
+@pytest.mark.parametrize("fsyncs_before", [0, 4, 12, 30])
+def test_a_power_cut_of_all_nodes_during_the_upgrade_costs_no_row(old, fsyncs, fsyncs_before):
+    powers = [Power(node) for node in old.nodes]
+    with fsyncs.hanging("*", skip=fsyncs_before) as held:
+        for node in old.nodes:
+            config = node.dir / "config.toml"
+            old.processes.append(spawn("node", "--config", config, output=node.dir / "log", env=fsyncs.env))
+        wait_until(held, "the upgrade has got that far")
+        for process in old.processes:
+            process.kill()
+            process.wait()
+    for power in powers:
+        power.cut()
+    old.start()
+    trefoil("status", "--wait", "--url", old.url)
+    assert_holds(old, IN_FOLDER)
+    assert_has_users(old)
 
 
 def test_its_layouts_can_be_changed(old):
