@@ -4,262 +4,282 @@ Why things are as they are, with what was tried and what failed.
 
 ## Decisions and measurements
 
-- [Advice on layouts](advice.md)
-- [The analysts' queries](analysts.md)
-- [Backups](backups.md)
-- [Failed fsyncs, stuck replicas and forgetful founders](bad-disks.md)
-- [The baseline](baseline.md)
-- [Drivers' batches, and large answers](batches-and-large-answers.md)
-- [A driver that is not the bottleneck, and scenarios that can be compared](benchmark-driver.md)
-- [Binding the structure of a query ourselves](binder.md)
-- [The times of the build and of CI](build-and-ci-times.md)
-- [Correcting rows in bulk](bulk-corrections.md)
-- [Chaining the log, and keeping what is given up](chained-log.md)
-- [Changing layouts online](changing-layouts.md)
-- [What a small write costs, and what did not help](cheap-writes.md)
-- [Checking the answers that were timed](checking-answers.md)
-- [Checking the promises](checking-the-promises.md)
-- [Setting up ClickHouse and DuckDB](clickhouse-and-duckdb.md)
-- [The doors: PostgreSQL, Flight SQL, and one way to write](client-protocols.md)
-- [Cohorts: making a cold replica cheap](cohorts.md)
-- [Measuring what the layouts are worth](cold-reads.md)
-- [Continuous aggregates](continuous-aggregates.md)
-- [How many nodes share a partition](copysets.md)
-- [Where a warm panel's CPU goes](cost-of-a-panel.md)
-- [What naming clusters and chaining logs cost](cost-of-naming-and-chaining.md)
-- [What the fixes cost](cost-of-the-fixes.md)
-- [Decimal literals are numerics](decimal-literals.md)
-- [Deleting rows, and adding columns](deleting.md)
-- [Detours in a busy cluster](detours.md)
-- [The differential test](differential-test.md)
-- [The directory of tags](directory-of-tags.md)
-- [Ending the snapshots that a power cut or a restore may have changed](ending-snapshots.md)
-- [Exact sums](exact-sums.md)
-- [Replacing a leader in a third of a second](failover.md)
-- [Failures under varied panels](failures-at-peak.md)
-- [The fault test](fault-tests.md)
-- [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
-- [The first and last rows](first-and-last-rows.md)
-- [What a first sight costs, and why it is not less](first-sights.md)
-- [What a panel costs besides its rows](fixed-costs.md)
-- [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
-- [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
-- [A source's batch as a frame](frames.md)
-- [Fuzzing the parsers](fuzzing.md)
-- [Gathering an hour into one file](gathering.md)
-- [Generic plans, and running the small side first](generic-plans.md)
-- [Ninety days: rollups, and replicas that go dormant](history.md)
-- [Imports that guess nothing, and migrating](imports-that-guess-nothing.md)
-- [Every aggregate is incremental](incremental-aggregates.md)
-- [Ingest](ingest.md)
-- [Keeping a client's SQL away from the node](isolation.md)
-- [Joins by time, and joins that do not fit](joins-by-time.md)
-- [Series as lanes: one vector engine for aggregates](lanes.md)
-- [Why the release has no link-time optimisation](link-time-optimisation.md)
-- [Joins and windows on the replicas](local-plans.md)
-- [Names have 63 bytes](long-names.md)
-- [When can the next node go?](losing-a-node.md)
-- [One budget for memory](memory-budget.md)
-- [A node's memory](memory.md)
-- [Merging, checking and rebuilding by coded runs](merging-by-runs.md)
-- [Merging](merging.md)
-- [Metrics, slow queries and the console](monitoring.md)
-- [Naming a cluster, and saying what a restore is for](naming-a-cluster.md)
-- [A disk that goes back in time](old-disks.md)
-- [Where a node's memory went](one-heap-for-many-threads.md)
-- [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
-- [Aggregates of aggregates](outer-aggregates.md)
-- [Dictionaries that are only glanced at](outlines.md)
-- [A voter that stays silent loses its vote](overdue-voters.md)
-- [Changing only the columns that a write names](partial-rows.md)
-- [Partitioning](partitioning.md)
-- [Between nodes](peers.md)
-- [Answering queries of pg_catalog](pg-catalog.md)
-- [Planning a panel once](plan-cache.md)
-- [What a refresh reads and keeps on a replica](plates.md)
-- [Prices, queues and shedding](prices.md)
-- [What C-Store and heterogeneous replicas teach](prior-work.md)
-- [The leaf of a query plan](query-leaf.md)
-- [The Raft library, and the driver around it](raft-library.md)
-- [Reading ahead of a scan](reading-ahead.md)
-- [Testing on real processes, and what it found first](real-process-tests.md)
-- [Rebuilding](rebuilding.md)
-- [Proving that a stopped disk is current](receipts.md)
-- [Taking freed memory again while it is warm](recent-blocks.md)
-- [Recovery epochs](recovery-epochs.md)
-- [Why the whole fleet collapsed, and what each remedy was worth](refreshes-of-the-whole-fleet.md)
-- [Bad lines in line protocol](refused-lines.md)
-- [Replacing rows](replacing-rows.md)
-- [The limit on replicas](replica-limit.md)
-- [Where grants and row policies are enforced](rights.md)
-- [What a small fresh query pays besides planning and scanning](round-trips.md)
-- [The router](router.md)
-- [Series in runs](runs.md)
-- [Mending three damaged replicas from one another](salvage.md)
-- [Scalar expressions are typed by our own tables](scalar-expressions.md)
-- [A thousand nodes](scale.md)
-- [Sealing, and reading without leaders](sealing.md)
-- [Passwords, roles, TLS and the audit log](security.md)
+### Storage
+
 - [The segment format](segment-format.md)
-- [One rule for overload](shedding-by-cost.md)
-- [Summaries, tiles and the search backwards](shortcuts.md)
-- [Simulating whole nodes](simulation.md)
-- [Snapshots](snapshots.md)
-- [Splitting `query`, and what made it slow to build](splitting-query.md)
-- [Stalls after losing a leader](stalls.md)
-- [Taking the catalog's leader off the path of each request](stamp-proxies.md)
-- [Steps from row to row, and the newest rows](steps-from-row-to-row.md)
-- [One survey at every start](surveys.md)
-- [Suspicions, and what came of them](suspicions.md)
-- [One voter replaces another by joint consensus](swapping-voters.md)
-- [The tail on small machines](tails.md)
-- [What Trefoil promises, and whether it does](the-numbered-promises.md)
-- [Ties](ties.md)
-- [One snapshot for a transaction, and a drop that waits for its commit](transactions.md)
-- [Rolling upgrades](upgrades.md)
-- [Panels that cannot be tuned to](varied-panels.md)
-- [The ways in and out](ways-in-and-out.md)
-- [What replicas send at a refresh](what-replicas-send.md)
-- [What is pushed down, and what tiles keep](what-tiles-keep.md)
+- [Series in runs](runs.md)
+- [A source's batch as a frame](frames.md)
+- [Merging](merging.md)
+- [Merging, checking and rebuilding by coded runs](merging-by-runs.md)
+- [Gathering an hour into one file](gathering.md)
+- [Ninety days: rollups, and replicas that go dormant](history.md)
+- [Dictionaries that are only glanced at](outlines.md)
+- [Cohorts: making a cold replica cheap](cohorts.md)
+- [Exact sums](exact-sums.md)
+- [Replacing rows](replacing-rows.md)
+- [Changing only the columns that a write names](partial-rows.md)
+- [Correcting rows in bulk](bulk-corrections.md)
+- [Deleting rows, and adding columns](deleting.md)
 - [Windows of any length](windows.md)
+- [Partitioning](partitioning.md)
+- [Mending three damaged replicas from one another](salvage.md)
+- [Reading ahead of a scan](reading-ahead.md)
+
+### Layouts and routing
+
+- [What C-Store and heterogeneous replicas teach](prior-work.md)
+- [The router](router.md)
+- [Prices, queues and shedding](prices.md)
+- [Detours in a busy cluster](detours.md)
+- [Measuring what the layouts are worth](cold-reads.md)
+- [Advice on layouts](advice.md)
+- [Changing layouts online](changing-layouts.md)
+- [The directory of tags](directory-of-tags.md)
+
+### Dashboards
+
+- [Summaries, tiles and the search backwards](shortcuts.md)
+- [Every aggregate is incremental](incremental-aggregates.md)
+- [Series as lanes: one vector engine for aggregates](lanes.md)
+- [What a refresh reads and keeps on a replica](plates.md)
+- [What a first sight costs, and why it is not less](first-sights.md)
+- [What is pushed down, and what tiles keep](what-tiles-keep.md)
+- [What replicas send at a refresh](what-replicas-send.md)
+- [Aggregates of aggregates](outer-aggregates.md)
+- [The first and last rows](first-and-last-rows.md)
+- [Steps from row to row, and the newest rows](steps-from-row-to-row.md)
+- [Planning a panel once](plan-cache.md)
+- [Generic plans, and running the small side first](generic-plans.md)
+- [Where a warm panel's CPU goes](cost-of-a-panel.md)
+- [What a panel costs besides its rows](fixed-costs.md)
+- [What a small fresh query pays besides planning and scanning](round-trips.md)
+- [Why the whole fleet collapsed, and what each remedy was worth](refreshes-of-the-whole-fleet.md)
+
+### SQL
+
+- [Binding the structure of a query ourselves](binder.md)
+- [Scalar expressions are typed by our own tables](scalar-expressions.md)
+- [Decimal literals are numerics](decimal-literals.md)
+- [Names have 63 bytes](long-names.md)
+- [Ties](ties.md)
+- [The leaf of a query plan](query-leaf.md)
+- [The analysts' queries](analysts.md)
+- [Joins by time, and joins that do not fit](joins-by-time.md)
+- [Joins and windows on the replicas](local-plans.md)
+- [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
+- [One snapshot for a transaction, and a drop that waits for its commit](transactions.md)
+- [Continuous aggregates](continuous-aggregates.md)
+- [Answering queries of pg_catalog](pg-catalog.md)
+
+### Writes, clients and rights
+
+- [Ingest](ingest.md)
+- [What a small write costs, and what did not help](cheap-writes.md)
+- [The doors: PostgreSQL, Flight SQL, and one way to write](client-protocols.md)
+- [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
+- [Drivers' batches, and large answers](batches-and-large-answers.md)
+- [The ways in and out](ways-in-and-out.md)
+- [Bad lines in line protocol](refused-lines.md)
+- [Imports that guess nothing, and migrating](imports-that-guess-nothing.md)
+- [Passwords, roles, TLS and the audit log](security.md)
+- [Where grants and row policies are enforced](rights.md)
+
+### Logs and snapshots
+
+- [The Raft library, and the driver around it](raft-library.md)
+- [Chaining the log, and keeping what is given up](chained-log.md)
+- [Snapshots](snapshots.md)
+- [Ending the snapshots that a power cut or a restore may have changed](ending-snapshots.md)
+- [Sealing, and reading without leaders](sealing.md)
+- [Replacing a leader in a third of a second](failover.md)
+- [Stalls after losing a leader](stalls.md)
+- [One voter replaces another by joint consensus](swapping-voters.md)
+- [A voter that stays silent loses its vote](overdue-voters.md)
 - [Wrong clocks, and the trash](wrong-clocks.md)
+- [Between nodes](peers.md)
+
+### Repair and operation
+
+- [Rebuilding](rebuilding.md)
+- [When can the next node go?](losing-a-node.md)
+- [Failed fsyncs, stuck replicas and forgetful founders](bad-disks.md)
+- [A disk that goes back in time](old-disks.md)
+- [Proving that a stopped disk is current](receipts.md)
+- [One survey at every start](surveys.md)
+- [Recovery epochs](recovery-epochs.md)
+- [Naming a cluster, and saying what a restore is for](naming-a-cluster.md)
+- [Backups](backups.md)
+- [Rolling upgrades](upgrades.md)
+- [Metrics, slow queries and the console](monitoring.md)
+
+### Memory and overload
+
+- [A node's memory](memory.md)
+- [One budget for memory](memory-budget.md)
+- [Where a node's memory went](one-heap-for-many-threads.md)
+- [Taking freed memory again while it is warm](recent-blocks.md)
+- [Keeping a client's SQL away from the node](isolation.md)
+- [One rule for overload](shedding-by-cost.md)
+- [Failures under varied panels](failures-at-peak.md)
+- [The tail on small machines](tails.md)
+
+### Scale and zones
+
+- [A thousand nodes](scale.md)
+- [Taking the catalog's leader off the path of each request](stamp-proxies.md)
+- [The limit on replicas](replica-limit.md)
 - [Losing a zone](zones.md)
+- [How many nodes share a partition](copysets.md)
+
+### Tests
+
+- [Testing on real processes, and what it found first](real-process-tests.md)
+- [The fault test](fault-tests.md)
+- [Simulating whole nodes](simulation.md)
+- [The differential test](differential-test.md)
+- [Fuzzing the parsers](fuzzing.md)
+- [Checking the promises](checking-the-promises.md)
+- [What Trefoil promises, and whether it does](the-numbered-promises.md)
+- [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
+- [Suspicions, and what came of them](suspicions.md)
+- [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
+
+### The benchmark and the build
+
+- [The baseline](baseline.md)
+- [A driver that is not the bottleneck, and scenarios that can be compared](benchmark-driver.md)
+- [Panels that cannot be tuned to](varied-panels.md)
+- [Checking the answers that were timed](checking-answers.md)
+- [Setting up ClickHouse and DuckDB](clickhouse-and-duckdb.md)
+- [What the fixes cost](cost-of-the-fixes.md)
+- [What naming clusters and chaining logs cost](cost-of-naming-and-chaining.md)
+- [The times of the build and of CI](build-and-ci-times.md)
+- [Splitting `query`, and what made it slow to build](splitting-query.md)
+- [Why the release has no link-time optimisation](link-time-optimisation.md)
 
 ## Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed and which test shows it. Where it has no paragraph on a review, nobody but its author
 has recorded an attempt to break the fix. The bugs that are still open are the [known issues](../docs/known-issues.md).
 
-- [The word `password` hid a query from admins](bug-a-word-hid-a-query.md)
-- [Columns that were added after a write made it larger](bug-added-columns-grew-buffered-rows.md)
-- [Aggregates changed or misordered numerics, intervals and arrays](bug-aggregates-of-equal-values.md)
-- [A Flight message of 700 bytes aborted a node](bug-arrows-lengths-were-trusted.md)
+### Backups and restores
+
 - [A backup's files had their names before they were durable](bug-backup-files-were-named-before-they-were-durable.md)
 - [A backup went to another store, and `--keep` deleted another cluster's](bug-backup-went-to-another-store.md)
 - [Backups and restores took away the way back from an upgrade](bug-backups-took-away-the-way-back-from-an-upgrade.md)
-- [A log with a bad sector needed an operator](bug-bad-sector-needs-an-operator.md)
-- [A binary array parameter lost its lower bound](bug-binary-array-lost-its-bounds.md)
-- [date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
-- [A cached plan took the position in an ORDER BY for a constant](bug-cached-plan-lost-a-position.md)
-- [A cached plan failed where a full plan did not](bug-cached-plan-met-a-needless-error.md)
-- [Queries from cached plans escaped the limits that workers keep](bug-cached-plans-escaped-the-limits.md)
-- [A cancelled `DELETE` went on and deleted](bug-cancelled-delete.md)
-- [CASE did not protect a correlated subquery](bug-case-around-a-correlated-subquery.md)
-- [ILIKE and regular expressions ignored case by other rules](bug-case-of-letters.md)
-- [Casts to `"char"` and `name` kept the whole text](bug-casts-to-char-and-name.md)
-- [A run was given the clock of another page's vector](bug-clock-of-another-page.md)
-- [A column named `user` could not follow its table's name](bug-column-named-user.md)
-- [Conditions on one column were merged wrongly](bug-conditions-merged-wrongly.md)
-- [A current row was refused as too old, just as a wrong time was taken back](bug-current-row-refused-as-time-moved-back.md)
-- [`current_user` was `trefoil` for everyone](bug-current-user.md)
-- [A cursor kept its zone after SET TimeZone](bug-cursor-kept-its-zone.md)
-- [A failed answer passed for a whole one in HTTP/1.0](bug-cut-answer-in-http-1-0.md)
-- [A recovery on a node that was only cut off took over the cluster](bug-cut-off-node-takes-the-cluster.md)
 - [A damaged file was shared again](bug-damaged-backup-file-was-shared-again.md)
+- [One hung disk holds up a restore](bug-hung-disk-holds-up-a-restore.md)
+- [`backup --keep` deleted other people's files](bug-keep-deleted-other-peoples-files.md)
+- [A paused prune deleted the files of a later backup](bug-prune-deleted-files-of-a-later-backup.md)
+- [A restore that may have finished could end as refused](bug-restore-ended-as-refused.md)
+- [A restore failed without asking a stalled node](bug-restore-failed-without-asking-a-stalled-node.md)
+- [A restore ignored the log of a damaged replica](bug-restore-ignored-a-damaged-replicas-log.md)
+- [A restore came back without rows that its copies held](bug-restore-loses-rows-that-copies-hold.md)
+- [A restored table could not be queried after a `DELETE`](bug-restored-table-panicked-after-a-delete.md)
+- [A slow backup became the latest](bug-slow-backup-became-the-latest.md)
+
+### Failing disks and damaged files
+
 - [A bad `format` or `apart` file kept a node from ever starting](bug-damaged-file-outlives-its-disk.md)
-- [Any local account could read a node's data folder](bug-data-folder-open-to-all.md)
-- [Decimals stopped rounding as a `numeric`](bug-decimals-lose-their-rounding.md)
-- [A DELETE that spanned a recovery ruined its partition](bug-delete-spans-a-recovery.md)
-- [The demo's second question could go to the wrong layout](bug-demo-met-a-tie.md)
-- [A disk that was displaced while it joined was turned down for good](bug-disk-displaced-while-it-joined.md)
-- [A disk that went back with its mark, and two bad disks, lost saved rows in silence](bug-disk-goes-back-with-its-mark.md)
-- [DISTINCT was dropped above a grouped join](bug-distinct-dropped.md)
-- [After a recovery on a drained node, no new window could be opened](bug-drained-survivor-opens-no-window.md)
-- [An emptied founder founded a rival after a reboot](bug-emptied-founder-founded-a-rival.md)
-- [An emptied node joined a rehearsal](bug-emptied-node-joined-a-rehearsal.md)
-- [A partition cannot be taken past an entry that no replica can apply](bug-entry-that-cannot-be-applied.md)
-- [Eviction deadlocked with a large write](bug-eviction-deadlocked-with-a-large-write.md)
 - [Failed fsyncs at a start aborted the process](bug-failed-fsync-aborts-a-start.md)
 - [One failed read or `stat` at a start destroyed the log](bug-failed-read-cuts-off-the-log.md)
-- [Flushes and merges of wide or long rows took gigabytes](bug-flushes-and-merges-outside-the-budget.md)
-- [The tests of a forged replica failed about once in forty runs](bug-forgery-named-another-term.md)
-- [The founder's early disk split the cluster](bug-founders-early-disk.md)
 - [A full disk ended a node that was joining or starting afresh](bug-full-disk-ends-a-node-that-starts-afresh.md)
 - [A replica was taken for damaged when its folder could not be made again](bug-full-disk-hid-a-replicas-files.md)
 - [A disk that was full for a moment ruined the log](bug-full-disk-ruins-the-log.md)
-- [The audit log could be made to leave things out](bug-gaps-in-the-audit-log.md)
-- [Guesses could be told from the right password by their delay, and were not counted](bug-guesses-told-by-their-delay.md)
-- [A stranger could test guesses at a password without any limit](bug-guessing-without-a-limit.md)
+- [A leader whose flush hung stopped its partition's writes](bug-leader-that-cannot-flush-stops-writes.md)
+- [A node on an old disk could exit, where it should start afresh](bug-log-failed-without-its-cause.md)
+- [The note that a replica was outvoted could be lost, or invented](bug-note-of-damage-lost-or-invented.md)
+- [One failed call of the log ended a node](bug-one-failed-call-ends-a-node.md)
+- [A power cut could tear more of the log than a start checks](bug-power-cut-in-a-purge.md)
+- [Fresh queries failed while all of a partition's flushes hung](bug-queries-fail-while-flushes-hang.md)
+- [Salvaging overwrote the last good copy of some rows](bug-salvage-overwrites-a-live-segment.md)
+
+### Leaders, replicas and clocks
+
+- [A current row was refused as too old, just as a wrong time was taken back](bug-current-row-refused-as-time-moved-back.md)
+- [A recovery on a node that was only cut off took over the cluster](bug-cut-off-node-takes-the-cluster.md)
+- [After a recovery on a drained node, no new window could be opened](bug-drained-survivor-opens-no-window.md)
+- [A partition cannot be taken past an entry that no replica can apply](bug-entry-that-cannot-be-applied.md)
 - [A leader that answered pings and nothing else stalled everyone](bug-half-dead-leader.md)
 - [Quick hand-overs push stamps ahead of the clock](bug-hand-overs-push-stamps-ahead.md)
-- [Two tests failed on a busy host, because the harness did not wait](bug-harness-did-not-wait.md)
-- [Noting the rows that were sent took gigabytes](bug-hashing-copied-shared-texts.md)
-- [A held cursor outlived a rollback](bug-held-cursor-outlived-a-rollback.md)
 - [The task that hosts replicas gave up after one error, and waited for one replica](bug-hosting-gives-up-or-waits.md)
-- [A write by HTTP could be saved although its client had hung up](bug-http-write-outran-its-hang-up.md)
-- [One hung disk holds up a restore](bug-hung-disk-holds-up-a-restore.md)
-- [Loads kept long messages that were no longer counted](bug-idle-calls-kept-their-messages.md)
-- [Idle cursors counted as load, and shut out analysts](bug-idle-cursors-counted-as-load.md)
-- [A batch that an import gave up on could replace a later one](bug-import-batch-lands-after-a-later-one.md)
-- [An import changed values, or skipped a file](bug-import-changed-or-skipped-values.md)
-- [A join of two sorted subqueries was taken for sorted](bug-join-taken-for-sorted.md)
-- [Numbers in JSON were saved as other numbers](bug-json-numbers.md)
-- [`backup --keep` deleted other people's files](bug-keep-deleted-other-peoples-files.md)
-- [A DELETE took a stray keyword for an alias](bug-keyword-taken-for-an-alias.md)
-- [Sorts and groupings failed for memory, although they can spill](bug-lanes-too-crowded-to-spill.md)
-- [One large load could overload a small node's log](bug-large-load-overloaded-the-log.md)
-- [Large overwrites left followers minutes behind](bug-large-overwrites-outran-followers.md)
-- [A large statement was not all or nothing](bug-large-statement-was-torn.md)
-- [Flight SQL's large updates waited for one another](bug-large-updates-waited-for-one-another.md)
-- [A leader counted an acknowledgement from a disk that had gone back in time since](bug-late-acknowledgement-of-an-old-disk.md)
 - [A late copy of a change to the catalog undid a later one](bug-late-copies-of-changes.md)
 - [A late request to join cost a running node its disk](bug-late-request-to-join.md)
 - [A leader on a link that is just too quick to have it replaced stalls writes for over 2 s](bug-leader-just-too-near-to-replace.md)
-- [A leader whose flush hung stopped its partition's writes](bug-leader-that-cannot-flush-stops-writes.md)
-- [A leader that went back to just before its last write lost it, although all three nodes were up](bug-leader-went-back-to-before-its-last-write.md)
+- [A rebuild was sent to a full disk, and waited there](bug-move-to-a-node-that-gets-nowhere.md)
+- [A newcomer was promoted before it could vote, and its group then waited for ever](bug-newcomer-promoted-too-soon.md)
+- [A node that was away while every voter was replaced never served again](bug-node-missed-all-new-voters.md)
+- [A voter that had been paused set the cluster's time back](bug-paused-voter-set-the-time-back.md)
+- [A replica that could not answer was listed as `ready`](bug-ready-replica-could-not-answer.md)
+- [A node whose connections were reset stalled the others](bug-resets-were-waited-out.md)
+- [A restarted replica forgot that it had the last write](bug-restarted-replica-forgot-its-last-write.md)
+- [The cluster was called safe while an empty disk was about to displace a running node](bug-safe-while-a-join-was-on-its-way.md)
+- [A node that was starting over could be killed by SIGPIPE](bug-sigpipe-while-starting-over.md)
+- [One address with thousands of silent sockets kept nodes and clients out](bug-silent-sockets.md)
+- [A sleeping partition left a returned node "catching up"](bug-sleeping-leader-left-a-member-behind.md)
+- [Replicas that could have mended themselves stayed out of service](bug-sound-replicas-stay-out-of-service.md)
+- [The catalog demoted a sound voter and kept a dead one](bug-sound-voter-demoted.md)
+- [A replica that could not flush kept its turn at large writes for good](bug-stuck-replica-keeps-its-turn.md)
+- [A successor that died before it had a vote left its group short for ever](bug-successor-lost-before-its-vote.md)
+- [Rebooted survivors waited for a lost node, even after its replacement had come](bug-survivors-wait-for-a-lost-node.md)
+- [A process could crash when a thread with a large stack ended while it was being detached](bug-thread-ends-while-it-is-detached.md)
+
+### Memory and overload
+
+- [Columns that were added after a write made it larger](bug-added-columns-grew-buffered-rows.md)
+- [Queries from cached plans escaped the limits that workers keep](bug-cached-plans-escaped-the-limits.md)
+- [Eviction deadlocked with a large write](bug-eviction-deadlocked-with-a-large-write.md)
+- [Flushes and merges of wide or long rows took gigabytes](bug-flushes-and-merges-outside-the-budget.md)
+- [Noting the rows that were sent took gigabytes](bug-hashing-copied-shared-texts.md)
+- [Loads kept long messages that were no longer counted](bug-idle-calls-kept-their-messages.md)
+- [Idle cursors counted as load, and shut out analysts](bug-idle-cursors-counted-as-load.md)
+- [Sorts and groupings failed for memory, although they can spill](bug-lanes-too-crowded-to-spill.md)
+- [One large load could overload a small node's log](bug-large-load-overloaded-the-log.md)
+- [Large overwrites left followers minutes behind](bug-large-overwrites-outran-followers.md)
+- [Flight SQL's large updates waited for one another](bug-large-updates-waited-for-one-another.md)
 - [A leader that waited for its turn refused a load](bug-leader-without-a-turn-refused-loads.md)
-- [Limits in stages were cut to 32 bits](bug-limits-cut-to-32-bits.md)
-- [Two IN lists were joined as if their operand could not be null](bug-lists-joined-without-nulls.md)
 - [Large loads in a row added up in a node's memory](bug-loads-in-a-row-added-up.md)
-- [Another local account could forge a node's mark](bug-local-accounts-could-forge-marks.md)
-- [A node on an old disk could exit, where it should start afresh](bug-log-failed-without-its-cause.md)
-- [A lone node gave its disk up for a rehearsal, at its next start](bug-lone-node-gave-way-to-a-rehearsal.md)
 - [Tags and names had no greatest length](bug-long-tags-and-names.md)
 - [Reading long texts took any amount of memory](bug-long-texts-were-read-by-the-row.md)
-- [Lost machines took a real recovery for a rehearsal](bug-lost-machines-took-a-recovery-for-a-rehearsal.md)
-- [Two kinds of list panicked as parameters](bug-malformed-lists-panicked-as-parameters.md)
-- [Minutes were cut in UTC](bug-minutes-in-utc.md)
-- [Some literals were misread](bug-misread-literals.md)
-- [A rebuild was sent to a full disk, and waited there](bug-move-to-a-node-that-gets-nowhere.md)
-- [A join without an equality lost rows when memory was short](bug-nested-loop-join-loses-rows.md)
-- [A new cluster could keep the previous release's format](bug-new-cluster-kept-the-previous-format.md)
 - [New series took any amount of memory](bug-new-series-without-a-bound.md)
-- [A newcomer was promoted before it could vote, and its group then waited for ever](bug-newcomer-promoted-too-soon.md)
+- [Pacing refused loads on slow followers, and slowed them for a stuck one](bug-pacing-refused-and-slowed-sound-loads.md)
+- [A new panel waited for a worker behind a crowd of analysts](bug-panel-waited-behind-analysts.md)
+- [The dictionaries of Flight SQL's parameters were in no share](bug-parameters-inflated-outside-every-share.md)
+- [The series of old partitions added up, by late rows and by scans](bug-series-of-old-partitions-added-up.md)
+- [A grouping on several threads could hang once memory was short](bug-spilling-lanes-hung.md)
+- [A query that found no descriptors for its stages failed as if a disk had](bug-stages-without-descriptors.md)
+- [A join over many different tags was refused memory that it did not need](bug-tags-counted-many-times-over.md)
+- [A recovered leader knew tags that its peers did not](bug-tags-of-lost-writes.md)
+- [A short query that expanded to over 1,000 scans got 54000](bug-too-many-scans.md)
+- [Answers that nobody read added up](bug-unread-answers-added-up.md)
+- [A wait for a stamp was sometimes counted as planning](bug-wait-for-a-stamp-counted-as-planning.md)
+- [What connections kept was in no share, and a stalled one kept others out](bug-what-connections-keep.md)
+- [An acknowledged write destroyed its partition, or ended its nodes](bug-writes-larger-than-they-were-sent.md)
+- [Writes and connections took a small node past its budget](bug-writes-were-copied-outside-the-budget.md)
+
+### Old disks and recoveries
+
+- [A log with a bad sector needed an operator](bug-bad-sector-needs-an-operator.md)
+- [A DELETE that spanned a recovery ruined its partition](bug-delete-spans-a-recovery.md)
+- [A disk that was displaced while it joined was turned down for good](bug-disk-displaced-while-it-joined.md)
+- [A disk that went back with its mark, and two bad disks, lost saved rows in silence](bug-disk-goes-back-with-its-mark.md)
+- [An emptied founder founded a rival after a reboot](bug-emptied-founder-founded-a-rival.md)
+- [An emptied node joined a rehearsal](bug-emptied-node-joined-a-rehearsal.md)
+- [The tests of a forged replica failed about once in forty runs](bug-forgery-named-another-term.md)
+- [The founder's early disk split the cluster](bug-founders-early-disk.md)
+- [A leader counted an acknowledgement from a disk that had gone back in time since](bug-late-acknowledgement-of-an-old-disk.md)
+- [A leader that went back to just before its last write lost it, although all three nodes were up](bug-leader-went-back-to-before-its-last-write.md)
+- [A lone node gave its disk up for a rehearsal, at its next start](bug-lone-node-gave-way-to-a-rehearsal.md)
+- [Lost machines took a real recovery for a rehearsal](bug-lost-machines-took-a-recovery-for-a-rehearsal.md)
+- [A new cluster could keep the previous release's format](bug-new-cluster-kept-the-previous-format.md)
 - [A node deleted backups and other folders that it found in its data directory](bug-node-deleted-folders-that-it-found.md)
-- [A node that was away while every voter was replaced never served again](bug-node-missed-all-new-voters.md)
 - [Nodes waited for an operator without need](bug-nodes-waited-for-an-operator-without-need.md)
-- [The note that a replica was outvoted could be lost, or invented](bug-note-of-damage-lost-or-invented.md)
-- [An OFFSET in a subquery skipped rows in no order](bug-offset-loses-its-sort.md)
 - [An old `catalog` file deleted current replicas, and their votes](bug-old-catalog-file-deletes-replicas.md)
 - [An old disk on one node failed queries on the others](bug-old-disk-failed-others-queries.md)
 - [Nodes that had missed a recovery let its survivor give up its disk](bug-old-epoch-vouches-for-a-disk.md)
-- [One failed call of the log ended a node](bug-one-failed-call-ends-a-node.md)
 - [A node deleted what may have been the only copy](bug-only-copy-deleted.md)
-- [In line protocol, an open quote cost the lines after it](bug-open-quote-cost-good-lines.md)
-- [A page without TLS could post to a node that has it](bug-origin-without-its-scheme.md)
-- [Pacing refused loads on slow followers, and slowed them for a stuck one](bug-pacing-refused-and-slowed-sound-loads.md)
-- [A new panel waited for a worker behind a crowd of analysts](bug-panel-waited-behind-analysts.md)
-- [A panic in a stage passed for the end of its rows](bug-panic-in-a-stage.md)
-- [A `timestamptz` parameter was cast in UTC](bug-parameter-cast-in-utc.md)
-- [A range of one parameter and an interval was refused](bug-parameter-in-a-sum-of-times.md)
-- [Parameters were converted by Arrow's casts](bug-parameters-cast-by-arrow.md)
-- [The dictionaries of Flight SQL's parameters were in no share](bug-parameters-inflated-outside-every-share.md)
-- [A parameter of a type that we lack was read as another value](bug-parameters-of-types-that-we-lack.md)
-- [A recovery, or a pinned number, could show part of a write](bug-part-of-a-write-was-seen.md)
-- [A voter that had been paused set the cluster's time back](bug-paused-voter-set-the-time-back.md)
-- [A failed pipeline dropped a table](bug-pipeline-dropped-a-table.md)
-- [DataFusion rejected its own plan for several lanes](bug-plan-rejected-for-many-lanes.md)
-- [A power cut could tear more of the log than a start checks](bug-power-cut-in-a-purge.md)
 - [The only replica with the lost rows was outvoted, and a forked catalog crashed its node](bug-proof-of-a-loss-was-outvoted.md)
-- [A paused prune deleted the files of a later backup](bug-prune-deleted-files-of-a-later-backup.md)
-- [Fresh queries failed while all of a partition's flushes hung](bug-queries-fail-while-flushes-hang.md)
 - [A query that a forced recovery overtook was told that its snapshot was too old](bug-query-overtaken-by-a-recovery.md)
-- [Any user could hold up an admin's new password](bug-queue-for-new-passwords.md)
-- [A condition with random() was moved below groups, windows and joins](bug-random-condition-moved.md)
-- [One call of random() was drawn several times](bug-random-drawn-twice.md)
-- [Draws of random() that should be apart were one](bug-random-draws-were-shared.md)
-- [A RANGE frame whose end overflowed took in the nulls](bug-range-frame-overflows.md)
-- [A replica that could not answer was listed as `ready`](bug-ready-replica-could-not-answer.md)
 - [A receipt was honoured after an earlier copy of the disk had run](bug-receipt-honoured-after-an-earlier-copy.md)
 - [A node whose receipt was held by removed nodes stayed mute](bug-receipt-with-removed-holders.md)
 - [A recovery carried on from a replica that had no rows](bug-recovery-carries-on-from-a-hollow-replica.md)
@@ -270,69 +290,107 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A recovery gave up a disk that nobody had named](bug-recovery-gives-up-an-unnamed-disk.md)
 - [A recovery issued stamps again](bug-recovery-issues-a-stamp-again.md)
 - [A recovery left out a window that a survivor held](bug-recovery-left-out-a-new-window.md)
-- [A refused upload left its rows](bug-refused-upload-saved-rows.md)
 - [A rehearsal of a restore ended the running cluster](bug-rehearsal-ends-the-running-cluster.md)
 - [A rehearsal on a removed machine ended the running cluster at its next restart](bug-rehearsal-on-a-removed-machine.md)
-- [Sort keys that became equal gave a wrong first_value, or a panic](bug-repeated-sort-keys.md)
-- [A password that had been replaced could take its account back](bug-replaced-password-still-worked.md)
-- [Overwriting a wide table takes a node past its budget](bug-replaced-rows-of-wide-tables.md)
-- [A node whose connections were reset stalled the others](bug-resets-were-waited-out.md)
-- [A restarted replica forgot that it had the last write](bug-restarted-replica-forgot-its-last-write.md)
-- [A restore brought users back without a word](bug-restore-brought-users-back-unannounced.md)
-- [A restore that may have finished could end as refused](bug-restore-ended-as-refused.md)
-- [A restore failed without asking a stalled node](bug-restore-failed-without-asking-a-stalled-node.md)
-- [A restore ignored the log of a damaged replica](bug-restore-ignored-a-damaged-replicas-log.md)
-- [A restore let a thief back in after the password was replaced](bug-restore-let-a-thief-back-in.md)
-- [A restore came back without rows that its copies held](bug-restore-loses-rows-that-copies-hold.md)
 - [Restored nodes took themselves for spare during a move](bug-restored-node-thinks-it-can-be-spared.md)
-- [A restored table could not be queried after a `DELETE`](bug-restored-table-panicked-after-a-delete.md)
-- [A rolling restart failed long answers on the other nodes](bug-rolling-restart-failed-long-answers.md)
-- [A file whose lines end in CR was skipped as its own header](bug-rows-skipped-as-a-header.md)
-- [The cluster was called safe while an empty disk was about to displace a running node](bug-safe-while-a-join-was-on-its-way.md)
-- [Salvaging overwrote the last good copy of some rows](bug-salvage-overwrites-a-live-segment.md)
-- [A scan left out rows after it had passed 4 MiB of replaced or deleted text](bug-scan-ended-at-hidden-text.md)
 - [A second recovery overtook the first on one node](bug-second-recovery-overtook-the-first.md)
-- [The series of old partitions added up, by late rows and by scans](bug-series-of-old-partitions-added-up.md)
-- [SET LOCAL did nothing for the rest of its message](bug-set-local-in-one-message.md)
+- [A folder with another partition's files was served](bug-swapped-folder-was-served.md)
+- [An earlier disk was deleted because it could not be read](bug-unread-disk-was-deleted.md)
+- [After a rolling drain, a restart of all nodes killed the catalog](bug-voter-took-memory-for-disk.md)
+- [A write could succeed after a recovery had given up some of its rows](bug-write-succeeded-across-a-recovery.md)
+
+### Queries
+
+- [Aggregates changed or misordered numerics, intervals and arrays](bug-aggregates-of-equal-values.md)
+- [date_bin failed on a null time if its origin was infinite](bug-bucket-of-a-null.md)
+- [A cached plan took the position in an ORDER BY for a constant](bug-cached-plan-lost-a-position.md)
+- [A cached plan failed where a full plan did not](bug-cached-plan-met-a-needless-error.md)
+- [CASE did not protect a correlated subquery](bug-case-around-a-correlated-subquery.md)
+- [ILIKE and regular expressions ignored case by other rules](bug-case-of-letters.md)
+- [Casts to `"char"` and `name` kept the whole text](bug-casts-to-char-and-name.md)
+- [A run was given the clock of another page's vector](bug-clock-of-another-page.md)
+- [A column named `user` could not follow its table's name](bug-column-named-user.md)
+- [Conditions on one column were merged wrongly](bug-conditions-merged-wrongly.md)
+- [`current_user` was `trefoil` for everyone](bug-current-user.md)
+- [Decimals stopped rounding as a `numeric`](bug-decimals-lose-their-rounding.md)
+- [DISTINCT was dropped above a grouped join](bug-distinct-dropped.md)
+- [A join of two sorted subqueries was taken for sorted](bug-join-taken-for-sorted.md)
+- [A DELETE took a stray keyword for an alias](bug-keyword-taken-for-an-alias.md)
+- [Limits in stages were cut to 32 bits](bug-limits-cut-to-32-bits.md)
+- [Two IN lists were joined as if their operand could not be null](bug-lists-joined-without-nulls.md)
+- [Minutes were cut in UTC](bug-minutes-in-utc.md)
+- [Some literals were misread](bug-misread-literals.md)
+- [A join without an equality lost rows when memory was short](bug-nested-loop-join-loses-rows.md)
+- [An OFFSET in a subquery skipped rows in no order](bug-offset-loses-its-sort.md)
+- [A panic in a stage passed for the end of its rows](bug-panic-in-a-stage.md)
+- [DataFusion rejected its own plan for several lanes](bug-plan-rejected-for-many-lanes.md)
+- [A condition with random() was moved below groups, windows and joins](bug-random-condition-moved.md)
+- [One call of random() was drawn several times](bug-random-drawn-twice.md)
+- [Draws of random() that should be apart were one](bug-random-draws-were-shared.md)
+- [A RANGE frame whose end overflowed took in the nulls](bug-range-frame-overflows.md)
+- [Sort keys that became equal gave a wrong first_value, or a panic](bug-repeated-sort-keys.md)
+- [A rolling restart failed long answers on the other nodes](bug-rolling-restart-failed-long-answers.md)
+- [A scan left out rows after it had passed 4 MiB of replaced or deleted text](bug-scan-ended-at-hidden-text.md)
 - [EXCEPT and INTERSECT changed intervals and numerics, and a recursive UNION kept equal ones](bug-set-operations-respell-values.md)
-- [The shell changed a script, or skipped the rest of it](bug-shell-changed-or-skipped-statements.md)
-- [A node that was starting over could be killed by SIGPIPE](bug-sigpipe-while-starting-over.md)
-- [One address with thousands of silent sockets kept nodes and clients out](bug-silent-sockets.md)
-- [A sleeping partition left a returned node "catching up"](bug-sleeping-leader-left-a-member-behind.md)
-- [A slow backup became the latest](bug-slow-backup-became-the-latest.md)
 - [Small differences in scalar functions](bug-small-scalar-differences.md)
-- [Replicas that could have mended themselves stayed out of service](bug-sound-replicas-stay-out-of-service.md)
-- [The catalog demoted a sound voter and kept a dead one](bug-sound-voter-demoted.md)
-- [A grouping on several threads could hang once memory was short](bug-spilling-lanes-hung.md)
-- [`--url 'host=db sslmode=require'` connected without TLS](bug-sslmode-in-keywords.md)
 - [A stage that was too deep to send failed its query](bug-stage-too-deep-to-send.md)
-- [A query that found no descriptors for its stages failed as if a disk had](bug-stages-without-descriptors.md)
+- [A stray END cut a query or a DELETE short](bug-stray-end.md)
+- [A correlated subquery was run for another form of its outer value](bug-subquery-sees-another-spelling.md)
+- [Several forms of syntax were read otherwise than in PostgreSQL](bug-syntax-read-otherwise.md)
+- [The rules of time zones were out of date](bug-time-zone-rules.md)
+- [Two rare numbers are spelled otherwise than in PostgreSQL](bug-two-numbers-spelled-otherwise.md)
+- [Five forms of valid query failed with an error other than 0A000](bug-valid-queries-failed.md)
+- [An abbreviation meant another zone than the connection's](bug-zone-abbreviations.md)
+
+### Security
+
+- [The word `password` hid a query from admins](bug-a-word-hid-a-query.md)
+- [Any local account could read a node's data folder](bug-data-folder-open-to-all.md)
+- [The audit log could be made to leave things out](bug-gaps-in-the-audit-log.md)
+- [Guesses could be told from the right password by their delay, and were not counted](bug-guesses-told-by-their-delay.md)
+- [A stranger could test guesses at a password without any limit](bug-guessing-without-a-limit.md)
+- [Another local account could forge a node's mark](bug-local-accounts-could-forge-marks.md)
+- [A page without TLS could post to a node that has it](bug-origin-without-its-scheme.md)
+- [Any user could hold up an admin's new password](bug-queue-for-new-passwords.md)
+- [A password that had been replaced could take its account back](bug-replaced-password-still-worked.md)
+- [A restore brought users back without a word](bug-restore-brought-users-back-unannounced.md)
+- [A restore let a thief back in after the password was replaced](bug-restore-let-a-thief-back-in.md)
 - [A store's keys reached the log, the disk and the shell's history](bug-stores-keys-reached-logs-and-history.md)
 - [Connections took a node's descriptors, and strangers its memory](bug-strangers-took-memory-and-descriptors.md)
-- [A stray END cut a query or a DELETE short](bug-stray-end.md)
-- [A replica that could not flush kept its turn at large writes for good](bug-stuck-replica-keeps-its-turn.md)
-- [A correlated subquery was run for another form of its outer value](bug-subquery-sees-another-spelling.md)
-- [A successor that died before it had a vote left its group short for ever](bug-successor-lost-before-its-vote.md)
-- [Rebooted survivors waited for a lost node, even after its replacement had come](bug-survivors-wait-for-a-lost-node.md)
-- [A folder with another partition's files was served](bug-swapped-folder-was-served.md)
-- [Several forms of syntax were read otherwise than in PostgreSQL](bug-syntax-read-otherwise.md)
-- [A join over many different tags was refused memory that it did not need](bug-tags-counted-many-times-over.md)
-- [A recovered leader knew tags that its peers did not](bug-tags-of-lost-writes.md)
+
+### Faulty tests
+
+- [The demo's second question could go to the wrong layout](bug-demo-met-a-tie.md)
+- [Two tests failed on a busy host, because the harness did not wait](bug-harness-did-not-wait.md)
 - [Two more tests failed by chance](bug-tests-met-by-chance.md)
-- [A process could crash when a thread with a large stack ended while it was being detached](bug-thread-ends-while-it-is-detached.md)
-- [The rules of time zones were out of date](bug-time-zone-rules.md)
-- [A short query that expanded to over 1,000 scans got 54000](bug-too-many-scans.md)
-- [Two rare numbers are spelled otherwise than in PostgreSQL](bug-two-numbers-spelled-otherwise.md)
-- [Answers that nobody read added up](bug-unread-answers-added-up.md)
-- [An earlier disk was deleted because it could not be read](bug-unread-disk-was-deleted.md)
-- [Five forms of valid query failed with an error other than 0A000](bug-valid-queries-failed.md)
-- [After a rolling drain, a restart of all nodes killed the catalog](bug-voter-took-memory-for-disk.md)
-- [A wait for a stamp was sometimes counted as planning](bug-wait-for-a-stamp-counted-as-planning.md)
-- [What connections kept was in no share, and a stalled one kept others out](bug-what-connections-keep.md)
+
+### Writes and clients
+
+- [A Flight message of 700 bytes aborted a node](bug-arrows-lengths-were-trusted.md)
+- [A binary array parameter lost its lower bound](bug-binary-array-lost-its-bounds.md)
+- [A cancelled `DELETE` went on and deleted](bug-cancelled-delete.md)
+- [A cursor kept its zone after SET TimeZone](bug-cursor-kept-its-zone.md)
+- [A failed answer passed for a whole one in HTTP/1.0](bug-cut-answer-in-http-1-0.md)
+- [A held cursor outlived a rollback](bug-held-cursor-outlived-a-rollback.md)
+- [A write by HTTP could be saved although its client had hung up](bug-http-write-outran-its-hang-up.md)
+- [A batch that an import gave up on could replace a later one](bug-import-batch-lands-after-a-later-one.md)
+- [An import changed values, or skipped a file](bug-import-changed-or-skipped-values.md)
+- [Numbers in JSON were saved as other numbers](bug-json-numbers.md)
+- [A large statement was not all or nothing](bug-large-statement-was-torn.md)
+- [Two kinds of list panicked as parameters](bug-malformed-lists-panicked-as-parameters.md)
+- [In line protocol, an open quote cost the lines after it](bug-open-quote-cost-good-lines.md)
+- [A `timestamptz` parameter was cast in UTC](bug-parameter-cast-in-utc.md)
+- [A range of one parameter and an interval was refused](bug-parameter-in-a-sum-of-times.md)
+- [Parameters were converted by Arrow's casts](bug-parameters-cast-by-arrow.md)
+- [A parameter of a type that we lack was read as another value](bug-parameters-of-types-that-we-lack.md)
+- [A recovery, or a pinned number, could show part of a write](bug-part-of-a-write-was-seen.md)
+- [A failed pipeline dropped a table](bug-pipeline-dropped-a-table.md)
+- [A refused upload left its rows](bug-refused-upload-saved-rows.md)
+- [Overwriting a wide table takes a node past its budget](bug-replaced-rows-of-wide-tables.md)
+- [A file whose lines end in CR was skipped as its own header](bug-rows-skipped-as-a-header.md)
+- [SET LOCAL did nothing for the rest of its message](bug-set-local-in-one-message.md)
+- [The shell changed a script, or skipped the rest of it](bug-shell-changed-or-skipped-statements.md)
+- [`--url 'host=db sslmode=require'` connected without TLS](bug-sslmode-in-keywords.md)
 - [A write is sent again after its statement was cancelled](bug-write-is-sent-again-after-a-cancel.md)
-- [A write could succeed after a recovery had given up some of its rows](bug-write-succeeded-across-a-recovery.md)
 - [An acknowledged upload landed in another table](bug-write-to-a-renamed-table.md)
-- [An acknowledged write destroyed its partition, or ended its nodes](bug-writes-larger-than-they-were-sent.md)
 - [A write read a value otherwise than a query](bug-writes-read-values-otherwise.md)
-- [Writes and connections took a small node past its budget](bug-writes-were-copied-outside-the-budget.md)
-- [An abbreviation meant another zone than the connection's](bug-zone-abbreviations.md)
