@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import aggregates, beside, panels, rules, studies, trial
+from differential import aggregates, beside, definitions, gaps, panels, policies, rules, studies, trial
 from differential.table import LAYOUTS
 from harness import eventually, listing, wait_until
 
@@ -91,6 +91,21 @@ def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, 
     counts = outcome.counts
     assert counts["queries beside PostgreSQL: equal"] > 0.95 * beside.StructureTrial.QUERIES
     assert counts["queries that return rows"] > 0.75 * beside.StructureTrial.QUERIES
+
+
+@pytest.mark.parametrize(
+    "kind, least",
+    [
+        (policies.PolicyTrial, {"queries beside PostgreSQL: equal": 280, "rows that policies hide": 5}),
+        (gaps.GapTrial, {"queries beside PostgreSQL: equal": 150, "queries that return rows": 90}),
+        (definitions.DefinitionTrial, {"changes beside PostgreSQL": 120, "rows compared after changes": 500}),
+    ],
+)
+def test_policies_filled_gaps_and_changed_definitions_give_postgresqls_rows(unstarted, kind, least):
+    cluster = trial.start(unstarted())
+    outcome = kind([node.url for node in cluster.nodes], seed=1).run()
+    assert not outcome.findings, "\n\n".join(outcome.findings)
+    assert all(outcome.counts[what] >= number for what, number in least.items()), str(outcome)
 
 
 def test_continuous_aggregates_give_the_oracles_answer_whichever_buckets_are_stored(unstarted):

@@ -14,3 +14,13 @@ def test_migrate_copies_a_table_that_has_the_name_of_one_of_the_catalogs(up):
         raise StillBroken(done.stderr)
     assert done.returncode == 0, done.stderr
     assert target.sql("SELECT n FROM public.pg_tables") == [(1,)]
+
+
+@known_issue("a query's columns have no modifiers")
+def test_a_table_that_is_made_from_a_query_keeps_the_scale_of_its_columns(up):
+    cluster = up(1)
+    cluster.sql("CREATE TABLE prices (price numeric(6, 2)); CREATE TABLE more AS TABLE prices")
+    cluster.sql("INSERT INTO more VALUES (3)")
+    if (price := cluster.value("SELECT price::text FROM more")) == "3":
+        raise StillBroken(price)
+    assert price == "3.00"

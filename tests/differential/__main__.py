@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
-from . import aggregates, beside, expressions, panels, rules, studies, trial
+from . import aggregates, beside, definitions, expressions, gaps, panels, policies, rules, studies, trial
 
 #: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
 TRIALS_IN_A_CLUSTER = 4
@@ -31,6 +31,7 @@ def main():
     parser.add_argument("--only-deletes", action="store_true", help="only DELETEs by such shapes")
     parser.add_argument("--only-studies", action="store_true", help="only joins and windows by tags")
     parser.add_argument("--only-aggregates", action="store_true", help="only continuous aggregates")
+    parser.add_argument("--only-definitions", action="store_true", help="only changes to ordinary tables")
     options = parser.parse_args()
 
     sizes = {
@@ -42,6 +43,9 @@ def main():
         trial.Trial: trial.QUERIES_IN_A_TRIAL,
         beside.StructureTrial: beside.StructureTrial.QUERIES,
         studies.StudyTrial: studies.StudyTrial.QUERIES,
+        policies.PolicyTrial: 2 * policies.PolicyTrial.QUERIES,
+        gaps.GapTrial: gaps.GapTrial.QUERIES,
+        definitions.DefinitionTrial: definitions.DefinitionTrial.QUERIES,
         rules.RuleTrial: rules.RuleTrial.QUERIES,
         expressions.ExpressionTrial: expressions.ExpressionTrial.QUERIES,
     }
@@ -52,6 +56,7 @@ def main():
     only += [rules.DeleteTrial] * options.only_deletes
     only += [studies.StudyTrial] * options.only_studies
     only += [aggregates.AggregateTrial] * options.only_aggregates
+    only += [definitions.DefinitionTrial] * options.only_definitions
     kinds = only or list(sizes)
     sizes[rules.DeleteTrial] = rules.DeleteTrial.QUERIES
     each = sum(sizes[kind] for kind in kinds)

@@ -36,8 +36,7 @@ class StructureTrial:
             self.load(Random(self.seed))
             for connection in (self.oracle, *self.clients):
                 connection.execute("SET statement_timeout = '90s'")
-            for number in range(self.QUERIES):
-                self.try_query(number)
+            self.try_queries()
             self.clients[0].execute(f"DROP TABLE {commas(self.names())}")
         return self.outcome
 
@@ -71,16 +70,23 @@ class StructureTrial:
         # Rows are in a layout's order only once they have been flushed.
         self.clients[0].execute("CHECKPOINT")
 
-    def try_query(self, number):
-        random, counts = Random(f"{self.seed} {number}"), self.outcome.counts
-        zone = random.choice(ZONES)
-        self.oracle.execute(f"SET TimeZone = '{zone}'")
+    def try_queries(self):
+        for number in range(self.QUERIES):
+            self.try_query(number)
+
+    def draw_query(self, random):
         # A query that finds nothing tests little, and one that PostgreSQL rejects tests nothing.
         while True:
             sql, parameters, ordered = Maker(random, self.tables).statement()
             theirs = reply(self.oracle, sql, parameters)
             if random.random() < (0.02 if isinstance(theirs, Failure) else 1 if theirs.rows else 0.2):
-                break
+                return sql, parameters, ordered, theirs
+
+    def try_query(self, number):
+        random, counts = Random(f"{self.seed} {number}"), self.outcome.counts
+        zone = random.choice(ZONES)
+        self.oracle.execute(f"SET TimeZone = '{zone}'")
+        sql, parameters, ordered, theirs = self.draw_query(random)
 
         replies = []
         for layout in random.sample(LAYOUTS, 2):

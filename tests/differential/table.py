@@ -93,6 +93,11 @@ class Table:
         self.declared = random.sample(self.columns, len(self.columns))
         self.create = self._definition(random)
 
+    def change_of_layouts(self, random):
+        orders = (random.sample(self.key, random.randint(1, len(self.key))) for _ in LAYOUTS)
+        layouts = commas(f"{name} ({commas(it.name for it in order)})" for name, order in zip(LAYOUTS, orders))
+        return f"ALTER TABLE {self.name} SET (layouts = '{layouts}', time_window = '{3 * self.window // SECOND} seconds')"
+
     def _definition(self, random):
         def some(columns):
             return commas(c.name for c in random.sample(columns, random.randint(1, len(columns))))

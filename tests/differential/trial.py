@@ -108,6 +108,8 @@ class Trial:
                 self.history.advance(self.writers, until=(round + 1) / ROUNDS)
                 disguises.copy(self.writers[0], self.table)
                 self.take_snapshot()
+                if round == self.seed % (2 * ROUNDS):
+                    self.writers[0].execute(self.table.change_of_layouts(Random(f"{self.seed} layouts")))
                 self.check_rows()
                 for number in range(round, QUERIES_IN_A_TRIAL, ROUNDS):
                     self.try_query(number)
