@@ -9,6 +9,7 @@
 mod debian;
 mod lint;
 mod old_releases;
+mod package;
 
 use std::env;
 use std::fs;
@@ -36,6 +37,7 @@ usage: cargo xtask test             run every test
        cargo xtask regress CHECKOUT compare answers on PostgreSQL's regression files (--help)
        cargo xtask scale --nodes N  measure N nodes on this host, and kill many of them (--help)
        cargo xtask old-releases     build the releases of formats 3 and 10, and migrate from each
+       cargo xtask package          pack a release build and its documents, under target/
        cargo xtask peers ARGS...    measure Trefoil beside ClickHouse and DuckDB (--help)
 
 TREFOIL_BIN names a server for any of these to run, instead of building one.";
@@ -74,6 +76,7 @@ fn main() -> ExitCode {
         Some((task, [])) if task == "install" => install().map(drop),
         Some((task, [])) if task == "lint" => lint::lint(),
         Some((task, [])) if task == "old-releases" => old_releases::migrate_from_each(),
+        Some((task, [])) if task == "package" => package::package(),
         Some((task, rest)) if task == "faults" => faults(rest),
         Some((task, rest)) if task == "fuzz" => fuzz(rest),
         Some((task, rest)) if task == "stalls" => stalls(rest.first().map_or("5", |n| n)),
