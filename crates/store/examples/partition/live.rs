@@ -143,7 +143,7 @@ impl Live<'_> {
             let has = |turbine| {
                 of_turbines().all(|it| it.members.contains(&it.tag.of(fleet, turbine, 0)))
             };
-            let kind = if is_new { "first sight".into() } else { kind(panel) };
+            let kind = format!("{}: {}", if is_new { "first" } else { "refresh" }, kind(panel));
             if panel.favours() != self.layout
                 || !turbines.clone().any(has)
                 || !kind.starts_with(&self.arguments.query)
@@ -163,6 +163,7 @@ impl Live<'_> {
             let known = known.map(|time| Known::new(Stamp(due - REFRESH), time));
             let aggregate = Aggregate { known, ..aggregate };
             let (mut time, before) = (Duration::ZERO, bytes_of_tiles());
+            let answer = if is_new { first_sight } else { answer };
             let blocks =
                 timed(&mut time, || answer(replica, Stamp(due), (&filter, &aggregate), cache))?;
             let costs = [1.0, blocks as f64, time.as_secs_f64(), bytes_of_tiles() - before];
@@ -211,13 +212,18 @@ fn answer(
     Ok(aggregation.blocks_read())
 }
 
+/// The same, in a frame that tells it from a refresh.
+#[inline(never)]
+fn first_sight(replica: &Replica, stamp: Stamp, asked: (&Filter, &Aggregate), cache: &Cache) -> Result<u64> {
+    std::hint::black_box(answer(replica, stamp, asked, cache))
+}
+
 fn kind(panel: &Panel) -> String {
     use Function::{ApproximatePercentile, Deviation, DistinctValues};
     let has = |is: fn(Function) -> bool| panel.measures.iter().any(|it| is(it.function));
     let shape = match (panel.top, panel.keys.first()) {
-        _ if matches!(panel.class, Class::OfTurbine | Class::OfSite) => {
-            return "refresh: narrow".into();
-        }
+        _ if panel.selections.iter().all(|it| it.tag != Tag::Sensor) => "overview",
+        _ if matches!(panel.class, Class::OfTurbine | Class::OfSite) => return "narrow".into(),
         (Top::Aggregate(_), Some(Key::Bucket(..))) => "chart of turbines' means",
         (Top::Aggregate(_), _) => "table of buckets' means",
         (_, Some(Key::Bucket(..))) => "chart",
@@ -229,5 +235,5 @@ fn kind(panel: &Panel) -> String {
         () if has(|it| it == Deviation) => ", deviation",
         () => "",
     };
-    format!("refresh: {shape}{states}")
+    format!("{shape}{states}")
 }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use trefoil_exact::{Moments, Sketch, rank};
 use trefoil_fleet::data::Fleet;
-use trefoil_fleet::traffic::varied::{self, Expression, Guard, Key, Panel, Test, Top};
+use trefoil_fleet::traffic::varied::{self, Expression, Guard, Key, Panel, Tag, Test, Top};
 use trefoil_model::{
     ColumnType, Condition, Filter, Formula, Function, Grid, Grouping, Measure, Operand, Outer,
     TagSet, ValueSet,
 };
-use trefoil_store::{Aggregate, Compiled, Outline, Step};
+use trefoil_store::{Aggregate, Best, Compiled, Outline, Shortening, Step};
 
 use crate::formulas::{Equals, OfValue};
 use crate::workload::{SECOND, position};
@@ -36,7 +36,14 @@ pub fn aggregate(fleet: &Fleet, panel: &Panel) -> Aggregate {
         grouping.outer = Some(Arc::new(Outer { grouping: of_groups, types, ..Outer::default() }));
         outer = Some(Arc::new(own));
     }
-    Aggregate { formulas: formulas.into(), outer, ..grouping.into() }
+    let best = match (panel.top, panel.keys.first()) {
+        (Top::Ranking { rows, is_descending }, Some(Key::Tag(Tag::Turbine | Tag::Site))) => {
+            Some(Best { groups: rows, measure: 0, is_descending, nulls_first: false, then_by_tags: true })
+        }
+        _ => None,
+    };
+    let shortening = Shortening { best, counts_members: outer.is_none() };
+    Aggregate { formulas: formulas.into(), outer, shortening, ..grouping.into() }
 }
 
 fn by(keys: &[Key]) -> Grouping {
