@@ -19,12 +19,18 @@ pub fn prefetch<T>(items: &[T]) {
     }
 }
 
-/// The same for some `rows` of each of some `blocks`, which have so many rows each.
+/// Loads some `columns` of some `rows` of a matrix that is so wide. A processor drops most of a long burst of mere
+/// requests, so this reads an item of each line.
 #[inline]
-pub fn prefetch_each<T>(all: &[T], height: usize, blocks: Range<usize>, rows: Range<usize>) {
-    let all = &all[blocks.start * height..blocks.end * height];
-    match (height - rows.len()) * size_of::<T>() < LINE_BYTES {
-        true => prefetch(all),
-        false => all.chunks(height).for_each(|block| prefetch(&block[rows.clone()])),
+pub fn load_each<T: Copy>(all: &[T], width: usize, rows: Range<usize>, columns: Range<usize>) {
+    let load = |items: &[T]| {
+        for &item in items.iter().step_by(LINE_BYTES.div_ceil(size_of::<T>())) {
+            std::hint::black_box(item);
+        }
+    };
+    let all = &all[rows.start * width..rows.end * width];
+    match (width - columns.len()) * size_of::<T>() < LINE_BYTES {
+        true => load(all),
+        false => all.chunks(width).for_each(|row| load(&row[columns.clone()])),
     }
 }

@@ -12,7 +12,7 @@ const POWERS: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 /// Adding 1.5 * 2^52 rounds a double to an integer, and leaves that in its low bits. Unlike a cast,
 /// that has vector instructions on every processor. What it makes of a larger number does not matter,
 /// since the result is checked.
-const ROUNDER: f64 = 6_755_399_441_055_744.0;
+pub(crate) const ROUNDER: f64 = 6_755_399_441_055_744.0;
 
 /// What an integer stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -166,9 +166,6 @@ macro_rules! for_each_form {
         }
     };
 }
-
-mod narrowed;
-pub use narrowed::Narrowed;
 
 /// Replaces `integers` by those of some cells, on the first scale that fits them all, and gives that
 /// scale's position on the ladder. There is at least one cell, and none is a NaN.

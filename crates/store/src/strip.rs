@@ -7,7 +7,7 @@
 //! Strips of few rows cost more to set up than to add. So series that a question does not tell apart may make a *stack*:
 //! the first rows of several strips, then their second rows, and so on, under the series of any one of them.
 
-use trefoil_kernels::lanes::{Magnitudes, Row, lanes_in};
+use trefoil_kernels::lanes::{LANES, Magnitudes, Row, lanes_in};
 use trefoil_model::{ColumnType, Result, TimeRange};
 
 use crate::value_column::ValueColumn;
@@ -15,8 +15,18 @@ use crate::value_column::ValueColumn;
 /// A stack of so many rows stays in the processor's nearest cache.
 pub const STACK_ROWS: usize = 192;
 
-/// The time of a reading, given its row and its lane. Those of one lane rise, except in a stack.
-pub type TimeOf<'a> = &'a dyn Fn(usize, usize) -> i64;
+/// Gives the time of a reading from its row and its lane. Those of one lane rise, except in a stack.
+pub trait Times: Fn(usize, usize) -> i64 {
+    /// Those of some lanes of a row, in one call. It leaves the others as they are.
+    #[inline]
+    fn of_row(&self, row: usize, lanes: u16, out: &mut [i64; LANES]) {
+        lanes_in(lanes).for_each(|lane| out[lane] = self(row, lane));
+    }
+}
+
+impl<F: Fn(usize, usize) -> i64> Times for F {}
+
+pub type TimeOf<'a> = &'a dyn Times;
 /// Whatever takes strips.
 pub type Visit<'a> = &'a mut dyn FnMut(&mut Strip, TimeOf) -> Result<()>;
 
@@ -29,6 +39,8 @@ pub struct Strip {
     pub spans: Vec<TimeRange>,
     /// Unless it is zero, each span is that before it, so much later.
     pub step: i64,
+    /// Whether its spans are known to be those of the strip that was last given to the same taker, for the same time.
+    pub repeats_spans: bool,
     pub is_stack: bool,
     /// The values that are read, none of which is text.
     pub columns: Vec<Numbers>,

@@ -108,7 +108,7 @@ impl Sequences {
     }
 }
 
-static POWERS: [[f64; 3]; 10] = {
+pub(super) static POWERS: [[f64; 3]; 10] = {
     let (mut table, mut power, mut at) = ([[0.0; 3]; 10], 1.0f64, 0);
     while at < table.len() {
         table[at] = [power, 1.0 / power, (-1.0 / power).mul_add(power, 1.0) / power];
@@ -227,12 +227,7 @@ fn decode<S: Simd>(
     let most =
         simd.greatest(simd.select(of.lanes, simd.mul(wholes, simd.load(&of.powers[1])), zero));
     let power = simd.greatest(simd.select(of.lanes, simd.load(&of.powers[0]), zero));
-    // Rounding, to a float at worst, moves a decimal by far less than this.
-    const SLACK: f64 = 1.001;
-    Some(Magnitudes {
-        least: 1.0 / (SLACK * f64::from_bits(power as u64)),
-        most: SLACK * f64::from_bits(most as u64),
-    })
+    Some(Magnitudes::of_decimals(1.0 / f64::from_bits(power as u64), f64::from_bits(most as u64)))
 }
 
 /// Gives about the greatest distance in each lane, which is no use if that is too great. Any lane may have been `ROUNDED`, or have `OTHERS` than decimals.

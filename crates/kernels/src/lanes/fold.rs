@@ -138,6 +138,31 @@ fn count<S: Simd>(simd: S, portions: Portions, totals: &mut Vec<Row>) {
 }
 
 kernel!(
+    /// The same where all lanes will be added up. The first is given the count of them all.
+    pub fn count_together(portions: Portions, totals: &mut Vec<Row>) = count_together
+);
+
+#[inline(always)]
+fn count_together<S: Simd>(_: S, portions: Portions, totals: &mut Vec<Row>) {
+    begin(totals, portions.bands.len(), 0);
+    for (band, total) in portions.bands.iter().zip(totals) {
+        let (mut at, end) = (band.rows.start as usize, band.rows.end as usize);
+        let (lanes, mut count) = (u64::from(band.lanes) * 0x0001_0001_0001_0001, 0);
+        while at < end {
+            let (word, len) = match portions.masks[at..] {
+                [a, b, c, d, ..] => {
+                    let word = u64::from(a) | u64::from(b) << 16 | u64::from(c) << 32 | u64::from(d) << 48;
+                    (word << (16 * (at + 4).saturating_sub(end)), 4)
+                }
+                _ => (portions.masks[at].into(), 1),
+            };
+            (at, count) = (at + len, count + (word & lanes).count_ones());
+        }
+        total.0[0] += u64::from(count);
+    }
+}
+
+kernel!(
     /// Adds each portion's integers, in [`INTEGER_PARTS`] rows for each band.
     pub fn sum_integers(rows: &[Row], portions: Portions, totals: &mut Vec<Row>) = sum_integers
 );
@@ -213,6 +238,17 @@ fn greatest_number<S: Simd>(
         let keys = Order::new(true).keys(simd, &simd.store(best));
         *total = simd.store(simd.max(simd.load(total), simd.xor(keys, simd.splat(flip as u64))));
     }
+}
+
+kernel!(
+    /// The greatest key in some lanes of one row, after its bits in `flip` have been inverted.
+    pub fn greatest_in(order: Order, flip: i64, row: &Row, lanes: u16) -> i64 = greatest_in
+);
+
+#[inline(always)]
+fn greatest_in<S: Simd>(simd: S, order: Order, flip: i64, row: &Row, lanes: u16) -> i64 {
+    let keys = simd.xor(order.keys(simd, row), simd.splat(flip as u64));
+    simd.greatest(simd.select(lanes, keys, simd.splat(i64::MIN as u64)))
 }
 
 /// How the totals of several lanes become one.

@@ -24,6 +24,25 @@ pub struct Magnitudes {
     pub most: f64,
 }
 
+impl Magnitudes {
+    /// Those of no doubles.
+    pub const NONE: Self = Self { least: f64::INFINITY, most: 0.0 };
+
+    /// Those of decimals, given about the unit of their last place and the largest of them.
+    #[inline(always)]
+    pub(super) fn of_decimals(unit: f64, largest: f64) -> Self {
+        // Rounding, to a float at worst, moves a decimal by far less than this.
+        const SLACK: f64 = 1.001;
+        Self { least: unit * (1.0 / SLACK), most: SLACK * largest }
+    }
+
+    /// Those of its doubles and some others.
+    #[inline(always)]
+    pub fn with(self, other: Self) -> Self {
+        Self { least: self.least.min(other.least), most: self.most.max(other.most) }
+    }
+}
+
 /// Totals to which any number of calls may add, as long as their bands correspond.
 #[derive(Default)]
 pub struct Sums {

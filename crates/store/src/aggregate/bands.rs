@@ -23,7 +23,9 @@ pub struct Bands {
     pub set_groups: Vec<u32>,
     /// Those of the next strip, until they are known to differ.
     next: Cuts,
-    /// Any strip with this time, first span, step and length has these cuts.
+    /// Whether any strip with the spans of the last has these cuts.
+    is_by_spans: bool,
+    /// The time, first span, step and length of the last, if those tell its spans.
     pattern: Option<(TimeRange, TimeRange, i64, usize)>,
 }
 
@@ -40,7 +42,7 @@ struct Cuts {
 impl Bands {
     /// For another partial aggregate.
     pub fn clear(&mut self) {
-        self.pattern = None;
+        self.is_by_spans = false;
         self.sets.clear();
     }
 
@@ -56,23 +58,27 @@ impl Bands {
     ) {
         let first = strip.spans.first().filter(|_| strip.step > 0);
         let pattern = first.map(|&first| (time, first, strip.step, strip.spans.len()));
-        let mut has_other_cuts = false;
-        if pattern.is_none() || pattern != self.pattern {
-            let is_by_spans = self.next.find((strip, time_of), time, partial);
-            self.pattern = pattern.filter(|_| is_by_spans);
-            has_other_cuts =
-                self.next.firsts != self.cuts.firsts || self.next.bands != self.cuts.bands;
+        let repeats = strip.repeats_spans || pattern.is_some() && pattern == self.pattern;
+        let has_other_cuts = !(repeats && self.is_by_spans);
+        if has_other_cuts {
+            self.is_by_spans = self.next.find((strip, time_of), time, partial);
+            self.pattern = pattern;
         }
         let mut own = self.groups;
-        groups.of_all(&strip.series, &mut own);
-        if !has_other_cuts && own == self.groups && !self.sets.is_empty() {
-            return;
+        match strip.is_stack {
+            true => own.fill(groups.of(strip.series[0])),
+            false => groups.of_all(&strip.series, &mut own),
         }
-        if !self.sets.is_empty() {
+        let has_other_cells =
+            own != self.groups || has_other_cuts && self.next.firsts != self.cuts.firsts;
+        if has_other_cells && !self.sets.is_empty() {
             settle(self, partial);
         }
         if has_other_cuts {
             std::mem::swap(&mut self.cuts, &mut self.next);
+        }
+        if !has_other_cells && !self.sets.is_empty() {
+            return;
         }
         let (used, unused) = own.split_at_mut(strip.series.len());
         unused.fill(used.last().copied().unwrap_or_default());
@@ -114,6 +120,15 @@ impl Bands {
     #[inline]
     pub fn portions<'a>(&'a self, masks: &'a [u16]) -> Portions<'a> {
         Portions { masks, bands: &self.cuts.bands, longest: self.cuts.longest, magnitudes: None }
+    }
+
+    /// Adds to totals the count of some readings.
+    #[inline]
+    pub fn count(&self, portions: Portions, totals: &mut Vec<Row>) {
+        match self.sets.len() {
+            1 => Isa::chosen().count_together(portions, totals),
+            _ => Isa::chosen().count(portions, totals),
+        }
     }
 
     /// Gives `visit` cells, each with some of a kernel's totals, which have so many parts. It spoils those.
@@ -212,7 +227,7 @@ impl Cuts {
         partial: &Partial,
     ) {
         let mut times = [0; LANES];
-        lanes_in(*present).for_each(|lane| times[lane] = time_of(row, lane));
+        time_of.of_row(row, *present, &mut times);
         let within = |range: TimeRange| {
             let is_within = |time: i64| (range.first <= time) & (time <= range.last);
             times.iter().rfold(0, |lanes, &time| lanes << 1 | u16::from(is_within(time)))

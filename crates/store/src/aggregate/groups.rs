@@ -209,6 +209,7 @@ impl Runs {
             let guess = run.wrapping_add(step);
             let next = match self.ends.get(guess.wrapping_sub(1)..) {
                 Some(&[before, own, ..]) if before < series && series <= own => guess,
+                None if guess == 0 && series <= self.ends[0] => 0,
                 _ => self.run_of(series),
             };
             (run, step, *out) = (next, next.wrapping_sub(run), self.groups[next]);

@@ -27,7 +27,7 @@ use super::stretches::Stretches;
 use super::subtotals::Subtotals;
 use crate::rowset::RowSet;
 use crate::strip::{Strip, TimeOf};
-use crate::value_column::{is_float, key};
+use crate::value_column::is_float;
 
 /// Formulas are given about so many rows at a time.
 const BATCH_ROWS: usize = 4096;
@@ -256,7 +256,7 @@ impl StripAdder {
             return Ok(());
         }
         if !are_counted {
-            isa.count(bands.portions(&strip.present), &mut subtotals.rows);
+            bands.count(bands.portions(&strip.present), &mut subtotals.rows);
         }
 
         left.clear();
@@ -271,8 +271,10 @@ impl StripAdder {
             if let Some(at) = *only {
                 let passes =
                     |&series: &u32| resolved.tests[at].as_ref().is_none_or(|it| it.passes(series));
-                let lanes =
-                    strip.series.iter().rfold(0, |all, it| all << 1 | u16::from(passes(it)));
+                let lanes = match strip.is_stack {
+                    true => u16::from(passes(&strip.series[0])).wrapping_neg(),
+                    false => strip.series.iter().rfold(0, |all, it| all << 1 | u16::from(passes(it))),
+                };
                 if lanes == 0 {
                     continue;
                 }
@@ -324,7 +326,7 @@ impl StripAdder {
                 let flip = -i64::from(matches!(question.parts[at].kind, Kind::Least | Kind::First));
                 match &mut partial.sheet.columns[at] {
                     Column::Counts(_) if subtotals.counting_rows.contains(&at) => {}
-                    Column::Counts(_) => isa.count(portions, &mut own.integers),
+                    Column::Counts(_) => bands.count(portions, &mut own.integers),
                     Column::Sums(all) => {
                         own.add_to_sums(bands, (rows, portions), |cell, it| all[cell].add(it));
                     }
@@ -342,11 +344,11 @@ impl StripAdder {
                         );
                     }
                     Column::Latest(own) => {
-                        let ty = if is_float(ty) { ColumnType::Float64 } else { ty };
-                        let key_of = |row: usize, lane: usize, time: i64| match rows.get(row) {
-                            _ if nulls.get(row).is_some_and(|it| it >> lane & 1 == 1) => None,
-                            Some(numbers) => Some(key(ty, numbers.0[lane])),
-                            None => Some(time),
+                        let order = Order::new(is_float(ty));
+                        let key_of = |row: usize, lanes: u16, time: i64| {
+                            let lanes = lanes & !nulls.get(row).unwrap_or(&0);
+                            let of = |numbers| isa.greatest_in(order, flip, numbers, lanes);
+                            (lanes != 0).then(|| rows.get(row).map_or(time, of))
                         };
                         add_latest(own, bands, (strip, time_of, passing), flip, key_of);
                     }
@@ -455,40 +457,46 @@ fn any_in(masks: &[u16], rows: &Range<u32>) -> u16 {
 }
 
 /// `flip` has all its bits set for a first value, and none for a last. Only the last reading of each lane
-/// in a band is looked at, and only if its row is late enough for its set.
-#[inline]
+/// in a band is looked at, and only if its row is late enough for its set. `key_of` gives the greatest key of some lanes
+/// of a row, which all have one time. Both are flipped.
+#[inline(never)]
 fn add_latest(
     all: &mut [Latest],
     bands: &Bands,
     (strip, time_of, masks): (&Strip, TimeOf, &[u16]),
     flip: i64,
-    key_of: impl Fn(usize, usize, i64) -> Option<i64>,
+    key_of: impl Fn(usize, u16, i64) -> Option<i64>,
 ) {
-    let mut sets = [0; LANES];
+    let (mut sets, mut times) = ([0; LANES], [0; LANES]);
     for &set in &bands.sets {
         lanes_in(set).for_each(|lane| sets[lane] = set);
     }
     for (band, first) in bands.iter() {
         let used = u16::MAX.unbounded_shr((LANES - strip.series.len()) as u32);
         let (mut rows, mut unseen) = (band.rows.clone(), band.lanes & used);
+        let only_cell = strip.is_stack.then_some(first + bands.groups[0] as usize);
         while unseen != 0
             && let Some(row) = if flip == 0 { rows.next_back() } else { rows.next() }
         {
             let (row, span) = (row as usize, strip.spans[row as usize]);
             let (bound, mut left) =
                 ((span.first ^ flip).max(span.last ^ flip), masks[row] & unseen);
-            unseen &= if strip.is_stack { !0 } else { !left };
+            match only_cell {
+                Some(cell) if bound < all[cell].0 => continue,
+                Some(_) => {}
+                None => unseen &= !left,
+            }
             while let Some(lane) = lanes_in(left).next() {
                 let (best, mut lanes) =
                     (&mut all[first + bands.groups[lane] as usize], left & sets[lane]);
                 left &= !lanes;
                 let mut latest = bound;
                 if bound >= best.0 && span.first != span.last {
-                    (latest, lanes) = latest_of(lanes, |lane| time_of(row, lane) ^ flip);
+                    time_of.of_row(row, lanes, &mut times);
+                    (latest, lanes) = latest_of(lanes, |lane| times[lane] ^ flip);
                 }
                 if latest >= best.0 {
-                    let keys = lanes_in(lanes).filter_map(|lane| key_of(row, lane, latest ^ flip));
-                    *best = (*best).max((latest, keys.map(|key| key ^ flip).max()));
+                    *best = (*best).max((latest, key_of(row, lanes, latest)));
                 }
             }
         }
@@ -509,6 +517,7 @@ fn latest_of(lanes: u16, time_of: impl Fn(usize) -> i64) -> (i64, u16) {
 }
 
 /// Neighbouring lanes mostly have neighbouring members, which are added as one range.
+#[inline(never)]
 fn add_members(all: &mut [Members], bands: &Bands, (strip, masks): (&Strip, &[u16]), of: &Groups) {
     let (mut members, mut follow) = ([0; LANES], 0u16);
     for (lane, &series) in strip.series.iter().enumerate() {

@@ -47,7 +47,7 @@ impl Subtotals {
         if !hold(&mut self.sums, bands, doubles, |cell, part| all[cell].add_to_sum(part)) {
             return for_each_double(bands, doubles, |cell, value| all[cell].add(value));
         }
-        Isa::chosen().count(doubles.1, &mut self.integers);
+        bands.count(doubles.1, &mut self.integers);
         if !hold(&mut self.squares, bands, doubles, |cell, part| all[cell].add_to_squares(part)) {
             for_each_double(bands, doubles, |cell, value| {
                 all[cell].add_to_squares(value * value);

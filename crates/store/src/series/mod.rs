@@ -336,20 +336,14 @@ impl Series {
         self.tags.len()
     }
 
-    /// Those whose last tag has this code, or all.
-    pub fn with_last_code(&self, code: Option<u32>) -> Vec<u32> {
-        match code {
-            Some(code) => {
-                self.postings(self.tags.len() - 1)[code as usize].runs().flatten().collect()
-            }
-            None => (0..self.len() as u32).collect(),
-        }
+    /// Those that have this code as their last tag's.
+    pub fn with_last_code(&self, code: u32) -> Vec<u32> {
+        self.postings(self.tags.len() - 1)[code as usize].runs().flatten().collect()
     }
 
     /// How many those are.
-    pub fn count_with_last_code(&self, code: Option<u32>) -> usize {
-        code.zip(self.tags.last())
-            .map_or(self.len(), |(code, tag)| tag.counts[code as usize] as usize)
+    pub fn count_with_last_code(&self, code: u32) -> usize {
+        self.tags[self.tags.len() - 1].counts[code as usize] as usize
     }
 
     /// Whether any from one to another may be among them. That is only looked into if they are few.

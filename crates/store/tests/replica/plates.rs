@@ -204,6 +204,57 @@ fn first_sights_read_a_popular_sensor_from_plates_and_the_others_from_their_file
     }
 }
 
+/// There are more sensors than a question may have racks, and more series than one rack has.
+#[test]
+fn overviews_of_all_sensors_share_their_edges_and_give_the_bits_of_a_scan() {
+    for seed in seeds(0..3) {
+        println!("seed {seed}");
+        let (mut random, mut model, dir) = (Random::new(seed), model(0), tempfile::tempdir().unwrap());
+        let (table, cache) = (model.table.clone(), Cache::new(1 << 30));
+        let replica = open(dir.path(), &table, seed as usize % 3, &Options::default()).unwrap();
+        let mut panels = [(); 3].map(|()| {
+            let site = random.rng.random_bool(0.4).then(|| (1, only([0, 3, 4])));
+            (Filter { tags: site.into_iter().collect(), ..Filter::default() }, panel(&mut random, &table).1)
+        });
+        let measures = [Function::Mean, Function::Max].map(|it| Measure::of(it, 4));
+        panels[0] = (Filter::default(), by(vec![3], None, measures.into()));
+        let (mut sent, mut were_spared) = (Vec::<Row>::new(), false);
+        for second in 0..24 {
+            let (rng, mut fresh) = (&mut random.rng, Vec::new());
+            for machine in 0..190 {
+                let Some(time) = time_of([2, 5, 1][seed as usize % 3], machine, second, rng) else { continue };
+                fresh.extend((0..110).map(|sensor| {
+                    let keys = [time, machine / 40, machine, sensor].map(Cell::Integer);
+                    [&keys, &reading(time, machine, sensor % 5, seed % 4 == 1, rng)[3..4]].concat()
+                }));
+            }
+            fresh.retain(|_| second == 0 || rng.random_bool(0.97));
+            sent.extend(fresh.iter().step_by(97).cloned());
+            model.write(SECOND, &fresh);
+            for pair in Vec::from_iter(sent.choose_multiple(rng, 12)).chunks_exact(2) {
+                model.write(1, &[[&pair[0][..4], &pair[1][4..]].concat()]);
+            }
+            if second < 16 {
+                continue;
+            }
+            model.catch_up(&replica);
+            (second % 4 == 0).then(|| replica.flush().unwrap());
+            for (filter, grouping) in &panels {
+                let first = EPOCH + rng.random_range(0..12 * SECOND);
+                let time = TimeRange { first, last: first + rng.random_range(SECOND..7 * SECOND) };
+                let filter = Filter { time, ..filter.clone() };
+                let ask = |cache| aggregate(&replica.view(), model.stamp(), &filter, grouping, cache).unwrap();
+                let expected = rows(ask(None).0, &table, grouping);
+                for (totals, blocks) in [(); 3].map(|()| ask(Some(&cache))) {
+                    assert_eq!(rows(totals, &table, grouping), expected, "{filter:?} {grouping:?}");
+                    were_spared |= blocks == 0 && *grouping == panels[0].1;
+                }
+            }
+        }
+        assert!(were_spared && replica.stats().series > 16 << 10);
+    }
+}
+
 #[test]
 fn rows_that_do_not_suit_plates_are_read_from_their_files() {
     let (mut model, dir, rng) =

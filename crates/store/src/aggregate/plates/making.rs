@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
 use trefoil_kernels::bitset::BitSet;
-use trefoil_kernels::lanes::{LANES, lanes_in, number};
+use trefoil_kernels::lanes::{LANES, Row, lanes_in, number};
 use trefoil_model::{Result, TimeRange};
 
 use super::draft::Draft;
@@ -44,7 +44,7 @@ pub fn make(
     let (version, mut drafts, mut read) = (&*question.version, Drafts::new(racks, time), 0);
     let ids = racks.iter().flat_map(|rack| &rack.lanes.series).copied().collect();
     let mut series = Selection::of(version.dictionary.len(), ids);
-    let codes = racks.iter().filter_map(|rack| rack.label.code);
+    let codes = racks.iter().filter_map(|rack| rack.label.shelf.last_code());
     if let Some(most) = codes.clone().max() {
         series = series.having(version.table.tags.len() - 1, BitSet::of(most as usize + 1, codes));
     }
@@ -105,32 +105,27 @@ impl Drafts {
         seats.iter_mut().zip(&strip.series).for_each(|(seat, series)| *seat = self.seats[series]);
         let is_plain = seats.iter().all(|it| it[0] == seats[0][0])
             && numbers.is_none_or(|it| it.nulls.is_empty());
+        let lanes = seats.map(|it| it[1].into());
+        let blank = Row::default();
         for (row, (&present, &span)) in strip.present.iter().zip(&strip.spans).enumerate() {
-            let values = numbers.map_or(&[0; LANES], |it| &it.rows[row].0);
+            let values = numbers.map_or(&blank, |it| &it.rows[row]);
             let nulls = numbers.and_then(|it| it.nulls.get(row)).copied().unwrap_or(0);
-            let time_of =
-                |lane| if span.first == span.last { span.first } else { time_of(row, lane) };
+            let mut times = [span.first; LANES];
+            if span.first != span.last {
+                time_of.of_row(row, present, &mut times);
+            }
             let (draft, mut left) = (&mut self.all[usize::from(seats[0][0])], present);
             if let Some(second) = draft
                 .second_of(span.first)
                 .filter(|&it| is_plain && draft.second_of(span.last) == Some(it))
             {
-                let start = draft.first + second as i64 * SECOND;
-                let put = |&lane: &usize| {
-                    !draft.put(
-                        seats[lane][1].into(),
-                        second,
-                        (time_of(lane) - start) as u32,
-                        values[lane],
-                    )
-                };
-                left = lanes_in(present).filter(put).fold(0, |left, lane| left | 1 << lane);
+                left = draft.put_row((&lanes, present), second, &times, values);
             }
             for lane in lanes_in(left) {
                 self.add(
                     seats[lane],
-                    time_of(lane),
-                    (nulls >> lane & 1 == 0).then_some(values[lane]),
+                    times[lane],
+                    (nulls >> lane & 1 == 0).then_some(values.0[lane]),
                 );
             }
         }

@@ -3,7 +3,8 @@
 //! A refresh wants a few seconds at each *edge* of its window. To find those in a segment costs nearly as much as to read
 //! minutes, and dozens of panels want the same seconds of one sensor. So a replica keeps a [rack] for each value of
 //! the last tag, with [plates](plate) of the seconds that edges have just reached, or soon will. Whatever room is left
-//! goes to the minutes that first sights want most.
+//! goes to the minutes that first sights want most. Questions about very many of those values, such as an overview of all sensors,
+//! have [other racks](lanes::Shelf), since each rack costs some microseconds.
 //!
 //! A plate has the rows that were live at a stamp, wherever they lay. So a flush or a merge does nothing to it, and a
 //! write takes out only the seconds that it [touches](crate::changes).
@@ -16,9 +17,10 @@ mod rack;
 
 use std::sync::Arc;
 
-use lanes::Lanes;
+use lanes::{Lanes, MAX_LANES, Shelf};
 use making::MAX_CELLS;
 pub use plate::PlateReader;
+use plate::Reading;
 use rack::{Found, Piece, Use};
 pub use rack::{Label, Rack};
 use trefoil_kernels::lanes::LANES;
@@ -36,9 +38,6 @@ const MAX_EDGE: i64 = 70 * SECOND;
 const MAX_SIGHT: i64 = 3_600 * SECOND;
 /// The newest plates end where one of these buckets does.
 const NEWEST: Grid = Grid { width: 5 * SECOND, origin: 0 };
-/// All series share one rack, unless a value of the last tag has at least so many on average.
-const MIN_LANES: usize = 8;
-const MAX_LANES: usize = 16 << 10;
 /// A question uses at most so many racks, and only if it wants one in so many of their lanes.
 const MAX_RACKS: usize = 32;
 const WANTED_SHARE: usize = 32;
@@ -71,14 +70,14 @@ impl Edges {
         series: Option<&Selection>,
         ranges: &[TimeRange],
     ) -> (Self, Vec<Rest>) {
-        let (settled, mut rest) = (last_plated(question), Vec::new());
-        let reach = |time: TimeRange| {
+        let reach = |time: TimeRange, is_wide: bool| {
+            let settled = last_plated(question, is_wide);
             let time =
                 time.intersect(TimeRange { first: i64::MIN / 4, last: settled.min(i64::MAX / 4) });
             match time.last.checked_sub(time.first)? {
                 ..0 => None,
                 0..=MAX_EDGE => is_refresh.then_some((time, Use::Edge)),
-                _ if question.suits_summaries() => None,
+                _ if is_wide || question.suits_summaries() => None,
                 length => Some((
                     TimeRange { first: time.last - length.min(MAX_SIGHT), ..time },
                     Use::sight(question.cache.as_ref()?),
@@ -86,10 +85,12 @@ impl Edges {
             }
         };
         let racks =
-            ranges.iter().find_map(|&it| reach(it)).and_then(|_| racks_for(question, series));
-        let mut all = Self { racks: racks.unwrap_or_default(), edges: Vec::new() };
+            ranges.iter().find_map(|&it| reach(it, false)).and_then(|_| racks_for(question, series));
+        let (racks, is_wide) = racks.unwrap_or_default();
+        let (settled, mut rest) = (last_plated(question, is_wide), Vec::new());
+        let mut all = Self { racks, edges: Vec::new() };
         for &range in ranges {
-            let Some((time, how)) = reach(range).filter(|_| !all.racks.is_empty()) else {
+            let Some((time, how)) = reach(range, is_wide).filter(|_| !all.racks.is_empty()) else {
                 rest.push((range, None));
                 continue;
             };
@@ -224,7 +225,9 @@ impl Edges {
             lines.extend(rows.map(|row| (&**plate, row)));
         }
         reader.strip.set_values(&question.blank_values());
-        reader.read(&lines, (&rack.lanes, masks), telling, &mut |strip, time_of| {
+        let looks_into_seconds = question.looks_into_seconds();
+        let reading = Reading { time, lanes: &rack.lanes, wanted: masks, telling, looks_into_seconds };
+        reader.read(&lines, reading, &mut |strip, time_of| {
             add((strip, time_of), time, room)
         })?;
         Ok(Default::default())
@@ -232,6 +235,12 @@ impl Edges {
 }
 
 impl Question {
+    /// Whether it matters when in its second a reading was taken, other than at the ends of the window.
+    fn looks_into_seconds(&self) -> bool {
+        let cuts = |grid: Grid| grid.width % SECOND != 0 || grid.origin % SECOND != 0;
+        self.grouping().has_ends() || self.grouping().grid.is_some_and(cuts)
+    }
+
     /// Whether summaries are likely to stand in for most of a long range's rows.
     fn suits_summaries(&self) -> bool {
         let (shortcuts, grid) = (self.shortcuts(), self.grouping().grid);
@@ -247,10 +256,12 @@ impl Question {
 }
 
 /// The newest seconds are read from frames until there are several to make a plate of, unless they have been flushed.
-fn last_plated(question: &Question) -> i64 {
+/// A wide question reads frames nearly as quickly as plates.
+fn last_plated(question: &Question, is_wide: bool) -> i64 {
     let (settled, version) = (last_settled(question.now()), &question.version);
     let flushed = SECONDS.bucket(version.time_of(version.flushed.stamp)).last;
-    NEWEST.bucket(settled.saturating_add(1)).first.saturating_sub(1).max(flushed).min(settled)
+    let newest = NEWEST.bucket(settled.saturating_add(1)).first.saturating_sub(1);
+    settled.min(if is_wide { flushed } else { flushed.max(newest) })
 }
 
 fn lanes_in(masks: &[u16]) -> usize {
@@ -261,11 +272,12 @@ fn seconds_in(time: TimeRange) -> u64 {
     time.last.abs_diff(time.first) / SECOND as u64 + 1
 }
 
-/// The racks that have a question's series, each with the lanes of those, unless it wants too little of them.
+/// The racks that have a question's series, each with the lanes of those, unless it wants too little of them. It says too
+/// whether the question is *wide*: of so many sensors that plates pay only for its edges in files.
 fn racks_for(
     question: &Question,
     wanted: Option<&Selection>,
-) -> Option<Vec<(Arc<Rack>, Vec<u16>)>> {
+) -> Option<(Vec<Wanted>, bool)> {
     let (version, cache) =
         (&*question.version, question.cache.as_ref().filter(|it| it.has_tiles())?);
     let (table, replica) = (&*version.table, version.changes.id);
@@ -276,27 +288,22 @@ fn racks_for(
         _ => return None,
     };
     let all = version.dictionary.read();
-    let count = all.tag_count().checked_sub(1).map(|last| all.codes_of(last));
-    let codes = match count.filter(|count| count * MIN_LANES <= all.len()) {
-        None => vec![None],
-        Some(count) => {
-            let some = wanted.and_then(|it| it.last_codes(&all, all.len() / WANTED_SHARE));
-            some.unwrap_or_else(|| (0..count as u32).collect()).into_iter().map(Some).collect()
-        }
+    let label = |shelf: Shelf| Label { replica, shelf, series: shelf.len(&all), value };
+    let suits = |labels: &Vec<Label>| {
+        let sizes = labels.iter().map(|it| it.series);
+        labels.len() <= MAX_RACKS
+            && wanted.is_none_or(|it| it.len() * WANTED_SHARE >= sizes.clone().sum())
+            && sizes.max() <= Some(MAX_LANES)
     };
-    let label = |&code: &Option<u32>| Label {
-        replica,
-        code,
-        series: all.count_with_last_code(code),
-        value,
+    let labels = |shelves: Vec<Shelf>| Some(shelves.into_iter().map(label).collect()).filter(suits);
+    let (labels, is_wide) = match Shelf::by_last_tag(&all, wanted, all.len() / WANTED_SHARE).map(labels) {
+        Some(Some(labels)) => (labels, false),
+        by_last_tag => (labels(Shelf::by_number(&all, wanted))?, by_last_tag.is_some()),
     };
-    let sizes = codes.iter().map(|code| label(code).series);
-    let wants_enough = wanted.is_none_or(|it| it.len() * WANTED_SHARE >= sizes.clone().sum());
-    (codes.len() <= MAX_RACKS && wants_enough && sizes.max()? <= MAX_LANES).then_some(())?;
     let with_masks = |label: Label| {
-        let rack = cache.rack(label, || Rack::new(label, Lanes::of(&all, label.code)));
+        let rack = cache.rack(label, || Rack::new(label, Lanes::of(&all, label.shelf)));
         let masks = rack.lanes.masks(wanted);
         masks.iter().any(|&mask| mask != 0).then_some((rack, masks))
     };
-    Some(codes.iter().map(label).filter(|it| it.series > 0).filter_map(with_masks).collect())
+    Some((labels.into_iter().filter(|it| it.series > 0).filter_map(with_masks).collect(), is_wide))
 }

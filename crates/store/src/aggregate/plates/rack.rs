@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use trefoil_kernels::lanes::number;
 use trefoil_model::{Grid, Stamp, Table, TimeRange};
 
-use super::lanes::Lanes;
+use super::lanes::{Lanes, Shelf};
 use super::plate::Plate;
 use crate::aggregate::Cache;
 use crate::aggregate::partial::intervals;
@@ -37,9 +37,8 @@ const PAUSE: i64 = 300 * SECOND;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Label {
     pub replica: u64,
-    /// That which its series have as their last tag's, unless it has them all.
-    pub code: Option<u32>,
-    /// How many they are.
+    pub shelf: Shelf,
+    /// How many series that has.
     pub series: usize,
     /// The one value that it has, by its position among the table's.
     pub value: Option<usize>,
@@ -269,8 +268,8 @@ impl Rack {
         });
         pieces.retain(|_| is_known);
         for (stamp, touch @ Touch { time, series, .. }) in touches {
-            let is_ours = |code| version.dictionary.read().may_have_last_code(series, code);
-            let Some(at) = first_in(pieces, time).filter(|_| self.label.code.is_none_or(is_ours))
+            let is_ours = |_: &usize| self.label.shelf.may_have(&version.dictionary, series);
+            let Some(at) = first_in(pieces, time).filter(is_ours)
             else {
                 continue;
             };
