@@ -151,7 +151,8 @@ fn count_together<S: Simd>(_: S, portions: Portions, totals: &mut Vec<Row>) {
         while at < end {
             let (word, len) = match portions.masks[at..] {
                 [a, b, c, d, ..] => {
-                    let word = u64::from(a) | u64::from(b) << 16 | u64::from(c) << 32 | u64::from(d) << 48;
+                    let word =
+                        u64::from(a) | u64::from(b) << 16 | u64::from(c) << 32 | u64::from(d) << 48;
                     (word << (16 * (at + 4).saturating_sub(end)), 4)
                 }
                 _ => (portions.masks[at].into(), 1),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::decode::POWERS;
 use super::simd::Simd;
 use super::{LANES, Magnitudes, Row};
-use crate::prefetch::{prefetch, load_each};
+use crate::prefetch::{load_each, prefetch};
 use crate::scale::ROUNDER;
 
 /// A decimal's digits are below this.
@@ -283,7 +283,8 @@ fn widen_near<S: Simd, const WIDTH: usize>(
 
 #[inline(always)]
 fn widen_far<S: Simd>(simd: S, block: &Block, (planes, stride, rows): From, (out, step): To) {
-    let floors = simd.plus(simd.extended(simd.load32(&block.floors)), simd.splat(block.least as u64));
+    let floors =
+        simd.plus(simd.extended(simd.load32(&block.floors)), simd.splat(block.least as u64));
     let rounder = simd.splat(ROUNDER.to_bits());
     for row in 0..rows {
         let mut above = Row::default();
@@ -327,7 +328,8 @@ mod tests {
             (integers([i64::MIN, i64::MAX, 0, 1]), 8),
         ] {
             for isa in Isa::all() {
-                let row = |row: usize| Row(std::array::from_fn(|lane| some[lane % 2 * 2 + row % 2]));
+                let row =
+                    |row: usize| Row(std::array::from_fn(|lane| some[lane % 2 * 2 + row % 2]));
                 let (mut rows, mut out) = (Vec::from_iter((0..10).map(row)), [Row::default(); 4]);
                 rows[0].0[5] = 0x7123_4567_89ab_cdef;
                 let masks = Vec::from_iter([!(1 << 5)].into_iter().chain([!0; 9]));
@@ -347,12 +349,16 @@ mod tests {
         let rng = &mut StdRng::seed_from_u64(1);
         for _ in 0..3_000 {
             let (count, height) = (rng.random_range(1..4), rng.random_range(1..6));
-            let kinds = [(); 3].map(|()| (rng.random_range(0..53), rng.random_range(0..11), rng.random::<u16>()));
+            let kinds = [(); 3]
+                .map(|()| (rng.random_range(0..53), rng.random_range(0..11), rng.random::<u16>()));
             let number = |rng: &mut StdRng, block: usize, lane: usize| {
                 let (bits, places, rounded) = kinds[block];
-                let decimal = rng.random_range(-(1i64 << bits)..1 << bits) as f64 / 10f64.powi(places);
+                let decimal =
+                    rng.random_range(-(1i64 << bits)..1 << bits) as f64 / 10f64.powi(places);
                 match rng.random_range(0..1_000) {
-                    0 => *[f64::NAN, -f64::NAN, -0.0, f64::INFINITY, -1e300, -2.0 * ROUNDER].choose(rng).unwrap(),
+                    0 => *[f64::NAN, -f64::NAN, -0.0, f64::INFINITY, -1e300, -2.0 * ROUNDER]
+                        .choose(rng)
+                        .unwrap(),
                     _ if rounded % 2 == 0 && rounded >> lane & 1 == 1 => (decimal as f32).into(),
                     _ => decimal,
                 }
@@ -360,7 +366,8 @@ mod tests {
             };
             let row = |at| Row(std::array::from_fn(|lane| number(rng, at / height, lane)));
             let rows = Vec::from_iter((0..count * height).map(row));
-            let masks = Vec::from_iter(rows.iter().map(|_| *[0, !0, rng.random()].choose(rng).unwrap()));
+            let masks =
+                Vec::from_iter(rows.iter().map(|_| *[0, !0, rng.random()].choose(rng).unwrap()));
             for isa in Isa::all() {
                 let (mut rows, mut out) = (rows.clone(), rows.clone());
                 let mut narrowed = isa.narrow((&mut out, &masks), height, rng.random_bool(0.9));
@@ -370,10 +377,15 @@ mod tests {
                     rows[at].0[lane] = new;
                 }
                 let magnitudes = isa.widen(&narrowed, 0..count, 0..height, &mut out);
-                for (at, lane) in (0..rows.len()).flat_map(|at| lanes_in(masks[at]).map(move |lane| (at, lane))) {
+                for (at, lane) in
+                    (0..rows.len()).flat_map(|at| lanes_in(masks[at]).map(move |lane| (at, lane)))
+                {
                     assert_eq!(out[at % height * count + at / height].0[lane], rows[at].0[lane]);
                     let size = f64::from_bits(rows[at].0[lane]).abs();
-                    assert!(rows[at].0[lane] == 0 || magnitudes.is_none_or(|it| it.least <= size && size <= it.most));
+                    assert!(
+                        rows[at].0[lane] == 0
+                            || magnitudes.is_none_or(|it| it.least <= size && size <= it.most)
+                    );
                 }
             }
         }

@@ -230,10 +230,18 @@ fn totals_of_several_calls_are_those_of_each_value_in_turn() {
                 let [mut apart, mut together] = [Vec::new(), Vec::new()];
                 isa.count(portions, &mut apart);
                 isa.count_together(portions, &mut together);
-                assert!(apart.iter().map(|it| it.0.iter().sum::<u64>()).eq(together.iter().map(|it| it.0[0])));
+                assert!(
+                    apart
+                        .iter()
+                        .map(|it| it.0.iter().sum::<u64>())
+                        .eq(together.iter().map(|it| it.0[0]))
+                );
                 for (row, &mask) in rows.iter().zip(masks) {
                     let keys = lanes_in(mask).map(|lane| !rank(f64::from_bits(row.0[lane])));
-                    assert_eq!(isa.greatest_in(Order::new(true), !0, row, mask), keys.fold(i64::MIN, i64::max));
+                    assert_eq!(
+                        isa.greatest_in(Order::new(true), !0, row, mask),
+                        keys.fold(i64::MIN, i64::max)
+                    );
                 }
                 isa.greatest(Order::new(true), !0, rows, portions, &mut least);
                 isa.greatest(Order::new(false), 0, rows, portions, &mut integers);

@@ -214,7 +214,12 @@ fn answer(
 
 /// The same, in a frame that tells it from a refresh.
 #[inline(never)]
-fn first_sight(replica: &Replica, stamp: Stamp, asked: (&Filter, &Aggregate), cache: &Cache) -> Result<u64> {
+fn first_sight(
+    replica: &Replica,
+    stamp: Stamp,
+    asked: (&Filter, &Aggregate),
+    cache: &Cache,
+) -> Result<u64> {
     std::hint::black_box(answer(replica, stamp, asked, cache))
 }
 

@@ -38,7 +38,13 @@ pub fn aggregate(fleet: &Fleet, panel: &Panel) -> Aggregate {
     }
     let best = match (panel.top, panel.keys.first()) {
         (Top::Ranking { rows, is_descending }, Some(Key::Tag(Tag::Turbine | Tag::Site))) => {
-            Some(Best { groups: rows, measure: 0, is_descending, nulls_first: false, then_by_tags: true })
+            Some(Best {
+                groups: rows,
+                measure: 0,
+                is_descending,
+                nulls_first: false,
+                then_by_tags: true,
+            })
         }
         _ => None,
     };

@@ -273,7 +273,9 @@ impl StripAdder {
                     |&series: &u32| resolved.tests[at].as_ref().is_none_or(|it| it.passes(series));
                 let lanes = match strip.is_stack {
                     true => u16::from(passes(&strip.series[0])).wrapping_neg(),
-                    false => strip.series.iter().rfold(0, |all, it| all << 1 | u16::from(passes(it))),
+                    false => {
+                        strip.series.iter().rfold(0, |all, it| all << 1 | u16::from(passes(it)))
+                    }
                 };
                 if lanes == 0 {
                     continue;

@@ -209,12 +209,16 @@ fn first_sights_read_a_popular_sensor_from_plates_and_the_others_from_their_file
 fn overviews_of_all_sensors_share_their_edges_and_give_the_bits_of_a_scan() {
     for seed in seeds(0..3) {
         println!("seed {seed}");
-        let (mut random, mut model, dir) = (Random::new(seed), model(0), tempfile::tempdir().unwrap());
+        let (mut random, mut model, dir) =
+            (Random::new(seed), model(0), tempfile::tempdir().unwrap());
         let (table, cache) = (model.table.clone(), Cache::new(1 << 30));
         let replica = open(dir.path(), &table, seed as usize % 3, &Options::default()).unwrap();
         let mut panels = [(); 3].map(|()| {
             let site = random.rng.random_bool(0.4).then(|| (1, only([0, 3, 4])));
-            (Filter { tags: site.into_iter().collect(), ..Filter::default() }, panel(&mut random, &table).1)
+            (
+                Filter { tags: site.into_iter().collect(), ..Filter::default() },
+                panel(&mut random, &table).1,
+            )
         });
         let measures = [Function::Mean, Function::Max].map(|it| Measure::of(it, 4));
         panels[0] = (Filter::default(), by(vec![3], None, measures.into()));
@@ -222,7 +226,9 @@ fn overviews_of_all_sensors_share_their_edges_and_give_the_bits_of_a_scan() {
         for second in 0..24 {
             let (rng, mut fresh) = (&mut random.rng, Vec::new());
             for machine in 0..190 {
-                let Some(time) = time_of([2, 5, 1][seed as usize % 3], machine, second, rng) else { continue };
+                let Some(time) = time_of([2, 5, 1][seed as usize % 3], machine, second, rng) else {
+                    continue;
+                };
                 fresh.extend((0..110).map(|sensor| {
                     let keys = [time, machine / 40, machine, sensor].map(Cell::Integer);
                     [&keys, &reading(time, machine, sensor % 5, seed % 4 == 1, rng)[3..4]].concat()
@@ -243,7 +249,9 @@ fn overviews_of_all_sensors_share_their_edges_and_give_the_bits_of_a_scan() {
                 let first = EPOCH + rng.random_range(0..12 * SECOND);
                 let time = TimeRange { first, last: first + rng.random_range(SECOND..7 * SECOND) };
                 let filter = Filter { time, ..filter.clone() };
-                let ask = |cache| aggregate(&replica.view(), model.stamp(), &filter, grouping, cache).unwrap();
+                let ask = |cache| {
+                    aggregate(&replica.view(), model.stamp(), &filter, grouping, cache).unwrap()
+                };
                 let expected = rows(ask(None).0, &table, grouping);
                 for (totals, blocks) in [(); 3].map(|()| ask(Some(&cache))) {
                     assert_eq!(rows(totals, &table, grouping), expected, "{filter:?} {grouping:?}");

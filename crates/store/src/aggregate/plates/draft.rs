@@ -62,14 +62,21 @@ impl Draft {
     /// [Puts](Self::put) in the readings that some of a strip's `lanes` have in one second, given its own lane for each.
     /// Returns those for which it could not.
     #[inline]
-    pub fn put_row(&mut self, (own, lanes): (&[usize; LANES], u16), second: usize, times: &[i64; LANES], numbers: &Row) -> u16 {
+    pub fn put_row(
+        &mut self,
+        (own, lanes): (&[usize; LANES], u16),
+        second: usize,
+        times: &[i64; LANES],
+        numbers: &Row,
+    ) -> u16 {
         let (row, block) = (self.cell(0, second), self.cell(LANES, 0));
         let (first, mut left) = (self.first + second as i64 * SECOND, 0);
         let (offsets, all) = (&mut self.offsets[..], &mut self.numbers[..]);
         for lane in lanes_in(lanes) {
             let cell = own[lane] / LANES * block + row + own[lane] % LANES;
             if offsets[cell] == ABSENT {
-                (offsets[cell], all[cell / LANES].0[cell % LANES]) = ((times[lane] - first) as u32, numbers.0[lane]);
+                (offsets[cell], all[cell / LANES].0[cell % LANES]) =
+                    ((times[lane] - first) as u32, numbers.0[lane]);
             } else {
                 left |= 1 << lane;
             }

@@ -20,20 +20,24 @@ pub enum Shelf {
 
 /// How many values the last tag has, if it is like a sensor.
 fn sensors(all: &Series) -> Option<usize> {
-    Some(all.codes_of(all.tag_count().checked_sub(1)?)).filter(|count| count * MIN_LANES <= all.len())
+    Some(all.codes_of(all.tag_count().checked_sub(1)?))
+        .filter(|count| count * MIN_LANES <= all.len())
 }
 
 impl Shelf {
     /// Those of the first kind that may have wanted series. Only a `few` of those are looked at one by one.
     pub fn by_last_tag(all: &Series, wanted: Option<&Selection>, few: usize) -> Option<Vec<Self>> {
         let count = sensors(all)? as u32;
-        let codes = wanted.and_then(|it| it.last_codes(all, few)).unwrap_or_else(|| (0..count).collect());
+        let codes =
+            wanted.and_then(|it| it.last_codes(all, few)).unwrap_or_else(|| (0..count).collect());
         Some(codes.into_iter().map(Self::LastCode).collect())
     }
 
     /// Those of the second kind that have any.
     pub fn by_number(all: &Series, wanted: Option<&Selection>) -> Vec<Self> {
-        let has_any = |&first: &u32| wanted.is_none_or(|it| it.any_in([first, first + (MAX_LANES as u32 - 1)]));
+        let has_any = |&first: &u32| {
+            wanted.is_none_or(|it| it.any_in([first, first + (MAX_LANES as u32 - 1)]))
+        };
         (0..all.len() as u32).step_by(MAX_LANES).filter(has_any).map(Self::From).collect()
     }
 

@@ -84,8 +84,10 @@ impl Edges {
                 )),
             }
         };
-        let racks =
-            ranges.iter().find_map(|&it| reach(it, false)).and_then(|_| racks_for(question, series));
+        let racks = ranges
+            .iter()
+            .find_map(|&it| reach(it, false))
+            .and_then(|_| racks_for(question, series));
         let (racks, is_wide) = racks.unwrap_or_default();
         let (settled, mut rest) = (last_plated(question, is_wide), Vec::new());
         let mut all = Self { racks, edges: Vec::new() };
@@ -226,10 +228,9 @@ impl Edges {
         }
         reader.strip.set_values(&question.blank_values());
         let looks_into_seconds = question.looks_into_seconds();
-        let reading = Reading { time, lanes: &rack.lanes, wanted: masks, telling, looks_into_seconds };
-        reader.read(&lines, reading, &mut |strip, time_of| {
-            add((strip, time_of), time, room)
-        })?;
+        let reading =
+            Reading { time, lanes: &rack.lanes, wanted: masks, telling, looks_into_seconds };
+        reader.read(&lines, reading, &mut |strip, time_of| add((strip, time_of), time, room))?;
         Ok(Default::default())
     }
 }
@@ -274,10 +275,7 @@ fn seconds_in(time: TimeRange) -> u64 {
 
 /// The racks that have a question's series, each with the lanes of those, unless it wants too little of them. It says too
 /// whether the question is *wide*: of so many sensors that plates pay only for its edges in files.
-fn racks_for(
-    question: &Question,
-    wanted: Option<&Selection>,
-) -> Option<(Vec<Wanted>, bool)> {
+fn racks_for(question: &Question, wanted: Option<&Selection>) -> Option<(Vec<Wanted>, bool)> {
     let (version, cache) =
         (&*question.version, question.cache.as_ref().filter(|it| it.has_tiles())?);
     let (table, replica) = (&*version.table, version.changes.id);
@@ -296,10 +294,11 @@ fn racks_for(
             && sizes.max() <= Some(MAX_LANES)
     };
     let labels = |shelves: Vec<Shelf>| Some(shelves.into_iter().map(label).collect()).filter(suits);
-    let (labels, is_wide) = match Shelf::by_last_tag(&all, wanted, all.len() / WANTED_SHARE).map(labels) {
-        Some(Some(labels)) => (labels, false),
-        by_last_tag => (labels(Shelf::by_number(&all, wanted))?, by_last_tag.is_some()),
-    };
+    let (labels, is_wide) =
+        match Shelf::by_last_tag(&all, wanted, all.len() / WANTED_SHARE).map(labels) {
+            Some(Some(labels)) => (labels, false),
+            by_last_tag => (labels(Shelf::by_number(&all, wanted))?, by_last_tag.is_some()),
+        };
     let with_masks = |label: Label| {
         let rack = cache.rack(label, || Rack::new(label, Lanes::of(&all, label.shelf)));
         let masks = rack.lanes.masks(wanted);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use trefoil_kernels::lanes::{Isa, LANES, Magnitudes, Narrowed, lanes_in};
-use trefoil_kernels::prefetch::{prefetch, load_each};
+use trefoil_kernels::prefetch::{load_each, prefetch};
 use trefoil_model::{Result, TimeRange};
 
 use super::draft::{ABSENT, Draft};
@@ -92,7 +92,11 @@ impl Plate {
             first,
             depth,
             height: if readings == 0 { 0 } else { height },
-            nulls: if nulls.contains(&true) { by_row(&masks(&nulls, |it| it)) } else { Box::default() },
+            nulls: if nulls.contains(&true) {
+                by_row(&masks(&nulls, |it| it))
+            } else {
+                Box::default()
+            },
             values: Isa::chosen().narrow((&mut numbers, &present), height, are_doubles),
             present: by_row(&present),
             clocks: offsets.chunks(height * LANES).map(clock).collect(),
@@ -156,7 +160,8 @@ impl Plate {
     /// Leaves in the masks that some blocks, from the `first` on, have in a row only the readings of some time.
     fn keep_within(&self, time: TimeRange, row: usize, first: usize, masks: &mut [u16]) {
         let second = self.second_of(row);
-        let [from, to] = [time.first, time.last].map(|end| (end - second).clamp(0, SECOND - 1) as u32);
+        let [from, to] =
+            [time.first, time.last].map(|end| (end - second).clamp(0, SECOND - 1) as u32);
         let whole = from.div_ceil(MILLISECOND) as u16..=(to / MILLISECOND) as u16;
         for (block, mask) in (first..).zip(masks) {
             let Clock { ends: [least, most], start } = self.clocks[block];
@@ -165,9 +170,12 @@ impl Plate {
             } else if from <= least && most <= to {
             } else if self.microseconds.is_empty() {
                 let own = self.milliseconds[start as usize + row * LANES..].first_chunk();
-                *mask &= mask_of(own.expect("it has the row"), |it| (*whole.start() <= it) & (it <= *whole.end()));
+                *mask &= mask_of(own.expect("it has the row"), |it| {
+                    (*whole.start() <= it) & (it <= *whole.end())
+                });
             } else {
-                let others = lanes_in(*mask).filter(|&it| !time.contains(self.time_of(block, row, it)));
+                let others =
+                    lanes_in(*mask).filter(|&it| !time.contains(self.time_of(block, row, it)));
                 others.for_each(|lane| *mask &= !(1 << lane));
             }
         }
@@ -213,8 +221,8 @@ impl PlateReader {
                 end = first + 1 + others.take_while(joins).count();
                 let width = (end - first) as u32;
                 self.strip.is_stack = is_alike(lanes.blocks[first].within);
-                self.strip.repeats_spans =
-                    std::mem::replace(&mut width_before, width) == width && !reading.looks_into_seconds;
+                self.strip.repeats_spans = std::mem::replace(&mut width_before, width) == width
+                    && !reading.looks_into_seconds;
                 self.name_lanes(&lanes.series[first * LANES..], wanted[first]);
                 if !self.strip.repeats_spans {
                     self.set_spans(lines, first..end, reading);
@@ -261,22 +269,35 @@ impl PlateReader {
     }
 
     /// Gives its strip the readings that some lines have in some blocks.
-    fn fill(&mut self, lines: &[Line], blocks: Range<usize>, Reading { time, wanted, .. }: Reading) {
+    fn fill(
+        &mut self,
+        lines: &[Line],
+        blocks: Range<usize>,
+        Reading { time, wanted, .. }: Reading,
+    ) {
         let (strip, wanted, width) = (&mut self.strip, &wanted[blocks.clone()], blocks.len());
         let (len, mut start, mut magnitudes) = (lines.len() * width, 0, Some(Magnitudes::NONE));
         strip.present.resize(len, 0);
         strip.columns.iter_mut().for_each(|numbers| numbers.reset(len));
         for lines in lines.chunk_by(|a, b| std::ptr::eq(a.0, b.0) && a.1 + 1 == b.1) {
             let (plate, rows) = (lines[0].0, lines[0].1..lines[0].1 + lines.len());
-            let (stride, present) = (plate.clocks.len(), &mut strip.present[start..][..rows.len() * width]);
+            let (stride, present) =
+                (plate.clocks.len(), &mut strip.present[start..][..rows.len() * width]);
             for (at, wanted) in wanted.iter().enumerate() {
                 let own = &plate.present[rows.start * stride + blocks.start + at..];
-                (0..rows.len()).for_each(|row| present[row * width + at] = own[row * stride] & wanted);
+                (0..rows.len())
+                    .for_each(|row| present[row * width + at] = own[row * stride] & wanted);
             }
             let early = rows.clone().take_while(|&row| plate.second_of(row) < time.first);
-            let late = rows.clone().rev().take_while(|&row| plate.second_of(row) + SECOND - 1 > time.last);
+            let late =
+                rows.clone().rev().take_while(|&row| plate.second_of(row) + SECOND - 1 > time.last);
             for row in early.chain(late) {
-                plate.keep_within(time, row, blocks.start, &mut present[(row - rows.start) * width..][..width]);
+                plate.keep_within(
+                    time,
+                    row,
+                    blocks.start,
+                    &mut present[(row - rows.start) * width..][..width],
+                );
             }
             if let Some(numbers) = strip.columns.first_mut() {
                 let out = &mut numbers.rows[start..];

@@ -269,8 +269,7 @@ impl Rack {
         pieces.retain(|_| is_known);
         for (stamp, touch @ Touch { time, series, .. }) in touches {
             let is_ours = |_: &usize| self.label.shelf.may_have(&version.dictionary, series);
-            let Some(at) = first_in(pieces, time).filter(is_ours)
-            else {
+            let Some(at) = first_in(pieces, time).filter(is_ours) else {
                 continue;
             };
             if let Some(plate) = self.amended(&version.table, &pieces[at].plate, &touch) {
