@@ -7,6 +7,7 @@ and any `trefoil` command, and not this client's. A way in is timed until CHECKP
 """
 
 import argparse
+import contextlib
 import io
 import itertools
 import json
@@ -139,13 +140,16 @@ class Ways:
         self.files = (cluster.dir / f"{number}" for number in itertools.count())
 
     def cpu_seconds(self):
-        nodes, ticks = {str(node.pid) for node in self.cluster.nodes}, 0
+        nodes, seconds = {str(node.pid) for node in self.cluster.nodes}, 0
         for stat in stats_in("/proc"):
             fields = stat.rpartition(") ")[2].split()
             if nodes & {stat.split()[0], fields[1]}:
-                ticks += sum(map(int, fields[11:15]))
+                # A tick is a tenth of a quick run. This is the process's own clock, as `clock_getcpuclockid` names it.
+                with contextlib.suppress(OSError):
+                    seconds += time.clock_gettime(~int(stat.split()[0]) << 3 | 2)
+                seconds += sum(map(int, fields[13:15])) / os.sysconf("SC_CLK_TCK")
         commands = resource.getrusage(resource.RUSAGE_CHILDREN)
-        return ticks / os.sysconf("SC_CLK_TCK") + commands.ru_utime + commands.ru_stime
+        return seconds + commands.ru_utime + commands.ru_stime
 
     def timed(self, work):
         cpu, wall = self.cpu_seconds(), time.monotonic()

@@ -1,35 +1,26 @@
 //! A hash of 128 bits for each row of a batch.
 //!
-//! Each row is laid out at a fixed width, a column at a time, and hashed in one call. A number stands for itself. Any
-//! other value has a hash, so the texts of a dictionary are hashed once. Those hashes and the nulls share one cell,
-//! in which each is added with a factor for its column.
+//! It is the sum of a term for each value, so it is worked out a column at a time. A term is the value times a factor
+//! that is drawn for its column: a *multilinear* hash. A number stands for itself there, and any other value has a
+//! hash, so the texts of a dictionary are hashed once. Like a [`Digest`], it guards only against accidents.
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
-use arrow::buffer::{Buffer, NullBuffer};
+use arrow::buffer::NullBuffer;
 use arrow::compute::take;
-use arrow::datatypes::UInt32Type;
+use arrow::datatypes::{DataType, IntervalUnit, UInt32Type};
 use arrow::row::{RowConverter, SortField};
 use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_exact::Digest;
 use trefoil_model::Result;
 use trefoil_sql::failure::from_arrow;
 
-/// The rows that are laid out at once should stay in the cache.
-const LAID_OUT_BYTES: usize = 32 << 10;
 /// Values of the rarer types are copied to be hashed: at most so many at a time, and so many bytes unless one has more.
 const STEP_ROWS: usize = 256;
 const STEP_BYTES: usize = 1 << 20;
 
-/// A column of numbers of one width.
-struct Cells {
-    width: usize,
-    bytes: Buffer,
-    nulls: Option<NullBuffer>,
-}
-
 /// Equal rows have equal hashes, however their columns are coded and their batches cut.
 pub(crate) fn of(batch: &RecordBatch) -> Result<Vec<u128>> {
-    let (mut hashes, mut columns) = (vec![0u128; batch.num_rows()], Vec::new());
+    let mut hashes = vec![0u128; batch.num_rows()];
     for (at, array) in batch.columns().iter().enumerate() {
         let array = &match array.as_dictionary_opt::<UInt32Type>() {
             Some(coded)
@@ -40,50 +31,34 @@ pub(crate) fn of(batch: &RecordBatch) -> Result<Vec<u128>> {
             }
             _ => array.clone(),
         };
-        let factor = Digest::of(&at.to_le_bytes()).0 | 1;
+        let [factor, of_null] = [at, !at].map(|seed| Digest::of(&seed.to_le_bytes()).0 | 1);
         let nulls = array.logical_nulls().filter(|nulls| nulls.null_count() > 0);
-        if let Some(width) = array.data_type().primitive_width() {
-            nulls
-                .iter()
-                .for_each(|nulls| add(&mut hashes, std::iter::repeat(0), Some(nulls), factor));
-            let data = array.to_data();
-            columns.push(Cells {
-                width,
-                bytes: data.buffers()[0].slice(data.offset() * width),
-                nulls,
-            });
-        } else if let Some(coded) = array.as_dictionary_opt::<UInt32Type>() {
+        let (sums, nulls) = (&mut hashes[..], nulls.as_ref().map(|nulls| (nulls, of_null)));
+        if let Some(coded) = array.as_dictionary_opt::<UInt32Type>() {
             let distinct = terms(coded.values(), factor)?;
             // A null's code may be anything.
             let term = |&code: &u32| distinct.get(code as usize).copied().unwrap_or(0);
-            add(&mut hashes, coded.keys().values().iter().map(term), nulls.as_ref(), factor);
-        } else {
-            add(&mut hashes, terms(array, factor)?.into_iter(), nulls.as_ref(), factor);
+            add(sums, coded.keys().values().iter().map(term), nulls);
+            continue;
         }
-    }
-    let width = size_of::<u128>() + columns.iter().map(|it| it.width).sum::<usize>();
-    let step = (LAID_OUT_BYTES / width).max(8);
-    let mut laid_out = vec![0; width * step.min(hashes.len())];
-    for (first, hashes) in (0..).step_by(step).zip(hashes.chunks_mut(step)) {
-        let (laid_out, mut at) = (&mut laid_out[..width * hashes.len()], size_of::<u128>());
-        for (row, shared) in laid_out.chunks_exact_mut(width).zip(&*hashes) {
-            row[..size_of::<u128>()].copy_from_slice(&shared.to_le_bytes());
-        }
-        for column in &columns {
-            let rows = laid_out.chunks_exact_mut(width).map(|row| &mut row[at..]);
-            // The usual width is a constant here, which makes each copy one move.
-            match column.width {
-                8 => column.lay_out(first, rows, 8),
-                other => column.lay_out(first, rows, other),
+        let data = array.to_data();
+        match array.data_type().primitive_width() {
+            Some(2) => add(sums, of_numbers(data.buffer::<u16>(0), factor), nulls),
+            Some(4) => add(sums, of_numbers(data.buffer::<u32>(0), factor), nulls),
+            // That type is a pair, and need not be aligned as a word.
+            Some(8) if *array.data_type() != DataType::Interval(IntervalUnit::DayTime) => {
+                add(sums, of_numbers(data.buffer::<u64>(0), factor), nulls)
             }
-            at += column.width;
+            _ => add(sums, terms(array, factor)?.into_iter(), nulls),
         }
-        hashes
-            .iter_mut()
-            .zip(laid_out.chunks_exact(width))
-            .for_each(|(hash, row)| *hash = Digest::of(row).0);
     }
     Ok(hashes)
+}
+
+fn of_numbers<T: Copy + Into<u64>>(numbers: &[T], factor: u128) -> impl Iterator<Item = u128> {
+    // Round floats differ only in their high bits, and their products would then use only the factor's low ones.
+    let folded = |bits: u64| u128::from(bits ^ bits >> 40);
+    numbers.iter().map(move |&number| folded(number.into()).wrapping_mul(factor))
 }
 
 fn terms(array: &ArrayRef, factor: u128) -> Result<Vec<u128>> {
@@ -92,35 +67,14 @@ fn terms(array: &ArrayRef, factor: u128) -> Result<Vec<u128>> {
     Ok(hashes.into_iter().map(|hash| hash.wrapping_mul(factor)).collect())
 }
 
-fn add(
-    sums: &mut [u128],
-    terms: impl Iterator<Item = u128>,
-    nulls: Option<&NullBuffer>,
-    of_null: u128,
-) {
+/// Any `nulls` come with the term of a null.
+fn add(sums: &mut [u128], terms: impl Iterator<Item = u128>, nulls: Option<(&NullBuffer, u128)>) {
     let rows = sums.iter_mut().zip(terms);
-    let Some(nulls) = nulls else {
+    let Some((nulls, of_null)) = nulls else {
         return rows.for_each(|(sum, term)| *sum = sum.wrapping_add(term));
     };
     for ((sum, term), is_valid) in rows.zip(nulls) {
         *sum = sum.wrapping_add(if is_valid { term } else { of_null });
-    }
-}
-
-impl Cells {
-    #[inline(always)]
-    fn lay_out<'a>(&self, first: usize, rows: impl Iterator<Item = &'a mut [u8]>, width: usize) {
-        let cells = rows.zip(self.bytes[first * width..].chunks_exact(width));
-        let Some(nulls) = &self.nulls else {
-            return cells.for_each(|(out, cell)| out[..width].copy_from_slice(cell));
-        };
-        for (row, (out, cell)) in (first..).zip(cells) {
-            if nulls.is_null(row) {
-                out[..width].fill(0)
-            } else {
-                out[..width].copy_from_slice(cell)
-            }
-        }
     }
 }
 

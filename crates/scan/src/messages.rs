@@ -85,9 +85,9 @@ pub(crate) struct Patience {
 }
 
 /// A piece of the reply to a [`Read`]: any number of batches, and then how it ended.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Piece<Batch = RecordBatch> {
-    Batch(Batch),
+#[derive(Debug)]
+pub(crate) enum Piece {
+    Batch(RecordBatch),
     End(Result<Summary, Failure>),
 }
 

@@ -27,7 +27,7 @@ use trefoil_session::{Budget, Reservation};
 use super::status;
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, MESSAGE_STALL, message_too_large, unsent};
 
-const PREFIX_BYTES: usize = 5;
+pub(super) const PREFIX_BYTES: usize = 5;
 /// That of the widest of Arrow's values.
 const ALIGNMENT: usize = 16;
 /// A message of up to this size is seldom moved as it grows.

@@ -3,6 +3,8 @@
 //! Each call is a connection of its own, whose settings come as its headers.
 
 mod auth;
+mod coalesce;
+mod frames;
 #[cfg(test)]
 mod fuzz;
 mod ipc;
@@ -16,8 +18,8 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow_flight::FlightData;
 use arrow_flight::flight_service_server::FlightServiceServer;
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::runtime::Handle;
@@ -63,6 +65,7 @@ pub(crate) async fn serve(
         .max_decoding_message_size(MAX_MESSAGE_BYTES)
         .map_request(move |request| meter::metered(request, messages.reservation()));
     let service = service.map_response(|reply| reply.map(|body| Body::new(meter::Outflow(body))));
+    let service = service.map_response(frames::with_framed_body);
     let window = trefoil_resources::Budget::current().total() / WINDOWS_SHARE / calls as u64;
     let window = window.clamp(CALL_WINDOWS.0, CALL_WINDOWS.1) as u32;
     let service = auth::authenticated(service, logins);
@@ -73,7 +76,10 @@ pub(crate) async fn serve(
         .initial_connection_window_size(MAX_CALLS_PER_CONNECTION * window)
         .max_frame_size(FRAME_BYTES)
         .http2_keepalive_interval(Some(PING_INTERVAL))
-        .serve_with_incoming(service, connections.map(Ok::<_, std::io::Error>))
+        .serve_with_incoming(
+            service,
+            connections.map(coalesce::Coalesced::new).map(Ok::<_, std::io::Error>),
+        )
         .await
         .map_err(|error| ErrorKind::Io.error(format!("cannot serve Flight SQL: {error}")))
 }
@@ -128,8 +134,8 @@ impl Door {
     /// Produces an answer's messages on the query threads, until they end or the client goes away.
     fn relay(
         &self,
-        messages: impl Stream<Item = Result<FlightData, Status>> + Send + 'static,
-    ) -> BoxStream<'static, Result<FlightData, Status>> {
+        messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
+    ) -> BoxStream<'static, Result<Bytes, Status>> {
         let (sender, mut receiver) = mpsc::channel(1);
         let task = AbortOnDropHandle::new(self.queries.spawn(async move {
             let mut messages = std::pin::pin!(messages);

@@ -5,21 +5,20 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use arrow::error::ArrowError;
-use arrow_flight::FlightData;
-use arrow_flight::encode::FlightDataEncoderBuilder;
-use arrow_flight::error::FlightError;
+use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use tonic::Status;
 use trefoil_cluster::Answer;
 use trefoil_dialect::bounded::expanded_bytes;
 
-use super::status;
+use super::{frames, status};
+use crate::spans::{SLACK, Span};
 use crate::unsent;
 
 /// Clients take messages of up to 4 MiB by default.
@@ -49,61 +48,121 @@ pub(super) fn portable_type(ty: &DataType) -> DataType {
     }
 }
 
-/// Each batch is cast to the answer's schema.
-pub(super) fn messages(answer: Answer) -> impl Stream<Item = Result<FlightData, Status>> + Send {
-    let schema = answer.schema;
-    let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
-    // It would cut batches by the size of their buffers, and count one that they share once for each column.
-    let encoder = encoder.with_max_flight_data_size(usize::MAX);
-    let batches = answer.batches.map(move |batch| match batch {
-        Ok(batch) => portable(&batch, &schema).map_err(FlightError::from),
-        Err(error) => Err(status(&error).into()),
+/// Each is [framed](frames), and each batch is cast to the answer's schema.
+pub(super) fn messages(answer: Answer) -> impl Stream<Item = Result<Bytes, Status>> + Send {
+    let (first, mut encoder) = (frames::of_schema(&answer.schema), frames::Encoder::default());
+    // A batch's message names no types, so its text can pass for bytes, which are not checked again.
+    let as_bytes = |field: &Arc<Field>| match field.data_type() {
+        DataType::Utf8 => Field::clone(field).with_data_type(DataType::Binary).into(),
+        _ => field.clone(),
+    };
+    let sent = Arc::new(Schema::new(Vec::from_iter(answer.schema.fields().iter().map(as_bytes))));
+    let failed = |error: ArrowError| Status::internal(error.to_string());
+    let batches = answer.batches.map(move |batch| {
+        portable(&batch.map_err(|error| status(&error))?, &answer.schema, &sent).map_err(failed)
     });
     let batches = batches.map_ok(|batch| stream::iter(pieces(batch)).map(Ok)).try_flatten();
+    let rest = batches.map(move |batch: Result<_, Status>| encoder.encode(&batch?).map_err(failed));
     // The last of them may wait long after the answer has ended.
-    let counted =
-        |data: FlightData| FlightData { data_body: unsent::chunk(data.data_body), ..data };
-    encoder.build(batches).map_ok(counted).map_err(Status::from)
+    stream::iter([Ok(first)]).chain(rest).map_ok(unsent::chunk)
 }
 
 fn pieces(batch: RecordBatch) -> Vec<RecordBatch> {
     let rows = batch.num_rows();
-    if rows <= 1 || batch.columns().iter().map(expanded_bytes).sum::<usize>() <= MESSAGE_BYTES {
+    if rows == 0 {
+        return Vec::new();
+    } else if rows == 1
+        || batch.columns().iter().map(expanded_bytes).sum::<usize>() <= MESSAGE_BYTES
+    {
         return vec![batch];
     }
     [batch.slice(0, rows / 2), batch.slice(rows / 2, rows - rows / 2)].map(pieces).concat()
 }
 
-/// A column of tags as plain strings, a run of equal ones at a time. Arrow's cast would call `memcpy` for each row.
-fn spelled_out(array: &ArrayRef) -> Option<Result<ArrayRef, ArrowError>> {
+/// A column of tags as plain strings. Arrow's cast would call `memcpy` for each row.
+fn spelled_out(array: &ArrayRef) -> Option<BinaryArray> {
     let coded =
         array.as_dictionary_opt::<UInt32Type>().filter(|it| it.logical_null_count() == 0)?;
     let (tags, codes) = (coded.values().as_string_view_opt()?, coded.keys().values());
     let most_bytes = tags.lengths().max()? as usize * codes.len();
-    (i32::try_from(most_bytes).is_ok() && codes.first() == codes.get(1)).then_some(())?;
-    let (mut text, mut ends) =
-        (Vec::with_capacity(most_bytes), Vec::with_capacity(codes.len() + 1));
-    ends.push(0);
-    for run in codes.chunk_by(|a, b| a == b) {
-        let (tag, start) = (tags.value(run[0] as usize), text.len());
-        ends.extend((1..run.len() as i32 + 1).map(|rows| start as i32 + rows * tag.len() as i32));
-        text.extend_from_slice(tag.as_bytes());
-        while let missing @ 1.. = start + run.len() * tag.len() - text.len() {
-            text.extend_from_within(start..text.len().min(start + missing));
-        }
+    (i32::try_from(most_bytes).is_ok() && tags.len() <= codes.len()).then_some(())?;
+    let mut text = Vec::new();
+    let spans = Vec::from_iter(tags.bytes_iter().map(|tag| {
+        text.extend_from_slice(tag);
+        Span::of(text.len() - tag.len()..text.len())
+    }));
+    text.extend([0; SLACK]);
+    let (mut all, mut ends, mut at) = (vec![0; most_bytes + SLACK], vec![0; codes.len() + 1], 0);
+    for (end, &code) in ends[1..].iter_mut().zip(codes) {
+        at = spans[code as usize].copy(&text, &mut all, at);
+        *end = at as i32;
     }
-    let texts = StringArray::try_new(OffsetBuffer::new(ends.into()), text.into(), None);
-    Some(texts.map(|texts| Arc::new(texts) as _))
+    all.truncate(at);
+    Some(BinaryArray::new(OffsetBuffer::new(ends.into()), all.into(), None))
 }
 
-fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+/// The batch in the types of `schema`, but with bytes for text, as `sent` has.
+fn portable(
+    batch: &RecordBatch,
+    schema: &Schema,
+    sent: &SchemaRef,
+) -> Result<RecordBatch, ArrowError> {
     let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| {
-        if let Some(texts) = spelled_out(array).filter(|_| *field.data_type() == DataType::Utf8) {
-            return texts;
+        let (ty, is_text) = (field.data_type(), *field.data_type() == DataType::Utf8);
+        if ty.is_primitive() && ty == array.data_type() {
+            return Ok(array.clone());
+        } else if let Some(texts) = spelled_out(array).filter(|_| is_text) {
+            return Ok(Arc::new(texts) as ArrayRef);
         }
         let array = trefoil_scalar::numerics_as_doubles(array);
-        cast(&array.map_err(|error| ArrowError::ExternalError(error.into()))?, field.data_type())
+        let array = cast(&array.map_err(|error| ArrowError::ExternalError(error.into()))?, ty)?;
+        if is_text { cast(&array, &DataType::Binary) } else { Ok(array) }
     });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
+    RecordBatch::try_new_with_options(sent.clone(), columns.collect::<Result<_, _>>()?, &options)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{DictionaryArray, Float64Array, ListArray, StringViewArray};
+    use arrow::datatypes::Int32Type;
+    use arrow_flight::encode::FlightDataEncoderBuilder;
+    use prost::Message;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn messages_are_those_of_arrows_own_encoder() {
+        let tags = StringViewArray::from(vec!["", "é", &"a long tag".repeat(9)]);
+        let lists = (0..99).map(|row| (row % 4 > 0).then(|| vec![Some(row); row as usize % 3]));
+        let texts = (0..99).map(|row| (row % 5 > 0).then(|| "text".repeat(row % 7)));
+        let columns: [ArrayRef; _] = [
+            Arc::new(DictionaryArray::<UInt32Type>::new(
+                (0..99).map(|row| row % 3).collect(),
+                Arc::new(tags),
+            )),
+            Arc::new(StringViewArray::from_iter(texts)),
+            Arc::new(Float64Array::from_iter_values((0..99).map(f64::from))),
+            Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(lists)),
+        ];
+        let all = RecordBatch::try_from_iter(columns.map(|column| ("c", column))).unwrap();
+        for all in [all.project(&[]).unwrap(), all] {
+            let schema = answer_schema(&all.schema());
+            let batches = [all.slice(0, 0), all.slice(7, 60), all.slice(3, 1), all];
+            let plain = batches.clone().map(|batch| {
+                let columns = batch.columns().iter().zip(schema.fields());
+                let columns = columns.map(|(array, field)| cast(array, field.data_type()).unwrap());
+                let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+                Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect(), &options)?)
+            });
+            let theirs = FlightDataEncoderBuilder::new().with_schema(schema.clone());
+            let theirs = theirs.build(stream::iter(plain)).map(|data| {
+                let data = data.unwrap().encode_to_vec();
+                [&[0][..], &(data.len() as u32).to_be_bytes(), &data].concat()
+            });
+            let ours = messages(Answer { schema, batches: stream::iter(batches.map(Ok)).boxed() });
+            let ours: Vec<_> = ours.map(|message| message.unwrap().to_vec()).collect().await;
+            assert_eq!(ours, theirs.collect::<Vec<_>>().await);
+        }
+    }
 }

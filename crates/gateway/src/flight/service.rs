@@ -25,7 +25,7 @@ use trefoil_session::Session;
 
 use super::meter::{Arrival, Inflow};
 use super::statement::Handle;
-use super::{Caller, DRAIN_TIME, Door, metadata, results, status, upload};
+use super::{Caller, DRAIN_TIME, Door, frames, metadata, results, status, upload};
 use crate::{supervise, unless_silent};
 
 const PREPARE: &str = "CreatePreparedStatement";
@@ -137,7 +137,7 @@ impl Door {
             }
         };
         let answer = self.on_query_threads(caller.call(start)).await?;
-        Ok(Response::new(self.relay(results::messages(answer))))
+        Ok(frames::reply(self.relay(results::messages(answer))))
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Replies<PutResult>> {

@@ -4,10 +4,10 @@
 
 use std::str::FromStr;
 
+use arrow::array::RecordBatch;
 use arrow::array::timezone::Tz;
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, Schema};
-use bytes::{BufMut, Bytes, BytesMut};
+use arrow::datatypes::Schema;
+use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use serde_json::json;
@@ -15,7 +15,8 @@ use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_sql::statement::{Delimited, Quoting};
 
-use crate::postgres::fields::{self, Fields, Framing, separated};
+use crate::postgres::fields::{self, Framing};
+use crate::postgres::rows::{Envelope, RowWriter};
 use crate::postgres::types::postgres as postgres_type;
 
 const MOST_EXPECTED_BYTES: usize = 2 << 20;
@@ -78,9 +79,9 @@ pub(super) fn encode(
         let batch = batch?;
         let mut out =
             BytesMut::with_capacity(MOST_EXPECTED_BYTES.min(row_bytes * batch.num_rows()));
-        match format {
-            Format::Json => json_rows(&batch, zone, &mut is_first, &mut out)?,
-            Format::Csv => csv_rows(&batch, zone, &mut out)?,
+        write_rows(&batch, format, zone, &mut out)?;
+        if format == Format::Json && !out.is_empty() && std::mem::take(&mut is_first) {
+            out.advance(",\n".len());
         }
         row_bytes = (out.len() + out.len() / 16) / batch.num_rows().max(1);
         Ok(out.freeze())
@@ -88,8 +89,18 @@ pub(super) fn encode(
     stream::iter([Ok(head)]).chain(rows).chain(stream::iter([Ok(tail.into())])).boxed()
 }
 
-fn fields_of(array: &ArrayRef, framing: Framing, zone: Tz) -> Result<Fields> {
-    Fields::new(array, &postgres_type(array.data_type()), framing, zone)
+/// In JSON each row follows a comma, even the first.
+fn write_rows(batch: &RecordBatch, format: Format, zone: Tz, out: &mut BytesMut) -> Result<()> {
+    let (framing, head, tail): (_, &[u8], _) = match format {
+        Format::Json => (Framing::Json, b",\n[", b"]"),
+        Format::Csv => (Framing::Delimited(&CSV), b"", b"\n"),
+    };
+    let columns = batch.columns().iter().map(|it| (it, postgres_type(it.data_type()), framing));
+    let (mut writer, mut rows) = (RowWriter::new(columns, zone)?, 0..batch.num_rows());
+    while !rows.is_empty() {
+        rows.start += writer.write(rows.clone(), Envelope { message: None, head, tail }, out);
+    }
+    Ok(())
 }
 
 fn csv_head(schema: &Schema) -> Bytes {
@@ -98,63 +109,9 @@ fn csv_head(schema: &Schema) -> Bytes {
     out.freeze()
 }
 
-fn csv_rows(batch: &RecordBatch, zone: Tz, out: &mut BytesMut) -> Result<()> {
-    let columns =
-        batch.columns().iter().map(|array| fields_of(array, Framing::Delimited(&CSV), zone));
-    let columns = fields::merged(columns.collect::<Result<_>>()?, &[CSV.delimiter]);
-    (0..batch.num_rows()).for_each(|row| fields::line(&columns, row, CSV.delimiter, out));
-    Ok(())
-}
-
 fn json_head(schema: &Schema) -> Bytes {
     let describe = |name, ty| json!({"name": name, "type": postgres_type(ty).name()});
     let columns =
         Vec::from_iter(schema.fields().iter().map(|it| describe(it.name(), it.data_type())));
     format!("{{\"columns\":{},\"rows\":[", json!(columns)).into()
-}
-
-fn json_rows(batch: &RecordBatch, zone: Tz, is_first: &mut bool, out: &mut BytesMut) -> Result<()> {
-    let columns: Vec<_> =
-        batch.columns().iter().map(|array| JsonColumn::new(array, zone)).collect::<Result<_>>()?;
-    for row in 0..batch.num_rows() {
-        if !std::mem::take(is_first) {
-            out.extend_from_slice(b",\n");
-        }
-        out.extend_from_slice(b"[");
-        separated(&columns, b',', out, |column, out| column.write(row, out));
-        out.extend_from_slice(b"]");
-    }
-    Ok(())
-}
-
-enum JsonColumn {
-    Scalars(Fields),
-    /// A list array, and its elements.
-    Arrays(ArrayRef, Box<JsonColumn>),
-}
-
-impl JsonColumn {
-    fn new(array: &ArrayRef, zone: Tz) -> Result<Self> {
-        Ok(match array.data_type() {
-            DataType::List(_) => Self::Arrays(
-                array.clone(),
-                Self::new(array.as_list::<i32>().values(), zone)?.into(),
-            ),
-            _ => Self::Scalars(fields_of(array, Framing::Json, zone)?),
-        })
-    }
-
-    fn write(&self, row: usize, out: &mut BytesMut) {
-        match self {
-            Self::Scalars(fields) => fields.write(row, out),
-            Self::Arrays(lists, _) if lists.is_null(row) => out.put_slice(b"null"),
-            Self::Arrays(lists, elements) => {
-                let offsets = lists.as_list::<i32>().value_offsets();
-                out.put_u8(b'[');
-                let items = offsets[row]..offsets[row + 1];
-                separated(items, b',', out, |at, out| elements.write(at as usize, out));
-                out.put_u8(b']');
-            }
-        }
-    }
 }

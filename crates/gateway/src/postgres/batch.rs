@@ -6,7 +6,7 @@
 //! withdrawn, and the error takes the place of the first: to the client, that statement failed and
 //! the rest were skipped. The error says how many rows are in doubt, if any are.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -21,14 +21,19 @@ use crate::supervise;
 
 /// A client that sends nothing for this long has its batch saved, which frees the batch's memory.
 const PAUSE: Duration = Duration::from_millis(100);
+/// Some drivers send each row by itself, and to be woken for it costs several times what the row does. So rows are left
+/// to gather, for this part of the time that their batch has taken so far, if that is within these bounds.
+const GATHERING_SHARE: u32 = 8;
+const LEAST_GATHERING: Duration = Duration::from_millis(1);
+const MOST_GATHERING: Duration = Duration::from_millis(5);
 /// The most replies that wait for one batch: those to about 30,000 statements.
 const MAX_WAITING_BYTES: usize = 1 << 20;
 
 /// What has happened to the inserts since the client was last told that the connection is ready.
 #[derive(Default)]
 pub(super) struct Pipeline {
-    /// Where in the outbox the replies begin that wait for a batch to be saved.
-    waiting_from: Option<usize>,
+    /// Where in the outbox the replies begin that wait for a batch to be saved, and when that began.
+    waiting_from: Option<(usize, Instant)>,
     saved_rows: usize,
     /// The body of the last `Parse` of the unnamed statement.
     pub last_parse: Bytes,
@@ -42,13 +47,17 @@ impl Connection<'_> {
 
     /// The client's next message, or `None` if it pauses while a batch is unsaved.
     pub async fn next_unless_pause(&mut self) -> Result<Option<Frame>> {
-        if !self.is_batching() {
+        let Some((_, began)) = self.pipeline.waiting_from else {
             return self.inbox.next().await.map(Some);
-        }
-        let next = match self.inbox.next().now_or_never() {
-            Some(frame) => Some(frame),
-            None => tokio::time::timeout(PAUSE, self.inbox.next()).await.ok(),
         };
+        let mut next = self.inbox.next().now_or_never();
+        if next.is_none() && began.elapsed() / GATHERING_SHARE >= LEAST_GATHERING {
+            let patience = MOST_GATHERING.min(began.elapsed() / GATHERING_SHARE);
+            next = self.inbox.next_of_many(patience).await;
+        }
+        if next.is_none() {
+            next = tokio::time::timeout(PAUSE, self.inbox.next()).await.ok();
+        }
         // An error ends the connection, and the last flush must not claim the unsaved rows.
         next.transpose().inspect_err(|_| self.withdraw_replies())
     }
@@ -59,7 +68,7 @@ impl Connection<'_> {
 
     /// Answers an `INSERT` whose rows the session has added to its batch.
     pub fn note_batched(&mut self, rows: usize) {
-        self.pipeline.waiting_from.get_or_insert(self.outbox.gathered());
+        self.pipeline.waiting_from.get_or_insert_with(|| (self.outbox.gathered(), Instant::now()));
         self.outbox.complete(format!("INSERT 0 {rows}"));
     }
 
@@ -136,7 +145,7 @@ impl Connection<'_> {
     }
 
     fn withdraw_replies(&mut self) {
-        if let Some(kept) = self.pipeline.waiting_from.take() {
+        if let Some((kept, _)) = self.pipeline.waiting_from.take() {
             self.outbox.withdraw(kept);
             self.session.drop_batch();
             // The reply to its `Parse` may have been among them.

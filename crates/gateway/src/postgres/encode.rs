@@ -10,7 +10,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringArray,
     TimestampMicrosecondArray,
 };
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
@@ -27,6 +27,8 @@ use super::types;
 
 const SECOND: i64 = 1_000_000;
 pub(super) const DAY: i64 = 86_400 * SECOND;
+/// The room that [`short_decimal`] needs.
+pub(super) const SHORT_DECIMAL_BYTES: usize = 17;
 
 type Writer = Box<dyn Fn(usize, &mut BytesMut) + Send + Sync>;
 
@@ -95,45 +97,6 @@ impl Column {
     }
 }
 
-/// Some short texts that are written many times each.
-pub(super) struct Spellings {
-    /// One after another, and then padding.
-    text: BytesMut,
-    /// Where each begins, and where the last ends.
-    starts: Vec<usize>,
-}
-
-impl Spellings {
-    /// A copy of a fixed length takes no call.
-    const COPIED: usize = 64;
-
-    pub fn of<T>(
-        values: impl IntoIterator<Item = T>,
-        mut write: impl FnMut(T, &mut BytesMut),
-    ) -> Self {
-        let (mut text, mut starts) = (BytesMut::new(), vec![0]);
-        for value in values {
-            write(value, &mut text);
-            starts.push(text.len());
-        }
-        text.put_bytes(0, Self::COPIED);
-        Self { text, starts }
-    }
-
-    pub fn are_short(&self) -> bool {
-        self.starts.windows(2).all(|ends| ends[1] - ends[0] <= Self::COPIED)
-    }
-
-    #[inline(always)]
-    pub fn write(&self, at: usize, out: &mut BytesMut) {
-        let (text, length) = (&self.text[self.starts[at]..], self.starts[at + 1] - self.starts[at]);
-        match text.first_chunk::<{ Self::COPIED }>() {
-            Some(padded) if length <= Self::COPIED => put_start(padded, length, out),
-            _ => out.put_slice(&text[..length]),
-        }
-    }
-}
-
 #[inline(always)]
 fn put_start<const N: usize>(padded: &[u8; N], length: usize, out: &mut BytesMut) {
     let end = out.len() + length;
@@ -148,11 +111,7 @@ fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowErr
             out.put_slice(itoa::Buffer::new().format(it).as_bytes())
         }),
         Type::FLOAT4 => each::<Float32Type>(array, |it, out| written(write_float(it, out))),
-        Type::FLOAT8 => each::<Float64Type>(array, |it, out| {
-            if !put_short_decimal(it, out) {
-                written(write_float(it, out))
-            }
-        }),
+        Type::FLOAT8 => each::<Float64Type>(array, |it, out| written(write_float(it, out))),
         Type::DATE => each::<Date32Type>(array, |it, out| written(time::write_date(date(it), out))),
         Type::TIME => each::<Time64MicrosecondType>(array, |it, out| {
             written(time::write_clock(it.unsigned_abs(), out))
@@ -169,13 +128,17 @@ fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowErr
 }
 
 /// Writes a double if, like most readings, it is a decimal of at most eight digits and six decimals. No other decimal
-/// of so few digits gives that double, so this is the shortest text, and needs no search.
+/// of so few digits gives that double, so this is the shortest text, and needs no search. Returns its length.
 #[inline(always)]
-fn put_short_decimal(value: f64, out: &mut BytesMut) -> bool {
+pub(super) fn short_decimal(value: f64, out: &mut [u8; SHORT_DECIMAL_BYTES]) -> Option<u8> {
     const ZEROS: u64 = u64::from_le_bytes([b'0'; 8]);
-    let millionths = (value.abs() * 1e6 + 0.5) as i64;
-    if !(100..100_000_000_000_000).contains(&millionths) || millionths as f64 / 1e6 != value.abs() {
-        return false;
+    // Adding 2^52 leaves the nearest integer in the low bits.
+    const ROUNDER: f64 = (1_u64 << 52) as f64;
+    let rounded = value.abs() * 1e6 + ROUNDER;
+    let millionths = rounded.to_bits().wrapping_sub(ROUNDER.to_bits());
+    let is_in_range = (100..100_000_000_000_000).contains(&millionths) | (millionths == 0);
+    if !is_in_range || (rounded - ROUNDER) / 1e6 != value.abs() {
+        return None;
     }
     // A digit in each byte, the first in the lowest: two halves, then four pairs, then eight digits.
     let digits = |number: u64| {
@@ -185,18 +148,30 @@ fn put_short_decimal(value: f64, out: &mut BytesMut) -> bool {
         let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
         tens | (pairs - 10 * tens) << 8
     };
-    let whole = digits(millionths as u64 / 1_000_000);
-    let fraction = digits(millionths as u64 % 1_000_000 * 100);
-    let (zeros, sign) = ((whole.trailing_zeros() as usize / 8).min(7), usize::from(value < 0.0));
-    let decimals = 8 - fraction.leading_zeros() as usize / 8;
-    put_start(b"-", sign, out);
-    put_start(&((whole + ZEROS) >> (8 * zeros)).to_le_bytes(), 8 - zeros, out);
-    put_start(
-        &((fraction + ZEROS) << 8 | u64::from(b'.')).to_le_bytes(),
-        decimals + usize::from(decimals > 0),
-        out,
-    );
-    true
+    let whole = digits(millionths / 1_000_000);
+    let fraction = digits(millionths % 1_000_000 * 100);
+    let (zeros, sign) =
+        ((whole | 1 << 56).trailing_zeros() as usize / 8, usize::from(value.is_sign_negative()));
+    let decimals = (fraction << 8 | 1).ilog2() as usize / 8;
+    let point = sign + 8 - zeros;
+    out[0] = b'-';
+    out[sign..][..8].copy_from_slice(&((whole + ZEROS) >> (8 * zeros)).to_le_bytes());
+    out[point..][..8].copy_from_slice(&((fraction + ZEROS) << 8 | u64::from(b'.')).to_le_bytes());
+    Some((point + decimals + usize::from(decimals > 0)) as u8)
+}
+
+/// The values of an array whose binary form is a word of eight bytes.
+pub(super) fn words(array: &ArrayRef) -> Option<ScalarBuffer<i64>> {
+    Some(match array.data_type() {
+        DataType::Int64 => array.as_primitive::<Int64Type>().values().clone(),
+        DataType::Float64 => array.as_primitive::<Float64Type>().values().inner().clone().into(),
+        _ => since_postgres_epoch(array.as_primitive_opt()?),
+    })
+}
+
+fn since_postgres_epoch(times: &TimestampMicrosecondArray) -> ScalarBuffer<i64> {
+    let from = |time| if time::is_finite(time) { POSTGRES_EPOCH } else { 0 };
+    times.values().iter().map(|&time| time.saturating_sub(from(time))).collect()
 }
 
 fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
@@ -222,11 +197,8 @@ fn binary_writer(array: &ArrayRef, ty: &Type) -> Result<Writer, ArrowError> {
         }),
         Type::TIME => each::<Time64MicrosecondType>(array, |time, out| out.put_i64(time)),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            let times = micros(array)?;
-            Ok(Box::new(move |row, out| {
-                let from = if time::is_finite(times.value(row)) { POSTGRES_EPOCH } else { 0 };
-                out.extend_from_slice(&times.value(row).saturating_sub(from).to_be_bytes())
-            }))
+            let times = since_postgres_epoch(&micros(array)?);
+            Ok(Box::new(move |row, out| out.extend_from_slice(&times[row].to_be_bytes())))
         }
         Type::INTERVAL => intervals(array, |Interval { months, days, micros }, out| {
             out.put_i64(micros);
@@ -310,6 +282,9 @@ fn list_text(items: &Column, range: std::ops::Range<usize>, out: &mut BytesMut) 
 
 /// A cast that fails, instead of giving null, for a value that does not fit.
 fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
+    if array.data_type() == to {
+        return Ok(array.clone());
+    }
     cast_with_options(array, to, &CastOptions { safe: false, ..Default::default() })
 }
 
@@ -333,24 +308,15 @@ fn micros(array: &ArrayRef) -> Result<TimestampMicrosecondArray, ArrowError> {
     })
 }
 
-/// Many rows in a row share a time, which is then spelt once.
+/// They are spelt in their order, since each keeps the date of the one before.
 fn timestamps(array: &ArrayRef, zone: Option<Zone>) -> Result<Writer, ArrowError> {
-    let (times, mut codes) = (micros(array)?, Vec::with_capacity(array.len()));
     let mut speller = time::TimestampWriter::new(zone);
-    // One series after another has the same times.
-    let (mut recent, mut distinct) = ([0_u32; 1024], Vec::new());
-    codes.extend(times.values().iter().map(|&time| {
-        let code = &mut recent[((time as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 54) as usize];
-        if distinct.get(*code as usize) != Some(&time) {
-            *code = distinct.len() as u32;
-            distinct.push(time);
-        }
-        *code
+    let (mut text, mut starts) = (BytesMut::with_capacity(32 * (array.len() + 1)), vec![0]);
+    starts.extend(micros(array)?.values().iter().map(|&time| {
+        speller.write(time, |padded, length| put_start(padded, length, &mut text));
+        text.len()
     }));
-    let spellings = Spellings::of(distinct, |time, out| {
-        speller.write(time, |padded, length| put_start(padded, length, out));
-    });
-    Ok(Box::new(move |row, out| spellings.write(codes[row] as usize, out)))
+    Ok(Box::new(move |row, out| out.extend_from_slice(&text[starts[row]..starts[row + 1]])))
 }
 
 fn intervals(array: &ArrayRef, write: fn(Interval, &mut BytesMut)) -> Result<Writer, ArrowError> {
@@ -466,11 +432,11 @@ mod tests {
             (0..40_000_u64).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (14 + it % 50));
         let mut found = 0;
         for (digits, decimals) in digits.flat_map(|it| (0..8).map(move |decimals| (it, decimals))) {
-            let value = digits as f64 / 10_f64.powi(decimals) * [1.0, -1.0][digits as usize % 2];
-            let (mut short, mut text) = (BytesMut::new(), BytesMut::new());
-            if put_short_decimal(value, &mut short) {
+            let value = digits as f64 / 10_f64.powi(decimals) * [1.0, -1.0][decimals as usize % 2];
+            let (mut short, mut text) = ([0; SHORT_DECIMAL_BYTES], BytesMut::new());
+            if let Some(length) = short_decimal(value, &mut short) {
                 write_float(value, &mut text).unwrap();
-                assert_eq!(short, text);
+                assert_eq!(short[..length.into()], text);
                 found += 1;
             }
         }

@@ -1,19 +1,19 @@
 //! A column's values as the fields of rows: counted, delimited or JSON.
 //!
-//! A value is written straight to its place, and mended there in the rare case that it needs quotes. Those of a
-//! dictionary are made into fields once, and then only copied.
+//! A value is written straight to its place, and mended there in the rare case that it needs quotes.
 
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::buffer::{NullBuffer, ScalarBuffer};
-use arrow::datatypes::{FieldRef, Schema, UInt32Type};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::datatypes::{FieldRef, Schema};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use trefoil_model::Result;
 use trefoil_sql::statement::Delimited;
 
-use super::encode::{Column, Spellings};
+use super::encode::Column;
 use super::outbox::with_length;
+use super::types;
 
 /// How fields are told apart.
 #[derive(Clone, Copy)]
@@ -23,12 +23,32 @@ pub(crate) enum Framing<'a> {
         binary: bool,
     },
     Delimited(&'a Delimited),
-    /// As `to_json` gives a value that is no array.
+    /// As `to_json` gives a value.
     Json,
 }
 
+impl<'a> Framing<'a> {
+    /// What parts two fields.
+    pub fn between(self) -> Option<u8> {
+        match self {
+            Self::Counted { .. } => None,
+            Self::Delimited(format) => Some(format.delimiter),
+            Self::Json => Some(b','),
+        }
+    }
+
+    /// The field of a null.
+    pub fn null(self) -> &'a [u8] {
+        match self {
+            Self::Counted { .. } => &[0xff; 4],
+            Self::Delimited(format) => format.null.as_bytes(),
+            Self::Json => b"null",
+        }
+    }
+}
+
 /// One column of a batch, ready to be written.
-pub(crate) struct Fields {
+pub(super) struct Fields {
     nulls: Option<NullBuffer>,
     null: Box<[u8]>,
     values: Values,
@@ -36,7 +56,8 @@ pub(crate) struct Fields {
 
 enum Values {
     Each(Column, Frame),
-    Coded(ScalarBuffer<u32>, Spellings),
+    /// Where each array begins among the elements of all.
+    JsonArrays(OffsetBuffer<i32>, Box<Fields>),
 }
 
 /// What a [`Framing`] comes to for one type.
@@ -51,94 +72,45 @@ enum Frame {
 }
 
 impl Fields {
-    /// `ty` is [`types::postgres`](super::types::postgres) of the array's type.
+    /// `ty` is [`types::postgres`] of the array's type.
     pub fn new(array: &ArrayRef, ty: &Type, framing: Framing, zone: Tz) -> Result<Self> {
-        let null = match framing {
-            Framing::Counted { .. } => &[0xff; 4],
-            Framing::Delimited(format) => format.null.as_bytes(),
-            Framing::Json => b"null",
+        let values = match (framing, array.as_list_opt::<i32>()) {
+            (Framing::Json, Some(lists)) => {
+                let element = types::postgres(lists.values().data_type());
+                let elements = Self::new(lists.values(), &element, framing, zone)?;
+                Values::JsonArrays(lists.offsets().clone(), elements.into())
+            }
+            _ => {
+                let binary = matches!(framing, Framing::Counted { binary: true });
+                Values::Each(Column::new(array, ty, binary, zone)?, Frame::of(framing, ty))
+            }
         };
-        let coded = array.as_dictionary_opt::<UInt32Type>();
-        if let Some(coded) = coded.filter(|it| it.values().len() < it.len()) {
-            let distinct = Self::new(coded.values(), ty, framing, zone)?;
-            let spellings =
-                Spellings::of(0..coded.values().len(), |at, out| distinct.write(at, out));
-            let values = Values::Coded(coded.keys().values().clone(), spellings);
-            return Ok(Self { nulls: coded.nulls().cloned(), null: null.into(), values });
-        }
-        let binary = matches!(framing, Framing::Counted { binary: true });
-        let values = Values::Each(Column::new(array, ty, binary, zone)?, Frame::of(framing, ty));
         let nulls = array.logical_nulls().filter(|nulls| nulls.null_count() > 0);
-        Ok(Self { nulls, null: null.into(), values })
+        Ok(Self { nulls, null: framing.null().into(), values })
     }
 
-    /// Its codes, if it has any and no nulls. There are then some.
-    fn as_tag(&self) -> Option<&[u32]> {
-        let Values::Coded(codes, _) = &self.values else { return None };
-        self.nulls.is_none().then_some(codes)
+    /// Whether no finite number needs quotes or escapes.
+    pub fn spares_numbers(&self) -> bool {
+        matches!(self.values, Values::Each(_, Frame::Counted | Frame::Bare | Frame::JsonNumber))
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn write(&self, row: usize, out: &mut BytesMut) {
         match &self.values {
             _ if self.nulls.as_ref().is_some_and(|it| it.is_null(row)) => out.put_slice(&self.null),
-            Values::Coded(codes, spellings) => spellings.write(codes[row] as usize, out),
             Values::Each(column, Frame::Counted) => {
                 with_length(out, 0, |out| column.write(row, out))
             }
             Values::Each(column, Frame::Bare) => column.write(row, out),
             Values::Each(column, frame) => frame.write(column, row, out),
-        }
-    }
-}
-
-/// The same columns, in which neighbouring tags are one wherever they stay the same for many rows, as those of a series do.
-/// `between` parts two fields.
-pub(crate) fn merged(columns: Vec<Fields>, between: &[u8]) -> Vec<Fields> {
-    const LEAST_RUN: usize = 8;
-    let mut all = Vec::with_capacity(columns.len());
-    let mut columns = columns.into_iter().peekable();
-    while let Some(first) = columns.next() {
-        if first.as_tag().is_none() {
-            all.push(first);
-            continue;
-        }
-        let others = std::iter::from_fn(|| columns.next_if(|it| it.as_tag().is_some()));
-        let some = Vec::from_iter([first].into_iter().chain(others));
-        let tags = Vec::from_iter(some.iter().filter_map(Fields::as_tag));
-        // Whether each row differs from the one before, and then the number of its run.
-        let (mut codes, mut starts) = (vec![0; tags[0].len()], vec![0]);
-        for tag in &tags {
-            codes[1..]
-                .iter_mut()
-                .zip(tag.iter().zip(&tag[1..]))
-                .for_each(|(code, (a, b))| *code |= a ^ b);
-        }
-        for (row, code) in codes.iter_mut().enumerate() {
-            starts.extend((*code != 0).then_some(row));
-            *code = starts.len() as u32 - 1;
-        }
-        // Long tags must not be written out for a whole batch.
-        if some.len() == 1
-            || some.iter().any(|it| matches!(&it.values, Values::Coded(_, all) if !all.are_short()))
-            || starts.len() * LEAST_RUN > codes.len()
-        {
-            all.extend(some);
-            continue;
-        }
-        let spellings = Spellings::of(starts, |row, out| {
-            for (at, column) in some.iter().enumerate() {
-                out.extend_from_slice(&between[..between.len() * usize::from(at > 0)]);
-                column.write(row, out);
+            Values::JsonArrays(offsets, elements) => {
+                out.put_u8(b'[');
+                let items = offsets[row]..offsets[row + 1];
+                separated(items, b',', out, |at, out| elements.write(at as usize, out));
+                out.put_u8(b']');
             }
-        });
-        all.push(Fields {
-            nulls: None,
-            null: Box::default(),
-            values: Values::Coded(codes.into(), spellings),
-        });
+        }
     }
-    all
 }
 
 impl Frame {
@@ -251,8 +223,7 @@ pub(crate) fn delimited_field(text: &[u8], format: &Delimited, out: &mut BytesMu
 }
 
 /// Writes some items with a byte between them.
-#[inline(always)]
-pub(crate) fn separated<T>(
+fn separated<T>(
     items: impl IntoIterator<Item = T>,
     between: u8,
     out: &mut BytesMut,
@@ -266,13 +237,7 @@ pub(crate) fn separated<T>(
     }
 }
 
-/// Writes a row of CSV or of `COPY`'s text format.
-pub(crate) fn line(columns: &[Fields], row: usize, delimiter: u8, out: &mut BytesMut) {
-    separated(columns, delimiter, out, |column, out| column.write(row, out));
-    out.extend_from_slice(b"\n");
-}
-
-/// Writes the line of their names.
+/// Writes the line of the columns' names.
 pub(crate) fn header(schema: &Schema, format: &Delimited, out: &mut BytesMut) {
     let name = |it: &FieldRef, out: &mut _| delimited_field(it.name().as_bytes(), format, out);
     separated(schema.fields(), format.delimiter, out, name);

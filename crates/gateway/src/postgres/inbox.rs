@@ -13,10 +13,13 @@ use trefoil_auth::ReadHalf;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_session::Reservation;
 
+use super::low_water::LowWater;
 use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_silent};
 
 const MIN_READ: usize = 8 << 10;
 const MAX_READ: usize = 1 << 20;
+/// So many bytes are worth being woken for.
+const LOW_WATER: i32 = 32 << 10;
 const CLOSE_CHECK: Duration = Duration::from_millis(200);
 /// The type of every message that a client may send after its greeting.
 const TAGS: &[u8] = b"QPBDECSHXdcfF";
@@ -84,6 +87,13 @@ impl Inbox {
             self.memory.release();
         }
         self.read_frame().await
+    }
+
+    /// The next frame, if many bytes come within `patience`. A few do not wake this thread meanwhile.
+    pub async fn next_of_many(&mut self, patience: Duration) -> Option<Result<Frame>> {
+        let _mark = LowWater::raise(self.descriptor, LOW_WATER);
+        self.buffer.reserve(LOW_WATER as usize + MIN_READ);
+        tokio::time::timeout(patience, self.next()).await.ok()
     }
 
     /// The next frame of a `COPY`. The frame that began it is still in memory.

@@ -29,10 +29,15 @@ impl Outbox {
         message.encode(&mut self.buffer).expect("our messages are within the protocol's limits");
     }
 
-    /// Sends a message whose body is written in place, as rows are.
+    /// Sends a message whose body is written in place.
     pub fn send_with(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
         self.buffer.extend_from_slice(&[tag]);
         with_length(&mut self.buffer, 4, body);
+    }
+
+    /// Sends the whole messages that `write` appends.
+    pub fn send_many<T>(&mut self, write: impl FnOnce(&mut BytesMut) -> T) -> T {
+        write(&mut self.buffer)
     }
 
     pub fn complete(&mut self, tag: impl Into<String>) {

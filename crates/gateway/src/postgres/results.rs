@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use arrow::array::timezone::Tz;
 use arrow::datatypes::Schema;
-use bytes::{BufMut, BytesMut};
+use bytes::BufMut;
 use futures::stream::{BoxStream, Fuse};
 use futures::{StreamExt, TryStreamExt};
 use pgwire::api::Type;
@@ -13,9 +13,10 @@ use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_sql::statement::{CopyFormat, Delimited};
 
-use super::fields::{self, Fields, Framing};
+use super::fields::{self, Framing};
 use super::outbox::Outbox;
 use super::request::Formats;
+use super::rows::{Envelope, RowWriter};
 use super::types;
 
 /// As in PostgreSQL, and well within the 16 bits that count them.
@@ -56,7 +57,7 @@ pub(super) struct Cursor {
     batch: RecordBatch,
     rows: std::ops::Range<usize>,
     /// Its columns, ready to be written in these formats.
-    columns: Option<(Formats, Vec<Fields>)>,
+    columns: Option<(Formats, Box<RowWriter>)>,
     /// The rows that have been sent or skipped.
     pub position: usize,
 }
@@ -112,10 +113,9 @@ impl Cursor {
         limit: Option<usize>,
     ) -> Result<usize> {
         formats.check_count(self.types.len())?;
-        let width = self.types.len();
-        let row =
-            move |columns: &[Fields], row, out: &mut _| counted_fields(width, columns, row, out);
-        self.send_as(b'D', (formats, None), row, outbox, limit).await
+        let head = &(self.types.len() as u16).to_be_bytes();
+        let envelope = Envelope { message: Some(b'D'), head, tail: &[] };
+        self.send_as(envelope, (formats, None), outbox, limit).await
     }
 
     /// Passes over rows up to `limit`, and returns their number.
@@ -142,9 +142,8 @@ impl Cursor {
 
     async fn send_as(
         &mut self,
-        tag: u8,
+        envelope: Envelope<'_>,
         (formats, delimited): (&Formats, Option<&Delimited>),
-        mut write: impl FnMut(&[Fields], usize, &mut BytesMut),
         outbox: &mut Outbox,
         limit: Option<usize>,
     ) -> Result<usize> {
@@ -155,40 +154,24 @@ impl Cursor {
                 None => {
                     let column = |(at, ty)| {
                         let counted = Framing::Counted { binary: formats.is_binary(at) };
-                        Fields::new(
-                            self.batch.column(at),
-                            ty,
-                            delimited.map_or(counted, Framing::Delimited),
-                            self.zone,
-                        )
+                        (self.batch.column(at), ty, delimited.map_or(counted, Framing::Delimited))
                     };
-                    let columns =
-                        self.types.iter().enumerate().map(column).collect::<Result<_>>()?;
-                    let between = delimited.map(|format| format.delimiter);
-                    self.columns
-                        .insert((formats.clone(), fields::merged(columns, between.as_slice())))
+                    let columns = self.types.iter().cloned().enumerate().map(column);
+                    self.columns.insert((formats.clone(), RowWriter::new(columns, self.zone)?.into()))
                 }
             };
-            for row in self.rows.by_ref().take(limit - (self.position - start)) {
-                outbox.send_with(tag, |out| write(columns, row, out));
-                self.position += 1;
-                if outbox.is_full_of_rows() {
-                    outbox.flush().await?;
-                    // A client that reads quickly must not keep this thread from other connections.
-                    tokio::task::yield_now().await;
-                }
+            let wanted = self.rows.len().min(limit - (self.position - start));
+            let rows = self.rows.start..self.rows.start + wanted;
+            let sent = outbox.send_many(|out| columns.write(rows, envelope, out));
+            self.rows.start += sent;
+            self.position += sent;
+            if outbox.is_full_of_rows() {
+                outbox.flush().await?;
+                // A client that reads quickly must not keep this thread from other connections.
+                tokio::task::yield_now().await;
             }
         }
         Ok(self.position - start)
-    }
-}
-
-/// A count, and each field after its length: both a `DataRow` and a row of binary `COPY`.
-#[inline(always)]
-fn counted_fields(width: usize, columns: &[Fields], row: usize, out: &mut BytesMut) {
-    out.extend_from_slice(&(width as u16).to_be_bytes());
-    for column in columns {
-        column.write(row, out);
     }
 }
 
@@ -209,15 +192,14 @@ pub(super) async fn copy_out(
         CopyFormat::Binary => {
             let mut cursor = Cursor::new(answer, &schema, zone)?;
             // Drivers expect the header in the same message as what follows it.
-            let mut header = [CopyFormat::SIGNATURE, &[0; 8]].concat();
-            let row = |columns: &[Fields], row, out: &mut BytesMut| {
-                if !header.is_empty() {
-                    out.put_slice(&std::mem::take(&mut header));
-                }
-                counted_fields(width, columns, row, out);
-            };
-            let rows = cursor.send_as(b'd', (formats, None), row, outbox, None).await?;
-            outbox.send_with(b'd', |out| out.put_slice(&[&header[..], &[0xff; 2]].concat()));
+            let header = [CopyFormat::SIGNATURE, &[0; 8]].concat();
+            let count = (width as u16).to_be_bytes();
+            let others = Envelope { message: Some(b'd'), head: &count, tail: &[] };
+            let first = Envelope { head: &[&header[..], &count].concat(), ..others };
+            let mut rows = cursor.send_as(first, (formats, None), outbox, Some(1)).await?;
+            rows += cursor.send_as(others, (formats, None), outbox, None).await?;
+            let header = if rows == 0 { &header[..] } else { &[] };
+            outbox.send_with(b'd', |out| out.put_slice(&[header, &[0xff; 2]].concat()));
             rows
         }
         CopyFormat::Delimited(format) => {
@@ -225,10 +207,8 @@ pub(super) async fn copy_out(
             if format.header {
                 outbox.send_with(b'd', |out| fields::header(&schema, format, out));
             }
-            let row = |columns: &[Fields], row, out: &mut _| {
-                fields::line(columns, row, format.delimiter, out)
-            };
-            cursor.send_as(b'd', (formats, Some(format)), row, outbox, None).await?
+            let envelope = Envelope { message: Some(b'd'), head: &[], tail: b"\n" };
+            cursor.send_as(envelope, (formats, Some(format)), outbox, None).await?
         }
     };
     outbox.send(CopyDone::new());

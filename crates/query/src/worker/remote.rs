@@ -192,6 +192,10 @@ impl Host for Remote {
 }
 
 impl Replicas for Remote {
+    fn node(&self) -> NodeId {
+        self.worker.node
+    }
+
     fn estimate_rows<'a>(
         self: Arc<Self>,
         route: &'a Route,

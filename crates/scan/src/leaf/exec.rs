@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use datafusion::common::stats::Precision;
@@ -11,6 +12,7 @@ use datafusion::common::{Result, Statistics, internal_datafusion_err, resources_
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::stream::{EmptyRecordBatchStream, RecordBatchStreamAdapter};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
@@ -27,6 +29,10 @@ use crate::route::{Replicas, Route, ScanStats, StatsId, Target};
 use crate::serve::{footprint, fragment, relabel, unordered};
 
 const MAX_FRAGMENT_BYTES: usize = 4 << 20;
+/// About what it costs two nodes to pass a value from one to the other.
+const SHIPPING_NANOS: u64 = 4;
+/// Fewer values than this go where they were routed. A panel is warm there.
+const LEAST_SHIPPED: u64 = 1 << 20;
 
 /// The rows and columns that a fragment reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -160,11 +166,26 @@ impl LeafExec {
         Self { fragment, properties, ..self.clone() }
     }
 
+    /// What it costs to send the rows of one partition, if they are many and the fragment sends them all.
+    fn shipping(&self) -> Option<Duration> {
+        let mut below = &self.fragment;
+        while let Some(projection) = below.downcast_ref::<ProjectionExec>() {
+            below = projection.input();
+        }
+        let values = self.rows.saturating_mul(self.schema().fields().len() as u64);
+        let partitions = self.lanes.iter().map(Vec::len).sum::<usize>().max(1) as u64;
+        (below.children().is_empty() && values >= LEAST_SHIPPED)
+            .then(|| Duration::from_nanos((values / partitions).saturating_mul(SHIPPING_NANOS)))
+    }
+
     /// One lane, in batches that may be [`coded`].
     pub fn execute_coded(&self, lane: usize) -> Result<SendableRecordBatchStream> {
-        let (targets, schema) = (self.lanes[lane].clone(), self.schema());
+        let (mut targets, schema) = (self.lanes[lane].clone(), self.schema());
         if targets.is_empty() {
             return Ok(Box::pin(EmptyRecordBatchStream::new(schema)));
+        }
+        if let Some(shipping) = self.shipping() {
+            targets.iter_mut().for_each(|it| it.avoid_shipping(self.replicas.node(), shipping));
         }
         let Source { stamp, filter, columns, zone } = &*self.source;
         // Names are no part of a footprint, and a query can repeat a long one.

@@ -12,7 +12,7 @@ use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::writer::StreamWriter;
+use arrow::ipc::writer::StreamEncoder;
 use bytes::Bytes;
 
 use crate::operators::coded;
@@ -21,26 +21,29 @@ use crate::operators::names::Names;
 /// A reply is long if its first batch has this many rows.
 const LONG: usize = 256;
 const TAG_BYTES: usize = 64;
-/// About what a column's description and padding take.
-const COLUMN_BYTES: usize = 256;
-/// A part is copied five times on its way, and should stay in the processor's cache meanwhile.
+/// A part is copied four times on its way, and should stay in the processor's cache meanwhile.
 const PART_BYTES: usize = 512 << 10;
 
 /// Encodes the batches of one reply.
 #[derive(Default)]
 pub struct Encoder {
     /// Once it has begun: the stream, and the schema that it has declared.
-    stream: Option<(StreamWriter<Vec<u8>>, SchemaRef)>,
+    stream: Option<(StreamEncoder, SchemaRef)>,
 }
 
 impl Encoder {
     /// The next part: one batch, after the schema if it is the first.
     pub fn encode(&mut self, batch: &RecordBatch) -> Result<Bytes, ArrowError> {
+        self.encode_after(&[], batch)
+    }
+
+    /// The same, behind the `head` of its message.
+    pub fn encode_after(&mut self, head: &[u8], batch: &RecordBatch) -> Result<Bytes, ArrowError> {
         let (writer, schema) = match &mut self.stream {
             Some(stream) => stream,
             None => {
                 let schema = travelling_schema(batch);
-                self.stream.insert((StreamWriter::try_new(Vec::new(), &schema)?, schema))
+                self.stream.insert((StreamEncoder::try_new(&schema)?, schema))
             }
         };
         let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
@@ -51,10 +54,9 @@ impl Encoder {
         });
         let columns = columns.collect::<Result<_, _>>()?;
         let batch = coded::batch(schema, columns, batch.num_rows())?;
-        let bytes = (fixed_width(&batch) + batch.num_columns().div_ceil(8) + 12) * batch.num_rows();
-        writer.get_mut().reserve(bytes + COLUMN_BYTES * batch.num_columns());
-        writer.write(&batch)?;
-        Ok(std::mem::take(writer.get_mut()).into())
+        let buffers = writer.encode(&batch)?;
+        let all = [head].into_iter().chain(buffers.iter().map(Buffer::as_slice));
+        Ok(Vec::from_iter(all).concat().into())
     }
 }
 

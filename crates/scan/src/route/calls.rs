@@ -1,6 +1,6 @@
 //! The calls between a leaf and the nodes that it reads from.
 //!
-//! Messages are postcard, with [`batches`] within them. A failed call always means
+//! Messages are postcard, and one of [`batches`] follows its message. A failed call always means
 //! that the node could not be reached: whatever it has to say itself comes as a message.
 
 use std::sync::Arc;
@@ -19,11 +19,13 @@ use super::batches;
 use super::cancellation::CancellationId;
 use super::dispatcher::Dispatcher;
 use super::stats::{Reading, StatsId};
-use crate::messages::{Estimates, Listed, Piece, Read, Subject};
+use crate::messages::{Estimates, Failure, Listed, Piece, Read, Subject, Summary};
 use crate::{advice, pools};
 
 /// Most messages are shorter than this.
 const USUAL_BYTES: usize = 512;
+/// The message before a batch is padded to this, so that its arrays can be used where they lie.
+const HEAD_BYTES: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 enum Call {
@@ -43,7 +45,8 @@ enum Reply {
     Estimates(Estimates),
     Listings(Vec<Option<Listed>>),
     Reached(PartitionId),
-    Piece(Piece<Bytes>),
+    Batch(#[serde(skip)] Bytes),
+    End(Result<Summary, Failure>),
     Advice(Result<Bytes>),
 }
 
@@ -85,10 +88,8 @@ pub(super) fn read(cluster: &dyn Cluster, node: NodeId, read: Read) -> BoxStream
     let replies = call(cluster, node, &Call::Read(read));
     let mut decoder = batches::Decoder::default();
     let mut decode = move |reply: Result<Reply>| match reply? {
-        Reply::Piece(Piece::Batch(bytes)) => {
-            decoder.decode(bytes).map_err(from_arrow).map(Piece::Batch)
-        }
-        Reply::Piece(Piece::End(end)) => Ok(Piece::End(end)),
+        Reply::Batch(bytes) => decoder.decode(bytes).map_err(from_arrow).map(Piece::Batch),
+        Reply::End(end) => Ok(Piece::End(end)),
         _ => Err(ErrorKind::Internal.error("another reply came than was asked for")),
     };
     replies.map(move |reply| decode(reply).unwrap_or_else(failed)).boxed()
@@ -120,7 +121,7 @@ pub(super) fn unreachable_node(node: NodeId, why: impl std::fmt::Display) -> Err
     ErrorKind::Unavailable.error(format!("node {node} does not answer: {why}"))
 }
 
-fn failed<Batch>(error: Error) -> Piece<Batch> {
+fn failed(error: Error) -> Piece {
     Piece::End(Err(error.into()))
 }
 
@@ -131,7 +132,10 @@ fn call(
 ) -> impl Stream<Item = Result<Reply>> + Unpin + use<> {
     cluster.call(node, pools::class(), to_bytes(call, 0)).map(move |reply| {
         let reply = reply.map_err(|error| unreachable_node(node, error.message))?;
-        postcard::from_bytes(&reply).map_err(|error| unreachable_node(node, error))
+        Ok(match postcard::from_bytes(&reply).map_err(|error| unreachable_node(node, error))? {
+            Reply::Batch(_) => Reply::Batch(reply.slice(HEAD_BYTES.min(reply.len())..)),
+            other => other,
+        })
     })
 }
 
@@ -144,10 +148,8 @@ fn to_bytes(message: &impl Serialize, bytes: usize) -> Bytes {
 impl Reply {
     fn to_bytes(&self) -> Bytes {
         let bytes = match self {
-            Self::Piece(Piece::Batch(batch)) => batch.len() + USUAL_BYTES,
-            Self::Piece(Piece::End(Ok(summary))) => {
-                summary.totals.as_ref().map_or(0, Totals::bytes)
-            }
+            Self::Batch(whole) => return whole.clone(),
+            Self::End(Ok(summary)) => summary.totals.as_ref().map_or(0, Totals::bytes),
             _ => 0,
         };
         to_bytes(self, bytes)
@@ -176,11 +178,14 @@ impl Dispatcher {
             Call::Probe(replicas) => scanner.reached(replicas).map(Reply::Reached).boxed(),
             Call::Read(read) => {
                 let mut encoder = batches::Encoder::default();
+                let mut head = [0; HEAD_BYTES];
+                postcard::to_slice(&Reply::Batch(Bytes::new()), &mut head).expect("it is one byte");
                 let encode = move |piece| match piece {
-                    Piece::Batch(batch) => encoder
-                        .encode(&batch)
-                        .map_or_else(|error| failed(from_arrow(error)), Piece::Batch),
-                    Piece::End(end) => Piece::End(end),
+                    Piece::Batch(batch) => match encoder.encode_after(&head, &batch) {
+                        Ok(whole) => Reply::Batch(whole),
+                        Err(error) => Reply::End(Err(from_arrow(error).into())),
+                    },
+                    Piece::End(end) => Reply::End(end),
                 };
                 let cut = |piece| match piece {
                     Piece::Batch(batch) => {
@@ -188,7 +193,7 @@ impl Dispatcher {
                     }
                     end => stream::iter([end]).right_stream(),
                 };
-                scanner.read(read).flat_map(cut).map(encode).map(Reply::Piece).boxed()
+                scanner.read(read).flat_map(cut).map(encode).boxed()
             }
             Call::Report(stats, reading) => {
                 self.stats_registry.add(stats, reading);

@@ -7,7 +7,7 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use tokio::runtime::Handle;
-use trefoil_model::{ErrorKind, Filter, Grouping, Result};
+use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result};
 use trefoil_store::{Best, Shortening, Totals};
 
 use super::apart::Apart;
@@ -130,6 +130,10 @@ impl Dispatcher {
 }
 
 impl Replicas for Dispatcher {
+    fn node(&self) -> NodeId {
+        self.cluster.node()
+    }
+
     fn estimate_rows<'a>(
         self: Arc<Self>,
         route: &'a Route,

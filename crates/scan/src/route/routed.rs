@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::TableEntry;
-use trefoil_model::{Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{Filter, Grouping, NodeId, Result, Stamp, TimeRange};
 use trefoil_router::{FilterFingerprint, Quote};
 use trefoil_sql::failure::from_datafusion;
 use trefoil_store::Best;
@@ -124,6 +124,9 @@ impl Groups {
 
 /// What a plan's leaves ask of the replicas. A node does it itself, and a worker asks its node.
 pub trait Replicas: fmt::Debug + Send + Sync {
+    /// The node that asks.
+    fn node(&self) -> NodeId;
+
     /// About how many rows of a route's table would pass another filter.
     fn estimate_rows<'a>(
         self: Arc<Self>,

@@ -39,6 +39,17 @@ impl Target {
         (self.replicas.len() > 1).then_some(Patience { wait, lag })
     }
 
+    /// Has the replica of the node that asks go first, if it is sound, and costs less than the first does with `shipping`.
+    ///
+    /// About half of that is the receiver's own work. So however busy it is, reading the rows instead adds little to that.
+    pub(crate) fn avoid_shipping(&mut self, asker: NodeId, shipping: Duration) {
+        let Some(first) = self.replicas[0].hedge_price else { return };
+        let is_cheaper = |it: &Choice| it.hedge_price.is_some_and(|price| price < first + shipping);
+        if let Some(at) = self.replicas.iter().position(|it| it.node == asker && is_cheaper(it)) {
+            self.replicas[..=at].rotate_right(1);
+        }
+    }
+
     /// Notes that the first replica lags, and has another asked.
     pub(crate) fn step_aside(&mut self, lag: Duration) {
         let relief = self.relief().unwrap_or(0);

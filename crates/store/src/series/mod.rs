@@ -250,10 +250,11 @@ impl Dictionary {
         let series = self.read();
         let mut codes = Vec::with_capacity(ids.len());
         match ids.first() == ids.get(RUN) {
+            _ if series.codes_of(tag) == 1 => codes.resize(ids.len(), 0),
             true => {
                 runs(ids).for_each(|run| codes.resize(run.end, series.code(ids[run.start], tag)))
             }
-            false => codes.extend(ids.iter().map(|&id| series.code(id, tag))),
+            false => series.stems.gather(ids, tag, &mut codes),
         }
         let (all, ty) = (&series.tags[tag], self.table.columns[self.table.tags[tag]].ty);
         let values = match all.text_bytes > SHARED_TEXT_BYTES {

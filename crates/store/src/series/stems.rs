@@ -115,6 +115,16 @@ impl Stems {
         Self { width: tags.saturating_sub(1), ..Self::default() }
     }
 
+    /// Appends the [`code`](Self::code) of each of some series.
+    pub fn gather(&self, ids: &[u32], tag: usize, out: &mut Vec<u32>) {
+        let (series, codes, width) = (&self.series[..], &self.codes[..], self.width);
+        let series = ids.iter().map(move |&id| series[id as usize]);
+        match tag < width {
+            true => out.extend(series.map(move |(stem, _)| codes[stem as usize * width + tag])),
+            false => out.extend(series.map(|(_, last)| last)),
+        }
+    }
+
     /// The tags in a stem.
     pub fn width(&self) -> usize {
         self.width
