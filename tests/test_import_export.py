@@ -60,6 +60,26 @@ def test_an_export_is_read_by_duckdb_and_imported_as_it_was(shared_cluster, tabl
     assert shown(cluster.sql(f"SELECT * FROM {copy}")) == shown(ROWS)
 
 
+MANY_TYPES = """
+    SELECT n, n::smallint AS "a, b", n / 8.0::float8, n::real / 3, n / 7.0, n::numeric(12, 2), n % 2 = 0, NULL,
+        nullif(repeat('a,"', n % 4), 'a,"'), n::varchar(9), timestamptz '2026-01-01' + n * interval '1.5 s',
+        timestamp '2026-01-01' + n * interval '1 h', date '2026-01-01' + n, time '12:00', n * interval '1 h',
+        ARRAY[n, NULL], ARRAY['a b', n::text], ARRAY[n / 4.0], 'ab'::bytea, pg_typeof(n)
+    FROM generate_series(-9000, 9000) AS g(n)"""
+
+
+@pytest.mark.parametrize(
+    "query",
+    [MANY_TYPES, f"{MANY_TYPES} WHERE n > 9000", "SELECT FROM generate_series(1, 3)", "SELECT * FROM pg_type WHERE oid < 9999"],
+    ids=["many types", "no rows", "no columns", "the catalog"],
+)
+def test_a_csv_export_has_what_copy_gives(shared_cluster, tmp_path, query):
+    run(shared_cluster, "export", query, tmp_path / "out.csv")
+    with shared_cluster.connect() as connection:
+        with connection.cursor().copy(f"COPY ({query}) TO STDOUT (FORMAT csv, HEADER)") as copy:
+            assert (b"".join(copy) == (tmp_path / "out.csv").read_bytes()) is True
+
+
 def test_duckdbs_files_of_several_batches_go_in_and_a_query_comes_out(shared_cluster, table, tmp_path):
     cluster = shared_cluster
     rows = """SELECT repeat('x', 500) AS note, 'k' || range AS "the key", range % 7 AS n,

@@ -27,6 +27,7 @@ use trefoil_query::Engine;
 use trefoil_resources::Share;
 use trefoil_session::{BATCH_BYTES, Budget, Session};
 
+pub use crate::http::results::{csv_head, csv_rows};
 use crate::login::Logins;
 
 /// A message up to this long is not counted.

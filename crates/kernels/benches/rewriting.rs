@@ -1,4 +1,4 @@
-//! What a reading costs in each kernel that merges and checks use.
+//! What a reading costs in each kernel that merges, checks and answers use.
 //!
 //! ```text
 //! cargo bench -p trefoil-kernels --bench rewriting
@@ -12,8 +12,8 @@ use std::time::Instant;
 use rand::prelude::*;
 use trefoil_exact::Splitter;
 use trefoil_kernels::lanes::Isa;
-use trefoil_kernels::mixing;
 use trefoil_kernels::rice::{Packer, Shelf, Unpacker};
+use trefoil_kernels::{digits, mixing};
 
 /// A block of temperatures, in tenths.
 const ROWS: usize = 3600;
@@ -67,6 +67,12 @@ fn main() {
         for some in cells.chunks(lows.len()) {
             mixing::absorb_each(&mut lows, &mut highs, 0, some);
             black_box(mixing::sum(&lows, &highs));
+        }
+    });
+    let values = Vec::from_iter(cells.iter().copied().map(f64::from_bits));
+    time("digits", &mut || {
+        for some in values.chunks(lows.len()) {
+            digits::of_short_decimals(some, black_box(&mut lows), black_box(&mut highs));
         }
     });
     let (times, splitter) = (Vec::from_iter(0..ROWS as i64), Splitter::for_bits(&cells).unwrap());

@@ -4,9 +4,11 @@
 
 pub mod bits;
 pub mod bitset;
+pub mod digits;
 pub mod lanes;
 pub mod mixing;
 pub mod prefetch;
 pub mod rice;
+pub mod runs;
 pub mod scale;
 pub mod varint;

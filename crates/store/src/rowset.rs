@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+pub use trefoil_kernels::runs::runs;
 use trefoil_model::{ColumnType, Stamp, Table, TimeRange, ValueRange};
 
 use crate::value_column::{ValueColumn, find, key, remove_at};
@@ -211,20 +212,6 @@ impl RowSet {
                 .map(move |run| time.start + run.start..time.start + run.end)
         })
     }
-}
-
-/// Where `items` are the same as their neighbours. Runs tend to be long, so they are compared many
-/// at a time.
-pub fn runs<T: Copy + Eq>(items: &[T]) -> impl Iterator<Item = Range<usize>> + '_ {
-    const STRIDE: usize = 16;
-    let mut end = 0;
-    std::iter::from_fn(move || {
-        let (start, &first) = (end, items.get(end)?);
-        let is_same = |some: &&[T; STRIDE]| some.iter().fold(true, |all, &it| all & (it == first));
-        end += STRIDE * items[end..].as_chunks().0.iter().take_while(is_same).count();
-        end += items[end..].iter().take_while(|&&item| item == first).count();
-        Some(start..end)
-    })
 }
 
 /// The least range that holds all of `times`.

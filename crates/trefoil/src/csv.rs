@@ -116,21 +116,35 @@ pub fn unquoted(field: &[u8]) -> Cow<'_, [u8]> {
     text.into()
 }
 
-/// The same row, with quotes around each field whose spaces could be taken for padding.
-pub fn with_spaces_quoted(row: &[u8]) -> Cow<'_, [u8]> {
-    let is_edge = |at: usize| row.get(at).is_none_or(|byte| b",\n".contains(byte));
-    let mut spaces = memchr::memchr3_iter(b' ', b'\t', b'\x0c', row);
+/// The same whole rows, with quotes around each field whose spaces could be taken for padding.
+pub fn with_spaces_quoted(rows: &[u8]) -> Cow<'_, [u8]> {
+    let is_edge = |at: usize| matches!(rows.get(at), None | Some(b',' | b'\n'));
+    let mut spaces = memchr::memchr3_iter(b' ', b'\t', b'\x0c', rows);
     if !spaces.any(|at| is_edge(at.wrapping_sub(1)) || is_edge(at + 1)) {
-        return row.into();
+        return rows.into();
     }
-    let quoted = |it: &[u8]| if is_padded(it) { [b"\"", it, b"\""].concat() } else { it.into() };
-    let fields = Vec::from_iter(fields(row, b',').map(quoted));
-    [&fields.join(&b',')[..], b"\n"].concat().into()
+    let (mut out, mut is_quoted) = (Vec::with_capacity(rows.len()), false);
+    let ends_field = |&byte: &u8| {
+        is_quoted ^= byte == b'"';
+        matches!(byte, b',' | b'\n') && !is_quoted
+    };
+    for field in rows.split_inclusive(ends_field) {
+        let (text, end) = field.split_at(field.len() - 1);
+        let quote = &b"\""[..is_padded(text).into()];
+        [quote, text, quote, end].into_iter().for_each(|piece| out.extend_from_slice(piece));
+    }
+    out.into()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_spaces_at_the_ends_of_bare_fields_get_quotes() {
+        let quoted = with_spaces_quoted(b" a,b c,\"d, \n e\"\n,f\t\n");
+        assert_eq!(&*quoted, b"\" a\",b c,\"d, \n e\"\n,\"f\t\"\n");
+    }
 
     #[test]
     fn a_row_is_known_by_the_line_on_which_it_begins() {

@@ -1,6 +1,6 @@
 //! `trefoil export`: a table or a query's answer to a CSV or Parquet file, by one `COPY`, and so at one snapshot.
 //!
-//! The file gets its name only when it is whole.
+//! The rows come as Arrow, and are spelt here. The file gets its name only when it is whole.
 
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -9,19 +9,20 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::compute::{CastOptions, cast_with_options, concat_batches};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow::ipc::reader::StreamDecoder;
-use bytes::Bytes;
+use bytes::BytesMut;
 use console::style;
-use futures::{Stream, StreamExt, TryStreamExt};
-use indicatif::ProgressBar;
+use futures::TryStreamExt;
+use indicatif::{ProgressBar, ProgressFinish};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 use tokio_postgres::Column;
+use trefoil_gateway::{csv_head, csv_rows};
 
 use crate::client::{self, Client, explain, quoted_name, without_schema};
 use crate::csv::with_spaces_quoted;
@@ -30,6 +31,9 @@ use crate::file_format::{Format, arrow_type, doubles_of, is_gzip, is_standard_st
 
 /// A Parquet row group is in memory until it ends, which it does at this size if not before.
 const ROW_GROUP_BYTES: usize = 128 << 20;
+/// Each column's dictionary is to stay in the processor's cache for a while. So batches are joined, up to either of these.
+const JOINED_ROWS: usize = 6000;
+const JOINED_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -113,50 +117,57 @@ async fn write(
     format: Format,
     out: impl Write + Send,
 ) -> Result<u64> {
-    let progress = ProgressBar::new_spinner();
-    let report = |rows: u64| progress.set_message(format!("{} rows", count(rows)));
-    let copy = async |options: &str| {
-        let statement = format!("COPY ({query}\n) TO STDOUT ({options})");
-        anyhow::Ok(client.driver().copy_out(&statement).await.map_err(explain)?.map_err(explain))
-    };
-    let rows = match format {
-        Format::Csv => write_csv(copy("FORMAT csv, HEADER").await?, out, report).await,
-        Format::Parquet => {
-            let described = client.driver().prepare(query).await.map_err(explain)?;
-            let field = |it: &Column| Ok(Field::new(it.name(), arrow_type(it)?, true));
-            let fields = described.columns().iter().map(field).collect::<Result<Vec<_>>>()?;
-            write_parquet(copy("FORMAT arrow").await?, Schema::new(fields).into(), out, report)
-                .await
-        }
-    };
-    progress.finish_and_clear();
-    rows
+    match format {
+        Format::Csv => write_csv(client, query, out).await,
+        Format::Parquet => write_parquet(client, query, out).await,
+    }
 }
 
-/// Each message is one row, and the first is the header.
-async fn write_csv(
-    messages: impl Stream<Item = Result<Bytes>>,
-    mut out: impl Write,
-    report: impl Fn(u64),
-) -> Result<u64> {
-    let (mut messages, mut rows) = (pin!(messages.enumerate()), 0);
-    while let Some((number, message)) = messages.next().await {
-        out.write_all(&with_spaces_quoted(&message?))?;
-        rows = number as u64;
-        if rows % (1 << 16) == 0 {
-            report(rows);
+/// Gives each batch of a query's answer to `take`, with about its bytes. Returns the answer's schema, and its rows.
+async fn read(
+    client: &Client,
+    query: &str,
+    mut take: impl FnMut(RecordBatch, usize) -> Result<()>,
+) -> Result<(SchemaRef, u64)> {
+    let progress = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    let statement = format!("COPY ({query}\n) TO STDOUT (FORMAT arrow)");
+    let messages = client.driver().copy_out(&statement).await.map_err(explain)?;
+    let (mut messages, mut decoder, mut rows) = (pin!(messages), StreamDecoder::new(), 0);
+    while let Some(message) = messages.try_next().await.map_err(explain)? {
+        let (size, mut bytes) = (message.len(), message.into());
+        while let Some(batch) = decoder.decode(&mut bytes)? {
+            rows += batch.num_rows() as u64;
+            take(batch, size)?;
+            progress.set_message(format!("{} rows", count(rows)));
         }
+    }
+    decoder.finish()?;
+    Ok((decoder.schema().context("the node's answer is empty")?, rows))
+}
+
+async fn write_csv(client: &Client, query: &str, mut out: impl Write) -> Result<u64> {
+    let (zone, mut lines, mut is_first) = ("UTC".parse()?, BytesMut::new(), true);
+    let write = |batch: RecordBatch, _| {
+        lines.clear();
+        if std::mem::take(&mut is_first) {
+            lines.extend_from_slice(&csv_head(batch.schema_ref()));
+        }
+        csv_rows(&batch, zone, &mut lines)?;
+        Ok(out.write_all(&with_spaces_quoted(&lines))?)
+    };
+    let (schema, rows) = read(client, query, write).await?;
+    if is_first {
+        out.write_all(&with_spaces_quoted(&csv_head(&schema)))?;
     }
     out.flush()?;
     Ok(rows)
 }
 
-async fn write_parquet(
-    messages: impl Stream<Item = Result<Bytes>>,
-    schema: SchemaRef,
-    out: impl Write + Send,
-    report: impl Fn(u64),
-) -> Result<u64> {
+async fn write_parquet(client: &Client, query: &str, out: impl Write + Send) -> Result<u64> {
+    let described = client.driver().prepare(query).await.map_err(explain)?;
+    let field = |it: &Column| Ok(Field::new(it.name(), arrow_type(it)?, true));
+    let fields = described.columns().iter().map(field).collect::<Result<Vec<_>>>()?;
+    let schema = SchemaRef::new(Schema::new(fields));
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
     // Parquet's own types say all there is to say, and readers would keep its dictionaries.
@@ -164,27 +175,26 @@ async fn write_parquet(
         .with_properties(properties.build())
         .with_skip_arrow_metadata(true);
     let mut writer = ArrowWriter::try_new_with_options(out, schema.clone(), options)?;
-    let (mut messages, mut decoder, mut rows) = (pin!(messages), StreamDecoder::new(), 0);
-    while let Some(message) = messages.try_next().await? {
-        let mut bytes = message.into();
-        while let Some(batch) = decoder.decode(&mut bytes)? {
-            let names =
-                |it: &Schema| Vec::from_iter(it.fields().iter().map(|it| it.name().clone()));
-            ensure!(
-                names(&batch.schema()) == names(&schema),
-                "the table was altered as the export began: try again"
-            );
-            let columns = batch.columns().iter().zip(schema.fields()).map(as_written);
-            writer
-                .write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)?;
+    let (mut waiting, mut waiting_bytes) = (Vec::new(), 0);
+    let write = |batch: RecordBatch, bytes| {
+        let names = [batch.schema_ref(), &schema].map(|it| it.fields().iter().map(|it| it.name()));
+        let [sent, described] = names;
+        ensure!(sent.eq(described), "the table was altered as the export began: try again");
+        let columns = batch.columns().iter().zip(schema.fields()).map(as_written);
+        waiting.push(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?);
+        waiting_bytes += bytes;
+        let rows: usize = waiting.iter().map(RecordBatch::num_rows).sum();
+        if rows >= JOINED_ROWS || waiting_bytes >= JOINED_BYTES {
+            writer.write(&concat_batches(&schema, &std::mem::take(&mut waiting))?)?;
+            waiting_bytes = 0;
             if writer.memory_size() > ROW_GROUP_BYTES {
                 writer.flush()?;
             }
-            rows += batch.num_rows() as u64;
-            report(rows);
         }
-    }
-    decoder.finish()?;
+        Ok(())
+    };
+    let (_, rows) = read(client, query, write).await?;
+    writer.write(&concat_batches(&schema, &waiting)?)?;
     writer.into_inner()?.flush()?;
     Ok(rows)
 }

@@ -3,9 +3,12 @@
 //! The engine keeps text as Arrow's string views, which take 16 bytes however short the text, and which
 //! older clients cannot read. So text goes out as plain strings.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, RecordBatch, RecordBatchOptions, StringViewArray,
+};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
@@ -16,6 +19,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tonic::Status;
 use trefoil_cluster::Answer;
 use trefoil_dialect::bounded::expanded_bytes;
+use trefoil_kernels::runs::runs;
 
 use super::{frames, status};
 use crate::spans::{SLACK, Span};
@@ -23,6 +27,8 @@ use crate::unsent;
 
 /// Clients take messages of up to 4 MiB by default.
 const MESSAGE_BYTES: usize = 2 << 20;
+/// Runs of one tag that are so long on average are copied whole.
+const LONG_RUN: usize = 32;
 
 /// The schema of a statement's answer. Clients insist that it is the same when the statement is described and when it
 /// is run, and the planner may know only then that a column has no nulls.
@@ -86,19 +92,60 @@ fn spelled_out(array: &ArrayRef) -> Option<BinaryArray> {
     let (tags, codes) = (coded.values().as_string_view_opt()?, coded.keys().values());
     let most_bytes = tags.lengths().max()? as usize * codes.len();
     (i32::try_from(most_bytes).is_ok() && tags.len() <= codes.len()).then_some(())?;
+    let most_runs = codes.len() / LONG_RUN;
+    let runs = Vec::from_iter(runs(codes).take(most_runs + 1));
+    let mut ends = vec![0; codes.len() + 1];
+    let all = match runs.len() <= most_runs {
+        true => {
+            let runs = runs.into_iter().map(|run| (tags.value(codes[run.start] as usize), run));
+            spell_runs(runs, most_bytes, &mut ends[1..])
+        }
+        false => spell_each(tags, codes, most_bytes, &mut ends[1..]),
+    };
+    Some(BinaryArray::new(OffsetBuffer::new(ends.into()), all.into(), None))
+}
+
+/// The rows' texts, one after another. It notes where each of them `ends`.
+fn spell_each(
+    tags: &StringViewArray,
+    codes: &[u32],
+    most_bytes: usize,
+    ends: &mut [i32],
+) -> Vec<u8> {
     let mut text = Vec::new();
     let spans = Vec::from_iter(tags.bytes_iter().map(|tag| {
         text.extend_from_slice(tag);
         Span::of(text.len() - tag.len()..text.len())
     }));
     text.extend([0; SLACK]);
-    let (mut all, mut ends, mut at) = (vec![0; most_bytes + SLACK], vec![0; codes.len() + 1], 0);
-    for (end, &code) in ends[1..].iter_mut().zip(codes) {
+    let (mut all, mut at) = (vec![0; most_bytes + SLACK], 0);
+    for (end, &code) in ends.iter_mut().zip(codes) {
         at = spans[code as usize].copy(&text, &mut all, at);
         *end = at as i32;
     }
     all.truncate(at);
-    Some(BinaryArray::new(OffsetBuffer::new(ends.into()), all.into(), None))
+    all
+}
+
+/// The same, where each tag is copied once for its run of rows, and then doubled.
+fn spell_runs<'a>(
+    runs: impl Iterator<Item = (&'a str, Range<usize>)>,
+    most_bytes: usize,
+    ends: &mut [i32],
+) -> Vec<u8> {
+    let mut all = Vec::with_capacity(most_bytes);
+    for (tag, run) in runs {
+        let (start, mut last) = (all.len(), all.len() as i32);
+        for end in &mut ends[run] {
+            last = last.wrapping_add(tag.len() as i32);
+            *end = last;
+        }
+        all.extend_from_slice(tag.as_bytes());
+        while let missing @ 1.. = last as usize - all.len() {
+            all.extend_from_within(start..all.len().min(start + missing));
+        }
+    }
+    all
 }
 
 /// The batch in the types of `schema`, but with bytes for text, as `sent` has.
@@ -124,7 +171,7 @@ fn portable(
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{DictionaryArray, Float64Array, ListArray, StringViewArray};
+    use arrow::array::{DictionaryArray, Float64Array, ListArray};
     use arrow::datatypes::Int32Type;
     use arrow_flight::encode::FlightDataEncoderBuilder;
     use prost::Message;
@@ -136,11 +183,12 @@ mod tests {
         let tags = StringViewArray::from(vec!["", "é", &"a long tag".repeat(9)]);
         let lists = (0..99).map(|row| (row % 4 > 0).then(|| vec![Some(row); row as usize % 3]));
         let texts = (0..99).map(|row| (row % 5 > 0).then(|| "text".repeat(row % 7)));
+        let coded = |code: fn(u32) -> u32| {
+            DictionaryArray::<UInt32Type>::new((0..99).map(code).collect(), Arc::new(tags.clone()))
+        };
         let columns: [ArrayRef; _] = [
-            Arc::new(DictionaryArray::<UInt32Type>::new(
-                (0..99).map(|row| row % 3).collect(),
-                Arc::new(tags),
-            )),
+            Arc::new(coded(|row| row % 3)),
+            Arc::new(coded(|row| (row / 40 + 2) % 3)),
             Arc::new(StringViewArray::from_iter(texts)),
             Arc::new(Float64Array::from_iter_values((0..99).map(f64::from))),
             Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(lists)),

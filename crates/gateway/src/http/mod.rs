@@ -4,7 +4,7 @@ mod auth;
 mod body;
 mod console;
 mod failure;
-mod results;
+pub(crate) mod results;
 mod sql;
 mod write;
 

@@ -103,7 +103,13 @@ fn write_rows(batch: &RecordBatch, format: Format, zone: Tz, out: &mut BytesMut)
     Ok(())
 }
 
-fn csv_head(schema: &Schema) -> Bytes {
+/// A batch's lines as `COPY ... (FORMAT csv)` writes them, with times in this zone.
+pub fn csv_rows(batch: &RecordBatch, zone: Tz, out: &mut BytesMut) -> Result<()> {
+    write_rows(batch, Format::Csv, zone, out)
+}
+
+/// The line of names above [`csv_rows`].
+pub fn csv_head(schema: &Schema) -> Bytes {
     let mut out = BytesMut::new();
     fields::header(schema, &CSV, &mut out);
     out.freeze()

@@ -27,8 +27,6 @@ use super::types;
 
 const SECOND: i64 = 1_000_000;
 pub(super) const DAY: i64 = 86_400 * SECOND;
-/// The room that [`short_decimal`] needs.
-pub(super) const SHORT_DECIMAL_BYTES: usize = 17;
 
 type Writer = Box<dyn Fn(usize, &mut BytesMut) + Send + Sync>;
 
@@ -125,39 +123,6 @@ fn text_writer(array: &ArrayRef, ty: &Type, zone: Tz) -> Result<Writer, ArrowErr
         }),
         _ => texts(array),
     }
-}
-
-/// Writes a double if, like most readings, it is a decimal of at most eight digits and six decimals. No other decimal
-/// of so few digits gives that double, so this is the shortest text, and needs no search. Returns its length.
-#[inline(always)]
-pub(super) fn short_decimal(value: f64, out: &mut [u8; SHORT_DECIMAL_BYTES]) -> Option<u8> {
-    const ZEROS: u64 = u64::from_le_bytes([b'0'; 8]);
-    // Adding 2^52 leaves the nearest integer in the low bits.
-    const ROUNDER: f64 = (1_u64 << 52) as f64;
-    let rounded = value.abs() * 1e6 + ROUNDER;
-    let millionths = rounded.to_bits().wrapping_sub(ROUNDER.to_bits());
-    let is_in_range = (100..100_000_000_000_000).contains(&millionths) | (millionths == 0);
-    if !is_in_range || (rounded - ROUNDER) / 1e6 != value.abs() {
-        return None;
-    }
-    // A digit in each byte, the first in the lowest: two halves, then four pairs, then eight digits.
-    let digits = |number: u64| {
-        let halves = (number / 10_000) | (number % 10_000) << 32;
-        let hundreds = ((halves * 10_486) >> 20) & 0x7f_0000_007f;
-        let pairs = hundreds | (halves - 100 * hundreds) << 16;
-        let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
-        tens | (pairs - 10 * tens) << 8
-    };
-    let whole = digits(millionths / 1_000_000);
-    let fraction = digits(millionths % 1_000_000 * 100);
-    let (zeros, sign) =
-        ((whole | 1 << 56).trailing_zeros() as usize / 8, usize::from(value.is_sign_negative()));
-    let decimals = (fraction << 8 | 1).ilog2() as usize / 8;
-    let point = sign + 8 - zeros;
-    out[0] = b'-';
-    out[sign..][..8].copy_from_slice(&((whole + ZEROS) >> (8 * zeros)).to_le_bytes());
-    out[point..][..8].copy_from_slice(&((fraction + ZEROS) << 8 | u64::from(b'.')).to_le_bytes());
-    Some((point + decimals + usize::from(decimals > 0)) as u8)
 }
 
 /// The values of an array whose binary form is a word of eight bytes.
@@ -424,23 +389,6 @@ mod tests {
         let edges = shown(Float64Array::from(vec![1e-4, -999_999_999_999_999.9, 20.0])).unwrap();
         assert_eq!(edges, ["0.0001", "-999999999999999.9", "20"]);
         assert_eq!(shown(Float32Array::from(vec![2e-4, 999_999.0])).unwrap(), ["0.0002", "999999"]);
-    }
-
-    #[test]
-    fn a_short_decimal_is_spelt_as_any_other_float() {
-        let digits =
-            (0..40_000_u64).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (14 + it % 50));
-        let mut found = 0;
-        for (digits, decimals) in digits.flat_map(|it| (0..8).map(move |decimals| (it, decimals))) {
-            let value = digits as f64 / 10_f64.powi(decimals) * [1.0, -1.0][decimals as usize % 2];
-            let (mut short, mut text) = ([0; SHORT_DECIMAL_BYTES], BytesMut::new());
-            if let Some(length) = short_decimal(value, &mut short) {
-                write_float(value, &mut text).unwrap();
-                assert_eq!(short[..length.into()], text);
-                found += 1;
-            }
-        }
-        assert!(found > 100_000);
     }
 
     #[test]

@@ -80,22 +80,30 @@ impl<'a> Request<'a> {
 pub(super) struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
+    #[inline(always)]
     pub fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let (&bytes, rest) = self.0.split_first_chunk().ok_or_else(malformed)?;
         self.0 = rest;
         Ok(bytes)
     }
 
+    #[inline(always)]
     pub fn int(&mut self) -> Result<i32> {
         self.array().map(i32::from_be_bytes)
     }
 
+    #[inline(always)]
     pub fn short(&mut self) -> Result<u16> {
         self.array().map(u16::from_be_bytes)
     }
 
     /// Text that ends at a zero byte.
     pub fn string(&mut self) -> Result<&'a str> {
+        // Most names are empty.
+        if let [0, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok("");
+        }
         let text =
             std::ffi::CStr::from_bytes_until_nul(self.0).map_err(|_| malformed())?.to_bytes();
         self.0 = &self.0[text.len() + 1..];
@@ -103,6 +111,7 @@ impl<'a> Reader<'a> {
     }
 
     /// A length and that many bytes, or -1 for null.
+    #[inline(always)]
     pub fn value(&mut self) -> Result<Option<&'a [u8]>> {
         match self.int()? {
             -1 => Ok(None),
@@ -111,7 +120,12 @@ impl<'a> Reader<'a> {
     }
 
     fn counted<T>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
-        (0..self.short()?).map(|_| item(self)).collect()
+        let count = self.short()?.into();
+        let mut items = Vec::with_capacity(usize::min(count, self.0.len() / 2));
+        for _ in 0..count {
+            items.push(item(self)?);
+        }
+        Ok(items)
     }
 
     fn formats(&mut self) -> Result<Formats> {
@@ -131,6 +145,7 @@ impl<'a> Reader<'a> {
     }
 }
 
+#[cold]
 fn malformed() -> Error {
     protocol("a message is malformed")
 }

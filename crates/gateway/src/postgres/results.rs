@@ -157,7 +157,8 @@ impl Cursor {
                         (self.batch.column(at), ty, delimited.map_or(counted, Framing::Delimited))
                     };
                     let columns = self.types.iter().cloned().enumerate().map(column);
-                    self.columns.insert((formats.clone(), RowWriter::new(columns, self.zone)?.into()))
+                    self.columns
+                        .insert((formats.clone(), RowWriter::new(columns, self.zone)?.into()))
                 }
             };
             let wanted = self.rows.len().min(limit - (self.position - start));

@@ -12,9 +12,11 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{Float64Type, UInt32Type};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
+use trefoil_kernels::digits::{NOT_SHORT, of_short_decimals};
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::Result;
 
-use super::encode::{SHORT_DECIMAL_BYTES, short_decimal, words};
+use super::encode::words;
 use super::fields::{Fields, Framing};
 use crate::spans::{SLACK, Span};
 
@@ -23,8 +25,8 @@ const STEP_FIELDS: usize = 2048;
 const LEAST_STEP: usize = 32;
 /// It is cut short if its fields turn out to take more than this.
 const STEP_BYTES: usize = 64 << 10;
-/// The room for a number, and for what goes before it.
-const CELL_BYTES: usize = 4 + SHORT_DECIMAL_BYTES;
+/// The doubles whose digits are found at once.
+const DIGITS_AT_ONCE: usize = 64;
 
 /// What surrounds the fields of each row.
 #[derive(Clone, Copy)]
@@ -93,7 +95,10 @@ impl RowWriter {
             let places = spans.chunks_exact_mut(width).map(|row| &mut row[at]);
             let rows = rows.start..rows.start + count;
             count = column.spell(rows.clone(), STEP_BYTES / unbounded.max(1), places, text);
-            column.mend(rows.start, spans[at..].iter_mut().step_by(width).take(count), text);
+            if let Some((nulls, null)) = &column.nulls {
+                let absent = (0..count).filter(|row| nulls.is_null(rows.start + row));
+                absent.for_each(|row| spans[row * width + at] = *null);
+            }
         }
         let bytes_of = |rows| spans[..rows * width].iter().map(|it| it.length as usize).sum();
         let mut bytes: usize = bytes_of(count);
@@ -174,12 +179,12 @@ impl Speller {
     }
 
     /// Spells the fields of some rows, and puts their spans in `places`. It stops once they take over `most_bytes`, and
-    /// says how many they are. They are right only after [`mend`](Self::mend).
+    /// says how many they are. That of a null may be anything.
     fn spell<'a>(
         &self,
         rows: Range<usize>,
         most_bytes: usize,
-        places: impl Iterator<Item = &'a mut Span>,
+        mut places: impl Iterator<Item = &'a mut Span>,
         text: &mut BytesMut,
     ) -> usize {
         let (count, start) = (rows.len(), text.len());
@@ -189,21 +194,29 @@ impl Speller {
                 *place = spans.get(code as usize).copied().unwrap_or_default();
             }),
             Values::Words(words) => {
-                in_cells(&words[rows], places, text, |word, cell: &mut [u8; 12]| {
+                const BYTES: usize = 12;
+                let Span { start, .. } = spelt(None, text, |text| text.put_bytes(0, BYTES * count));
+                let cells = text[start as usize..].as_chunks_mut::<BYTES>().0;
+                for (cell, word) in cells.iter_mut().zip(fetched_ahead(words, rows)) {
                     cell[..4].copy_from_slice(&8_u32.to_be_bytes());
                     cell[4..].copy_from_slice(&word.to_be_bytes());
-                    0..12
-                })
+                }
+                for (place, at) in places.zip(0..count as u32) {
+                    *place = Span { start: start + at * BYTES as u32, length: BYTES as u32 };
+                }
             }
-            Values::Doubles { values, is_counted, .. } => {
-                let before = if *is_counted { 4 } else { u32::from(self.between.is_some()) };
-                let between = self.between.unwrap_or(0);
-                in_cells(&values[rows], places, text, |value, cell: &mut [u8; CELL_BYTES]| {
-                    let [_, _, _, last_before, digits @ ..] = cell;
-                    let Some(length) = short_decimal(value, digits) else { return 0..0 };
-                    *last_before = if *is_counted { length } else { between };
-                    4 - before..4 + u32::from(length)
-                })
+            Values::Doubles { values, is_counted, others } => {
+                let (mut row, mut spans) = (rows.start, [Span::default(); DIGITS_AT_ONCE]);
+                for values in fetched_ahead(values, rows).chunks(DIGITS_AT_ONCE) {
+                    short_decimals(values, (*is_counted, self.between), &mut spans, text);
+                    for (&span, place) in spans[..values.len()].iter().zip(&mut places) {
+                        *place = match span.length {
+                            0 => spelt(self.between, text, |text| others.write(row, text)),
+                            _ => span,
+                        };
+                        row += 1;
+                    }
+                }
             }
             Values::Each(fields) => {
                 for (done, (place, row)) in (1..).zip(places.zip(rows)) {
@@ -216,27 +229,6 @@ impl Speller {
         }
         count
     }
-
-    /// Sees to the rare fields among those from the row `first` on: nulls, and doubles of many digits.
-    fn mend<'a>(
-        &self,
-        first: usize,
-        places: impl Iterator<Item = &'a mut Span>,
-        text: &mut BytesMut,
-    ) {
-        if self.nulls.is_none() && !matches!(self.values, Values::Doubles { .. }) {
-            return;
-        }
-        for (row, place) in (first..).zip(places) {
-            match (&self.nulls, &self.values) {
-                (Some((nulls, null)), _) if nulls.is_null(row) => *place = *null,
-                (_, Values::Doubles { others, .. }) if place.length == 0 => {
-                    *place = spelt(self.between, text, |text| others.write(row, text));
-                }
-                _ => {}
-            }
-        }
-    }
 }
 
 /// Appends a field to the text.
@@ -248,20 +240,41 @@ fn spelt(between: Option<u8>, text: &mut BytesMut, write: impl FnOnce(&mut Bytes
     Span::of(start..text.len())
 }
 
-/// Appends a cell of zeros for each value. `spell` says which part of it is the field.
-#[inline(always)]
-fn in_cells<'a, T: Copy, const N: usize>(
-    values: &[T],
-    places: impl Iterator<Item = &'a mut Span>,
+/// Some rows of a column. With many columns, the processor would not see by itself that the next ones follow.
+fn fetched_ahead<T>(column: &[T], rows: Range<usize>) -> &[T] {
+    prefetch(&column[rows.end..column.len().min(rows.end + LEAST_STEP)]);
+    &column[rows]
+}
+
+/// Appends the fields of those values that are short decimals, each after its length or what goes `between`. The spans
+/// of the others are empty.
+fn short_decimals(
+    values: &[f64],
+    (is_counted, between): (bool, Option<u8>),
+    spans: &mut [Span; DIGITS_AT_ONCE],
     text: &mut BytesMut,
-    spell: impl Fn(T, &mut [u8; N]) -> Range<u32>,
 ) {
-    let Span { mut start, .. } = spelt(None, text, |text| text.put_bytes(0, N * values.len()));
-    let cells = text[start as usize..].as_chunks_mut().0;
-    for ((cell, &value), place) in cells.iter_mut().zip(values).zip(places) {
-        let field = spell(value, cell);
-        *place = Span { start: start + field.start, length: field.end - field.start };
-        start += N as u32;
+    // Each has a cell of three words: what goes before it, its whole part, and its point with its decimals.
+    const CELL: usize = 24;
+    const ZEROS: u64 = u64::from_le_bytes([b'0'; 8]);
+    let (mut wholes, mut fractions) = ([0; DIGITS_AT_ONCE], [0; DIGITS_AT_ONCE]);
+    of_short_decimals(values, &mut wholes, &mut fractions);
+    let before = if is_counted { 4 } else { u32::from(between.is_some()) };
+    let Span { mut start, .. } = spelt(None, text, |text| text.put_bytes(0, CELL * values.len()));
+    let cells = text[start as usize..].as_chunks_mut::<CELL>().0;
+    for (at, (cell, value)) in cells.iter_mut().zip(values).enumerate() {
+        let (whole, fraction) = (wholes[at], fractions[at] << 8);
+        let first_digit = 8 + (whole | 1 << 56).trailing_zeros() / 8;
+        let first = first_digit - u32::from(value.is_sign_negative());
+        let end = 16 + (fraction | 1).ilog2() / 8 + u32::from(fraction != 0);
+        let prefix = if is_counted { end - first } else { between.unwrap_or(0).into() };
+        cell[8..16].copy_from_slice(&(whole | ZEROS).to_le_bytes());
+        cell[16..24].copy_from_slice(&(fraction | ZEROS << 8 | u64::from(b'.')).to_le_bytes());
+        cell[first_digit as usize - 1] = b'-';
+        cell[first as usize - 4..][..4].copy_from_slice(&prefix.to_be_bytes());
+        let length = if whole == NOT_SHORT { 0 } else { before + end - first };
+        spans[at] = Span { start: start + first - before, length };
+        start += CELL as u32;
     }
 }
 

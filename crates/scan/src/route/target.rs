@@ -87,3 +87,33 @@ impl Choice {
         self.hedge_price.is_some() && self.passes == 0 && self.lag.is_none()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::Stamp;
+
+    use super::*;
+
+    #[test]
+    fn rows_are_read_where_they_are_wanted_if_that_is_cheaper_than_sending_them() {
+        for (case, first_ms, own_ms, expected) in [
+            ("a little dearer", Some(10), Some(29), [3, 1, 2]),
+            ("far dearer", Some(10), Some(31), [1, 2, 3]),
+            ("late or suspect", Some(10), None, [1, 2, 3]),
+            ("routed by another policy", None, None, [1, 2, 3]),
+        ] {
+            let choice = |(node, price): (u32, Option<u64>)| {
+                let hedge_price = price.map(Duration::from_millis);
+                Choice { node: NodeId(node), layout: 0, passes: 0, hedge_price, lag: None }
+            };
+            let mut target = Target {
+                partition: PartitionId::default(),
+                threshold: Threshold::Stamp(Stamp(1)),
+                replicas: [(1, first_ms), (2, Some(12)), (3, own_ms)].map(choice).into(),
+                is_long_ago: false,
+            };
+            target.avoid_shipping(NodeId(3), Duration::from_millis(20));
+            assert!(target.replicas.iter().map(|it| it.node.0).eq(expected), "{case}");
+        }
+    }
+}
