@@ -74,6 +74,7 @@ pub struct Replica {
     has_read_all: AtomicBool,
     wants_merge: AtomicBool,
     wants_cheap_merge: AtomicBool,
+    merge_pays: AtomicBool,
     merge_backlog: AtomicU64,
     /// Changed only by whoever holds the applier.
     replacement_bytes: Gauge,
@@ -243,6 +244,7 @@ impl Replica {
             is_at_rest: AtomicBool::default(),
             wants_merge: AtomicBool::default(),
             wants_cheap_merge: AtomicBool::default(),
+            merge_pays: AtomicBool::default(),
             merge_backlog: AtomicU64::default(),
             replacement_bytes: Gauge::default(),
             replacements_made: AtomicU64::default(),
@@ -666,6 +668,11 @@ impl Replica {
         self.wants_cheap_merge.load(Ordering::Relaxed)
     }
 
+    /// Whether queries are losing more for want of that than it would cost.
+    pub fn merge_pays(&self) -> bool {
+        self.merge_pays.load(Ordering::Relaxed)
+    }
+
     /// How many fewer segments there would be if merging were not behind. Cheap.
     pub fn merge_backlog(&self) -> u64 {
         self.merge_backlog.load(Ordering::Relaxed)
@@ -952,8 +959,10 @@ impl Replica {
     fn reconsider_merging(&self) {
         let version = self.version();
         let situation = self.situation(&version);
-        let wants_merge =
-            situation.next_merge().is_some() || self.next_rollup(&version, &situation).is_some();
+        let next = situation.next_merge();
+        let pays = next.as_ref().is_some_and(|inputs| situation.pays_for_itself(inputs));
+        self.merge_pays.store(pays, Ordering::Relaxed);
+        let wants_merge = next.is_some() || self.next_rollup(&version, &situation).is_some();
         self.wants_merge.store(wants_merge, Ordering::Relaxed);
         self.wants_cheap_merge.store(situation.cheap_merge().is_some(), Ordering::Relaxed);
         self.merge_backlog.store(situation.backlog(), Ordering::Relaxed);

@@ -140,7 +140,7 @@ impl Replica {
     ///
     /// It is [throttled](super::compaction_throttle), unless somebody waits for it, it is cheap,
     /// or it is overdue. Overdue merges do not give way to queries either, since each segment that they
-    /// leave makes those dearer.
+    /// leave makes those dearer. One that pays for itself is overdue at once.
     pub(super) async fn merge(
         self: &Arc<Self>,
         context: &ReplicaContext,
@@ -151,6 +151,7 @@ impl Replica {
             let is_copy =
                 || !self.store.defers_sorting() && self.store.stats().foreign_segments > 0;
             let is_overdue = || match self.store.merge_backlog() {
+                _ if self.store.merge_pays() => true,
                 0 => false,
                 backlog => backlog >= HURRY_FROM || Instant::now() >= deadline && !is_copy(),
             };

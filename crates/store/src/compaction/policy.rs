@@ -34,6 +34,8 @@ const GROWTH: (u64, u64) = (5, 2);
 const LAST_GROWTH: (u64, u64) = (9, 8);
 /// Segments are well read once aggregates have read so many times their blocks, which takes about as long as merging them.
 const WELL_READ: u64 = 4;
+/// A merge that is due anyway is not put off once they have read so many times those.
+const IN_DEMAND: u64 = 2;
 /// A spell is over when rows have moved on so far beyond it. After the second of these it is no longer merged for its readers.
 const RECENT: Range<i64> = SPELL / 10..2 * SPELL;
 const MAX_INPUTS: usize = 128;
@@ -191,12 +193,23 @@ impl Situation {
             let growth = if is_settled(spell(family[0]), self.front) { (1, 1) } else { GROWTH };
             self.take_merges(&mut family, self.max_bytes, growth, &mut due);
         }
-        let read = |&at: &usize| segments[at].bytes.saturating_mul(segments[at].readings);
-        due.into_iter().rfind(|inputs| {
-            inputs.len() > 1
-                && inputs.iter().map(read).fold(0, u64::saturating_add)
-                    >= WELL_READ * self.bytes(inputs)
-        })
+        due.into_iter().rfind(|inputs| inputs.len() > 1 && self.readings(inputs) >= WELL_READ)
+    }
+
+    /// How many times over aggregates have read some segments.
+    fn readings(&self, inputs: &[usize]) -> u64 {
+        let read = |&at: &usize| self.segments[at].bytes.saturating_mul(self.segments[at].readings);
+        inputs.iter().map(read).fold(0, u64::saturating_add) / self.bytes(inputs).max(1)
+    }
+
+    /// Whether putting off a merge would cost its readers more than it costs, since it makes long runs of one spell's short ones.
+    pub fn pays_for_itself(&self, inputs: &[usize]) -> bool {
+        let own = || inputs.iter().map(|&at| &self.segments[at]);
+        let Some(largest) = own().max_by_key(|it| it.bytes) else { return false };
+        let spell = spell_of(largest.time.first, self.slice);
+        own().all(|it| !it.foreign && spell.intersect(it.time) == it.time)
+            && self.bytes(inputs) * GROWTH.1 >= largest.bytes * GROWTH.0
+            && self.readings(inputs) >= IN_DEMAND
     }
 
     /// The latest merge that gathers slivers. None is in any hurry, so they are no part of the backlog.
