@@ -51,6 +51,7 @@ def answer(cluster, measures, key, settings, where="true"):
 def test_expressions_give_the_bits_of_a_scan(cluster, key):
     for it in EXPRESSIONS:
         measures = f"sum({it}), min({it}), max({it}) FILTER (WHERE d < 9), stddev({it}), last({it}, time)"
+        measures += f", first({it}, time) FILTER (WHERE d > 1)"
         measures += f", approx_percentile_cont(0.3) WITHIN GROUP (ORDER BY {it} DESC), count(DISTINCT {it})"
         measures += f", approx_median({it}) FILTER (WHERE d < 9)"
         assert answer(cluster, measures, key, {}) == answer(cluster, measures, key, PLAIN), it

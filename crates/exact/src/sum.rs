@@ -188,8 +188,12 @@ fn divide_in_doubles(high: f64, low: f64, count: u64) -> Option<f64> {
         return Some(0.0);
     }
     (count < 1 << 26 && (1e-200..1e200).contains(&high.abs())).then_some(())?;
-    let count = f64::from(count as u32);
+    let (only_scales, count) = (count.is_power_of_two(), f64::from(count as u32));
     let quotient = high / count;
+    // Means of a few readings are often ties, which `high` or the division has then settled rightly.
+    if only_scales || low == 0.0 {
+        return Some(quotient);
+    }
     // Each half of the quotient has an exact product with the count, so this is exactly what is left of `high`.
     let upper = f64::from_bits(quotient.to_bits() & u64::MAX << 26);
     let left = high - upper * count - (quotient - upper) * count;

@@ -1,7 +1,7 @@
 //! Arithmetic of a double with constants, such as a change of units.
 
 use super::simd::Simd;
-use super::{Row, Step};
+use super::{Magnitudes, Row, Step};
 
 /// Constants and values other than zero lie within these factors of one, and there are at most so many
 /// steps. So no result overflows, and none becomes zero by underflow.
@@ -38,6 +38,23 @@ impl Arithmetic {
             Step::Add(_) | Step::Absolute => false,
             Step::Multiply(it) | Step::Divide(it) => it < 0.0,
             Step::AtLeast(it) | Step::AtMost(it) => it == 0.0 && it.is_sign_negative(),
+        })
+    }
+
+    /// Those of its results, given those of some usual values. A sum may be as small as any.
+    #[inline]
+    pub fn magnitudes(&self, of_values: Magnitudes) -> Option<Magnitudes> {
+        // Rounding keeps the order of numbers, so it takes none beyond a bound that is worked out alike.
+        self.0.iter().try_fold(of_values, |all @ Magnitudes { least, most }, step| match *step {
+            Step::Add(_) => None,
+            Step::Absolute | Step::AtLeast(0.0) | Step::AtMost(0.0) => Some(all),
+            Step::Multiply(it) => {
+                Some(Magnitudes { least: least * it.abs(), most: most * it.abs() })
+            }
+            Step::Divide(it) => Some(Magnitudes { least: least / it.abs(), most: most / it.abs() }),
+            Step::AtLeast(it) | Step::AtMost(it) => {
+                Some(all.with(Magnitudes { least: it.abs(), most: it.abs() }))
+            }
         })
     }
 

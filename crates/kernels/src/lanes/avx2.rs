@@ -26,15 +26,22 @@ impl Avx2 {
     }
 }
 
-/// For each mask of four lanes, all ones in those.
-static MASKS: [[i64; 4]; 16] = {
-    let (mut table, mut at) = ([[0; 4]; 16], 0);
-    while at < 64 {
-        table[at / 4][at % 4] = -(((at / 4) >> (at % 4) & 1) as i64);
+/// For each mask of eight lanes, all ones in those.
+static MASKS: [[__m256i; 2]; 256] = {
+    let (mut table, mut at) = ([[0; 8]; 256], 0);
+    while at < 2048 {
+        table[at / 8][at % 8] = -(((at / 8) >> (at % 8) & 1) as i64);
         at += 1;
     }
-    table
+    unsafe { transmute(table) }
 };
+
+#[inline(always)]
+fn spread(mask: u16) -> [__m256i; 4] {
+    let [low, high] = mask.to_le_bytes();
+    let ([a, b], [c, d]) = (MASKS[usize::from(low)], MASKS[usize::from(high)]);
+    [a, b, c, d]
+}
 
 /// For each mask of four lanes, the two halves of each of those in turn.
 static PICKS: [[u64; 4]; 16] = {
@@ -88,11 +95,14 @@ impl Simd for Avx2 {
     #[inline(always)]
     fn select(self, mask: u16, a: Self::Wide, b: Self::Wide) -> Self::Wide {
         unsafe {
-            each!(at in 0 1 2 3 => {
-            let mask = MASKS[usize::from(mask) >> (4 * at) & 15];
-            _mm256_blendv_pd(transmute(b[at]), transmute(a[at]), transmute(mask))
-            })
+            let [a, b, masks]: [[__m256d; 4]; 3] = transmute([a, b, spread(mask)]);
+            each!(at in 0 1 2 3 => _mm256_blendv_pd(b[at], a[at], masks[at]))
         }
+    }
+
+    #[inline(always)]
+    fn keep(self, mask: u16, a: Self::Wide) -> Self::Wide {
+        self.and(a, spread(mask))
     }
 
     #[inline(always)]

@@ -131,7 +131,7 @@ fn count<S: Simd>(simd: S, portions: Portions, totals: &mut Vec<Row>) {
     for (band, total) in portions.bands.iter().zip(totals) {
         let (one, mut counts) = (simd.splat(1), simd.load(total));
         for mask in &portions.masks[band.rows.start as usize..band.rows.end as usize] {
-            counts = simd.select(mask & band.lanes, simd.plus(counts, one), counts);
+            counts = simd.plus(counts, simd.keep(mask & band.lanes, one));
         }
         *total = simd.store(counts);
     }
@@ -175,7 +175,7 @@ fn sum_integers<S: Simd>(simd: S, rows: &[Row], portions: Portions, totals: &mut
     for (band, [lows, highs]) in portions.bands.iter().zip(totals.as_chunks_mut().0) {
         let (mut low, mut high) = (simd.load(lows), simd.load(highs));
         for (row, mask) in band.of(rows, portions.masks) {
-            let terms = simd.select(mask, simd.load(row), simd.splat(0));
+            let terms = simd.keep(mask, simd.load(row));
             low = simd.plus(low, simd.and(terms, lower));
             high = simd.plus(high, simd.or(simd.upper(terms), simd.and(simd.signs(terms), rest)));
         }

@@ -166,7 +166,7 @@ fn not_zero<S: Simd>(simd: S, bits: S::Wide) -> u16 {
 fn rounded_lanes<S: Simd>(simd: S, (rows, masks): (&[Row], &[u16]), places: usize) -> Option<u16> {
     let [mut misfits, mut rounded_misfits, mut sizes] = [simd.splat(0); 3];
     for (row, &mask) in rows.iter().zip(masks) {
-        let numbers = simd.select(mask, simd.load(row), simd.splat(0));
+        let numbers = simd.keep(mask, simd.load(row));
         let [integers, wholes] = digits(simd, &simd.store(numbers), places);
         let back = simd.over_power(wholes, powers(simd, places));
         misfits = simd.or(misfits, simd.xor(back, numbers));
@@ -199,7 +199,7 @@ fn take_off_floors<S: Simd>(simd: S, (rows, masks): (&mut [Row], &[u16]), block:
         *shift = least.wrapping_add((*floor).into()).wrapping_neg() as u64;
     }
     for (row, &mask) in rows.iter_mut().zip(masks) {
-        let above = simd.select(mask, simd.plus(simd.load(row), simd.load(&shifts)), simd.splat(0));
+        let above = simd.keep(mask, simd.plus(simd.load(row), simd.load(&shifts)));
         (*row, bits) = (simd.store(above), simd.or(bits, above));
     }
     let mut all = 0;

@@ -19,6 +19,11 @@ pub trait Simd: Copy {
     fn splat(self, bits: u64) -> Self::Wide;
     /// `a` in the lanes of the mask, and `b` in the others.
     fn select(self, mask: u16, a: Self::Wide, b: Self::Wide) -> Self::Wide;
+    /// The same with zeros.
+    #[inline(always)]
+    fn keep(self, mask: u16, a: Self::Wide) -> Self::Wide {
+        self.select(mask, a, self.splat(0))
+    }
     fn and(self, a: Self::Wide, b: Self::Wide) -> Self::Wide;
     fn or(self, a: Self::Wide, b: Self::Wide) -> Self::Wide;
     fn xor(self, a: Self::Wide, b: Self::Wide) -> Self::Wide;

@@ -169,7 +169,7 @@ fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool>(
             *total = simd.load(row);
         }
         for (row, mask) in band.of(rows, portions.masks) {
-            let terms = simd.select(mask, simd.load(row), zero);
+            let terms = simd.keep(mask, simd.load(row));
             largest = simd.larger(simd.and(terms, magnitude), largest);
             if PARTS == SQUARE_PARTS {
                 let squares = simd.mul(terms, terms);

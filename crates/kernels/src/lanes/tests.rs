@@ -336,3 +336,25 @@ fn tests_and_arithmetic_are_those_of_each_value() {
     }
     assert!(Arithmetic::default().then(Divide(0.0)).or(arithmetic.then(Add(1e30))).is_none());
 }
+
+#[test]
+fn the_results_of_any_steps_lie_within_the_magnitudes_that_are_given_for_them() {
+    use Step::{Absolute, AtLeast, AtMost, Divide, Multiply};
+    let mut rng = StdRng::seed_from_u64(5);
+    for _ in 0..20_000 {
+        let steps = [(); 3].map(|()| {
+            let it = f64::from(rng.random_range(-20..20)) * 0.3;
+            *[Absolute, Multiply(it), Divide(it), AtLeast(it), AtMost(it)].choose(&mut rng).unwrap()
+        });
+        let Some(arithmetic) = steps.into_iter().try_fold(Arithmetic::default(), Arithmetic::then)
+        else {
+            continue;
+        };
+        let Magnitudes { least, most } =
+            arithmetic.magnitudes(Magnitudes { least: 0.7, most: 3.1 }).unwrap();
+        for value in [-3.1, -0.7, 0.0, 0.7, rng.random_range(0.7..3.1), 3.1] {
+            let size = Step::apply_all(&steps, value).abs();
+            assert!(size == 0.0 || (least..=most).contains(&size), "{steps:?} {value}");
+        }
+    }
+}

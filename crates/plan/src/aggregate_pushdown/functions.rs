@@ -123,8 +123,8 @@ fn measure(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
     }
     let mut call = call.clone();
     let mut guards = Vec::from_iter(call.params.filter.take().map(|filter| *filter));
-    while let Some((guard, value)) = guarded(&call) {
-        guards.push(guard);
+    while let Some((guard, value)) = guarded(&call, &guards) {
+        position_in(&mut guards, guard);
         // The keys of `WITHIN GROUP` repeat the argument.
         let argument = std::mem::replace(&mut call.params.args[0], value.clone());
         let keys = call.params.order_by.iter_mut().filter(|key| key.expr == argument);
@@ -155,15 +155,16 @@ fn measure(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
 }
 
 /// A condition and a value, if a call is as good as one of that value with that `FILTER`, since its
-/// argument is `CASE WHEN condition THEN value END`.
-fn guarded(call: &AggregateFunction) -> Option<(Expr, Expr)> {
-    SKIPPING_NULLS.iter().any(|name| call.func.name().starts_with(name)).then_some(())?;
+/// argument is `CASE WHEN condition THEN value END`. It must skip nulls, or see only rows that have `passed` the same condition.
+fn guarded(call: &AggregateFunction, passed: &[Expr]) -> Option<(Expr, Expr)> {
+    let skips_nulls = SKIPPING_NULLS.iter().any(|name| call.func.name().starts_with(name));
     let (case, around) = match call.params.args.first()? {
         Expr::Cast(cast) => (&*cast.expr, Some(cast)),
         other => (other, None),
     };
     let Expr::Case(Case { expr: None, when_then_expr, else_expr }) = case else { return None };
     let [(guard, value)] = &when_then_expr[..] else { return None };
+    (skips_nulls || passed.contains(guard)).then_some(())?;
     else_expr.iter().all(|it| it.as_literal().is_some_and(ScalarValue::is_null)).then_some(())?;
     let value = match around {
         Some(cast) => Expr::Cast(Cast { expr: value.clone(), field: cast.field.clone() }),

@@ -5,6 +5,7 @@
 
 use parking_lot::Mutex;
 use trefoil_kernels::lanes::{Isa, LANES, Row};
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::Result;
 
 use super::bands::Bands;
@@ -13,6 +14,9 @@ use crate::segment::deal;
 /// So many wait at most, or so many once the strips have moved on to later intervals.
 const MAX_VALUES: usize = 256 << 10;
 const MANY_VALUES: usize = 16 << 10;
+/// A cell's pieces lie far apart. So many values of each are asked for so many pieces before they are needed.
+const VALUES_AHEAD: usize = 128;
+const PIECES_AHEAD: usize = 3;
 /// Fresh memory costs more than the values that fill it, so a process keeps that of so many.
 const MAX_SPARE: usize = 8;
 
@@ -73,13 +77,22 @@ impl Backlog {
         };
         let (mut own, mut order) = (Vec::with_capacity(self.len.min(MANY_VALUES)), Vec::new());
         deal(cells.map(|cell| cell - first), last - first + 1, (&mut self.ends, &mut order));
-        let mut pieces = order.iter().map(|&at| self.pieces[at as usize]).peekable();
-        while let Some([cell, start, end]) = pieces.next() {
-            own.extend_from_slice(&self.values[start as usize..end as usize]);
-            let joins = |&[next, start, end]: &[u32; 3]| {
-                next == cell && own.len() + (end - start) as usize <= MANY_VALUES
-            };
-            if !pieces.peek().is_some_and(joins) {
+        let pieces = order.iter().map(|&at| {
+            let [cell, start, end] = self.pieces[at as usize];
+            (cell, &self.values[start as usize..end as usize])
+        });
+        let (mut coming, mut pieces) = (pieces.clone().skip(PIECES_AHEAD), pieces.peekable());
+        while let Some((cell, values)) = pieces.next() {
+            coming.next().inspect(|(_, it)| prefetch(&it[..it.len().min(VALUES_AHEAD)]));
+            let len = own.len() + values.len();
+            let goes_on =
+                pieces.peek().is_some_and(|it| it.0 == cell && len + it.1.len() <= MANY_VALUES);
+            if own.is_empty() && !goes_on {
+                add(cell, values)?;
+                continue;
+            }
+            own.extend_from_slice(values);
+            if !goes_on {
                 add(cell, &own)?;
                 own.clear();
             }

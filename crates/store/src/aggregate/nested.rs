@@ -198,7 +198,8 @@ impl Nested {
 
     /// Takes in the inner groups of a slice, which `sweep` has worked out.
     pub fn add(&mut self, inner: &Partial, sweep: &Sweep) -> Result<()> {
-        let (mut cells, mut targets, mut loose) = (Vec::new(), Vec::new(), Vec::new());
+        let [mut cells, mut targets] = [(); 2].map(|()| Vec::with_capacity(inner.sheet.len()));
+        let mut loose = Vec::new();
         let is_wanted = |time: TimeRange| self.slice.iter().any(|it| it.overlaps(time));
         for (at, interval) in inner.intervals.iter().enumerate().filter(|it| is_wanted(*it.1)) {
             let is_own = self.own.contains(interval.first);

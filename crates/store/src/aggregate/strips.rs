@@ -305,7 +305,7 @@ impl StripAdder {
                 let numbers = &strip.columns[*at];
                 (rows, nulls, ty) = (&numbers.rows[..len], &numbers.nulls, numbers.ty);
                 are_ordered = numbers.are_decimals && !arithmetic.may_negate_zero();
-                portions.magnitudes = numbers.magnitudes.filter(|_| arithmetic.is_empty());
+                portions.magnitudes = numbers.magnitudes.and_then(|it| arithmetic.magnitudes(it));
                 if !arithmetic.is_empty() {
                     if !(nulls.is_empty() && (numbers.are_decimals || isa.are_usual(rows, passing)))
                     {

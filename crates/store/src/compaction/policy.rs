@@ -369,6 +369,24 @@ mod tests {
     }
 
     #[test]
+    fn a_merge_pays_for_itself_only_if_it_lengthens_runs_that_are_read() {
+        for (case, sizes, seconds, readings, expected) in [
+            ("the flushes of a spell", &[2000; 10][..], 30, 2, true),
+            ("that are hardly read", &[2000; 10], 30, 1, false),
+            ("corrections for a merged spell", &[20_000, 10], 30, 9, false),
+            ("several spells", &[2000; 10], 300, 9, false),
+        ] {
+            let mut situation = in_a_row(sizes, seconds, 9_000);
+            situation.segments.iter_mut().for_each(|it| it.readings = readings);
+            assert_eq!(
+                situation.pays_for_itself(&Vec::from_iter(0..sizes.len())),
+                expected,
+                "{case}"
+            );
+        }
+    }
+
+    #[test]
     fn what_is_merged_depends_on_its_size_and_on_whether_it_is_settled() {
         for (case, sizes, seconds, front, expected) in [
             ("two of a size", &[100, 100][..], 30, 60, 0..0),

@@ -16,7 +16,9 @@ use crate::aggregate::tiles::{SECOND, SECONDS, add_gaps};
 use crate::changes::Touch;
 use crate::version::Version;
 
-/// A plate lies within one *span* of time. It is made for more than is wanted, up to the end of a bucket of the second grid.
+/// A plate lies within one *span* of time. A run is decoded from its start, so a plate is made for all the rest of its span. That of
+/// a rack with so many lanes ends with a bucket of the second grid, so that no query waits long for it.
+const MANY_LANES: usize = 4 << 10;
 const SPANS: Grid = Grid { width: 60 * SECOND, origin: 0 };
 const AHEAD: Grid = Grid { width: 30 * SECOND, origin: 0 };
 /// A plate is made for an edge once each of its lanes has lately been wanted so many times, on average.
@@ -203,7 +205,8 @@ impl Rack {
                 let next =
                     state.pieces.get(state.pieces.partition_point(|it| it.time.last <= gap.last));
                 let last = next.map_or(settled, |it| settled.min(it.time.first - 1));
-                gap.last = gap.last.max(last.min(AHEAD.bucket(time.last).last));
+                let ahead = if self.lanes.len() < MANY_LANES { SPANS } else { AHEAD };
+                gap.last = gap.last.max(last.min(ahead.bucket(time.last).last));
             }
             all.push(Found { time, pieces, missing, how });
         }
