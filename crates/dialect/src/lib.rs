@@ -24,8 +24,8 @@ pub use aggregate::{
     keep_the_same,
 };
 pub use aggregate::{STEP_COUNT, STEPS, closing, from_bits, is_walk};
-pub use rewrite::IsTableTime;
 pub use rewrite::{COUNTERS, ORDERED, RANKS};
+pub use rewrite::{IsTableTime, Rewritten, Rule};
 pub use rewrite::{can_be_raw, has_spellings, series_column};
 pub use scalar::bucket::Bucket;
 pub use scalar::builtin::called;
@@ -81,9 +81,15 @@ pub fn install(
     rewrite::guard(rules);
     rules.retain(|rule| !UNTRUSTED.contains(&rule.name()));
     let finds_keys = rules.iter().position(|rule| rule.name() == "extract_equijoin_predicate");
-    rules.insert(finds_keys.unwrap_or(0), Arc::new(rewrite::NullSafeJoins));
+    rules.insert(
+        finds_keys.unwrap_or(0),
+        Arc::new(Rule::bottom_up("null_safe_joins", rewrite::null_safe_joins)),
+    );
     let prunes = rules.iter().position(|rule| rule.name() == "optimize_projections");
-    rules.insert(prunes.unwrap_or(0), Arc::new(rewrite::KeepGroupKeys));
+    rules.insert(
+        prunes.unwrap_or(0),
+        Arc::new(Rule::bottom_up("keep_group_keys", rewrite::keep_group_keys)),
+    );
     let physical = builder.physical_optimizers().get_or_insert_default();
     physical.rules.retain(|rule| !UNTRUSTED.contains(&rule.name()));
     for at in (0..physical.rules.len()).rev() {

@@ -19,6 +19,8 @@ const MAX_SPAN: usize = 1 << 17;
 const MAX_SPARSENESS: usize = 64;
 /// That array is searched so many counts at a time.
 const STRIDE: usize = 64;
+/// Codes that are further apart are sorted by their digits, unless they are so few.
+const FEW: usize = 48;
 
 /// Some decimals, each with its count.
 #[derive(Clone, Debug, Default)]
@@ -85,6 +87,17 @@ impl Decimals {
         self.codes.iter().map(move |&(code, count)| (value_of(code, power), count))
     }
 
+    /// The first halves of what [`iter`](Self::iter) gives, worked out in vectors.
+    pub(crate) fn values(&self) -> Vec<f64> {
+        to_values(&self.codes, POWERS[usize::from(self.places)])
+    }
+
+    /// The second halves.
+    #[inline]
+    pub(crate) fn counts(&self) -> impl Iterator<Item = u32> {
+        self.codes.iter().map(|it| it.1)
+    }
+
     /// Takes in others and says so, unless its codes or counts would grow too large.
     pub(crate) fn merge(&mut self, other: &Self) -> bool {
         let places = self.places.max(other.places);
@@ -127,12 +140,8 @@ impl Decimals {
         if let Some(codes) = count_densely(self.codes.iter().copied(), ends) {
             self.codes = codes;
         } else {
-            // This sort finds the stretches that are in order already.
-            self.codes.sort_by_key(|it| it.0);
-            self.codes.dedup_by(|next, kept| {
-                kept.1 += if next.0 == kept.0 { next.1 } else { 0 };
-                next.0 == kept.0
-            });
+            sort(&mut self.codes, ends);
+            add_up_equals(&mut self.codes);
         }
         self.tidy = self.codes.len();
     }
@@ -187,6 +196,49 @@ fn to_codes(values: &[f64], power: f64, codes: &mut [i32]) -> Option<[i32; 2]> {
         (*own, least, most, all_fit) = (code, least.min(code), most.max(code), all_fit & fits);
     }
     all_fit.then_some([least, most])
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn to_values(codes: &[(i32, u32)], power: f64) -> Vec<f64> {
+    let mut values = vec![0.0; codes.len()];
+    for (value, &(code, _)) in values.iter_mut().zip(codes) {
+        *value = value_of(code, power);
+    }
+    values
+}
+
+/// A radix sort of codes that lie between two ends, whose digits are the longer the more codes there are.
+fn sort(codes: &mut Vec<(i32, u32)>, [least, most]: [i32; 2]) {
+    if codes.len() <= FEW {
+        return codes.sort_unstable_by_key(|it| it.0);
+    }
+    let bits = most.abs_diff(least).max(1).ilog2() + 1;
+    let each = bits.div_ceil(bits.div_ceil((codes.len().ilog2() + 2).min(11)));
+    let (mut sorted, mut starts) = (vec![(0, 0); codes.len()], vec![0u32; 1 << each]);
+    for shift in (0..bits).step_by(each as usize) {
+        let digit = |code: i32| (code.wrapping_sub(least) as u32 >> shift) as usize % (1 << each);
+        starts.fill(0);
+        codes.iter().for_each(|it| starts[digit(it.0)] += 1);
+        starts.iter_mut().fold(0, |start, it| start + std::mem::replace(it, start));
+        for &item in &*codes {
+            let next = &mut starts[digit(item.0)];
+            (sorted[*next as usize], *next) = (item, *next + 1);
+        }
+        std::mem::swap(codes, &mut sorted);
+    }
+}
+
+/// Makes one of neighbours that have the same code.
+fn add_up_equals(codes: &mut Vec<(i32, u32)>) {
+    let (Some(mut open), mut len) = (codes.first().copied(), 0) else { return };
+    for at in 1..codes.len() {
+        let (code, count) = codes[at];
+        codes[len] = open;
+        len += usize::from(code != open.0);
+        open = (code, count + u32::from(code == open.0) * open.1);
+    }
+    codes[len] = open;
+    codes.truncate(len + 1);
 }
 
 /// The codes of two tidy lists.

@@ -28,6 +28,8 @@ const WAITING: usize = 2048;
 const MANY: usize = 256;
 /// So many different decimals are counted at most.
 const MAX_COUNTED: usize = 8192;
+/// Buckets that are so many times fewer than its own find their places by a search.
+const FEWER: usize = 12;
 
 /// A summary of a set of doubles, of bounded size, that gives its percentiles nearly.
 #[derive(Clone, Debug, Default)]
@@ -77,18 +79,21 @@ impl Sketch {
     /// Adds what some steps make of each of some values.
     pub fn add_after(&mut self, steps: &[Step], values: &[f64]) {
         match Decimals::of(values) {
-            Some(decimals) => self.count(Cow::Owned(Counted { steps: steps.into(), decimals })),
+            Some(decimals) => self.count(Counted { steps: steps.into(), decimals }.into()),
             None if steps.is_empty() && values.len() >= WAITING => self.take_in_values(values),
             None => self.wait(values.iter().map(|&value| Step::apply_all(steps, value))),
         }
     }
 
     /// Adds all that was added to `other`.
-    pub fn merge(&mut self, other: &Self) {
-        self.wait(other.waiting.iter().copied());
-        other.counted.iter().for_each(|counted| self.count(Cow::Borrowed(counted)));
-        self.shift = self.shift.max(other.shift);
-        self.take_in(&other.buckets);
+    pub fn merge(&mut self, other: Self) {
+        self.wait(other.waiting.into_iter());
+        other.counted.into_iter().for_each(|counted| self.count(counted));
+        if other.shift > self.shift {
+            self.shift = other.shift;
+            join(&mut self.buckets, self.shift);
+        }
+        self.take_in(other.buckets);
     }
 
     /// The sketch of all but `some` of its values, if it has kept those exactly.
@@ -153,7 +158,8 @@ impl Sketch {
         tidied
     }
 
-    fn tidy(&mut self) {
+    /// Makes it as small as it can be, which serialising it or asking for a percentile would otherwise do to a copy.
+    pub fn tidy(&mut self) {
         self.end_waiting();
         self.tidy_counted();
     }
@@ -169,13 +175,13 @@ impl Sketch {
     fn end_waiting(&mut self) {
         let values = std::mem::take(&mut self.waiting);
         match Decimals::of(&values) {
-            Some(decimals) => self.count(Cow::Owned(Counted { steps: Vec::new(), decimals })),
+            Some(decimals) => self.count(Counted { steps: Vec::new(), decimals }.into()),
             None => self.take_in_values(&values),
         }
     }
 
     /// If they cannot be counted with its own, the fewer go into buckets.
-    fn count(&mut self, new: Cow<Counted>) {
+    fn count(&mut self, new: Box<Counted>) {
         if let Some(own) = &mut self.counted {
             if own.steps == new.steps && own.decimals.merge(&new.decimals) {
                 if own.decimals.untidy() >= MAX_COUNTED {
@@ -183,11 +189,11 @@ impl Sketch {
                 }
                 return;
             } else if new.decimals.len() <= own.decimals.len() {
-                return self.take_in(&new.buckets());
+                return self.take_in(new.buckets());
             }
             self.take_in_counted();
         }
-        self.counted = Some(Box::new(new.into_owned()));
+        self.counted = Some(new);
         self.tidy_counted();
     }
 
@@ -202,7 +208,7 @@ impl Sketch {
 
     fn take_in_counted(&mut self) {
         if let Some(counted) = self.counted.take() {
-            self.take_in(&counted.buckets());
+            self.take_in(counted.buckets());
         }
     }
 
@@ -211,40 +217,70 @@ impl Sketch {
             let keys = Vec::from_iter(values.iter().map(|&value| key(value)));
             let binned = (self.shift > 0).then(|| binned(&keys, self.shift)).flatten();
             self.take_in(
-                &binned.unwrap_or_else(|| tally(&keys).into_iter().map(Bucket::of).collect()),
+                binned.unwrap_or_else(|| tally(&keys).into_iter().map(Bucket::of).collect()),
             );
         }
     }
 
     /// Adds buckets that are in order, and no wider than its own.
-    fn take_in(&mut self, others: &[Bucket]) {
+    fn take_in(&mut self, mut others: Vec<Bucket>) {
+        // Without a shift, only equal values share a bucket, and uniting joins those.
+        if self.shift > 0 {
+            add_to_equals(&mut self.buckets, &mut others, self.shift);
+            join(&mut others, self.shift);
+        }
         if others.is_empty() {
             return;
         }
-        let mut all = Vec::with_capacity(self.buckets.len() + others.len());
-        let (mut own, mut others) = (&self.buckets[..], others);
-        while let ([a, ..], [b, ..]) = (own, others) {
-            // Which comes next is as good as random, so nothing branches on it.
-            let (is_own, is_other) = (a.least <= b.least, b.least <= a.least);
-            let count = u64::from(is_own) * a.count + u64::from(is_other) * b.count;
-            let [of_own, of_other] = [(is_own, a), (is_other, b)]
-                .map(|(is, it)| select_unpredictable(is, it.greatest, i64::MIN));
-            all.push(Bucket { count, least: a.least.min(b.least), greatest: of_own.max(of_other) });
-            (own, others) = (&own[usize::from(is_own)..], &others[usize::from(is_other)..]);
-        }
-        all.extend_from_slice(own);
-        all.extend_from_slice(others);
-        // Without a shift, only equal values share a bucket, and those have just been joined.
-        if self.shift > 0 {
-            join(&mut all, self.shift);
-        }
+        let mut all = if self.buckets.is_empty() { others } else { united(&self.buckets, &others) };
         if all.len() > Self::BUCKETS {
             self.shift = least_shift(&all);
             join(&mut all, self.shift);
         }
-        all.shrink_to_fit();
+        all.shrink_to(all.len() + all.len() / 2);
         self.buckets = all;
     }
+}
+
+/// Moves those of `others` that are the same at this shift as one of `own` into that. Both are in order.
+///
+/// A sketch that has a shift has nearly all the buckets that it will ever have, so few are left.
+fn add_to_equals(mut own: &mut [Bucket], others: &mut Vec<Bucket>, shift: u8) {
+    others.retain(|other| {
+        let key = other.key(shift);
+        while own.first().is_some_and(|it| it.key(shift) < key) {
+            own.split_off_first_mut();
+        }
+        let Some(own) = own.first_mut().filter(|it| it.key(shift) == key) else { return true };
+        own.count += other.count;
+        (own.least, own.greatest) = (own.least.min(other.least), own.greatest.max(other.greatest));
+        false
+    });
+}
+
+/// The buckets of two lists, in order. Those that have the same least value become one.
+fn united(a: &[Bucket], b: &[Bucket]) -> Vec<Bucket> {
+    let mut all = Vec::with_capacity(a.len() + b.len());
+    let (mut more, mut fewer) = if a.len() < b.len() { (b, a) } else { (a, b) };
+    let searches = fewer.len() * FEWER < more.len();
+    while let ([a, ..], [b, ..]) = (more, fewer) {
+        if searches && a.least < b.least {
+            let before;
+            (before, more) = more.split_at(more.partition_point(|it| it.least < b.least));
+            all.extend_from_slice(before);
+            continue;
+        }
+        // Which comes next is as good as random, so nothing branches on it.
+        let (is_a, is_b) = (a.least <= b.least, b.least <= a.least);
+        let count = u64::from(is_a) * a.count + u64::from(is_b) * b.count;
+        let [of_a, of_b] =
+            [(is_a, a), (is_b, b)].map(|(is, it)| select_unpredictable(is, it.greatest, i64::MIN));
+        all.push(Bucket { count, least: a.least.min(b.least), greatest: of_a.max(of_b) });
+        (more, fewer) = (&more[usize::from(is_a)..], &fewer[usize::from(is_b)..]);
+    }
+    all.extend_from_slice(more);
+    all.extend_from_slice(fewer);
+    all
 }
 
 impl Bucket {
@@ -252,16 +288,25 @@ impl Bucket {
     fn of((key, count): (i64, u32)) -> Self {
         Self { count: count.into(), least: key, greatest: key }
     }
+
+    /// What it shares with those that it joins at a shift, which rises with its values. Infinities and NaN are alone
+    /// in their buckets, so that they blur no finite value.
+    #[inline]
+    fn key(&self, shift: u8) -> i64 {
+        let is_finite = (rank(f64::MIN)..=rank(f64::MAX)).contains(&self.least);
+        if is_finite { self.least >> shift } else { self.least }
+    }
 }
 
 impl Counted {
     /// One for each different value, in order.
     fn buckets(&self) -> Vec<Bucket> {
         let (mut all, mut is_in_order) = (Vec::with_capacity(self.decimals.len()), true);
-        let mut each = self
-            .decimals
-            .iter()
-            .map(|(value, count)| (key(Step::apply_all(&self.steps, value)), count));
+        let mut values = self.decimals.values();
+        for &step in &self.steps {
+            values.iter_mut().for_each(|value| *value = Step::apply_all(&[step], *value));
+        }
+        let mut each = values.into_iter().map(key).zip(self.decimals.counts());
         let Some(mut held) = each.next() else { return all };
         // Rounding to a float may have put a decimal before its twin. Mostly nothing else is out of order.
         let mut before = None;
@@ -325,13 +370,10 @@ fn least_shift(buckets: &[Bucket]) -> u8 {
 
 /// Makes one of those buckets, which are in order, that are the same at this shift.
 fn join(buckets: &mut Vec<Bucket>, shift: u8) {
-    // Infinities and NaN are alone in their buckets, so that they blur no finite value.
-    let finite = rank(f64::MIN)..=rank(f64::MAX);
-    let key = |it: &Bucket| if finite.contains(&it.least) { it.least >> shift } else { it.least };
     let (Some(mut open), mut len) = (buckets.first().copied(), 0) else { return };
     for at in 1..buckets.len() {
         let next = buckets[at];
-        let is_same = key(&next) == key(&open);
+        let is_same = next.key(shift) == open.key(shift);
         let joined = Bucket {
             count: open.count + next.count,
             greatest: open.greatest.max(next.greatest),

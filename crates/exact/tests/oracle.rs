@@ -202,7 +202,7 @@ proptest! {
         let straight = sketch_of(&values);
         values.sort_by(f64::total_cmp);
         let mut merged = Sketch::default();
-        values.chunks(piece).for_each(|piece| merged.merge(&shipped(&sketch_of(piece))));
+        values.chunks(piece).for_each(|piece| merged.merge(shipped(&sketch_of(piece))));
         for fraction in [0.0, 0.01, 0.333, 0.5, 0.99, 1.0] {
             let bits = |sketch: &Sketch| sketch.percentile(fraction).map(f64::to_bits);
             prop_assert_eq!(bits(&straight), bits(&merged));
@@ -229,7 +229,7 @@ proptest! {
         for some in values.chunks(piece) {
             let mut own = Sketch::default();
             own.add_after(steps, some);
-            merged.merge(&shipped(&own));
+            merged.merge(shipped(&own));
         }
         let results = Vec::from_iter(values.iter().map(|&it| Step::apply_all(steps, it)).chain([f64::EPSILON]));
         let rest = merged.clone().without(&sketch_of(&results[..1]));

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use datafusion::common::config::ConfigNonZeroUsize;
 use datafusion::execution::SessionStateBuilder;
+use trefoil_dialect::Rule;
 use trefoil_scan::barrier::BarrierKind;
 use trefoil_scan::leaf::PushIntoLeaves;
 
-use super::constant_keys::ConstantKeys;
+use super::constant_keys::constant_keys;
 use super::rounds::EqualRows;
-use super::united::AggregateOfUnion;
+use super::united::aggregate_of_union;
 use super::{clock, identity, origin};
 
 /// Makes a builder with DataFusion's default features into one of ours.
@@ -35,8 +36,9 @@ pub fn configure(
     let mut builder = trefoil_dialect::install(builder, origin::is_time);
     let functions = identity::functions().chain(clock::functions(zone));
     builder.scalar_functions().get_or_insert_default().extend(functions);
-    builder.optimizer().get_or_insert_default().rules.insert(0, Arc::new(ConstantKeys));
-    builder.optimizer().get_or_insert_default().rules.push(Arc::new(AggregateOfUnion));
+    let rules = &mut builder.optimizer().get_or_insert_default().rules;
+    rules.insert(0, Arc::new(Rule::bottom_up("constant_keys", constant_keys)));
+    rules.push(Arc::new(Rule::bottom_up("aggregate_of_union", aggregate_of_union)));
     let rules = &mut builder.physical_optimizers().get_or_insert_default().rules;
     rules.insert(0, Arc::new(PushIntoLeaves));
     rules.insert(1, Arc::new(BarrierKind::Forget));

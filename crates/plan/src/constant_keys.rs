@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
+use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, Result};
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Projection, lit};
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use trefoil_dialect::Rewritten;
 
 use super::aggregate_pushdown::{inline, named};
 use super::table::UserTable;
@@ -18,50 +18,33 @@ use super::table::UserTable;
 const ROWS: &str = "\u{2063}rows";
 
 /// The optimiser's rule that computes such keys once for each group, above the aggregate.
-#[derive(Debug)]
-pub(super) struct ConstantKeys;
-
-impl OptimizerRule for ConstantKeys {
-    fn name(&self) -> &str {
-        "constant_keys"
+pub(super) fn constant_keys(plan: LogicalPlan) -> Rewritten {
+    let LogicalPlan::Aggregate(aggregate) = &plan else { return Ok(Transformed::no(plan)) };
+    let Aggregate { input, group_expr, aggr_expr, schema, .. } = aggregate;
+    let constants = Vec::from_iter(group_expr.iter().map(|key| as_constant(key, input)));
+    let is_table = |node: &LogicalPlan| {
+        Ok(matches!(node, LogicalPlan::TableScan(scan) if UserTable::of(scan).is_some()))
+    };
+    if constants.iter().all(Option::is_none)
+        || schema.fields().len() != group_expr.len() + aggr_expr.len()
+        || !input.exists(is_table)?
+    {
+        return Ok(Transformed::no(plan));
     }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
+    let varying = group_expr.iter().zip(&constants).filter(|it| it.1.is_none());
+    let (keys, mut calls) = (Vec::from_iter(varying.map(|it| it.0.clone())), aggr_expr.clone());
+    // Without keys there would be a group even of no rows.
+    let has_no_keys = keys.is_empty();
+    calls.extend(has_no_keys.then(|| count(lit(1i64)).alias(ROWS)));
+    let mut groups = LogicalPlan::Aggregate(Aggregate::try_new(input.clone(), keys, calls)?);
+    if has_no_keys {
+        let has_rows = Expr::from(Column::from_name(ROWS)).gt(lit(0i64));
+        groups = LogicalPlan::Filter(Filter::try_new(has_rows, Arc::new(groups))?);
     }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        _: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let LogicalPlan::Aggregate(aggregate) = &plan else { return Ok(Transformed::no(plan)) };
-        let Aggregate { input, group_expr, aggr_expr, schema, .. } = aggregate;
-        let constants = Vec::from_iter(group_expr.iter().map(|key| as_constant(key, input)));
-        let is_table = |node: &LogicalPlan| {
-            Ok(matches!(node, LogicalPlan::TableScan(scan) if UserTable::of(scan).is_some()))
-        };
-        if constants.iter().all(Option::is_none)
-            || schema.fields().len() != group_expr.len() + aggr_expr.len()
-            || !input.exists(is_table)?
-        {
-            return Ok(Transformed::no(plan));
-        }
-        let varying = group_expr.iter().zip(&constants).filter(|it| it.1.is_none());
-        let (keys, mut calls) = (Vec::from_iter(varying.map(|it| it.0.clone())), aggr_expr.clone());
-        // Without keys there would be a group even of no rows.
-        let has_no_keys = keys.is_empty();
-        calls.extend(has_no_keys.then(|| count(lit(1i64)).alias(ROWS)));
-        let mut groups = LogicalPlan::Aggregate(Aggregate::try_new(input.clone(), keys, calls)?);
-        if has_no_keys {
-            let has_rows = Expr::from(Column::from_name(ROWS)).gt(lit(0i64));
-            groups = LogicalPlan::Filter(Filter::try_new(has_rows, Arc::new(groups))?);
-        }
-        let mut constants = constants.into_iter();
-        let column = |column: Column| constants.next().flatten().unwrap_or(column.into());
-        let columns = named(schema.columns().into_iter().map(column).collect(), schema);
-        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, groups.into())?)))
-    }
+    let mut constants = constants.into_iter();
+    let column = |column: Column| constants.next().flatten().unwrap_or(column.into());
+    let columns = named(schema.columns().into_iter().map(column).collect(), schema);
+    Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, groups.into())?)))
 }
 
 /// What a key stands for, if that depends on no row.

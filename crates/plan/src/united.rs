@@ -6,37 +6,19 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use datafusion::common::Column;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Union};
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
-use trefoil_dialect::{MEAN_OF_PARTS, PART_OF_SUM, SUM, SUM_OF_PARTS};
+use trefoil_dialect::{MEAN_OF_PARTS, PART_OF_SUM, Rewritten, SUM, SUM_OF_PARTS};
 
 use super::aggregate_pushdown::{inline, named};
 use super::table::UserTable;
 
 /// The optimiser's rule that does so, if a branch reads a continuous aggregate's stored buckets.
-#[derive(Debug)]
-pub(super) struct AggregateOfUnion;
-
-impl OptimizerRule for AggregateOfUnion {
-    fn name(&self) -> &str {
-        "aggregate_of_union"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        _: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let LogicalPlan::Aggregate(aggregate) = &plan else { return Ok(Transformed::no(plan)) };
-        Ok(split(aggregate).map_or(Transformed::no(plan), Transformed::yes))
-    }
+pub(super) fn aggregate_of_union(plan: LogicalPlan) -> Rewritten {
+    let LogicalPlan::Aggregate(aggregate) = &plan else { return Ok(Transformed::no(plan)) };
+    Ok(split(aggregate).map_or(Transformed::no(plan), Transformed::yes))
 }
 
 fn split(

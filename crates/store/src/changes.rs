@@ -178,7 +178,9 @@ impl Changes {
         if recent.since.is_none_or(|since| earlier < since) {
             return false;
         }
-        let touches = recent.touches.range(recent.touches.partition_point(|it| it.0 <= earlier)..);
+        // They are mostly the last few, and each step of a search through all would miss the processor's cache.
+        let later_ones = recent.touches.iter().rev().take_while(|it| it.0 > earlier).count();
+        let touches = recent.touches.range(recent.touches.len() - later_ones..);
         touches.take_while(|it| it.0 <= later).for_each(|(stamp, touch)| visit(*stamp, touch));
         true
     }

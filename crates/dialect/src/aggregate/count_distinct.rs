@@ -123,10 +123,18 @@ impl<K: Keys<Key = i64>> Fold for Counting<K> {
     }
 
     fn merge(&self, set: &mut Set, other: &Set) {
-        match set.keys.is_empty() {
-            true => set.clone_from(other),
-            false => set.extend(other.keys.iter().copied()),
+        set.extend(other.keys.iter().copied());
+    }
+
+    fn absorb(&self, set: &mut Set, mut other: Set) {
+        if other.sorted > set.keys.len() {
+            std::mem::swap(set, &mut other);
         }
+        self.merge(set, &other);
+    }
+
+    fn tidy(&self, set: &mut Set) {
+        set.tidy();
     }
 
     fn finish(&self, states: &mut [Set]) -> Result<ArrayRef> {

@@ -52,6 +52,14 @@ pub trait Fold: Debug + Send + Sync + 'static {
 
     fn merge(&self, state: &mut Self::State, other: &Self::State);
 
+    /// The same, for states that gain by taking over the other's memory.
+    fn absorb(&self, state: &mut Self::State, other: Self::State) {
+        self.merge(state, &other);
+    }
+
+    /// Readies a state to be serialised, if that would otherwise take a copy of it.
+    fn tidy(&self, _state: &mut Self::State) {}
+
     /// One result for each state. A state may be rearranged, but must stay usable.
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef>;
 
@@ -102,12 +110,13 @@ impl<F: Fold> Accumulator for Single<F> {
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
         for other in decode(&states[0]) {
-            self.fold.merge(&mut self.state[0], &other?);
+            self.fold.absorb(&mut self.state[0], other?);
         }
         Ok(())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.fold.tidy(&mut self.state[0]);
         Ok(vec![ScalarValue::try_from_array(&encode(self.state.iter())?, 0)?])
     }
 
@@ -237,7 +246,7 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
         for (other, &group) in decode(&states[0]).zip(groups) {
             let other = other?;
             tracked::<F>(&mut self.heap_bytes, &mut self.states[group], |state| {
-                self.fold.merge(state, &other);
+                self.fold.absorb(state, other);
             });
         }
         Ok(())
@@ -253,7 +262,11 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
-        Ok(vec![encode(self.take(emit_to).into_iter())?])
+        let states = self.take(emit_to).into_iter().map(|mut state| {
+            self.fold.tidy(&mut state);
+            state
+        });
+        Ok(vec![encode(states)?])
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {

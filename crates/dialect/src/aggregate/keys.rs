@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::{SortOptions, cast};
-use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, ToByteSlice};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use serde::de::DeserializeOwned;
@@ -76,8 +76,8 @@ impl Listed for Box<[u8]> {
 /// As plain bytes. A float's rank would take ten as a varint, and far longer.
 impl Listed for i64 {
     fn write_list<S: Serializer>(keys: &[Self], to: S) -> Result<S::Ok, S::Error> {
-        let bytes: Vec<[u8; 8]> = keys.iter().map(|key| key.to_le_bytes()).collect();
-        to.serialize_bytes(bytes.as_flattened())
+        const { assert!(cfg!(target_endian = "little")) };
+        to.serialize_bytes(keys.to_byte_slice())
     }
 
     fn read_list<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Self>, D::Error> {

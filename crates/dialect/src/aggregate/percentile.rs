@@ -212,13 +212,23 @@ impl Fold for Approximate {
     }
 
     fn merge(&self, sketch: &mut Sketch, other: &Sketch) {
+        sketch.merge(other.clone());
+    }
+
+    fn absorb(&self, sketch: &mut Sketch, other: Sketch) {
         sketch.merge(other);
     }
 
+    fn tidy(&self, sketch: &mut Sketch) {
+        sketch.tidy();
+    }
+
     fn finish(&self, states: &mut [Sketch]) -> Result<ArrayRef> {
-        Ok(Arc::new(
-            states.iter().map(|sketch| sketch.percentile(self.0)).collect::<Float64Array>(),
-        ))
+        let results = states.iter_mut().map(|sketch| {
+            sketch.tidy();
+            sketch.percentile(self.0)
+        });
+        Ok(Arc::new(results.collect::<Float64Array>()))
     }
 
     #[inline]

@@ -6,35 +6,38 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, FunctionalDependencies, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
+use datafusion::optimizer::OptimizerRule;
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
+use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
+use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use super::lists::SimplifyWithNulls;
-use super::sides::PushDownComparisons;
-use super::volatile::AroundVolatile;
-
-type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+use super::lists::simplify_with_nulls;
+use super::rule::{Rewritten, Rule};
+use super::sides::push_down_comparisons;
+use super::volatile::around_volatile;
 
 /// Limits the rules that could change an answer to the nodes where they cannot.
-pub fn guard(rules: &mut [Rule]) {
-    let guarded: [Rule; 6] = [
-        Arc::new(Guarded(AroundVolatile(PushDownComparisons), filters_no_grand_total)),
-        Arc::new(SimplifyWithNulls),
-        Arc::new(Guarded(PushDownLimit::new(), counts_within_a_bigint)),
-        Arc::new(Guarded(CommonSubexprEliminate::new(), |plan| {
+pub fn guard(rules: &mut [Arc<dyn OptimizerRule + Send + Sync>]) {
+    let push_down = Rule::around(PushDownFilter::new(), push_down_comparisons);
+    let all = [
+        guarded(Rule::around(push_down, around_volatile), filters_no_grand_total),
+        Rule::around(SimplifyExpressions::new(), simplify_with_nulls),
+        guarded(PushDownLimit::new(), counts_within_a_bigint),
+        guarded(CommonSubexprEliminate::new(), |plan| {
             has_no_window(plan) && repeats_no_placeholder(plan)
-        })),
-        Arc::new(Guarded(SingleDistinctToGroupBy::new(), |plan| {
+        }),
+        guarded(SingleDistinctToGroupBy::new(), |plan| {
             has_no_plain_sum(plan) && shows_no_spelling(plan)
-        })),
-        Arc::new(Guarded(EliminateDuplicatedExpr::new(), is_not_a_sort)),
-    ];
+        }),
+        guarded(EliminateDuplicatedExpr::new(), is_not_a_sort),
+    ]
+    .map(Arc::new);
     for rule in rules {
-        if let Some(guarded) = guarded.iter().find(|guarded| guarded.name() == rule.name()) {
-            *rule = Arc::clone(guarded);
+        if let Some(guarded) = all.iter().find(|guarded| guarded.name() == rule.name()) {
+            *rule = guarded.clone();
         }
     }
 }
@@ -106,56 +109,27 @@ fn filters_no_grand_total(plan: &LogicalPlan) -> bool {
 ///
 /// The rule that prunes columns, which this must run just before, drops keys that seem to follow from
 /// other keys. After a join and a `DISTINCT`, that belief is wrong, and groups would be merged.
-#[derive(Debug)]
-pub struct KeepGroupKeys;
-
-impl OptimizerRule for KeepGroupKeys {
-    fn name(&self) -> &str {
-        "keep_group_keys"
+pub fn keep_group_keys(plan: LogicalPlan) -> Rewritten {
+    let LogicalPlan::Aggregate(mut aggregate) = plan else { return Ok(Transformed::no(plan)) };
+    let schema = aggregate.input.schema();
+    let is_at_risk = aggregate.group_expr.len() > 1 && !schema.functional_dependencies().is_empty();
+    if is_at_risk {
+        let columns = super::keys::columns(schema).collect();
+        let schema =
+            DFSchema::clone(schema).with_functional_dependencies(FunctionalDependencies::empty())?;
+        let input = Projection::try_new_with_schema(columns, aggregate.input, Arc::new(schema))?;
+        aggregate.input = Arc::new(LogicalPlan::Projection(input));
     }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        _: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let LogicalPlan::Aggregate(mut aggregate) = plan else { return Ok(Transformed::no(plan)) };
-        let schema = aggregate.input.schema();
-        let is_at_risk =
-            aggregate.group_expr.len() > 1 && !schema.functional_dependencies().is_empty();
-        if is_at_risk {
-            let columns = super::keys::columns(schema).collect();
-            let schema = DFSchema::clone(schema)
-                .with_functional_dependencies(FunctionalDependencies::empty())?;
-            let input =
-                Projection::try_new_with_schema(columns, aggregate.input, Arc::new(schema))?;
-            aggregate.input = Arc::new(LogicalPlan::Projection(input));
-        }
-        Ok(Transformed::new_transformed(LogicalPlan::Aggregate(aggregate), is_at_risk))
-    }
+    Ok(Transformed::new_transformed(LogicalPlan::Aggregate(aggregate), is_at_risk))
 }
 
-#[derive(Debug)]
-struct Guarded<R>(R, fn(&LogicalPlan) -> bool);
-
-impl<R: OptimizerRule> OptimizerRule for Guarded<R> {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        if self.1(&plan) { self.0.rewrite(plan, config) } else { Ok(Transformed::no(plan)) }
-    }
+/// A rule that is given only the nodes that pass a test.
+fn guarded(
+    rule: impl OptimizerRule + Send + Sync + 'static,
+    test: fn(&LogicalPlan) -> bool,
+) -> Rule {
+    Rule::around(
+        rule,
+        move |plan, rule| if test(&plan) { rule(plan) } else { Ok(Transformed::no(plan)) },
+    )
 }

@@ -18,10 +18,9 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Volatility, create_udf,
 };
-use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use super::expressions::constant;
+use super::rule::{Inner, Rewritten};
 
 /// Gives its argument. It is in a plan only while the simplifier runs.
 static HIDDEN: LazyLock<ScalarUDF> = LazyLock::new(|| {
@@ -31,37 +30,20 @@ static HIDDEN: LazyLock<ScalarUDF> = LazyLock::new(|| {
 });
 
 /// DataFusion's simplifier, which is not shown the tests that it could join wrongly.
-#[derive(Debug)]
-pub struct SimplifyWithNulls;
-
-impl OptimizerRule for SimplifyWithNulls {
-    fn name(&self) -> &str {
-        "simplify_expressions"
+pub(super) fn simplify_with_nulls(plan: LogicalPlan, simplify: Inner) -> Rewritten {
+    let hidden = hide_tests(plan)?;
+    let simplified = simplify(hidden.data)?;
+    if !hidden.transformed {
+        return Ok(simplified);
     }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let hidden = hide_tests(plan)?;
-        let simplified = SimplifyExpressions::new().rewrite(hidden.data, config)?;
-        if !hidden.transformed {
-            return Ok(simplified);
-        }
-        simplified.data.map_expressions(|expr| {
-            expr.transform_up(|part| match part {
-                Expr::ScalarFunction(mut call) if *call.func == *HIDDEN => {
-                    Ok(Transformed::yes(call.args.remove(0)))
-                }
-                other => Ok(Transformed::no(other)),
-            })
+    simplified.data.map_expressions(|expr| {
+        expr.transform_up(|part| match part {
+            Expr::ScalarFunction(mut call) if *call.func == *HIDDEN => {
+                Ok(Transformed::yes(call.args.remove(0)))
+            }
+            other => Ok(Transformed::no(other)),
         })
-    }
+    })
 }
 
 fn hide_tests(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {

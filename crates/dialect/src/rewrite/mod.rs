@@ -19,6 +19,7 @@ mod lists;
 mod multisets;
 mod null_safe_joins;
 mod quantified;
+mod rule;
 mod sides;
 mod sorts;
 mod volatile;
@@ -37,8 +38,9 @@ use datafusion::optimizer::AnalyzerRule;
 
 pub use filter_columns::SplitFilterColumns;
 pub use floats::{can_be_raw, has_spellings};
-pub use guards::{KeepGroupKeys, guard};
-pub use null_safe_joins::NullSafeJoins;
+pub use guards::{guard, keep_group_keys};
+pub use null_safe_joins::null_safe_joins;
+pub use rule::{Rewritten, Rule};
 pub use sorts::series_column;
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::IsTableTime, windows::RANKS};
 

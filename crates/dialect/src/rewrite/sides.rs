@@ -10,30 +10,13 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, lit};
-use datafusion::optimizer::push_down_filter::PushDownFilter;
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use super::rule::{Inner, Rewritten};
 
 /// The rule that merges conditions, given only such as it gets right. It makes constants itself, as it
 /// moves a condition below the projection that defines a column, so they are seen to at each step.
-#[derive(Debug)]
-pub struct PushDownComparisons;
-
-impl OptimizerRule for PushDownComparisons {
-    fn name(&self) -> &str {
-        "push_down_filter"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::TopDown)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        mend_filters(plan)?.transform_data(|plan| PushDownFilter::new().rewrite(plan, config))
-    }
+pub(super) fn push_down_comparisons(plan: LogicalPlan, push_down: Inner) -> Rewritten {
+    mend_filters(plan)?.transform_data(push_down)
 }
 
 /// The rule takes a filter and all those right below it in one step.

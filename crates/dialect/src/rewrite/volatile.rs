@@ -5,49 +5,32 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use super::rule::{Inner, Rewritten};
 
 /// The rule that moves filters down, for only those conditions that may be moved.
-#[derive(Debug)]
-pub struct AroundVolatile<R>(pub R);
-
-impl<R: OptimizerRule> OptimizerRule for AroundVolatile<R> {
-    fn name(&self) -> &str {
-        self.0.name()
+pub(super) fn around_volatile(plan: LogicalPlan, push_down: Inner) -> Rewritten {
+    // The rule takes adjacent filters, and the condition of a join below them, in one step.
+    let (mut conditions, mut below) = (Vec::new(), &plan);
+    while let LogicalPlan::Filter(filter) = below {
+        conditions.splice(..0, split_conjunction(&filter.predicate));
+        below = &filter.input;
     }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
+    if matches!(below, LogicalPlan::Join(join) if join.filter.iter().any(Expr::is_volatile)) {
+        return Ok(Transformed::no(plan));
     }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        // The rule takes adjacent filters, and the condition of a join below them, in one step.
-        let (mut conditions, mut below) = (Vec::new(), &plan);
-        while let LogicalPlan::Filter(filter) = below {
-            conditions.splice(..0, split_conjunction(&filter.predicate));
-            below = &filter.input;
-        }
-        if matches!(below, LogicalPlan::Join(join) if join.filter.iter().any(Expr::is_volatile)) {
-            return Ok(Transformed::no(plan));
-        }
-        if !conditions.iter().any(|condition| condition.is_volatile()) {
-            return self.0.rewrite(plan, config);
-        }
-        // The others go into a filter of their own, which is the next to be visited.
-        let (fixed, movable): (Vec<_>, Vec<_>) =
-            conditions.into_iter().cloned().partition(Expr::is_volatile);
-        let mut plan = below.clone();
-        for condition in [movable, fixed].into_iter().filter_map(conjunction) {
-            plan = LogicalPlan::Filter(Filter::try_new(condition, Arc::new(plan))?);
-        }
-        Ok(Transformed::yes(plan))
+    if !conditions.iter().any(|condition| condition.is_volatile()) {
+        return push_down(plan);
     }
+    // The others go into a filter of their own, which is the next to be visited.
+    let (fixed, movable): (Vec<_>, Vec<_>) =
+        conditions.into_iter().cloned().partition(Expr::is_volatile);
+    let mut plan = below.clone();
+    for condition in [movable, fixed].into_iter().filter_map(conjunction) {
+        plan = LogicalPlan::Filter(Filter::try_new(condition, Arc::new(plan))?);
+    }
+    Ok(Transformed::yes(plan))
 }

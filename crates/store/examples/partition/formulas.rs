@@ -59,7 +59,7 @@ impl State for Sketch {
     }
 
     fn merge(&mut self, other: &Self) {
-        self.merge(other);
+        self.merge(other.clone());
     }
 
     fn without(self, some: &Self) -> Option<Self> {

@@ -18,6 +18,17 @@ use crate::read::scan::bug;
 
 /// Cells are merged about so many bytes at a time, which stay near the processor, in memory that is used again.
 const CHUNK_BYTES: usize = 96 << 10;
+/// A cell of states that are so long on average is quicker passed on than merged. A replica passes on so many bytes.
+const LONG_BYTES: usize = 192;
+const PASSED_BYTES: usize = 384 << 10;
+
+/// Which cells are left with one state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Compaction {
+    All,
+    /// Not some of long states. They are about to be merged with other replicas', which would read each value again.
+    Most,
+}
 
 /// Any number of states.
 #[derive(Clone, Debug)]
@@ -176,9 +187,16 @@ fn merge_some<'a>(
     Ok((accumulator, count))
 }
 
-/// Leaves each cell with at most one state.
-pub fn compact(call: &dyn Compiled, all: &mut [States]) -> Result<()> {
-    let mut long = Vec::from_iter(all.iter_mut().filter(|it| it.all().len() > 1));
+/// Leaves cells with at most one state.
+pub fn compact(call: &dyn Compiled, all: &mut [States], which: Compaction) -> Result<()> {
+    let mut room = if which == Compaction::Most { PASSED_BYTES } else { 0 };
+    let mut is_passed = |cell: &States| {
+        let bytes = cell.heap_bytes();
+        let is_passed = (LONG_BYTES * cell.all().len()..=room).contains(&bytes);
+        room -= if is_passed { bytes } else { 0 };
+        is_passed
+    };
+    let mut long = Vec::from_iter(all.iter_mut().filter(|it| it.all().len() > 1 && !is_passed(it)));
     let mut long = &mut long[..];
     while !long.is_empty() {
         let (merged, count) = merge_some(call, long.iter().map(|it| &**it))?;
@@ -194,7 +212,7 @@ pub fn compact(call: &dyn Compiled, all: &mut [States]) -> Result<()> {
 /// Takes the rows of `old`, which has at most one state, out of a cell, if the function can do that.
 pub fn take_out(call: &dyn Compiled, cell: &mut States, old: &States) -> Option<()> {
     let Some(old) = old.all().first() else { return Some(()) };
-    compact(call, std::slice::from_mut(cell)).ok()?;
+    compact(call, std::slice::from_mut(cell), Compaction::All).ok()?;
     *cell = States::One(call.without(cell.all().first()?, old)?.into());
     Some(())
 }

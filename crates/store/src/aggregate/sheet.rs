@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_exact::Sum;
 use trefoil_model::Result;
 
-use super::calls::{self, States};
+use super::calls::{self, Compaction, States};
 use super::formulas::Aggregate;
 use super::members::Members;
 use super::parts::{Kind, Part};
@@ -177,10 +177,16 @@ impl Sheet {
 
     /// Makes the states that merging lengthens as small as they can be.
     pub fn compact(&mut self, aggregate: &Aggregate) -> Result<()> {
+        self.compact_some(aggregate, Compaction::All)
+    }
+
+    pub fn compact_some(&mut self, aggregate: &Aggregate, which: Compaction) -> Result<()> {
         for column in &mut self.columns {
             match column {
                 Column::Members(sets) => sets.iter_mut().for_each(Members::tidy),
-                Column::Calls(call, states) => calls::compact(&*aggregate.formulas[*call], states)?,
+                Column::Calls(call, states) => {
+                    calls::compact(&*aggregate.formulas[*call], states, which)?
+                }
                 _ => {}
             }
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use trefoil_model::{Result, TimeRange};
 
 use super::cache::{Cache, Entry, Key, Window};
+use super::calls::Compaction;
 use super::core::Core;
 use super::differences;
 use super::groups::Resolved;
@@ -151,7 +152,12 @@ impl Tiling {
         cache.put(key, Window { stamp, now, wanted, needs, slabs, core });
         // Of a ranking, only a few cells will be sent.
         if aggregate.shortening.best.is_none() {
-            all.sheet.compact(aggregate)?;
+            // A node has only a few replicas that take writes, so what those pass on stays small.
+            let is_live = !question.version.memtable.is_empty();
+            all.sheet.compact_some(
+                aggregate,
+                if is_live { Compaction::Most } else { Compaction::All },
+            )?;
         }
         Ok(all)
     }
