@@ -18,7 +18,7 @@ mod usage;
 
 pub use budget::{Budget, Share};
 pub use cache::{Cache, CacheReport, cache_reports};
-pub use machine::{available_memory, page_bytes, resident_memory};
+pub use machine::{available_memory, open_files_limit, page_bytes, resident_memory};
 pub use pressure::{Governor, is_exhausted, is_short, note_worker_bytes};
 pub use priority::{before_stepping_aside, step_aside};
 pub use usage::usage;

@@ -1,4 +1,4 @@
-//! How much memory the machine, or the container, allows this process, and how much it holds.
+//! What the machine, or the container, allows this process, and how much memory it holds.
 
 use std::path::Path;
 
@@ -12,6 +12,11 @@ pub fn resident_memory() -> Option<u64> {
     let pages =
         std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse::<u64>().ok()?;
     Some(pages * page_bytes())
+}
+
+/// How many files the process may have open, if there is a limit.
+pub fn open_files_limit() -> Option<u64> {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current
 }
 
 /// The size of a page, in which `/proc` counts.

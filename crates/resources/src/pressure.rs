@@ -8,6 +8,8 @@
 //! 2. it declares memory [short](is_short), so that buffers are flushed sooner and large loads go one at a time;
 //! 3. it shrinks every cache, and lets them grow again slowly once there is room;
 //! 4. it declares memory [exhausted](is_exhausted), so that large queries and analysts' scans get no more.
+//!
+//! Until then a large heap is [kept whole](Governor::keeps_heap_whole).
 
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -26,6 +28,11 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_
 
 /// What a few large writes can leave with the allocator between two looks, whatever the budget.
 const TIGHT_BELOW: u64 = 512 << 20;
+
+/// A heap is kept whole from when the process has so much in use, until that is half as much.
+const LARGE: u64 = 384 << 20;
+/// It may then have as much free as in use, up to one part in so many of the budget.
+const FREE_SHARE: u64 = 4;
 
 static PRESSURE: AtomicU8 = AtomicU8::new(Pressure::None as u8);
 static WORKER_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -63,6 +70,7 @@ pub struct Governor {
     lent: f64,
     pause: Duration,
     is_tight: bool,
+    is_whole: bool,
 }
 
 impl Governor {
@@ -77,6 +85,7 @@ impl Governor {
             lent: 1.0,
             pause: Duration::ZERO,
             is_tight: false,
+            is_whole: false,
         }
     }
 
@@ -86,10 +95,21 @@ impl Governor {
         self.is_tight
     }
 
+    /// Whether the heap should be in huge pages, and keep its free memory until it is purged, since giving any of
+    /// a huge page back breaks it up. That saves a busy node a tenth of its CPU time (journal/huge-pages.md).
+    pub fn keeps_heap_whole(&self) -> bool {
+        self.is_whole
+    }
+
     /// Takes one look, and says how long to wait for the next. `resident` reads the process's own memory, and
-    /// `purge` has the allocator give back what is free.
-    pub fn step(&mut self, resident: impl Fn() -> u64, purge: impl FnOnce()) -> Duration {
-        let pressure = self.decide(|| resident() + WORKER_BYTES.load(Relaxed), purge);
+    /// `purge` has the allocator give back what is `free`.
+    pub fn step(
+        &mut self,
+        resident: impl Fn() -> u64,
+        free: u64,
+        purge: impl FnOnce(),
+    ) -> Duration {
+        let pressure = self.decide(|| resident() + WORKER_BYTES.load(Relaxed), free, purge);
         PRESSURE.store(pressure as u8, Relaxed);
         crate::cache::scale_caches(self.scale, self.lent);
         crate::metrics::MEMORY_SHORT.inc_by(if is_short() {
@@ -101,25 +121,37 @@ impl Governor {
     }
 
     /// Sets the scale, what is lent, and the pause.
-    fn decide(&mut self, used: impl Fn() -> u64, purge: impl FnOnce()) -> Pressure {
+    fn decide(&mut self, used: impl Fn() -> u64, mut free: u64, purge: impl FnOnce()) -> Pressure {
         let mut headroom = self.total.saturating_sub(used());
         // Being tight makes room, so it ends only once there is more.
         self.is_tight = headroom < TIGHT_BELOW + if self.is_tight { TIGHT_BELOW / 4 } else { 0 };
         // Full caches keep a node here for good, and what it gives back is soon faulted in again.
         let has_grown = headroom + self.reserve / 4 < self.most_headroom;
-        if headroom < self.reserve / 4 * 5 || has_grown && headroom < 2 * self.reserve {
+        let in_use = self.total.saturating_sub(headroom + free);
+        let has_too_much = match self.is_whole {
+            true => free > in_use.min(self.total / FREE_SHARE),
+            false => has_grown && headroom < 2 * self.reserve,
+        };
+        if headroom < self.reserve / 4 * 5 || has_too_much {
             purge();
-            (headroom, self.most_headroom) = (self.total.saturating_sub(used()), 0);
+            (headroom, free, self.most_headroom) = (self.total.saturating_sub(used()), 0, 0);
         }
+        let (least, quarters) = if self.is_whole { (LARGE / 2, 6) } else { (LARGE, 7) };
+        self.is_whole = self.reserve / 4 * 5 >= TIGHT_BELOW
+            && !self.is_tight
+            && in_use >= least
+            && headroom + free >= self.reserve / 4 * quarters;
+        // A whole heap does not shrink with its caches. Their loans leave it half a reserve to have free.
+        let spare = if self.is_whole { free.saturating_sub(self.reserve / 2) } else { 0 };
         self.most_headroom = self.most_headroom.max(headroom);
         // Between so many quarters of the reserve, nothing changes.
-        let change = |[least, most]: [u64; 2]| match headroom {
+        let change = |headroom: u64, [least, most]: [u64; 2]| match headroom {
             _ if headroom < self.reserve / 4 * least => -SHRINK_RATE * self.pause.as_secs_f64(),
             _ if headroom > self.reserve / 4 * most => GROW_RATE * self.pause.as_secs_f64(),
             _ => 0.0,
         };
-        self.scale = (self.scale + change([3, 5])).clamp(LEAST_SCALE, 1.0);
-        self.lent = (self.lent + change([6, 7])).clamp(0.0, 1.0);
+        self.scale = (self.scale + change(headroom, [3, 5])).clamp(LEAST_SCALE, 1.0);
+        self.lent = (self.lent + change(headroom + spare, [6, 7])).clamp(0.0, 1.0);
         let safe = headroom.saturating_sub(self.reserve) as f64 / FASTEST_GROWTH;
         self.pause = Duration::from_secs_f64(safe).clamp(PAUSES.0, PAUSES.1);
         match headroom {
@@ -144,7 +176,11 @@ mod tests {
         let (left, mut time, mut pressure) = (Cell::new(free), Duration::ZERO, Pressure::None);
         while time < Duration::from_secs(60) {
             let cached = (cached as f64 * governor.scale) as u64;
-            pressure = governor.decide(|| (live + cached + left.get()) * MB, || left.set(0));
+            pressure = governor.decide(
+                || (live + cached + left.get()) * MB,
+                left.get() * MB,
+                || left.set(0),
+            );
             time += governor.pause;
         }
         ((governor.scale * 10.0).round() / 10.0, pressure, left.get() < free)
@@ -156,7 +192,7 @@ mod tests {
         for (used, expected) in
             [(700, 1), (700, 1), (730, 1), (750, 2), (750, 2), (810, 3), (810, 4)]
         {
-            governor.decide(|| used * MB, || purges += 1);
+            governor.decide(|| used * MB, 0, || purges += 1);
             assert_eq!(purges, expected, "{used}");
         }
     }
@@ -174,6 +210,28 @@ mod tests {
         ] {
             assert_eq!(settle(governor, live, cached, free), expected, "{case}");
         }
+    }
+
+    #[test]
+    fn a_large_heap_is_kept_whole_until_its_free_memory_is_needed_or_out_of_proportion() {
+        let governor = &mut Governor::new(&Budget::new(10_000 * MB));
+        for (case, live, free, expected) in [
+            ("it is small", 300, 100, (false, false)),
+            ("it is large", 1_000, 900, (true, false)),
+            ("a burst is over", 1_000, 1_100, (true, true)),
+            ("its caches are full", 6_000, 1_800, (true, false)),
+            ("it nears its budget", 6_000, 2_100, (true, true)),
+            ("giving back makes little room", 7_900, 200, (false, true)),
+            ("it is idle", 100, 0, (false, false)),
+        ] {
+            let (scale, pressure, is_purged) = settle(governor, live, 0, free);
+            assert_eq!((scale, pressure), (1.0, Pressure::None), "{case}");
+            assert_eq!((governor.keeps_heap_whole(), is_purged), expected, "{case}");
+            assert_eq!(governor.lent == 1.0, live < 7_000, "{case}");
+        }
+        let small = &mut Governor::new(&Budget::new(2_000 * MB));
+        settle(small, 600, 0, 0);
+        assert!(!small.keeps_heap_whole());
     }
 
     #[test]

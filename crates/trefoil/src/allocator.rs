@@ -25,12 +25,27 @@ const ALL_ARENAS: u32 = 4096;
 /// Threads of a lower priority get an arena for each so many cores.
 const CORES_PER_ARENA: usize = 16;
 
-/// jemalloc reads this as it starts. Each thread keeps a few of the blocks that it has freed, and takes the warmest first.
-/// With an `oversize_threshold`, free space would be unmapped as soon as 8 MiB of it lay together.
+/// Each thread keeps a few of the blocks that it has freed, and takes the warmest first. With an `oversize_threshold`,
+/// free space would be unmapped as soon as 8 MiB of it lay together.
+macro_rules! options {
+    ($more:literal) => {
+        concat!(
+            "narenas:4,dirty_decay_ms:1000,cache_oblivious:false,oversize_threshold:0,\
+            tcache_max:262144,tcache_gc_incr_bytes:4194304,\
+            tcache_ncached_max:1-128:512|129-1024:96|1025-4096:16|4097-16384:8|16385-65536:4|65537-262144:2",
+            $more,
+            "\0"
+        )
+    };
+}
+
+/// jemalloc reads this as it starts. It always asks for huge pages, and [`use_huge_pages`] says whether it gets them.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 = &b"narenas:4,dirty_decay_ms:1000,cache_oblivious:false,oversize_threshold:0,\
-    tcache_max:262144,tcache_gc_incr_bytes:4194304,\
-    tcache_ncached_max:1-128:512|129-1024:96|1025-4096:16|4097-16384:8|16385-65536:4|65537-262144:2\0"[0];
+static OPTIONS: &u8 = &match cfg!(target_os = "linux") {
+    true => options!(",thp:always,metadata_thp:auto"),
+    false => options!(""),
+}
+.as_bytes()[0];
 
 pub struct Allocator;
 
@@ -131,8 +146,20 @@ pub fn decay() {
     control::<()>(&format!("arena.{ALL_ARENAS}.decay"), None);
 }
 
-/// Sets over how many milliseconds free memory is given back.
-pub fn keep_free_memory(milliseconds: isize) {
+/// Says whether the memory that the process takes from now on may come in huge pages. A small heap would be several
+/// times as large in those.
+pub fn use_huge_pages(_may: bool) {
+    // SAFETY: this only sets a flag of the process, and takes no pointer.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        let [are_disabled, unused] = [!_may, false].map(libc::c_ulong::from);
+        libc::prctl(libc::PR_SET_THP_DISABLE, are_disabled, unused, unused, unused);
+    }
+}
+
+/// Sets over how many milliseconds free memory is given back, if it is without a [`purge`].
+pub fn keep_free_memory(milliseconds: Option<isize>) {
+    let milliseconds = milliseconds.unwrap_or(-1);
     if control("arenas.dirty_decay_ms", Some(milliseconds)) != Some(milliseconds) {
         for arena in 0..control::<u32>("arenas.narenas", None).unwrap_or(0) {
             control(&format!("arena.{arena}.dirty_decay_ms"), Some(milliseconds));

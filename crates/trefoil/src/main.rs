@@ -107,6 +107,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::use_huge_pages(false);
     raise_open_files_limit();
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -29,7 +29,7 @@ pub fn budget(tuning: &Tuning) -> Result<Budget> {
     Ok(budget)
 }
 
-/// For how long free memory is kept while there is room. Sites write once a second, and their buffers should not be
+/// For how long a heap that is not kept whole keeps free memory while there is room. Sites write once a second, and their buffers should not be
 /// unmapped, and faulted in again, each time.
 const KEEP_FREE_MS: isize = 10_000;
 /// How often the heap is measured, and relieved of what it has kept for that long.
@@ -40,16 +40,29 @@ pub fn start_governor() -> std::io::Result<()> {
     trefoil_resources::before_stepping_aside(allocator::set_apart);
     let (mut governor, mut tended) = (Governor::new(Budget::current()), Instant::now());
     let govern = move || {
+        let mut free = 0;
         loop {
-            let pause = governor.step(|| resident_memory().unwrap_or(0), allocator::purge);
-            allocator::keep_free_memory(if governor.is_tight() { 0 } else { KEEP_FREE_MS });
             if tended.elapsed() > TENDING {
                 tended = Instant::now();
                 allocator::decay();
                 for (state, bytes) in allocator::heap() {
                     metrics::HEAP.with([state]).set(bytes as f64);
+                    free = if state == "free" { bytes } else { free };
                 }
             }
+            let pause = governor.step(
+                || resident_memory().unwrap_or(0),
+                free,
+                || {
+                    allocator::purge();
+                    free = 0;
+                },
+            );
+            allocator::use_huge_pages(governor.keeps_heap_whole());
+            allocator::keep_free_memory(match governor.is_tight() {
+                true => Some(0),
+                false => (!governor.keeps_heap_whole()).then_some(KEEP_FREE_MS),
+            });
             std::thread::sleep(pause);
         }
     };

@@ -31,6 +31,7 @@ mod hidden;
 mod keys;
 mod lift;
 mod narrow;
+mod opened;
 pub(crate) mod output;
 pub(crate) mod page;
 mod periods;
@@ -237,11 +238,19 @@ pub struct Segment {
     pub demand: AtomicU64,
     /// Those that have been read as strips in that time.
     blocks_read: AtomicU64,
+    opened: opened::Opened,
 }
 
 impl Segment {
     pub fn new(file: StoredFile, index_extent: Extent, index: Arc<Index>) -> Self {
-        Self { file, index_extent, index, demand: 0.into(), blocks_read: 0.into() }
+        Self {
+            file,
+            index_extent,
+            index,
+            demand: 0.into(),
+            blocks_read: 0.into(),
+            opened: Default::default(),
+        }
     }
 
     /// How many times over its blocks have been read as strips.

@@ -17,7 +17,6 @@ use super::keys::Keys;
 use super::reads::{MAX_REQUEST, try_extend};
 use super::vectors::{Page, PageRef};
 use super::{Index, Segment, malformed, read_into};
-use crate::files::directory::unreadable;
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::RowSet;
@@ -39,7 +38,7 @@ pub struct Reader {
 /// The parts of the blocks, as they come from the file.
 pub struct Source {
     pub path: PathBuf,
-    file: File,
+    file: Arc<File>,
     lists: Lists,
     /// The blocks to read, and the position among them of the one after that at hand.
     blocks: Vec<u32>,
@@ -72,7 +71,7 @@ pub struct Wanted {
 impl Reader {
     /// For `blocks`, which are ascending positions in the index, and the values that `like` has.
     pub fn open(index: &Index, path: &Path, blocks: Vec<u32>, like: &RowSet) -> Result<Self> {
-        let source = Source::open(index, path, blocks, &like.values)?;
+        let source = Source::open(index, (super::opened::open(path)?, path), blocks, &like.values)?;
         let (keys, expander, decoder) = Default::default();
         Ok(Self { source, hidden: None, keys, after_keys: 0..0, expander, decoder })
     }
@@ -190,7 +189,7 @@ impl Reader {
         out: &mut RowSet,
     ) -> Result<()> {
         let Self { source, keys, after_keys, expander, decoder, .. } = self;
-        let (file, pages) = ((&source.file, &*source.path), source.pages());
+        let (file, pages) = ((&*source.file, &*source.path), source.pages());
         let picks = expander.expand((index, file, pages), keys, (predicate, wanted), taken, out)?;
         if picks.is_empty() {
             return Ok(());
@@ -223,7 +222,7 @@ impl Source {
     /// For `blocks`, which are ascending positions in the index, and these values.
     pub fn open(
         index: &Index,
-        path: &Path,
+        (file, path): (Arc<File>, &Path),
         blocks: Vec<u32>,
         like: &[ValueColumn],
     ) -> Result<Self> {
@@ -231,7 +230,7 @@ impl Source {
         let last_part = stored.map(|value| part_with(value, index.values)).max().unwrap_or(0);
         Ok(Self {
             path: path.into(),
-            file: File::open(path).map_err(unreadable(path))?,
+            file,
             lists: index.lists(path, &blocks)?,
             blocks,
             next: 0,

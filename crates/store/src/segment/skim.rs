@@ -1,6 +1,5 @@
 //! Reading summaries instead of rows.
 
-use std::fs::File;
 use std::ops::Range;
 
 use trefoil_model::{Result, Stamp};
@@ -9,7 +8,6 @@ use super::page::{self, Page, Roster};
 use super::reads::read_each;
 use super::summary::Summary;
 use super::{Extent, Segment, Tier, malformed};
-use crate::files::directory::unreadable;
 use crate::predicate::Predicate;
 use crate::series::SelectedRanks;
 use crate::value_column::ValueColumn;
@@ -70,7 +68,7 @@ impl Segment {
         mut visit: impl FnMut(Skimmed),
     ) -> Result<()> {
         let (index, path) = (&self.index, &*self.file.path);
-        let file = (&File::open(path).map_err(unreadable(path))?, path);
+        let file = (&*self.opened.get(path)?, path);
         let (each, extents) =
             (periods.len() + 1, self.extents_of_summaries(tier, rosters, periods.clone())?);
         let mut decoded: Vec<Option<Roster>> = vec![None; rosters.len()];

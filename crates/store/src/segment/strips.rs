@@ -94,7 +94,8 @@ impl StripReader {
         like: &[ValueColumn],
     ) -> Result<()> {
         segment.blocks_read.fetch_add(blocks.len() as u64, Ordering::Relaxed);
-        self.source = Some(Source::open(&segment.index, &segment.file.path, blocks, like)?);
+        let file = (segment.opened.get(&segment.file.path)?, &*segment.file.path);
+        self.source = Some(Source::open(&segment.index, file, blocks, like)?);
         let mut old = std::mem::take(&mut self.columns).into_iter();
         self.columns.extend(like.iter().map(|cells| {
             let (scales, heads) = old.next().map(|it| (it.scales, it.heads)).unwrap_or_default();

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use trefoil_kernels::bitset::{BitSet, IndexedBitSet};
 use trefoil_model::{ColumnRole, Filter, TagSet};
@@ -13,6 +13,10 @@ use super::{Dictionary, Ranking, Series, TagValues};
 
 /// So many runs of a posting are read in the time that finding one series' code takes.
 const RUNS_PER_LOOKUP: usize = 8;
+/// Members' ranks are remembered if they make at most so many runs, as they do in a layout that suits them.
+const MAX_RANK_RUNS: usize = 32;
+/// A search looks at so many items at once, so that their misses of the processor's cache overlap.
+const PROBES: usize = 8;
 
 /// Some series, but in general not all. It is cheap to clone.
 #[derive(Clone)]
@@ -21,6 +25,15 @@ pub struct Selection {
     members: Arc<BitSet>,
     /// Tags, each with the codes that a member can have there.
     allowed: Arc<[(usize, BitSet)]>,
+    /// Shared by the copies of a filter's selection.
+    rank_runs: Option<Arc<OnceLock<Option<RankRuns>>>>,
+}
+
+/// The ranks of some series in the ranking of so many series in an order.
+struct RankRuns {
+    series: usize,
+    order: Box<[usize]>,
+    runs: Box<[Range<u32>]>,
 }
 
 /// A selection without its set of members, which has a bit for every series of the replica.
@@ -28,6 +41,7 @@ pub struct Selection {
 pub struct ListedSelection {
     ids: Arc<[u32]>,
     allowed: Arc<[(usize, BitSet)]>,
+    rank_runs: Option<Arc<OnceLock<Option<RankRuns>>>>,
 }
 
 impl ListedSelection {
@@ -39,14 +53,16 @@ impl ListedSelection {
     pub fn selection(&self, total: usize) -> Selection {
         let total = if self.ids.is_empty() { 0 } else { total };
         let members = BitSet::of(total, self.ids.iter().copied()).into();
-        Selection { ids: self.ids.clone(), members, allowed: self.allowed.clone() }
+        let Self { ids, allowed, rank_runs } = self.clone();
+        Selection { ids, members, allowed, rank_runs }
     }
 }
 
 impl Selection {
     /// The form in which it is kept for long.
     pub fn listed(&self) -> ListedSelection {
-        ListedSelection { ids: self.ids.clone(), allowed: self.allowed.clone() }
+        let Self { ids, allowed, rank_runs, .. } = self.clone();
+        ListedSelection { ids, allowed, rank_runs }
     }
 
     /// The series that pass `filter`, or `None` if all do.
@@ -117,8 +133,11 @@ impl Selection {
                 ids.retain(|&id| codes.contains(series.code(id, *tag)));
             }
         }
-        (ids.len() < series.len())
-            .then(|| Self { allowed: allowed.into(), ..Self::of(series.len(), ids) })
+        (ids.len() < series.len()).then(|| Self {
+            allowed: allowed.into(),
+            rank_runs: Some(Arc::default()),
+            ..Self::of(series.len(), ids)
+        })
     }
 
     /// A bound on how many series pass `filter`, which is quicker to find than they are.
@@ -135,7 +154,8 @@ impl Selection {
 
     /// These series, out of `total`.
     pub fn of(total: usize, ids: Vec<u32>) -> Self {
-        ListedSelection { ids: ids.into(), allowed: Arc::default() }.selection(total)
+        ListedSelection { ids: ids.into(), allowed: Arc::default(), rank_runs: None }
+            .selection(total)
     }
 
     pub fn len(&self) -> usize {
@@ -205,13 +225,40 @@ impl Selection {
             return SelectedRanks::Outlined(outline, places);
         }
         let ranking = dictionary.ranking(order, series);
+        let is_alike = |it: &&RankRuns| it.series == ranking.len() && *it.order == *order;
+        let known = self.rank_runs.as_ref().and_then(|it| it.get()?.as_ref()).filter(is_alike);
+        if let Some(RankRuns { runs, .. }) = known {
+            let hull = [runs[0].start, runs[runs.len() - 1].end - 1];
+            let runs = runs.iter().map(|run| run.start - hull[0]..run.end - hull[0]);
+            let members = BitSet::of_runs((hull[1] - hull[0]) as usize + 1, runs).indexed();
+            return SelectedRanks::Ranked(Ranked { members, hull, ranking });
+        }
         let ranks = self.ids.iter().filter_map(|&id| ranking.ranks.get(id as usize).copied());
         let ranks = Vec::from_iter(ranks);
         let hull =
             ranks.iter().fold([u32::MAX, 0], |[least, most], &it| [least.min(it), most.max(it)]);
         let len = hull[1].saturating_sub(hull[0]) as usize + 1;
-        let members = BitSet::of(len, ranks.into_iter().map(|rank| rank - hull[0])).indexed();
-        SelectedRanks::Ranked(Ranked { members, hull, ranking })
+        let members = BitSet::of(len, ranks.into_iter().map(|rank| rank - hull[0]));
+        if let Some(shared) = &self.rank_runs {
+            shared.get_or_init(|| RankRuns::of(members.iter().map(|it| it + hull[0]), &ranking));
+        }
+        SelectedRanks::Ranked(Ranked { members: members.indexed(), hull, ranking })
+    }
+}
+
+impl RankRuns {
+    /// For some ranks in order, unless there are none or they make too many runs.
+    fn of(ranks: impl Iterator<Item = u32>, ranking: &Ranking) -> Option<Self> {
+        let mut runs: Vec<Range<u32>> = Vec::new();
+        for rank in ranks {
+            match runs.last_mut() {
+                Some(run) if run.end == rank => run.end += 1,
+                _ => runs.push(rank..rank + 1),
+            }
+            (runs.len() <= MAX_RANK_RUNS).then_some(())?;
+        }
+        let (series, order) = (ranking.len(), ranking.order[..].into());
+        (!runs.is_empty()).then(|| Self { series, order, runs: runs.into() })
     }
 }
 
@@ -279,14 +326,14 @@ impl Ranked {
         let Ranking { ranks, groups, .. } = &*self.ranking;
         let Some(&first) = groups.get(self.hull[0] as usize) else { return 0..0 };
         let group = |series: u32| groups[ranks[series as usize] as usize];
-        let start = items.partition_point(|item| group(ends(item)[1]) < first);
         // Each look misses the cache twice, and the end is mostly near.
+        let start = count_leading(items, |item| group(ends(item)[1]) < first);
         let is_within = |item: &T| group(ends(item)[0]) <= groups[self.hull[1] as usize];
         let (mut known, mut reach) = (start, 4);
         while items.get(known + reach).is_some_and(is_within) {
             (known, reach) = (known + reach, 4 * reach);
         }
-        start..known + items[known..items.len().min(known + reach)].partition_point(is_within)
+        start..known + count_leading(&items[known..items.len().min(known + reach)], is_within)
     }
 
     #[inline]
@@ -296,6 +343,18 @@ impl Ranked {
         first.max(least) <= last.min(most)
             && self.members.next_from(first.saturating_sub(least)) <= last - least
     }
+}
+
+/// As `partition_point`, in fewer rounds.
+fn count_leading<T>(mut items: &[T], is_leading: impl Fn(&T) -> bool) -> usize {
+    let mut count = 0;
+    while !items.is_empty() {
+        let step = items.len().div_ceil(PROBES);
+        let passed = items.chunks_exact(step).map(|some| usize::from(is_leading(&some[step - 1])));
+        let passed = step * passed.sum::<usize>();
+        (count, items) = (count + passed, &items[passed..items.len().min(passed + step - 1)]);
+    }
+    count
 }
 
 fn codes_in(tag: &TagValues, set: &TagSet) -> BitSet {
@@ -308,5 +367,18 @@ fn codes_in(tag: &TagValues, set: &TagSet) -> BitSet {
             bound,
             (0..bound as u32).filter(|&at| set.contains(&tag.values[at as usize])),
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_of_several_probes_finds_every_place() {
+        for len in 0..140 {
+            let items = Vec::from_iter(0..len);
+            (0..=len).for_each(|end| assert_eq!(count_leading(&items, |&it| it < end), end));
+        }
     }
 }
