@@ -9,7 +9,7 @@
 //! 3. it shrinks every cache, and lets them grow again slowly once there is room;
 //! 4. it declares memory [exhausted](is_exhausted), so that large queries and analysts' scans get no more.
 //!
-//! Until then a large heap is [kept whole](Governor::keeps_heap_whole).
+//! Until then a large budget's heap is [kept whole](Governor::keeps_heap_whole).
 
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -29,9 +29,8 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_
 /// What a few large writes can leave with the allocator between two looks, whatever the budget.
 const TIGHT_BELOW: u64 = 512 << 20;
 
-/// A heap is kept whole from when the process has so much in use, until that is half as much.
-const LARGE: u64 = 384 << 20;
-/// It may then have as much free as in use, up to one part in so many of the budget.
+/// A whole heap may have so many times as much free as is in use, up to one part in so many of the budget.
+const FREE_TIMES: u64 = 2;
 const FREE_SHARE: u64 = 4;
 
 static PRESSURE: AtomicU8 = AtomicU8::new(Pressure::None as u8);
@@ -129,17 +128,16 @@ impl Governor {
         let has_grown = headroom + self.reserve / 4 < self.most_headroom;
         let in_use = self.total.saturating_sub(headroom + free);
         let has_too_much = match self.is_whole {
-            true => free > in_use.min(self.total / FREE_SHARE),
+            true => free > (FREE_TIMES * in_use).min(self.total / FREE_SHARE),
             false => has_grown && headroom < 2 * self.reserve,
         };
         if headroom < self.reserve / 4 * 5 || has_too_much {
             purge();
             (headroom, free, self.most_headroom) = (self.total.saturating_sub(used()), 0, 0);
         }
-        let (least, quarters) = if self.is_whole { (LARGE / 2, 6) } else { (LARGE, 7) };
+        let quarters = if self.is_whole { 6 } else { 7 };
         self.is_whole = self.reserve / 4 * 5 >= TIGHT_BELOW
             && !self.is_tight
-            && in_use >= least
             && headroom + free >= self.reserve / 4 * quarters;
         // A whole heap does not shrink with its caches. Their loans leave it half a reserve to have free.
         let spare = if self.is_whole { free.saturating_sub(self.reserve / 2) } else { 0 };
@@ -213,16 +211,15 @@ mod tests {
     }
 
     #[test]
-    fn a_large_heap_is_kept_whole_until_its_free_memory_is_needed_or_out_of_proportion() {
+    fn a_large_nodes_heap_is_kept_whole_until_its_free_memory_is_needed_or_out_of_proportion() {
         let governor = &mut Governor::new(&Budget::new(10_000 * MB));
         for (case, live, free, expected) in [
-            ("it is small", 300, 100, (false, false)),
-            ("it is large", 1_000, 900, (true, false)),
-            ("a burst is over", 1_000, 1_100, (true, true)),
+            ("there is room", 1_000, 1_900, (true, false)),
+            ("a burst is over", 1_000, 2_100, (true, true)),
             ("its caches are full", 6_000, 1_800, (true, false)),
-            ("it nears its budget", 6_000, 2_100, (true, true)),
-            ("giving back makes little room", 7_900, 200, (false, true)),
-            ("it is idle", 100, 0, (false, false)),
+            ("it nears its budget", 6_200, 2_300, (true, true)),
+            ("giving back makes little room", 8_200, 300, (false, true)),
+            ("there is room again", 100, 0, (true, false)),
         ] {
             let (scale, pressure, is_purged) = settle(governor, live, 0, free);
             assert_eq!((scale, pressure), (1.0, Pressure::None), "{case}");

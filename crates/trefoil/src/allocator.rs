@@ -146,8 +146,8 @@ pub fn decay() {
     control::<()>(&format!("arena.{ALL_ARENAS}.decay"), None);
 }
 
-/// Says whether the memory that the process takes from now on may come in huge pages. A small heap would be several
-/// times as large in those.
+/// Says whether the memory that the process takes from now on may come in huge pages. A worker or a small node cannot
+/// spare the room that those waste.
 pub fn use_huge_pages(_may: bool) {
     // SAFETY: this only sets a flag of the process, and takes no pointer.
     #[cfg(target_os = "linux")]
