@@ -32,6 +32,8 @@ pub fn budget(tuning: &Tuning) -> Result<Budget> {
 /// For how long a heap that is not kept whole keeps free memory while there is room. Sites write once a second, and their buffers should not be
 /// unmapped, and faulted in again, each time.
 const KEEP_FREE_MS: isize = 10_000;
+/// A smaller heap, such as an idle node's, would be several times as large in huge pages.
+const LEAST_WHOLE_HEAP: u64 = 96 * MIB;
 /// How often the heap is measured, and relieved of what it has kept for that long.
 const TENDING: Duration = Duration::from_millis(500);
 
@@ -40,15 +42,16 @@ pub fn start_governor() -> std::io::Result<()> {
     trefoil_resources::before_stepping_aside(allocator::set_apart);
     let (mut governor, mut tended) = (Governor::new(Budget::current()), Instant::now());
     let govern = move || {
-        let mut free = 0;
+        let (mut heap, mut free) = (0, 0);
         loop {
             if tended.elapsed() > TENDING {
                 tended = Instant::now();
                 allocator::decay();
-                for (state, bytes) in allocator::heap() {
+                let states @ [(_, live), _, (_, kept), _] = allocator::heap();
+                for (state, bytes) in states {
                     metrics::HEAP.with([state]).set(bytes as f64);
-                    free = if state == "free" { bytes } else { free };
                 }
+                (heap, free) = (live + kept, kept);
             }
             let pause = governor.step(
                 || resident_memory().unwrap_or(0),
@@ -58,10 +61,11 @@ pub fn start_governor() -> std::io::Result<()> {
                     free = 0;
                 },
             );
-            allocator::use_huge_pages(governor.keeps_heap_whole());
+            let is_whole = heap >= LEAST_WHOLE_HEAP && governor.keeps_heap_whole();
+            allocator::use_huge_pages(is_whole);
             allocator::keep_free_memory(match governor.is_tight() {
                 true => Some(0),
-                false => (!governor.keeps_heap_whole()).then_some(KEEP_FREE_MS),
+                false => (!is_whole).then_some(KEEP_FREE_MS),
             });
             std::thread::sleep(pause);
         }
