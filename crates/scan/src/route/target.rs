@@ -39,6 +39,17 @@ impl Target {
         (self.replicas.len() > 1).then_some(Patience { wait, lag })
     }
 
+    /// Has the replica of the node that asks go first, if it is sound, and costs less than the first does with `shipping`.
+    ///
+    /// About half of that is the receiver's own work. So however busy it is, reading the rows instead adds little to that.
+    pub(crate) fn avoid_shipping(&mut self, asker: NodeId, shipping: Duration) {
+        let Some(first) = self.replicas[0].hedge_price else { return };
+        let is_cheaper = |it: &Choice| it.hedge_price.is_some_and(|price| price < first + shipping);
+        if let Some(at) = self.replicas.iter().position(|it| it.node == asker && is_cheaper(it)) {
+            self.replicas[..=at].rotate_right(1);
+        }
+    }
+
     /// Notes that the first replica lags, and has another asked.
     pub(crate) fn step_aside(&mut self, lag: Duration) {
         let relief = self.relief().unwrap_or(0);
@@ -74,5 +85,35 @@ pub struct Choice {
 impl Choice {
     fn may_stand_in(&self) -> bool {
         self.hedge_price.is_some() && self.passes == 0 && self.lag.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::Stamp;
+
+    use super::*;
+
+    #[test]
+    fn rows_are_read_where_they_are_wanted_if_that_is_cheaper_than_sending_them() {
+        for (case, first_ms, own_ms, expected) in [
+            ("a little dearer", Some(10), Some(29), [3, 1, 2]),
+            ("far dearer", Some(10), Some(31), [1, 2, 3]),
+            ("late or suspect", Some(10), None, [1, 2, 3]),
+            ("routed by another policy", None, None, [1, 2, 3]),
+        ] {
+            let choice = |(node, price): (u32, Option<u64>)| {
+                let hedge_price = price.map(Duration::from_millis);
+                Choice { node: NodeId(node), layout: 0, passes: 0, hedge_price, lag: None }
+            };
+            let mut target = Target {
+                partition: PartitionId::default(),
+                threshold: Threshold::Stamp(Stamp(1)),
+                replicas: [(1, first_ms), (2, Some(12)), (3, own_ms)].map(choice).into(),
+                is_long_ago: false,
+            };
+            target.avoid_shipping(NodeId(3), Duration::from_millis(20));
+            assert!(target.replicas.iter().map(|it| it.node.0).eq(expected), "{case}");
+        }
     }
 }
