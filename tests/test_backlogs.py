@@ -12,7 +12,7 @@ from harness import eventually, wait_until
 from harness.container import MIB
 from harness.fsync import FOR_EVER
 from harness.waiting import is_passing
-from test_failing_calls import fsyncs, pytestmark
+from test_failing_calls import pytestmark
 from test_large_writes import NOTES
 
 ROWS, NOTE_BYTES = 1000, 20_000

@@ -14,7 +14,7 @@ from harness import Load, eventually, listing, readings, trefoil, wait_until
 from harness.fsync import Power
 from harness.readings import LAYOUTS, grid
 from harness.waiting import PATIENCE
-from test_failing_calls import CHURNING, filled, forget_panics, fsyncs, pytestmark, revive, rows_served
+from test_failing_calls import CHURNING, filled, forget_panics, pytestmark, revive, rows_served
 from test_old_disks import restart_without_a_join_list
 from test_recovery import recover
 from test_upgrades import NEXT_RELEASE

@@ -9,7 +9,7 @@ import pytest
 from harness import eventually, listing, readings, trefoil, wait_until
 from harness.fsync import Power
 from harness.readings import grid
-from test_failing_calls import fsyncs, pytestmark
+from test_failing_calls import pytestmark
 from test_failing_log import one_partition
 
 
