@@ -10,6 +10,8 @@ use super::keys::Listed;
 
 /// So many keys are listed before they are counted, so that one group's table is in the cache meanwhile.
 const MIN_LISTED: usize = 1024;
+/// So many are counted before they travel, since their receiver has those of all senders to count, on one thread.
+const MIN_SENT: usize = 64;
 /// After counting, the list may grow to so many times what is left of it.
 const GROWTH: usize = 4;
 /// The table has room for some keys, and for one in so many of all. Those that find none stay listed.
@@ -28,7 +30,9 @@ pub(super) struct Kept<K> {
 struct Counted<K> {
     /// More keys, each with how often it has come.
     counts: HashMap<K, usize>,
-    /// The sum of those.
+    /// The same for those that it arrived with, which are mostly only to be counted in another's table.
+    arrived: Vec<(K, usize)>,
+    /// The sum of all those.
     total: usize,
     /// How many keys the last counting left in the list.
     left: usize,
@@ -42,7 +46,15 @@ impl<K> Default for Kept<K> {
 
 impl<K> Default for Counted<K> {
     fn default() -> Self {
-        Self { counts: HashMap::default(), total: 0, left: 0 }
+        Self { counts: HashMap::default(), arrived: Vec::new(), total: 0, left: 0 }
+    }
+}
+
+impl<K> Counted<K> {
+    /// A key may come twice.
+    fn iter(&self) -> impl Iterator<Item = (&K, usize)> {
+        let arrived = self.arrived.iter().map(|(key, count)| (key, count));
+        self.counts.iter().chain(arrived).map(|(key, &count)| (key, count))
     }
 }
 
@@ -52,7 +64,8 @@ impl<K: Listed + Clone + Ord + Hash> Kept<K> {
     }
 
     pub fn bytes(&self) -> usize {
-        let entries = self.counted.as_ref().map_or(0, |it| it.counts.capacity() * 8 / 7);
+        let entries =
+            self.counted.as_ref().map_or(0, |it| it.counts.capacity() * 8 / 7 + it.arrived.len());
         self.keys.capacity() * size_of::<K>()
             + entries * (size_of::<(K, usize)>() + 1)
             + self.heap_bytes
@@ -75,10 +88,16 @@ impl<K: Listed + Clone + Ord + Hash> Kept<K> {
         self.extend(other.keys.iter().cloned());
     }
 
+    /// Makes it smaller for its journey.
+    pub fn tidy(&mut self) {
+        if self.keys.len() >= MIN_SENT + self.counted.as_ref().map_or(0, |it| it.left) {
+            self.count();
+        }
+    }
+
     /// The key that would be at `index` if all were sorted.
     pub fn select(&mut self, mut index: usize) -> &K {
-        let counts = self.counted.iter().flat_map(|it| &it.counts);
-        let mut counts = Vec::from_iter(counts.map(|(key, &count)| (key, count)));
+        let mut counts = Vec::from_iter(self.counted.iter().flat_map(|it| it.iter()));
         let (mut counts, mut keys) = (&mut counts[..], &mut self.keys[..]);
         // Each round halves the counted keys, and drops the listed ones on the wrong side of their median.
         while !counts.is_empty() {
@@ -102,7 +121,7 @@ impl<K: Listed + Clone + Ord + Hash> Kept<K> {
     }
 
     fn counts(&self) -> impl Iterator<Item = (&K, usize)> {
-        self.counted.iter().flat_map(|it| &it.counts).map(|(key, &count)| (key, count))
+        self.counted.iter().flat_map(|it| it.iter())
     }
 
     fn add_counts(&mut self, counts: impl Iterator<Item = (K, usize)>) {
@@ -120,7 +139,7 @@ impl<K: Listed + Clone + Ord + Hash> Kept<K> {
     #[cold]
     fn count(&mut self) {
         let (room, listed) = (LEAST_ROOM + self.len() / KEYS_PER_ENTRY, self.keys.len());
-        let Counted { counts, total, left } = &mut **self.counted.get_or_insert_default();
+        let Counted { counts, total, left, .. } = &mut **self.counted.get_or_insert_default();
         counts.reserve(LEAST_ROOM.saturating_sub(counts.len()) / 2);
         // Once most keys find no room, the rest are not looked for.
         let mut patience = LEAST_ROOM / 4;
@@ -161,20 +180,25 @@ impl<K: Listed + Clone + Ord + Hash> Serialize for Kept<K> {
 
 impl<'de, K: Listed + Clone + Ord + Hash> Deserialize<'de> for Kept<K> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (Lists::<K> { mut keys, counts }, mut kept) =
-            (Lists::deserialize(from)?, Self::default());
-        if !counts.is_empty() {
-            kept.counted.get_or_insert_default().counts.reserve(counts.len());
-        }
-        kept.add_counts(keys.drain(..counts.len().min(keys.len())).zip(counts));
-        kept.heap_bytes += keys.iter().map(K::heap_bytes).sum::<usize>();
-        Ok(Self { keys, ..kept })
+        let Lists::<K> { mut keys, counts } = Lists::deserialize(from)?;
+        let heap_bytes = keys.iter().map(K::heap_bytes).sum();
+        let counted = (!counts.is_empty()).then(|| {
+            let arrived = Vec::from_iter(keys.drain(..counts.len().min(keys.len())).zip(counts));
+            let total = arrived.iter().map(|it| it.1).sum();
+            Box::new(Counted { arrived, total, ..Counted::default() })
+        });
+        Ok(Self { keys, counted, heap_bytes })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn sent(mut kept: Kept<i64>) -> Kept<i64> {
+        kept.tidy();
+        postcard::from_bytes(&postcard::to_stdvec(&kept).unwrap()).unwrap()
+    }
 
     #[test]
     fn counted_keys_are_where_sorted_ones_are_and_take_little_room() {
@@ -184,7 +208,8 @@ mod tests {
         for part in [0..1_500_000, 1_500_000..1_500_007, 1_500_007..3_000_000] {
             let mut other = Kept::default();
             part.clone().for_each(|n| other.extend([key(n)]));
-            kept.merge(&other);
+            kept = sent(kept);
+            kept.merge(&sent(other));
             all.extend(part.map(key));
         }
         all.sort_unstable();

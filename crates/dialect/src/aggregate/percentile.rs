@@ -138,6 +138,10 @@ impl Fold for Continuous {
         kept.merge(other);
     }
 
+    fn tidy(&self, kept: &mut Kept<i64>) {
+        kept.tidy();
+    }
+
     fn finish(&self, states: &mut [Kept<i64>]) -> Result<ArrayRef> {
         let results = states.iter_mut().map(|ranks| {
             let position = self.0.fraction * ranks.len().checked_sub(1)? as f64;
@@ -176,6 +180,10 @@ impl<K: Keys> Fold for Discrete<K> {
 
     fn merge(&self, kept: &mut Self::State, other: &Self::State) {
         kept.merge(other);
+    }
+
+    fn tidy(&self, kept: &mut Self::State) {
+        kept.tidy();
     }
 
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {

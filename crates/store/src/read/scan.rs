@@ -20,7 +20,7 @@ use crate::predicate::Predicate;
 use crate::rowset::{RowSet, range_of};
 use crate::segment::ahead::{self, Fetch};
 use crate::segment::{Reader, Segment};
-use crate::series::SelectedRanks;
+use crate::series::{Handle, SelectedRanks};
 use crate::value_column::ValueColumn;
 use crate::version::Version;
 
@@ -246,7 +246,7 @@ impl Scan {
         Ok(Self { version: Arc::clone(version), predicate, share, schema, roles, blank })
     }
 
-    fn batch(&self, version: &Version, rows: RowSet, may_code: bool) -> Result<RecordBatch> {
+    fn batch(&self, series: &Handle, rows: RowSet, may_code: bool) -> Result<RecordBatch> {
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         let times = TimestampMicrosecondArray::from(rows.times);
         let times: ArrayRef = Arc::new(times.with_data_type(ColumnType::Timestamp.arrow()));
@@ -254,7 +254,7 @@ impl Scan {
         let values = values.collect::<Result<Vec<(usize, ArrayRef)>>>()?;
         let column = |role: &ColumnRole| match *role {
             ColumnRole::Time => Ok(Arc::clone(&times)),
-            ColumnRole::Tag(tag) => version.dictionary.gather(tag, &rows.series, may_code),
+            ColumnRole::Tag(tag) => series.gather(tag, &rows.series, may_code),
             ColumnRole::Value(value) => {
                 Ok(Arc::clone(&values[values.partition_point(|(at, _)| *at < value)].1))
             }
@@ -284,8 +284,8 @@ pub struct Morsel {
     pieces: VecDeque<Piece>,
     /// The position of the segment that is being read, its reader, and any narrower predicate for it.
     reading: Option<(usize, Reader, Option<Predicate>)>,
-    /// The version with its series, if they had to be loaded again.
-    woken: Option<Arc<Version>>,
+    /// The replica's series, if they had to be loaded again.
+    woken: Option<Handle>,
     /// A guess at the size of the next.
     last_batch_rows: usize,
     is_named_to_fetch: bool,
@@ -339,15 +339,13 @@ impl Morsel {
         self.scan.version.dictionary.unkept_bytes()
     }
 
-    /// The version with its series, for one batch.
-    fn awake(&mut self) -> Result<Arc<Version>> {
-        let version = self.woken.as_ref().unwrap_or(&self.scan.version);
-        if !version.dictionary.is_empty() {
-            return Ok(Arc::clone(version));
-        }
-        match version.dictionary.if_kept() {
-            Some(dictionary) => Ok(version.with_dictionary(dictionary)),
-            None => version.awake().map(|woken| Arc::clone(self.woken.insert(woken))),
+    /// The replica's series, for one batch. A copy of its version would count a reference to each chunk of the memtable.
+    fn series(&mut self) -> Result<Handle> {
+        let version = &self.scan.version;
+        let own = self.woken.as_ref().unwrap_or(&version.dictionary);
+        match if own.is_empty() { own.if_kept() } else { Some(own.clone()) } {
+            Some(series) => Ok(series),
+            None => Ok(self.woken.insert(version.awake()?.dictionary.clone()).clone()),
         }
     }
 
@@ -367,29 +365,29 @@ impl Morsel {
     }
 
     fn next_batch(&mut self, may_code: bool) -> Result<Option<RecordBatch>> {
-        let (version, mut rows) = (self.awake()?, self.scan.blank.emptied());
+        let (series, mut rows) = (self.series()?, self.scan.blank.emptied());
         if self.scan.predicate.value_ranges.is_empty() {
             rows.reserve(self.last_batch_rows);
-            self.fill(&version, &mut rows)?;
+            self.fill(&series, &mut rows)?;
             self.last_batch_rows = rows.len();
         } else {
             // Few rows may pass, and only those need their tags.
             let mut all = rows.emptied();
             while rows.len() < BATCH_ROWS / 4 && rows.bytes() < BATCH_BYTES {
                 all.clear();
-                self.fill(&version, &mut all)?;
+                self.fill(&series, &mut all)?;
                 if all.len() == 0 {
                     break;
                 }
                 rows.extend_in_value_ranges(&all, &self.scan.predicate.value_ranges);
             }
         }
-        (rows.len() > 0).then(|| self.scan.batch(&version, rows, may_code)).transpose()
+        (rows.len() > 0).then(|| self.scan.batch(&series, rows, may_code)).transpose()
     }
 
     /// Reads blocks until there are rows for a batch, or no more.
-    fn fill(&mut self, version: &Version, rows: &mut RowSet) -> Result<()> {
-        let Scan { predicate, blank, .. } = &*self.scan;
+    fn fill(&mut self, series: &Handle, rows: &mut RowSet) -> Result<()> {
+        let Scan { version, predicate, blank, .. } = &*self.scan;
         loop {
             // Rows that were replaced or deleted leave their text behind, and a batch of none would end the scan.
             if rows.len() == 0 {
@@ -411,7 +409,13 @@ impl Morsel {
                 Some(Piece::Chunk(at)) => version.memtable[at].read(predicate, rows),
                 Some(Piece::Segment(at, mut blocks)) => {
                     let segment = &*version.segments[at].data;
-                    let narrower = segment.narrow(version, predicate, &mut blocks)?;
+                    let narrower = match predicate.value_ranges.is_empty() {
+                        true => None,
+                        false => {
+                            let awake = version.with_dictionary(series.clone());
+                            segment.narrow(&awake, predicate, &mut blocks)?
+                        }
+                    };
                     if !blocks.is_empty() {
                         let reader =
                             Reader::open(&segment.index, &segment.file.path, blocks, blank)?;

@@ -17,8 +17,7 @@ use trefoil_kernels::scale::{ladder, to_cells, to_integers};
 use trefoil_kernels::varint::{Cursor, put_compressed, put_section, put_unsigned};
 use trefoil_model::ColumnType;
 
-use super::abreast::Abreast;
-use super::keys::{Keys, Run};
+use super::keys::Run;
 use super::runs::{Scaled, Stock};
 use crate::value_column::{ValueColumn, is_float, is_odd};
 
@@ -133,15 +132,14 @@ pub struct Decoder {
     scales: Vec<i64>,
     integers: Vec<i64>,
     scratch: Vec<u8>,
-    abreast: Option<Box<Abreast>>,
 }
 
 impl Decoder {
-    /// Appends the rows of `picks`, which are of a block's listed runs and in their order.
+    /// Appends the rows of `picks`, which are of `runs` and in their order.
     pub fn decode(
         &mut self,
         bytes: &[u8],
-        Keys { runs, columns, .. }: &Keys,
+        runs: &[Run],
         picks: &[Pick],
         out: &mut ValueColumn,
     ) -> Option<()> {
@@ -156,9 +154,7 @@ impl Decoder {
         if out.ty == ColumnType::Text {
             let text = bytes.compressed()?.expand(&mut self.scratch)?;
             decode_text(text, runs.last()?.rows().end, rows(), out)?;
-        } else if !(Abreast::suits(picks)
-            && self.abreast.get_or_insert_default().decode(bytes.0, columns, picks, out)?)
-        {
+        } else {
             self.decode_numbers(bytes.0, runs, picks, out)?;
         }
         if oddities.0.is_empty() {

@@ -15,7 +15,6 @@
 //! the places of summaries are [cached] while they are in use. A file is open only while someone
 //! reads it, and the rest is left to the operating system's cache.
 
-mod abreast;
 pub(crate) mod ahead;
 mod beat;
 mod blocks;

@@ -201,7 +201,7 @@ impl Reader {
                 added.rev().for_each(|row| cells.set_null(row));
                 continue;
             };
-            let outcome = decoder.decode(source.bytes(part, range), keys, picks, cells);
+            let outcome = decoder.decode(source.bytes(part, range), &keys.runs, picks, cells);
             outcome.ok_or_else(|| malformed(&source.path))?;
         }
         Ok(())

@@ -289,7 +289,7 @@ impl Pack<'_> {
             keys.list_runs()?;
         }
         cells.clear();
-        decoder.decode(self.bytes, keys, &picks, cells)?;
+        decoder.decode(self.bytes, &keys.runs, &picks, cells)?;
         gathered.cells.extend((0..cells.bits.len()).map(|it| cells.number(it)));
         Some(())
     }
