@@ -272,6 +272,8 @@ def measure_writes(ways, is_wanted, options):
 
 
 def measure_reads(ways, is_wanted, options):
+    # Each alias makes a query that the node has to plan.
+    queries = (f"SELECT * FROM stored AS s{0 if options.cached else n}" for n in itertools.count())
     for shape, size in ((shape, size) for shape, sizes in READS.items() for size in sizes):
         rows, times = None, SMALL_READS if size < 1000 else 1
         for way, fetch, decode in ways.ways_out(size):
@@ -281,8 +283,6 @@ def measure_reads(ways, is_wanted, options):
                 ways.create("stored", rows := generate(shape, size))
                 ways.ingest(rows, "stored")
                 ways.postgres.execute("CHECKPOINT")
-            # A query that a node sees for the first time is run by a worker.
-            queries = (f"SELECT * FROM stored AS s{len(way) if options.cached else n}" for n in itertools.count())
             first = fetch(next(queries))
             if not options.unchecked:
                 check(decode(first, rows.schema), rows, name)

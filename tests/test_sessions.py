@@ -215,6 +215,18 @@ def test_a_batch_is_saved_when_its_client_pauses(node, table):
         assert wire.tags() == b"12C12C12CZ"
 
 
+@pytest.mark.parametrize("last", [message(b"H"), SYNC], ids=["flush", "sync"])
+def test_the_last_few_bytes_of_a_batch_that_trickles_in_are_answered(node, table, last):
+    with Wire(node) as wire:
+        for second in range(30):
+            wire.send(*pipelined_inserts(table, [second]))
+            # Meanwhile the node has nothing to read, and waits for many rows.
+            readings.read(node, table)
+        wire.send(last)
+        assert [wire.until(b"C")[-1][1] for _ in range(30)] == [b"INSERT 0 1\0"] * 30
+    assert len(readings.read(node, table)) == 30
+
+
 def test_no_insert_of_a_batch_is_reported_as_done_without_a_majority(cluster):
     node = cluster.node(1)
     table = new_table(node)

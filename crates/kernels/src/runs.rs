@@ -15,3 +15,9 @@ pub fn runs<T: Copy + Eq>(items: &[T]) -> impl Iterator<Item = Range<usize>> + '
         Some(start..end)
     })
 }
+
+/// All the [`runs`], if they are so long that to work on each whole is quicker than on each item.
+pub fn if_long<T: Copy + Eq>(items: &[T]) -> Option<Vec<Range<usize>>> {
+    let most = items.len() / 32;
+    Some(Vec::from_iter(runs(items).take(most + 1))).filter(|all| all.len() <= most)
+}

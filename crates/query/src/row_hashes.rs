@@ -11,6 +11,7 @@ use arrow::datatypes::{DataType, IntervalUnit, UInt32Type};
 use arrow::row::{RowConverter, SortField};
 use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_exact::Digest;
+use trefoil_kernels::runs;
 use trefoil_model::Result;
 use trefoil_sql::failure::from_arrow;
 
@@ -21,6 +22,8 @@ const STEP_BYTES: usize = 1 << 20;
 /// Equal rows have equal hashes, however their columns are coded and their batches cut.
 pub(crate) fn of(batch: &RecordBatch) -> Result<Vec<u128>> {
     let mut hashes = vec![0u128; batch.num_rows()];
+    // Tags that seldom change are added together, at the end. Each change is a row, and what is added from there on.
+    let mut changes = vec![(batch.num_rows(), 0)];
     for (at, array) in batch.columns().iter().enumerate() {
         let array = &match array.as_dictionary_opt::<UInt32Type>() {
             Some(coded)
@@ -38,7 +41,14 @@ pub(crate) fn of(batch: &RecordBatch) -> Result<Vec<u128>> {
             let distinct = terms(coded.values(), factor)?;
             // A null's code may be anything.
             let term = |&code: &u32| distinct.get(code as usize).copied().unwrap_or(0);
-            add(sums, coded.keys().values().iter().map(term), nulls);
+            let codes = coded.keys().values();
+            match runs::if_long(codes).filter(|_| nulls.is_none()) {
+                Some(runs) => changes.extend(runs.iter().scan(0, |last, run| {
+                    let term = term(&codes[run.start]);
+                    Some((run.start, term.wrapping_sub(std::mem::replace(last, term))))
+                })),
+                None => add(sums, codes.iter().map(term), nulls),
+            }
             continue;
         }
         let data = array.to_data();
@@ -51,6 +61,12 @@ pub(crate) fn of(batch: &RecordBatch) -> Result<Vec<u128>> {
             }
             _ => add(sums, terms(array, factor)?.into_iter(), nulls),
         }
+    }
+    changes.sort_by_key(|&(row, _)| row);
+    let (mut first, mut shared) = (0, 0_u128);
+    for (row, change) in changes {
+        hashes[first..row].iter_mut().for_each(|sum| *sum = sum.wrapping_add(shared));
+        (first, shared) = (row, shared.wrapping_add(change));
     }
     Ok(hashes)
 }
@@ -130,5 +146,18 @@ mod tests {
         for (first, rows) in [(0, 27), (5, 20), (12, 1)] {
             assert_eq!(of(&coded.slice(first, rows)).unwrap(), plain[first..first + rows]);
         }
+    }
+
+    #[test]
+    fn tags_in_long_runs_count_as_they_do_row_by_row() {
+        let texts: ArrayRef = Arc::new(StringViewArray::from(vec!["a", "b", "c"]));
+        let keys = |run| UInt32Array::from_iter_values((0..1000).map(|row| row / run % 3));
+        let hashes = |column: &dyn Fn(u32) -> ArrayRef| {
+            let columns = [1000, 70, 1, 140].map(|run| ("tag", column(run)));
+            of(&RecordBatch::try_from_iter(columns).unwrap().slice(9, 990)).unwrap()
+        };
+        let coded = hashes(&|run| Arc::new(DictionaryArray::new(keys(run), texts.clone())));
+        assert_eq!(coded, hashes(&|run| take(&texts, &keys(run), None).unwrap()));
+        assert_eq!(HashSet::<u128>::from_iter(coded).len(), 18);
     }
 }

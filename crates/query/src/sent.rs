@@ -94,8 +94,7 @@ impl Sent {
             None => Ok(batch.clone()),
         };
         if let Some(awaited) = &mut self.awaited {
-            let are_new =
-                hashes(&key_of(&batch)?)?.into_iter().map(|hash| Ok(!awaited.meet(hash)?));
+            let are_new = hashes(&key_of(&batch)?)?.map(|hash| Ok(!awaited.meet(hash)?));
             let are_new = are_new.collect::<Result<Vec<_>>>().map_err(|error| {
                 let why =
                     format!("a node was lost, and the rows that were sent cannot be told: {error}");
@@ -187,8 +186,7 @@ impl Record {
 
     fn hash(&mut self) -> Result<()> {
         while let Some(batch) = self.unhashed.last() {
-            let notes = Vec::from_iter(hashes(batch)?.into_iter().map(u128::to_le_bytes));
-            self.unwritten.extend_from_slice(notes.as_flattened());
+            self.unwritten.extend(hashes(batch)?.flat_map(u128::to_le_bytes));
             self.unhashed.pop();
         }
         Ok(())
@@ -298,8 +296,8 @@ impl Awaited {
     }
 }
 
-fn hashes(batch: &RecordBatch) -> Result<Vec<u128>> {
-    Ok(crate::row_hashes::of(batch)?.into_iter().map(|hash| hash & !MET).collect())
+fn hashes(batch: &RecordBatch) -> Result<impl Iterator<Item = u128> + use<>> {
+    Ok(crate::row_hashes::of(batch)?.into_iter().map(|hash| hash & !MET))
 }
 
 #[cfg(test)]

@@ -19,7 +19,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tonic::Status;
 use trefoil_cluster::Answer;
 use trefoil_dialect::bounded::expanded_bytes;
-use trefoil_kernels::runs::runs;
+use trefoil_kernels::runs;
 
 use super::{frames, status};
 use crate::spans::{SLACK, Span};
@@ -27,8 +27,6 @@ use crate::unsent;
 
 /// Clients take messages of up to 4 MiB by default.
 const MESSAGE_BYTES: usize = 2 << 20;
-/// Runs of one tag that are so long on average are copied whole.
-const LONG_RUN: usize = 32;
 
 /// The schema of a statement's answer. Clients insist that it is the same when the statement is described and when it
 /// is run, and the planner may know only then that a column has no nulls.
@@ -92,15 +90,13 @@ fn spelled_out(array: &ArrayRef) -> Option<BinaryArray> {
     let (tags, codes) = (coded.values().as_string_view_opt()?, coded.keys().values());
     let most_bytes = tags.lengths().max()? as usize * codes.len();
     (i32::try_from(most_bytes).is_ok() && tags.len() <= codes.len()).then_some(())?;
-    let most_runs = codes.len() / LONG_RUN;
-    let runs = Vec::from_iter(runs(codes).take(most_runs + 1));
     let mut ends = vec![0; codes.len() + 1];
-    let all = match runs.len() <= most_runs {
-        true => {
+    let all = match runs::if_long(codes) {
+        Some(runs) => {
             let runs = runs.into_iter().map(|run| (tags.value(codes[run.start] as usize), run));
             spell_runs(runs, most_bytes, &mut ends[1..])
         }
-        false => spell_each(tags, codes, most_bytes, &mut ends[1..]),
+        None => spell_each(tags, codes, most_bytes, &mut ends[1..]),
     };
     Some(BinaryArray::new(OffsetBuffer::new(ends.into()), all.into(), None))
 }

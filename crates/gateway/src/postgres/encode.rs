@@ -135,7 +135,8 @@ pub(super) fn words(array: &ArrayRef) -> Option<ScalarBuffer<i64>> {
 }
 
 fn since_postgres_epoch(times: &TimestampMicrosecondArray) -> ScalarBuffer<i64> {
-    let from = |time| if time::is_finite(time) { POSTGRES_EPOCH } else { 0 };
+    let from =
+        |time| if matches!(time, time::EARLIEST | time::LATEST) { 0 } else { POSTGRES_EPOCH };
     times.values().iter().map(|&time| time.saturating_sub(from(time))).collect()
 }
 
