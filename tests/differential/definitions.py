@@ -63,8 +63,10 @@ class DefinitionTrial:
         self.step("BEGIN")
         for _ in range(self.random.randint(1, 4)):
             statement = self.definition()
-            if self.step(statement) and statement.startswith("CREATE TABLE"):
-                self.step(self.write(statement.split()[2]))
+            # A temporary table would hide the new one.
+            is_free = (name := statement.split()[2]) not in self.columns(self.pairs[0][1])
+            if self.step(statement) and statement.startswith("CREATE TABLE") and is_free:
+                self.step(self.write(name))
         self.compare(self.contents(self.pairs[1][0]), before)
         self.step(self.random.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
 
