@@ -197,7 +197,7 @@ fn invite(cluster: &LocalCluster, dir: &Path) {
     say!("\nWatch it live, and try your own queries, at {}", style(cluster.console_url()).bold());
     say!("\n{}", style("Your turn. In another terminal:").bold());
     let ideas = [
-        ("Send your own SQL to the table readings", Some(format!("trefoil sql --url {url}"))),
+        ("Send your own SQL to the table readings", Some(format!("{trefoil} sql --url {url}"))),
         ("See the nodes and replicas", Some(format!("{trefoil} status --url {url}"))),
         ("Check that the three orders agree", Some(format!("{trefoil} verify --url {url}"))),
         ("Look at the rows as stored", Some(format!("{trefoil} inspect {} | less", dir.display()))),
