@@ -101,12 +101,12 @@ impl Governor {
     }
 
     /// Takes one look, and says how long to wait for the next. `resident` reads the process's own memory, and
-    /// `purge` has the allocator give back what is `free`.
+    /// `purge` has the allocator give back so many bytes of what is `free`, at least.
     pub fn step(
         &mut self,
         resident: impl Fn() -> u64,
         free: u64,
-        purge: impl FnOnce(),
+        purge: impl FnOnce(u64),
     ) -> Duration {
         let pressure = self.decide(|| resident() + WORKER_BYTES.load(Relaxed), free, purge);
         PRESSURE.store(pressure as u8, Relaxed);
@@ -120,7 +120,12 @@ impl Governor {
     }
 
     /// Sets the scale, what is lent, and the pause.
-    fn decide(&mut self, used: impl Fn() -> u64, mut free: u64, purge: impl FnOnce()) -> Pressure {
+    fn decide(
+        &mut self,
+        used: impl Fn() -> u64,
+        mut free: u64,
+        purge: impl FnOnce(u64),
+    ) -> Pressure {
         let mut headroom = self.total.saturating_sub(used());
         // Being tight makes room, so it ends only once there is more.
         self.is_tight = headroom < TIGHT_BELOW + if self.is_tight { TIGHT_BELOW / 4 } else { 0 };
@@ -132,8 +137,15 @@ impl Governor {
             false => has_grown && headroom < 2 * self.reserve,
         };
         if headroom < self.reserve / 4 * 5 || has_too_much {
-            purge();
-            (headroom, free, self.most_headroom) = (self.total.saturating_sub(used()), 0, 0);
+            let wanted = match self.is_whole {
+                true if has_too_much => free / 2 + (self.reserve / 4 * 6).saturating_sub(headroom),
+                true => self.reserve / 4 * 6 - headroom,
+                false => u64::MAX,
+            };
+            purge(wanted);
+            let before = std::mem::replace(&mut headroom, self.total.saturating_sub(used()));
+            free = free.saturating_sub(wanted.max(headroom.saturating_sub(before)));
+            self.most_headroom = 0;
         }
         let quarters = if self.is_whole { 6 } else { 7 };
         self.is_whole = self.reserve / 4 * 5 >= TIGHT_BELOW
@@ -177,7 +189,7 @@ mod tests {
             pressure = governor.decide(
                 || (live + cached + left.get()) * MB,
                 left.get() * MB,
-                || left.set(0),
+                |bytes| left.set(left.get().saturating_sub(bytes / MB)),
             );
             time += governor.pause;
         }
@@ -190,7 +202,7 @@ mod tests {
         for (used, expected) in
             [(700, 1), (700, 1), (730, 1), (750, 2), (750, 2), (810, 3), (810, 4)]
         {
-            governor.decide(|| used * MB, 0, || purges += 1);
+            governor.decide(|| used * MB, 0, |_| purges += 1);
             assert_eq!(purges, expected, "{used}");
         }
     }

@@ -136,9 +136,29 @@ pub fn set_apart(niceness: i32) {
     control("thread.arena", Some(arenas[0]));
 }
 
-/// Gives back now the free memory that would otherwise be kept for a while.
-pub fn purge() {
-    control::<()>(&format!("arena.{ALL_ARENAS}.purge"), None);
+/// Gives back now so many `bytes` of the free memory that would otherwise be kept, or all.
+///
+/// Arenas that are mostly free go first, since they have the fewest huge pages to lose for it.
+pub fn purge(bytes: u64) {
+    let purge = |arena: u32| control::<()>(&format!("arena.{arena}.purge"), None);
+    if bytes == u64::MAX {
+        purge(ALL_ARENAS);
+        return;
+    }
+    control("epoch", Some(1u64));
+    let pages =
+        |arena, state| control::<u64>(&format!("stats.arenas.{arena}.p{state}"), None).unwrap_or(0);
+    let arenas = 0..control::<u32>("arenas.narenas", None).unwrap_or(0);
+    let mut arenas = Vec::from_iter(arenas.map(|it| (it, pages(it, "active"), pages(it, "dirty"))));
+    arenas.sort_by_key(|&(_, active, free)| (active << 8) / free.max(1));
+    let mut left = bytes.div_ceil(control::<u64>("arenas.page", None).unwrap_or(1));
+    for (arena, _, free) in arenas {
+        purge(arena);
+        left = left.saturating_sub(free);
+        if left == 0 {
+            break;
+        }
+    }
 }
 
 /// Gives back the free memory whose time is up, which an arena does by itself only while it is used.
@@ -185,6 +205,9 @@ mod tests {
         assert_eq!(control("opt.narenas", None), Some(4u32));
         assert_eq!(control::<()>(&format!("arena.{ALL_ARENAS}.purge"), None), Some(()));
         assert!(heap()[0].1 > 0);
+        for name in ["arenas.page", "stats.arenas.0.pactive", "stats.arenas.0.pdirty"] {
+            assert!(control::<u64>(name, None).is_some(), "{name}");
+        }
         set_apart(10);
         assert!(control("thread.arena", None) >= Some(4u32));
     }

@@ -40,12 +40,12 @@ const TENDING: Duration = Duration::from_millis(500);
 /// Starts the thread that keeps the process within the budget that it has installed.
 pub fn start_governor() -> std::io::Result<()> {
     trefoil_resources::before_stepping_aside(allocator::set_apart);
-    let (mut governor, mut tended) = (Governor::new(Budget::current()), Instant::now());
+    let (mut governor, mut tended) = (Governor::new(Budget::current()), None::<Instant>);
     let govern = move || {
         let (mut heap, mut free) = (0, 0);
         loop {
-            if tended.elapsed() > TENDING {
-                tended = Instant::now();
+            if tended.is_none_or(|it| it.elapsed() > TENDING) {
+                tended = Some(Instant::now());
                 allocator::decay();
                 let states @ [(_, live), _, (_, kept), _] = allocator::heap();
                 for (state, bytes) in states {
@@ -56,9 +56,10 @@ pub fn start_governor() -> std::io::Result<()> {
             let pause = governor.step(
                 || resident_memory().unwrap_or(0),
                 free,
-                || {
-                    allocator::purge();
-                    free = 0;
+                |bytes| {
+                    allocator::purge(bytes);
+                    // A whole heap gives back only some, so it is measured again.
+                    (free, tended) = (0, tended.filter(|_| bytes >= free));
                 },
             );
             let is_whole = heap >= LEAST_WHOLE_HEAP && governor.keeps_heap_whole();

@@ -13,6 +13,8 @@ use super::{Dictionary, Ranking, Series, TagValues};
 
 /// So many runs of a posting are read in the time that finding one series' code takes.
 const RUNS_PER_LOOKUP: usize = 8;
+/// A longer list of values is not looked through just for a bound.
+const MAX_LOOKED_UP: usize = 64;
 /// Members' ranks are remembered if they make at most so many runs, as they do in a layout that suits them.
 const MAX_RANK_RUNS: usize = 32;
 /// A search looks at so many items at once, so that their misses of the processor's cache overlap.
@@ -145,6 +147,7 @@ impl Selection {
         let series = dictionary.read();
         let having = |(&column, set): (&usize, &TagSet)| {
             let ColumnRole::Tag(tag) = dictionary.table.role(column) else { return None };
+            (set.0.len() <= MAX_LOOKED_UP).then_some(())?;
             let TagValues { codes, counts, .. } = &series.tags[tag];
             let codes = set.points()?.into_iter().filter_map(|point| codes.get(point));
             Some(codes.map(|&code| counts[code as usize] as usize).sum())
