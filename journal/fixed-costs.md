@@ -56,7 +56,7 @@ and huge pages and other work are in them too. None was built by itself. An earl
 | --- | --- | ---: | ---: | ---: |
 | A live partition passes long states on unmerged. Sketches add to their buckets in place, sort sparse decimals by digits, and are not copied to be written. | merging calls' states | 1.73 | 1.78 | 1.05 |
 | Aggregates share a busy file's descriptor for a second. | `openat` | 0.14 | 0.24 | 0.06 |
-| A selection remembers its ranks as runs, and a search of blocks probes eight at once. | comparing ranks | about 0.4 | 0.60 | 0.31 |
+| A selection remembers its ranks as runs, and a search of blocks probes eight at once. | comparing ranks | 0.38 | 0.60 | 0.31 |
 
 Three later changes have no measurement: an exact percentile counts its values before they travel, a scan no longer copies its version for each batch, and a long list of tags is not looked through for a bound.
 
