@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::recoveries::SNAPSHOT_TOO_OLD;
 use super::{Report, Violation};
-use crate::derived::{Act, Done, Race, SWAPPED_ROWS, Sight, Subject};
+use crate::derived::{Act, Done, Race, SWAPPED_ROWS, Sight, Subject, Tally};
 use crate::history::{Call, Event, Outcome, Recovery, Snapshot};
 
 const READ_ERRORS: &[&str] = &["57P03", "53000"];
@@ -88,6 +88,11 @@ pub fn check(history: &[Event], report: &mut Report) {
                     .then_some(Violation::MissedWrite)
                     .or((seen > most as u64).then_some(Violation::StrangeRow))
             }
+            (Subject::Tally(Tally::Updated), [])
+                if recoveries.iter().any(|by| may_have_lost_counter(by, sight, &acts)) =>
+            {
+                None
+            }
             (Subject::Swapped(node), all)
                 if let Some(seen) = generation(all, |it| was_at_risk(Act::Swap(node, it))) =>
             {
@@ -119,6 +124,13 @@ pub fn check(history: &[Event], report: &mut Report) {
     }
 }
 
+/// The counter's one row is gone for good if all its replicas were lost, so no later update can have met it.
+fn may_have_lost_counter(by: &Recovery, sight: &Sight, acts: &[&Done]) -> bool {
+    let met_it =
+        |it: &&Done| it.act == Act::Raise(Tally::Updated) && it.rows > 0 && it.call.start > by.end;
+    by.empties(Recovery::OTHER_TABLES) && by.start < sight.call.end && !acts.iter().any(met_it)
+}
+
 /// The one generation that a view and its copy have whole. Either may be empty, if a forced recovery was allowed to lose its rows.
 fn generation(numbers: &[u64], was_at_risk: impl Fn(u64) -> bool) -> Option<u64> {
     let filled = Vec::from_iter(numbers.chunks(3).filter(|it| it[0] > 0));
@@ -147,7 +159,6 @@ fn code_of(call: &Call) -> Option<&str> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::derived::Tally;
 
     #[test]
     fn each_wrong_sight_is_found() {
@@ -188,6 +199,32 @@ mod tests {
             check(&[&acts[..], &[event]].concat(), &mut report);
             let found = report.violations.into_keys().find(|&it| it != Violation::Vacuous);
             assert_eq!(found, expected);
+        }
+    }
+
+    #[test]
+    fn the_counter_may_vanish_only_with_all_its_replicas() {
+        let call = |start| Call { start, end: start + 1, ..Call::default() };
+        let all = 1 << Recovery::OTHER_TABLES;
+        for (emptied, seen_at, rows, is_wrong) in
+            [(all, 30, 0, false), (1, 30, 0, true), (all, 5, 0, true), (all, 30, 1, true)]
+        {
+            let history = [
+                Event::ForcedRecovery(Recovery { start: 10, end: 20, kept_before: 8, emptied }),
+                Event::Saw(Sight {
+                    subject: Subject::Tally(Tally::Updated),
+                    snapshot: Snapshot::Fresh,
+                    stamp: None,
+                    numbers: vec![],
+                    aggregate: vec![],
+                    raw: vec![],
+                    call: call(seen_at),
+                }),
+                Event::Did(Done { act: Act::Raise(Tally::Updated), rows, call: call(40) }),
+            ];
+            let mut report = Report::default();
+            check(&history, &mut report);
+            assert_eq!(report.violations.contains_key(&Violation::WrongRows), is_wrong);
         }
     }
 }
