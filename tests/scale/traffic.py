@@ -16,7 +16,7 @@ import psycopg
 from harness.waiting import is_passing
 
 SITES = 400
-WRITERS, READERS = 16, 32
+WRITERS, READERS, FLEET_READERS = 16, 32, 2
 
 
 class Traffic:
@@ -30,6 +30,7 @@ class Traffic:
         self.waits, self.failures, self.wrong = defaultdict(list), Counter(), []
         self.stop = threading.Event()
         roles = [(self.write, WRITERS, options.batches), (self.read, READERS, options.panels)]
+        roles.append((self.read_fleet, FLEET_READERS, options.panels / 100))
         self.threads = [
             threading.Thread(target=self.keep_asking, args=(ask, nth, count, rate), daemon=True)
             for ask, count, rate in roles
@@ -58,6 +59,8 @@ class Traffic:
             if ask == self.write:
                 site = (nth + count * turn) % SITES
                 node = self.nodes[site * len(self.nodes) // SITES]
+            elif ask == self.read_fleet:
+                site, node = None, self.nodes[-1 - nth]
             else:
                 site = dice.randrange(SITES)
                 node = dice.choice(self.nodes[nth % len(self.nodes) :: count])
@@ -89,6 +92,14 @@ class Traffic:
         where = f"site = 's{site}' AND {self.mine} AND time >= '{self.since}'"
         query = f"SELECT count(*), sum(value) FROM {self.table} WHERE {where}"
         self.judge(site, least, *connection.execute(query, prepare=False).fetchone())
+
+    def read_fleet(self, connection, _site=None):
+        least = list(self.saved)
+        where = f"{self.mine} AND time >= '{self.since}'"
+        query = f"SELECT site, count(*), sum(value) FROM {self.table} WHERE {where} GROUP BY site"
+        found = {site: figures for site, *figures in connection.execute(query, prepare=False)}
+        for site in range(SITES):
+            self.judge(site, least[site], *found.get(f"s{site}", (0, 0)))
 
     def judge(self, site, least, rows, total):
         size = self.sizes[site]
