@@ -4,6 +4,7 @@
 //! an election. So each kind of work has a runtime to itself. (The log's driver has its own threads.)
 
 use std::io;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
@@ -15,6 +16,10 @@ use super::executor::Executor;
 
 /// Bounds the threads that open, save and read for the replicas, of which there may be thousands.
 const JOBS_PER_CORE: usize = 4;
+/// How long a thread for blocking jobs waits for another. A node of one core may be one of a thousand on a host,
+/// which often has only 32,768 ids for threads.
+const IDLE_LIFE: Duration = Duration::from_secs(10);
+const IDLE_LIFE_ON_ONE_CORE: Duration = Duration::from_millis(600);
 
 pub(crate) struct Threads {
     /// Peers, stamps and fences: many small tasks that never compute for long. One thread is
@@ -38,9 +43,14 @@ pub(crate) struct Threads {
 
 impl Threads {
     pub fn start(cores: usize) -> io::Result<Self> {
+        let idle_life = if cores == 1 { IDLE_LIFE_ON_ONE_CORE } else { IDLE_LIFE };
         let runtime = |name: &str, workers: usize| {
             let mut builder = Builder::new_multi_thread();
-            builder.enable_all().thread_name(name).worker_threads(workers);
+            builder
+                .enable_all()
+                .thread_name(name)
+                .worker_threads(workers)
+                .thread_keep_alive(idle_life);
             builder
         };
         let control = runtime("control", 1).max_blocking_threads(JOBS_PER_CORE * cores).build()?;
@@ -52,10 +62,12 @@ impl Threads {
         // These run only blocking jobs, and so have no thread while they have no job.
         let flushing = Builder::new_current_thread()
             .thread_name("flush")
+            .thread_keep_alive(idle_life)
             .on_thread_start(|| Priority::Queries.take())
             .build()?;
         let background = Builder::new_current_thread()
             .thread_name("background")
+            .thread_keep_alive(idle_life)
             .on_thread_start(|| Priority::Background.take())
             .build()?;
         let backups =
