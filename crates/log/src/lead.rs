@@ -272,7 +272,11 @@ impl Lead {
     /// The voter to hand the lead to, if any, and how soon.
     pub fn heir(&self, raft: &Raft<Storage>) -> Option<(u64, Urge)> {
         let is_preferred = |voter: &u64| Some(member_id(*voter).node) == self.preferred;
-        let is_wanted = |voter| self.roster.as_ref().is_none_or(|it| it.voters.contains(&voter));
+        let is_wanted = |voter| match &self.roster {
+            Some(roster) => roster.voters.contains(&voter),
+            // A new leader has none yet. The old voter of a swap could not end it, and would only hand over again.
+            None => membership(raft).swap.is_none_or(|swap| swap.old != voter),
+        };
         let is_fit = |voter: &u64| {
             *voter != raft.id
                 && self.followers.presence(raft, *voter) == Presence::CaughtUp

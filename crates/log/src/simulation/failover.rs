@@ -161,3 +161,27 @@ fn members_that_are_all_a_tick_apart_keep_their_leaders() {
         assert_eq!(world.checker.tally.terms, terms, "seed {seed}");
     });
 }
+
+#[test]
+fn a_lead_that_was_handed_over_to_end_a_swap_is_not_handed_back() {
+    on_all_cores(0..20, |seed| {
+        let mut world = settled(seed);
+        let members = Vec::from_iter(world.nodes.iter().map(|node| node.me));
+        let (old, new) = (0, 3);
+        (0..NODES).for_each(|it| world.input(it, Input::Prefer(FIVE, Some(members[old].node))));
+        assert!(world.run_until(20 * SECOND, |it| it.leader(FIVE) == Some(old)).unwrap());
+        let term = world.status(old, FIVE).unwrap().term;
+        world.input(old, Input::Prefer(FIVE, Some(members[new].node)));
+        for (revision, voters, learners) in [(1, 0..3, 3..4), (2, 1..4, 0..0)] {
+            world.run_for(2 * SECOND).unwrap();
+            let (voters, learners) = (members[voters].to_vec(), members[learners].to_vec());
+            let roster = crate::Roster { revision, voters, learners };
+            world.input(old, Input::Steer(FIVE, term, roster));
+        }
+        // The new voter gives its lead away before anybody has told it of the roster.
+        assert!(world.run_until(2 * SECOND, |it| it.leader(FIVE) == Some(new)).unwrap());
+        world.input(new, Input::Choked);
+        world.run_for(2 * SECOND).unwrap();
+        assert!(matches!(world.leader(FIVE), Some(1 | 2)), "seed {seed}");
+    });
+}

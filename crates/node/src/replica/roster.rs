@@ -57,7 +57,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
                 .iter()
                 .all(|&(are, wanted)| BTreeSet::from_iter(are) == BTreeSet::from_iter(wanted))
         };
-        let stepped = status.wait_for(|now| members(now) != before || is_met(now));
+        let stepped = status.wait_for(|now| members(now) != before || is_met(now) || !now.leading);
         let _ = tokio::time::timeout(STEP_PATIENCE, stepped).await;
         let after = members(&status.borrow());
         // Replicas are deleted on the strength of this, and a deposed leader's may be out of date.
