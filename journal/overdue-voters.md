@@ -38,3 +38,21 @@ confirmed by reading. The loop that looks for overdue nodes now notices that it 
 needed no such loop, but their timeouts double up to 8 s, and a demotion would have come up to 16 s late.
 
 In the log's simulation, `the_promises_hold_when_silent_voters_are_demoted` has a grace of zero.
+
+## Demoting on time
+
+A fault run rebooted a survivor 0.74 s after `grace`, and 109 of 285 partitions waited for the lost node. The loop looked once a second, and a sleeping group then needed 0.6 s to find the voter silent itself, and an election first if that one had led.
+The loop now looks just as a grace time ends, and wakes the groups 3 s before. A story in the simulation reboots survivors 100 ms after `grace`:
+
+| | seeds of 12 that never recover |
+| --- | --- |
+| only looking on time | 11 |
+| only waking early | 10 |
+| both | 0 |
+
+Demoting early would hide the last round trip too, but would take votes from a node that is back within `grace`. A reboot *before* the end of `grace` still waits, as it must. So a fault run with both `lose` and `reboot` fails on many seeds.
+
+## A checkpoint that nobody needed
+
+In seed 7,103,359 of the log's simulation, a member's survey mixed old reports with one that knew of a later change of voters. No report had committed that entry, so nobody could compare logs with it, and it asked for a checkpoint and set its sound replica aside.
+The group had a leader by then. The member now waits for one, and asks without a comparison only if a second survey finds the same.

@@ -66,7 +66,7 @@ Within one window the two are equal, also with three zones: at most 1, or 2 afte
 
 In each of two runs, each zone was killed, frozen or cut off twice, on a host of 32 cores with a load average near 200. Every promise was kept. The longest stall on the other nodes was 1.01 s for writes and 0.88 s for fresh reads.
 
-## What is still open
+## A zone that dies during a move
 
 The simulation of zones found, in one of its first 60 seeds, a partition that had lost its majority with one zone. A move within that zone had promoted the new replica, 0.2 s after the zone
 had died, and could then not demote the old one.
@@ -75,12 +75,19 @@ had died, and could then not demote the old one.
 | --- | --- |
 | demote first | Two voters remain, and either of the *other* zones is then fatal. |
 | commit the demotion with the two that are left | Safe for Raft, since half of four meets every majority. But a member that surveys its peers after a reboot relies on three of four holding the entry. |
-| joint consensus | The real cure. Memberships, surveys and receipts all assume one set of voters. Not done. |
+| joint consensus | The real cure. Memberships, surveys and receipts all assumed one set of voters, so it came [later](../crates/log/src/membership.rs). |
 | have the steward ping the new replica first | Tried. It did nothing, since a leader also steers by its own copy of the catalog. |
 | **promote a member only in the tick in which it answers** | Done. The leader's view of it could be 0.6 s old. The gap that is left is that tick, the round trips of the two changes, and a hand-over if the old replica led. |
 
 Two more seeds had a move that never ended. Another replica of the partition was lost and had been made a learner, so the group kept the old replica for its vote. With a zone held back, no disk could
 have been emptied. The steward lets such a move end with two voters.
+
+A later simulation aims at this. It overfills one disk, and takes a zone away at some point of the move that follows. Three of its first eight seeds failed. The old replica of a move is taken back if its successor is lost,
+and that rule took it back for *any* lost replica. So the lost zone was in effect rebuilt on the very disk that was being emptied. It now stands in only for its own successor, or where that crowds no domain. The first guess, a size that had not been reported, was wrong.
+
+A fault run (`--nodes 6 --faults lose-zone,lose-zone-nearly-full --seed 40001`) then had one swap of voters that lasted 73 s, until the load ended. The old voter led, and had to hand over. The new one had found its links choked, and so gave away every lead.
+A new leader has no roster, so it could give this one back, while the call that would have brought the roster was still waiting at the old leader. Elections were not logged, so this is inferred. The log's simulation shows the hand-back in 20 seeds of 20.
+The old voter of a swap is now no heir, and the call follows the lead at once.
 
 ## The process that ended while its disk filled
 
