@@ -11,7 +11,7 @@
 //! [`Tier`] of sizes has its own threads, of a lower priority than the one before. When there is more work than the threads can do, the dearest requests
 //! starve, until their gateways' [shedders](crate::Shedder) give them up.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -123,7 +123,7 @@ struct Request<Task> {
     /// When it first wanted a thread.
     came: Option<Instant>,
     /// Those of its tasks that want a thread, and how many have one.
-    ready: VecDeque<Task>,
+    ready: Vec<Task>,
     running: usize,
     /// For how long it has wanted a thread and had none: before the present wait, and since when.
     waited: Duration,
@@ -207,8 +207,8 @@ impl<Task> Queue<Task> {
     }
 
     /// Ends a request, and gives back those of its tasks that were waiting.
-    pub fn leave(&mut self, id: RequestId) -> VecDeque<Task> {
-        let Some(request) = self.requests.remove(&id) else { return VecDeque::new() };
+    pub fn leave(&mut self, id: RequestId) -> Vec<Task> {
+        let Some(request) = self.requests.remove(&id) else { return Vec::new() };
         self.account(id, &request, false);
         request.ready
     }
@@ -232,11 +232,14 @@ impl<Task> Queue<Task> {
     }
 
     /// The task that a thread of this tier is to run next. [`Self::end_turn`] must follow it.
+    ///
+    /// Of one request's tasks, it is the one that ran last. So if they are more than the threads, they end one after
+    /// another, and a request that is given up half way has cached half of its partitions instead of none.
     pub fn pop(&mut self, tier: Tier, now: Instant) -> Option<(RequestId, Task)> {
         let &(_, id) = self.ready[tier as usize].0.first()?;
         let task = self.change(id, now, |request| {
             request.running += 1;
-            request.ready.pop_front()
+            request.ready.pop()
         });
         Some((id, task??))
     }

@@ -129,7 +129,7 @@ impl Writer {
             (write.partition.id, GroupMembers::from(&*write.partition));
         let (saved, recovered) = loop {
             let own = self.in_flight.lock().begin();
-            let outcome = self.save_as(own, &write, attempt, &group_members, abandoned).await;
+            let outcome = self.save_as(own, &mut write, attempt, &group_members, abandoned).await;
             self.in_flight.lock().settle(own);
             match outcome? {
                 (Verdict::Applied { added }, recovered) => {
@@ -166,27 +166,32 @@ impl Writer {
     async fn save_as(
         &self,
         own: WriteId,
-        write: &Write,
+        write: &mut Write,
         attempt: Option<Attempt>,
         group_members: &GroupMembers,
         abandoned: &CancellationToken,
     ) -> Result<(Verdict, Stamp), Unconfirmed> {
-        let &Write { ref partition, ref rows, may_be_duplicates, .. } = write;
+        let &mut Write { ref partition, may_be_duplicates, .. } = write;
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
-        let (is_attempt, rows) = (attempt.is_some(), rows.clone());
+        let (is_attempt, rows) = (attempt.is_some(), write.rows.clone());
         let wants_verdict = is_attempt
             || write.counts_new_rows
             || write.may_be_refused
             || write.expectation.is_some();
-        let save = Save {
+        let mut save = Save {
             partition: partition.id,
             id,
             rows,
             may_be_duplicates,
             is_attempt,
             wants_verdict,
+            message: None,
         };
+        if save.rows.size() >= LARGE_WRITE {
+            save = save.into_message();
+            write.rows = save.rows.clone();
+        }
         let logged = self.send(group_members, &save, abandoned).await?;
         let recovered = self.last_recovery();
         if let Some(verdict) = logged.verdict {

@@ -27,6 +27,11 @@ pub(crate) trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const TIMEOUT: Duration = Duration::from_secs(10);
     /// Whether somebody waits for a prompt reply, so that a late one is a reason to look for another leader.
     const IS_AWAITED: bool = true;
+
+    /// Its fields as they travel.
+    fn encoded(&self) -> Bytes {
+        encode(self)
+    }
 }
 
 /// Why a call got no reply.

@@ -153,7 +153,7 @@ impl Peers {
         node: NodeId,
         call: &C,
     ) -> Result<C::Reply, NoReply> {
-        let exchange = self.exchange(node, traffic_class, C::NAME, call::encode(call));
+        let exchange = self.exchange(node, traffic_class, C::NAME, call.encoded());
         let reply = tokio::time::timeout(C::TIMEOUT, exchange).await;
         let reply = reply.unwrap_or_else(|_| Err(NoReply::lost("no answer in time")));
         let named =
@@ -194,7 +194,7 @@ impl Peers {
         to: NodeId,
         call: &C,
     ) -> Result<C::Reply, NoReply> {
-        let relay = Relay { to, name: C::NAME.into(), call: call::encode(call) };
+        let relay = Relay { to, name: C::NAME.into(), call: call.encoded() };
         call::decode::<C>(&self.call(via, &relay).await??)
     }
 

@@ -1,7 +1,7 @@
 //! Rate-limits background compaction.
 //!
 //! All busy partitions fall due at the same moment, on every node, and have minutes to spare. So a node
-//! merges one at a time and, if it is being queried, rests after each for several times as long as it took.
+//! merges one at a time and, if it is being queried, rests after each for several times as long as it worked.
 //! No merge is put off for long, so resting cannot run up a debt.
 //!
 //! Sorting a copy cannot wait like that, since panels are slower until it is done. It takes no rests, but
@@ -36,6 +36,8 @@ pub(crate) struct CompactionThrottle {
 pub(super) struct Turn<'a> {
     rested: MutexGuard<'a, Instant>,
     began: Instant,
+    /// For how long the merge had no core, which counts as rest.
+    pub waited: Duration,
 }
 
 impl CompactionThrottle {
@@ -57,7 +59,7 @@ impl CompactionThrottle {
         if self.was_queried[0].swap(false, Relaxed) {
             tokio::time::sleep_until(rested.min(deadline)).await;
         }
-        Turn { rested, began: Instant::now() }
+        Turn { rested, began: Instant::now(), waited: Duration::ZERO }
     }
 
     /// Waits until a piece of a copy may be sorted. Others wait for as long as the result is kept.
@@ -69,7 +71,7 @@ impl CompactionThrottle {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        *self.rested = end_of_rest(self.began, Instant::now());
+        *self.rested = end_of_rest(self.began, Instant::now() - self.waited);
     }
 }
 

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
@@ -34,7 +35,7 @@ use super::cardinality::Claim;
 use super::local::{LocalReplicas, ReplicaContext};
 use super::{Command, Replica, verdict};
 use crate::catalog::client::CatalogClient;
-use crate::net::call::{Call, Handlers};
+use crate::net::call::{Call, Handlers, encode};
 use crate::net::connection::TrafficClass;
 use crate::net::leaders::{LeaderError, leading_term};
 use crate::net::peers::Peers;
@@ -67,8 +68,20 @@ pub(crate) struct Save {
     /// Whether the id is a client's, which may have sent a later one through another node.
     pub is_attempt: bool,
     pub wants_verdict: bool,
+    /// Its own message, if the rows lie in that.
+    #[serde(skip)]
+    pub message: Option<Bytes>,
     /// Last, since one more byte after them would have the buffer of the message copied.
     pub rows: Parts,
+}
+
+impl Save {
+    /// The same, with the rows moved into its message, so that to send it takes no second copy of them.
+    pub fn into_message(self) -> Self {
+        let message = encode(&self);
+        let shared = trefoil_model::decode_sharing(&message).expect("it has just been encoded");
+        Self { message: Some(message), ..shared }
+    }
 }
 
 /// Where a write was logged.
@@ -86,6 +99,10 @@ impl Call for Save {
     const NAME: &'static str = "save";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
+
+    fn encoded(&self) -> Bytes {
+        self.message.clone().unwrap_or_else(|| encode(self))
+    }
 }
 
 /// Waits a while until the leader has applied all that is saved, and a majority is not far behind. Says whether

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trefoil_model::{ErrorKind, Fence, PartitionId, Result};
@@ -157,7 +158,7 @@ impl Replica {
             let is_urgent = || is_awaited || self.store.wants_cheap_merge() || is_overdue();
             let has_backlog = self.store.merge_backlog() > 0;
             let rests_until = if has_backlog { deadline } else { deadline + LEISURE };
-            let _turn = tokio::select! {
+            let mut turn = tokio::select! {
                 biased;
                 _ = flushes.wait_for(|()| is_urgent() || is_copy()) => None,
                 turn = context.throttle.turn(rests_until) => Some(turn),
@@ -174,7 +175,9 @@ impl Replica {
             }
             let pool = if is_overdue() { &context.hurried_merges } else { &context.merges };
             let replica = self.clone();
-            if !pool.run(move || replica.store.merge()).await? {
+            let (merged, waited) = pool.run(move || with_waits(|| replica.store.merge())).await;
+            turn.iter_mut().for_each(|turn| turn.waited = waited);
+            if !merged? {
                 break;
             }
         }
@@ -190,6 +193,13 @@ impl Replica {
         let outcomes = join_all((0..pool.free_slots().clamp(1, most)).map(sort)).await;
         outcomes.into_iter().try_fold(false, |any, outcome| Ok(any | outcome?))
     }
+}
+
+/// Runs a job, and says for how much of that time its thread did not run.
+fn with_waits<T>(job: impl FnOnce() -> T) -> (T, Duration) {
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let (before, began, outcome) = (used(), std::time::Instant::now(), job());
+    (outcome, began.elapsed().saturating_sub(used().saturating_sub(before)))
 }
 
 /// The first moment after `now` that is a whole number of [`FLUSH_EVERY`] from `phase`.

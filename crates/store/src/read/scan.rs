@@ -29,6 +29,8 @@ const MORSEL_BLOCKS: usize = 64;
 /// A batch ends with the block that brings it to this many rows or bytes.
 const BATCH_ROWS: usize = 6144;
 const BATCH_BYTES: usize = 4 << 20;
+/// It is cut into several if its copies of long tags would take more than about this.
+const BATCH_TAG_BYTES: usize = 512 << 10;
 
 /// Finds the blocks that a predicate may want.
 pub struct Pruner<'a> {
@@ -180,6 +182,7 @@ impl View {
                     reading: None,
                     woken: None,
                     last_batch_rows: 0,
+ rest: None,
                     is_named_to_fetch: false,
                 });
             }
@@ -288,6 +291,8 @@ pub struct Morsel {
     woken: Option<Arc<Version>>,
     /// A guess at the size of the next.
     last_batch_rows: usize,
+    /// Rows that were too many for one batch, and how many of them have been given.
+    rest: Option<(RowSet, usize)>,
     is_named_to_fetch: bool,
 }
 
@@ -367,24 +372,44 @@ impl Morsel {
     }
 
     fn next_batch(&mut self, may_code: bool) -> Result<Option<RecordBatch>> {
-        let (version, mut rows) = (self.awake()?, self.scan.blank.emptied());
+        let version = self.awake()?;
+        let (mut rows, given) = match self.rest.take() {
+            Some(rest) => rest,
+            None => (self.next_rows(&version)?, 0),
+        };
+        let copied = |role: &ColumnRole| match *role {
+            ColumnRole::Tag(tag) => version.dictionary.copied_bytes(tag),
+            _ => 0,
+        };
+        let most = BATCH_TAG_BYTES.checked_div(self.scan.roles.iter().map(copied).sum());
+        let part = given..most.map_or(rows.len(), |most| rows.len().min(given + most + 1));
+        if part.len() < rows.len() {
+            let all = std::mem::replace(&mut rows, self.scan.blank.emptied());
+            rows.extend_by_range(&all, part.clone());
+            self.rest = (part.end < all.len()).then_some((all, part.end));
+        }
+        (rows.len() > 0).then(|| self.scan.batch(&version, rows, may_code)).transpose()
+    }
+
+    fn next_rows(&mut self, version: &Version) -> Result<RowSet> {
+        let mut rows = self.scan.blank.emptied();
         if self.scan.predicate.value_ranges.is_empty() {
             rows.reserve(self.last_batch_rows);
-            self.fill(&version, &mut rows)?;
+            self.fill(version, &mut rows)?;
             self.last_batch_rows = rows.len();
         } else {
             // Few rows may pass, and only those need their tags.
             let mut all = rows.emptied();
             while rows.len() < BATCH_ROWS / 4 && rows.bytes() < BATCH_BYTES {
                 all.clear();
-                self.fill(&version, &mut all)?;
+                self.fill(version, &mut all)?;
                 if all.len() == 0 {
                     break;
                 }
                 rows.extend_in_value_ranges(&all, &self.scan.predicate.value_ranges);
             }
         }
-        (rows.len() > 0).then(|| self.scan.batch(&version, rows, may_code)).transpose()
+        Ok(rows)
     }
 
     /// Reads blocks until there are rows for a batch, or no more.

@@ -244,6 +244,12 @@ impl Dictionary {
         Some(known.unwrap_or_else(new)).filter(|it| it.is_worth(places))
     }
 
+    /// About how much of a tag's text [`gather`](Self::gather) copies for each series.
+    pub fn copied_bytes(&self, tag: usize) -> usize {
+        let all = &self.read().tags[tag];
+        if all.text_bytes > SHARED_TEXT_BYTES { all.text_bytes / all.values.len() } else { 0 }
+    }
+
     /// The values of one of [`Table::tags`] for these series.
     /// If it `may_code`, texts that are fewer than the rows come as a dictionary.
     pub fn gather(&self, tag: usize, ids: &[u32], may_code: bool) -> Result<ArrayRef, ArrowError> {
