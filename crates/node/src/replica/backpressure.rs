@@ -194,7 +194,8 @@ impl Replica {
                 Err(kind) => (kind, "is too far behind with merging", PATIENCE),
             };
             if started.elapsed() > patience {
-                let is_catching_up = reached.is_some_and(is_far_behind) && reached > least_reached;
+                let is_catching_up = reached.is_some_and(is_far_behind) && reached > least_reached
+ || are_all_full && self.activity.is_computing().await;
                 if kind == ErrorKind::Overloaded && is_catching_up {
                     return Err(stores_are_catching_up());
                 }

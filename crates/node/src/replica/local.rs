@@ -581,6 +581,7 @@ impl LocalReplicas {
             progress: watch::Sender::new(Progress { applied, ..Progress::default() }),
             inbox,
             own_fences: Default::default(),
+            activity: Default::default(),
             apply_lag: Default::default(),
             is_resting: Default::default(),
             flushes: watch::Sender::default(),

@@ -127,7 +127,7 @@ impl Replica {
     pub(super) async fn flush(self: &Arc<Self>, pool: &Pool) -> Result<()> {
         let replica = self.clone();
         let flush = move || {
-            let flushed = replica.store.flush();
+            let flushed = replica.activity.during(|| replica.store.flush());
             let lacks_room = flushed.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull);
             replica.lacks_room.store(lacks_room, Ordering::Relaxed);
             replica.group.release(flushed?.index);

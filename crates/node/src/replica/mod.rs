@@ -127,6 +127,8 @@ pub(crate) struct Replica {
     /// Where among the voters it begins to look for a majority.
     quorum_turn: AtomicUsize,
     own_fences: threshold::OwnFences,
+    /// Its applying and flushing.
+    activity: crate::runtime::activity::Activity,
     apply_lag: Mutex<apply_lag::ApplyLag>,
     /// Whether it holds all of a sealed partition, and so needs no leader.
     is_resting: AtomicBool,

@@ -43,6 +43,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
         let before = replica.store.view().last_write();
         match replica.wait_until(|applied| applied.index >= index, APPLYING_PATIENCE).await {
             Err(_) if replica.store.view().last_write() > before => return Ok(None),
+            Err(_) if replica.activity.is_computing().await => return Ok(None),
             outcome => outcome?,
         }
         let verdict = verdict_in(&replica, id).await;
