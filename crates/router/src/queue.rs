@@ -254,6 +254,11 @@ impl<Task> Queue<Task> {
         self.ready[tier as usize].1
     }
 
+    /// How many requests those belong to.
+    pub fn waiting_requests(&self, tier: Tier) -> usize {
+        self.ready[tier as usize].0.len()
+    }
+
     /// For how long a request has wanted a thread and had none.
     pub fn waited(&self, id: RequestId, now: Instant) -> Duration {
         self.requests.get(&id).map_or(Duration::ZERO, |request| request.waited(now))

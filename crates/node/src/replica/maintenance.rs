@@ -169,7 +169,10 @@ impl Replica {
                     true => None,
                     false => context.throttle.turn_to_sort(self.sort_order()).await,
                 };
-                if self.sort(&context.merges, usize::MAX).await? {
+                // Dashboards read what is being written, and spend more without its layout than the sort takes.
+                let is_live = self.store.buffer_bytes() > 0;
+                let pool = if is_live { &context.hurried_merges } else { &context.merges };
+                if self.sort(pool, usize::MAX).await? {
                     continue;
                 }
             }

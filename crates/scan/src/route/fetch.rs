@@ -304,13 +304,19 @@ impl Fetch {
 
 /// The memory of a batch's own rows. Its buffers may be shared with many other batches.
 fn bytes_of(batch: &RecordBatch) -> usize {
-    let bytes = |column: &ArrayRef| match column.data_type() {
+    batch.columns().iter().map(bytes_of_column).sum::<usize>() + size_of::<RecordBatch>()
+}
+
+fn bytes_of_column(column: &ArrayRef) -> usize {
+    match column.data_type() {
+        DataType::Dictionary(..) => {
+            size_of::<u32>() * column.len() + bytes_of_column(column.as_any_dictionary().values())
+        }
         DataType::Utf8View => {
             size_of::<u128>() * column.len() + column.as_string_view().total_buffer_bytes_used()
         }
         // Views further down would go uncounted in a slice's size.
         ty if ty.is_nested() || *ty == DataType::BinaryView => column.get_buffer_memory_size(),
         _ => column.to_data().get_slice_memory_size().unwrap_or(MAX_HELD_BYTES),
-    };
-    batch.columns().iter().map(bytes).sum::<usize>() + size_of::<RecordBatch>()
+    }
 }

@@ -37,6 +37,21 @@ struct State {
     concurrency: [Concurrency; 3],
 }
 
+impl State {
+    /// How many runners a tier may have. Priorities only share out the cores, and roughly at that. So while cheaper
+    /// work is waiting for a thread, dearer work keeps only one.
+    fn limit(&self, tier: Tier, now: Instant) -> usize {
+        let own = |tier: Tier| self.concurrency[tier as usize].limit(now);
+        let is_behind = self.queue.waiting_requests(Tier::Small) > own(Tier::Small) / 2 && !flag("NO_STRICT");
+        if tier != Tier::Small && is_behind { 1 } else { own(tier) }
+    }
+}
+
+pub fn flag(name: &str) -> bool { //DBG
+    static F: OnceLock<String> = OnceLock::new(); //DBG
+    F.get_or_init(|| std::env::var("FLAGS").unwrap_or_default()).contains(name) //DBG
+} //DBG
+
 /// One query's work on this node. Dropping it drops its tasks.
 pub(crate) struct Request {
     scheduler: Arc<Scheduler>,
@@ -89,7 +104,7 @@ impl Scheduler {
     fn start_runners(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let now = Instant::now();
         let missing = Tier::ALL.map(|tier| {
-            let limit = state.concurrency[tier as usize].limit(now);
+            let limit = state.limit(tier, now);
             let wanted = (state.busy[tier as usize] + state.queue.ready(tier)).min(limit);
             let missing = wanted.saturating_sub(state.runners[tier as usize]);
             state.runners[tier as usize] += missing;
@@ -121,7 +136,7 @@ impl Scheduler {
     /// A runner's next task. If there is none, the runner must end.
     fn take(&self, tier: Tier) -> Option<(RequestId, Runnable)> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let is_spare = state.runners[tier as usize] > state.concurrency[tier as usize].limit(now);
+        let is_spare = state.runners[tier as usize] > state.limit(tier, now);
         let next = if is_spare { None } else { state.queue.pop(tier, now) };
         match next {
             Some(_) => state.busy[tier as usize] += 1,
