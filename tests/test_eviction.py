@@ -2,7 +2,9 @@
 
 import contextlib
 import itertools
+import re
 import time
+import urllib.request
 
 import psycopg
 import pytest
@@ -51,6 +53,25 @@ def idle_cursor(cluster, day, stack, column="k"):
         row = connection.execute("FETCH 1 FROM c").fetchall()
         stack.enter_context(attempt.pop_all())
     return connection, row
+
+
+def test_the_rows_that_idle_cursors_have_read_ahead_are_counted(up):
+    cluster = with_many_series(up, days=1)
+    node = cluster.node(1)
+
+    def uncounted():
+        with urllib.request.urlopen(f"http://127.0.0.1:{node.http_port}/metrics") as reply:
+            live = re.search(r'heap_bytes\{state="live"\} (\d+)', reply.read().decode())[1]
+        return int(live) - node.value("SELECT used_bytes FROM system.memory WHERE share = 'queries'")
+
+    before = uncounted()
+    with contextlib.ExitStack() as stack:
+        # Each has 60 MB to read, and gives its first row only when it has read ahead as far as it may.
+        for _ in range(16):
+            eventually(lambda: idle_cursor(cluster, 1, stack))
+        assert uncounted() - before < 16 * 8 * MIB
+    keys = cluster.sql("SELECT k FROM t")
+    assert sorted(int(key) for (key,) in keys) == list(range(1, SERIES + 1))
 
 
 @pytest.mark.peak_memory

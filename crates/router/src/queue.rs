@@ -8,7 +8,8 @@
 //! its size is passed no more, which makes this *earliest deadline first*, with deadlines by size.
 //!
 //! A node may have more threads than it gets cores, and then the operating system decides what runs. So each
-//! [`Tier`] of sizes has its own threads, of a lower priority than the one before. When there is more work than the threads can do, the dearest requests
+//! [`Tier`] of sizes has its own threads, of a lower priority than the one before, and uses only
+//! [as many as get cores](crate::Concurrency). When there is more work than the threads can do, the dearest requests
 //! starve, until their gateways' [shedders](crate::Shedder) give them up.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -328,6 +329,20 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn a_request_that_gets_one_thread_ends_its_tasks_one_after_another() {
+        let (mut queue, now) = (Queue::new(4), Instant::now());
+        let id = queue.enter(Class::Panel, 4 * SMALL).unwrap();
+        (0..3).for_each(|task| _ = queue.push(id, task, Duration::ZERO, now));
+        let turns = [true, false, true, false, true, false].map(|goes_on| {
+            let (_, task) = queue.pop(Tier::Small, now).unwrap();
+            queue.end_turn(id, now);
+            goes_on.then(|| queue.push(id, task, Duration::ZERO, now));
+            task
+        });
+        assert_eq!(turns, [2, 2, 1, 1, 0, 0]);
+    }
 
     #[test]
     fn a_request_that_waits_for_its_client_is_no_load_until_it_goes_on() {

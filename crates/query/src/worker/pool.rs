@@ -20,7 +20,6 @@ use tokio_util::task::AbortOnDropHandle;
 use trefoil_cluster::{EngineOptions, Phase, WorkerUsage};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_resources::Share;
-use trefoil_router::Class;
 use trefoil_scan::memory::QueryMemory;
 use trefoil_scan::route::Dispatcher;
 use trefoil_wire::Replies;
@@ -46,9 +45,6 @@ const MAX_WAITING: usize = 1024;
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A statement whose client has read nothing for this long gives up its place, if another needs it.
 const STALLED: Duration = Duration::from_secs(5);
-/// A saturated node starts a worker only if none has come back for this long. A start costs as much as several plans,
-/// and one more worker would get no more cores.
-const PLANNING_TIME: Duration = Duration::from_millis(20);
 const IDLE_LIFE: Duration = Duration::from_secs(20);
 /// A worker that still holds more after its statement is not used again.
 const MAX_IDLE_BYTES: u64 = 96 << 20;
@@ -69,9 +65,6 @@ pub(crate) struct Pool {
     crowded: Notify,
     /// Each since when, and with how many bytes. The last one is the one that was used last.
     idle: Mutex<Vec<(Process, Instant, u64)>>,
-    /// Told when one becomes idle. The lock is for the first of the statements that wait for that.
-    returned: Notify,
-    first_in_line: tokio::sync::Mutex<()>,
     /// Numbers both workers and orders.
     last_number: AtomicU64,
 }
@@ -114,8 +107,6 @@ impl Pool {
             long: Semaphore::new(long as usize).into(),
             crowded: Notify::new(),
             idle: Mutex::default(),
-            returned: Notify::new(),
-            first_in_line: Default::default(),
             last_number: AtomicU64::default(),
         });
         tokio::spawn(keep_dismissing(Arc::downgrade(&pool)));
@@ -194,20 +185,9 @@ impl Pool {
         }
     }
 
-    async fn idle_worker(&self) -> Option<Process> {
-        let _first = self.first_in_line.lock().await;
-        loop {
-            let mut idle = std::iter::from_fn(|| self.idle.lock().pop()).map(|it| it.0);
-            let found = idle.find(|process| process.watched.is_sound());
-            if found.is_some() || !self.dispatcher.is_saturated(Class::Panel) || std::env::var_os("NO_PACE").is_some() {
-                return found;
-            }
-            timeout(PLANNING_TIME, self.returned.notified()).await.ok()?;
-        }
-    }
-
     async fn worker(self: &Arc<Self>) -> Result<Process> {
-        if let Some(process) = self.idle_worker().await {
+        let mut idle = std::iter::from_fn(|| self.idle.lock().pop());
+        if let Some((process, ..)) = idle.find(|(process, ..)| process.watched.is_sound()) {
             return Ok(process);
         }
         let pool = self.clone();
@@ -243,7 +223,6 @@ impl Pool {
             let has_room = idle.iter().map(|it| it.2).sum::<u64>() < Share::Workers.bytes() / 2;
             if has_room && idle.len() < SHORT_PLACES_PER_THREAD * self.options.threads.max(2) {
                 idle.push((process, Instant::now(), bytes));
-                self.returned.notify_one();
             }
         }
     }

@@ -42,15 +42,11 @@ impl State {
     /// work is waiting for a thread, dearer work keeps only one.
     fn limit(&self, tier: Tier, now: Instant) -> usize {
         let own = |tier: Tier| self.concurrency[tier as usize].limit(now);
-        let is_behind = self.queue.waiting_requests(Tier::Small) > own(Tier::Small) / 2 && !flag("NO_STRICT");
+        let is_behind = self.queue.waiting_requests(Tier::Small) > own(Tier::Small) / 2;
         if tier != Tier::Small && is_behind { 1 } else { own(tier) }
     }
 }
 
-pub fn flag(name: &str) -> bool { //DBG
-    static F: OnceLock<String> = OnceLock::new(); //DBG
-    F.get_or_init(|| std::env::var("FLAGS").unwrap_or_default()).contains(name) //DBG
-} //DBG
 
 /// One query's work on this node. Dropping it drops its tasks.
 pub(crate) struct Request {
