@@ -14,7 +14,7 @@ from harness import Load, eventually, listing, readings, trefoil, wait_until
 from harness.fsync import Power
 from harness.readings import LAYOUTS, grid
 from harness.waiting import PATIENCE
-from test_failing_calls import CHURNING, filled, forget_panics, fsyncs, pytestmark, revive, rows_served
+from test_failing_calls import CHURNING, filled, forget_panics, pytestmark, revive, rows_served
 from test_old_disks import restart_without_a_join_list
 from test_recovery import recover
 from test_upgrades import NEXT_RELEASE
@@ -74,6 +74,16 @@ def test_a_purge_outlives_reads_that_fail(unstarted, fsyncs):
     assert starts(node) == 1
     node.kill()
     assert rows_served(cluster, fsyncs) == rows
+
+
+def test_the_catalog_is_saved_once_its_entries_hold_up_a_purge(up):
+    node = up(nodes=1, wal_size="256KiB").node(1)
+    node.sql(readings.create())
+    for days in range(1, 41):
+        node.sql(f"ALTER TABLE readings SET (trash_retention = '{days} days')")
+    state = lambda: [file.read_bytes() for file in node.data.glob("voter")]
+    before = state()
+    wait_until(lambda: readings.copy(node, grid(10)) or state() != before, "it has been saved")
 
 
 def test_a_node_starts_over_by_itself_if_a_purge_cannot_open_the_logs_folder(unstarted, fsyncs):

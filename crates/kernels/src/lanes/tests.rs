@@ -227,6 +227,22 @@ fn totals_of_several_calls_are_those_of_each_value_in_turn() {
                 let magnitudes = (!is_odd && masks.first() < masks.last()).then_some(known);
                 let portions = Portions { masks, bands: &bands, longest, magnitudes };
                 isa.count(portions, &mut counts);
+                let [mut apart, mut together] = [Vec::new(), Vec::new()];
+                isa.count(portions, &mut apart);
+                isa.count_together(portions, &mut together);
+                assert!(
+                    apart
+                        .iter()
+                        .map(|it| it.0.iter().sum::<u64>())
+                        .eq(together.iter().map(|it| it.0[0]))
+                );
+                for (row, &mask) in rows.iter().zip(masks) {
+                    let keys = lanes_in(mask).map(|lane| !rank(f64::from_bits(row.0[lane])));
+                    assert_eq!(
+                        isa.greatest_in(Order::new(true), !0, row, mask),
+                        keys.fold(i64::MIN, i64::max)
+                    );
+                }
                 isa.greatest(Order::new(true), !0, rows, portions, &mut least);
                 isa.greatest(Order::new(false), 0, rows, portions, &mut integers);
                 isa.sum_integers(rows, portions, &mut integer_sums);
@@ -319,4 +335,26 @@ fn tests_and_arithmetic_are_those_of_each_value() {
         }
     }
     assert!(Arithmetic::default().then(Divide(0.0)).or(arithmetic.then(Add(1e30))).is_none());
+}
+
+#[test]
+fn the_results_of_any_steps_lie_within_the_magnitudes_that_are_given_for_them() {
+    use Step::{Absolute, AtLeast, AtMost, Divide, Multiply};
+    let mut rng = StdRng::seed_from_u64(5);
+    for _ in 0..20_000 {
+        let steps = [(); 3].map(|()| {
+            let it = f64::from(rng.random_range(-20..20)) * 0.3;
+            *[Absolute, Multiply(it), Divide(it), AtLeast(it), AtMost(it)].choose(&mut rng).unwrap()
+        });
+        let Some(arithmetic) = steps.into_iter().try_fold(Arithmetic::default(), Arithmetic::then)
+        else {
+            continue;
+        };
+        let Magnitudes { least, most } =
+            arithmetic.magnitudes(Magnitudes { least: 0.7, most: 3.1 }).unwrap();
+        for value in [-3.1, -0.7, 0.0, 0.7, rng.random_range(0.7..3.1), 3.1] {
+            let size = Step::apply_all(&steps, value).abs();
+            assert!(size == 0.0 || (least..=most).contains(&size), "{steps:?} {value}");
+        }
+    }
 }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use trefoil_kernels::lanes::number;
 use trefoil_model::{Grid, Stamp, Table, TimeRange};
 
-use super::lanes::Lanes;
+use super::lanes::{Lanes, Shelf};
 use super::plate::Plate;
 use crate::aggregate::Cache;
 use crate::aggregate::partial::intervals;
@@ -16,7 +16,9 @@ use crate::aggregate::tiles::{SECOND, SECONDS, add_gaps};
 use crate::changes::Touch;
 use crate::version::Version;
 
-/// A plate lies within one *span* of time. It is made for more than is wanted, up to the end of a bucket of the second grid.
+/// A plate lies within one *span* of time. A run is decoded from its start, so a plate is made for all the rest of its span. That of
+/// a rack with so many lanes ends with a bucket of the second grid, so that no query waits long for it.
+const MANY_LANES: usize = 4 << 10;
 const SPANS: Grid = Grid { width: 60 * SECOND, origin: 0 };
 const AHEAD: Grid = Grid { width: 30 * SECOND, origin: 0 };
 /// A plate is made for an edge once each of its lanes has lately been wanted so many times, on average.
@@ -37,9 +39,8 @@ const PAUSE: i64 = 300 * SECOND;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Label {
     pub replica: u64,
-    /// That which its series have as their last tag's, unless it has them all.
-    pub code: Option<u32>,
-    /// How many they are.
+    pub shelf: Shelf,
+    /// How many series that has.
     pub series: usize,
     /// The one value that it has, by its position among the table's.
     pub value: Option<usize>,
@@ -204,7 +205,8 @@ impl Rack {
                 let next =
                     state.pieces.get(state.pieces.partition_point(|it| it.time.last <= gap.last));
                 let last = next.map_or(settled, |it| settled.min(it.time.first - 1));
-                gap.last = gap.last.max(last.min(AHEAD.bucket(time.last).last));
+                let ahead = if self.lanes.len() < MANY_LANES { SPANS } else { AHEAD };
+                gap.last = gap.last.max(last.min(ahead.bucket(time.last).last));
             }
             all.push(Found { time, pieces, missing, how });
         }
@@ -269,9 +271,8 @@ impl Rack {
         });
         pieces.retain(|_| is_known);
         for (stamp, touch @ Touch { time, series, .. }) in touches {
-            let is_ours = |code| version.dictionary.read().may_have_last_code(series, code);
-            let Some(at) = first_in(pieces, time).filter(|_| self.label.code.is_none_or(is_ours))
-            else {
+            let is_ours = |_: &usize| self.label.shelf.may_have(&version.dictionary, series);
+            let Some(at) = first_in(pieces, time).filter(is_ours) else {
                 continue;
             };
             if let Some(plate) = self.amended(&version.table, &pieces[at].plate, &touch) {
