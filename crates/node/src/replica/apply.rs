@@ -178,7 +178,8 @@ impl Replica {
         if self.is_quarantined() {
             return Ok(None);
         }
-        in_place(move || replica.activity.during(|| replica.apply_some(last, has_turn, may_wake))).await
+        in_place(move || replica.activity.during(|| replica.apply_some(last, has_turn, may_wake)))
+            .await
     }
 
     /// Stops at an entry that takes too long for this thread, or memory that it has not been given.

@@ -195,7 +195,7 @@ impl Replica {
             };
             if started.elapsed() > patience {
                 let is_catching_up = reached.is_some_and(is_far_behind) && reached > least_reached
- || are_all_full && self.activity.is_computing().await;
+                    || are_all_full && self.activity.is_computing().await;
                 if kind == ErrorKind::Overloaded && is_catching_up {
                     return Err(stores_are_catching_up());
                 }

@@ -12,6 +12,7 @@ mod aggregations;
 pub mod footprint;
 mod formula;
 pub(crate) mod fragment;
+mod idle_cores;
 mod listings;
 mod loans;
 mod morsels;

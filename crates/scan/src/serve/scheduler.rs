@@ -16,6 +16,7 @@ use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_router::{Class, Concurrency, Load, Queue, RequestId, SMALL, Tier};
 use trefoil_sql::failure::contain;
 
+use super::idle_cores::IdleCores;
 use crate::meter::{Meter, thread_time};
 use crate::pools::{self, ScanPools};
 
@@ -26,6 +27,7 @@ pub(crate) struct Scheduler {
     node: NodeId,
     threads: usize,
     pools: Arc<ScanPools>,
+    idle_cores: IdleCores,
     state: Mutex<State>,
 }
 
@@ -35,18 +37,19 @@ struct State {
     runners: [usize; 3],
     busy: [usize; 3],
     concurrency: [Concurrency; 3],
+    are_cores_full: bool,
 }
 
 impl State {
-    /// How many runners a tier may have. Priorities only share out the cores, and roughly at that. So while cheaper
+    /// How many runners a tier may have, if the cores are full.
+    /// Priorities only share out the cores, and roughly at that. So while cheaper
     /// work is waiting for a thread, dearer work keeps only one.
-    fn limit(&self, tier: Tier, now: Instant) -> usize {
+    fn limit(&self, tier: Tier, now: Instant) -> Option<usize> {
         let own = |tier: Tier| self.concurrency[tier as usize].limit(now);
         let is_behind = self.queue.waiting_requests(Tier::Small) > own(Tier::Small) / 2;
-        if tier != Tier::Small && is_behind { 1 } else { own(tier) }
+        self.are_cores_full.then(|| if tier != Tier::Small && is_behind { 1 } else { own(tier) })
     }
 }
-
 
 /// One query's work on this node. Dropping it drops its tasks.
 pub(crate) struct Request {
@@ -62,9 +65,20 @@ pub(crate) struct Request {
 impl Scheduler {
     pub fn new(node: NodeId, threads: usize, pools: Arc<ScanPools>) -> Arc<Self> {
         let concurrency = [Concurrency::new(threads, Instant::now()); 3];
-        let state =
-            State { queue: Queue::new(threads), runners: [0; 3], busy: [0; 3], concurrency };
-        Arc::new(Self { node, threads, pools, state: Mutex::new(state) })
+        let state = State {
+            queue: Queue::new(threads),
+            runners: [0; 3],
+            busy: [0; 3],
+            concurrency,
+            are_cores_full: false,
+        };
+        Arc::new(Self {
+            node,
+            threads,
+            pools,
+            idle_cores: IdleCores::default(),
+            state: Mutex::new(state),
+        })
     }
 
     /// Begins a request of the caller's class.
@@ -84,7 +98,7 @@ impl Scheduler {
         let (state, now) = (self.state.lock(), Instant::now());
         [Tier::Small, Tier::Large].into_iter().any(|tier| {
             state.queue.ready(tier) > 0
-                && state.concurrency[tier as usize].limit(now) < self.threads
+                && state.limit(tier, now).is_some_and(|limit| limit < self.threads)
         })
     }
 
@@ -100,7 +114,7 @@ impl Scheduler {
     fn start_runners(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let now = Instant::now();
         let missing = Tier::ALL.map(|tier| {
-            let limit = state.limit(tier, now);
+            let limit = state.limit(tier, now).unwrap_or(self.threads);
             let wanted = (state.busy[tier as usize] + state.queue.ready(tier)).min(limit);
             let missing = wanted.saturating_sub(state.runners[tier as usize]);
             state.runners[tier as usize] += missing;
@@ -123,7 +137,9 @@ impl Scheduler {
     }
 
     fn end_turn(&self, tier: Tier, id: RequestId, work: Duration, began: Instant) {
+        let are_cores_full = self.idle_cores.look(began);
         let (mut state, now) = (self.state.lock(), Instant::now());
+        state.are_cores_full = are_cores_full.unwrap_or(state.are_cores_full);
         state.busy[tier as usize] -= 1;
         state.concurrency[tier as usize].note(work, now - began, now);
         state.queue.end_turn(id, now);
@@ -132,7 +148,8 @@ impl Scheduler {
     /// A runner's next task. If there is none, the runner must end.
     fn take(&self, tier: Tier) -> Option<(RequestId, Runnable)> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let is_spare = state.runners[tier as usize] > state.limit(tier, now);
+        let is_spare =
+            state.runners[tier as usize] > state.limit(tier, now).unwrap_or(self.threads);
         let next = if is_spare { None } else { state.queue.pop(tier, now) };
         match next {
             Some(_) => state.busy[tier as usize] += 1,

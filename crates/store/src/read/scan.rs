@@ -182,7 +182,7 @@ impl View {
                     reading: None,
                     woken: None,
                     last_batch_rows: 0,
- rest: None,
+                    rest: None,
                     is_named_to_fetch: false,
                 });
             }
