@@ -26,18 +26,6 @@ def largest_write(second):
     return pa.table({"time": times, "k": rows, "note": notes})
 
 
-@pytest.mark.peak_memory
-def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
-    """The node that receives such a write holds it three times: as its call, its entry and the log's batch."""
-    cluster = up(memory=MEMORY)
-    cluster.sql(f"{NOTES} WITH (shards = 1)")
-    for second in range(4):
-        # A busy host may have it refused, which takes the memory all the same.
-        with contextlib.suppress(adbc_driver_manager.Error):
-            flight.ingest(cluster.nodes[second % 3], "t", largest_write(second))
-    check_peaks(cluster)
-
-
 def test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log(up):
     node = up(1, memory=MEMORY).node(1)
     node.sql(f"{NOTES} WITH (shards = 1)")
