@@ -97,7 +97,8 @@ impl Feed {
         if let Purpose::Sketch(part, _) = self.purpose
             && let Column::Calls(_, cells) = &mut partial.sheet.columns[part]
         {
-            for (cell, sketch) in self.sketches.drain() {
+            for (cell, mut sketch) in self.sketches.drain() {
+                sketch.tidy();
                 bytes.clear();
                 postcard::to_io(&sketch, &mut bytes).expect("plain data serialises");
                 cells[cell as usize].push(&bytes);

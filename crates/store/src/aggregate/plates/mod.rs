@@ -299,6 +299,8 @@ fn racks_for(question: &Question, wanted: Option<&Selection>) -> Option<(Vec<Wan
             Some(Some(labels)) => (labels, false),
             by_last_tag => (labels(Shelf::by_number(&all, wanted))?, by_last_tag.is_some()),
         };
+    // They have all that are wanted, so then they have no others.
+    let wanted = wanted.filter(|it| it.len() != labels.iter().map(|it| it.series).sum::<usize>());
     let with_masks = |label: Label| {
         let rack = cache.rack(label, || Rack::new(label, Lanes::of(&all, label.shelf)));
         let masks = rack.lanes.masks(wanted);

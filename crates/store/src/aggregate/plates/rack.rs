@@ -24,7 +24,7 @@ const AHEAD: Grid = Grid { width: 30 * SECOND, origin: 0 };
 /// A plate is made for an edge once each of its lanes has lately been wanted so many times, on average.
 const USES_AT_EDGE: f32 = 4.5;
 /// The same for a first sight, while the cache is empty. It takes ever more as that nears this share of its capacity.
-const USES_AT_SIGHT: f32 = 8.0;
+const USES_AT_SIGHT: f32 = 4.0;
 const FULL: f32 = 0.9;
 /// A use counts half as much after so long.
 const HALF_LIFE: i64 = 60 * SECOND;
