@@ -993,6 +993,7 @@ impl Replica {
                 foreign: sorting && self.is_foreign(&segment.data),
                 demand: segment.data.demand.load(Ordering::Relaxed),
                 readings: segment.data.readings(),
+                grain: index.grain,
                 replacements,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
                 has_due_tombstones: policy::are_tombstones_due(

@@ -124,6 +124,8 @@ pub struct Candidate {
     pub demand: u64,
     /// How many times over aggregates have read its blocks.
     pub readings: u64,
+    /// The longest that its runs could be, in microseconds.
+    pub grain: i64,
     /// The replacements that a rewrite would take in.
     pub replacements: u64,
     /// The replaced rows that a rewrite would drop.
@@ -208,6 +210,7 @@ impl Situation {
         let Some(largest) = own().max_by_key(|it| it.bytes) else { return false };
         let spell = spell_of(largest.time.first, self.slice);
         own().all(|it| !it.foreign && spell.intersect(it.time) == it.time)
+            && largest.grain >= SPELL
             && self.bytes(inputs) * GROWTH.1 >= largest.bytes * GROWTH.0
             && self.readings(inputs) >= IN_DEMAND
     }
@@ -370,14 +373,17 @@ mod tests {
 
     #[test]
     fn a_merge_pays_for_itself_only_if_it_lengthens_runs_that_are_read() {
-        for (case, sizes, seconds, readings, expected) in [
-            ("the flushes of a spell", &[2000; 10][..], 30, 2, true),
-            ("that are hardly read", &[2000; 10], 30, 1, false),
-            ("corrections for a merged spell", &[20_000, 10], 30, 9, false),
-            ("several spells", &[2000; 10], 300, 9, false),
+        for (case, sizes, seconds, readings, grain, expected) in [
+            ("the flushes of a spell", &[2000; 10][..], 30, 2, 300, true),
+            ("that are hardly read", &[2000; 10], 30, 1, 300, false),
+            ("whose runs would stay short", &[2000; 10], 30, 9, 30, false),
+            ("corrections for a merged spell", &[20_000, 10], 30, 9, 300, false),
+            ("several spells", &[2000; 10], 300, 9, 300, false),
         ] {
             let mut situation = in_a_row(sizes, seconds, 9_000);
-            situation.segments.iter_mut().for_each(|it| it.readings = readings);
+            for segment in &mut situation.segments {
+                (segment.readings, segment.grain) = (readings, grain * SECOND);
+            }
             assert_eq!(
                 situation.pays_for_itself(&Vec::from_iter(0..sizes.len())),
                 expected,

@@ -21,8 +21,10 @@ use crate::version::Version;
 const MANY_LANES: usize = 4 << 10;
 const SPANS: Grid = Grid { width: 60 * SECOND, origin: 0 };
 const AHEAD: Grid = Grid { width: 30 * SECOND, origin: 0 };
-/// A plate is made for an edge once each of its lanes has lately been wanted so many times, on average.
+/// A plate is made for an edge once each of its lanes has lately been wanted so many times, on average, as by one panel
+/// that wants them all. It takes more with many lanes, whose plates are shorter and do not fit the processor's cache.
 const USES_AT_EDGE: f32 = 4.5;
+const USES_OF_MANY: f32 = 11.0;
 /// The same for a first sight, while the cache is empty. It takes ever more as that nears this share of its capacity.
 const USES_AT_SIGHT: f32 = 4.0;
 const FULL: f32 = 0.9;
@@ -176,6 +178,10 @@ impl Rack {
             self.bring_up(&question.version, [state.checked, stamp], &mut state.pieces);
             state.checked = stamp;
         }
+        let (ahead, least_at_edge) = match self.lanes.len() {
+            ..MANY_LANES => (SPANS, USES_AT_EDGE),
+            _ => (AHEAD, USES_OF_MANY),
+        };
         let share = lanes as f32 / self.lanes.len() as f32;
         let want = |it: TimeRange| (it, state.want(SPANS.bucket(it.first).first, share, now));
         let (spans, mut all, mut made) =
@@ -189,7 +195,7 @@ impl Rack {
             };
             // The edges that were in the span before will come to this one.
             let is_wanted = match how {
-                Use::Edge => uses + uses_before >= USES_AT_EDGE,
+                Use::Edge => uses + uses_before >= least_at_edge,
                 Use::Sight(least) if uses < least / 2.0 => break,
                 Use::Sight(least) => uses >= least && made + 1.0 <= MADE_AT_ONCE * share,
             };
@@ -205,7 +211,6 @@ impl Rack {
                 let next =
                     state.pieces.get(state.pieces.partition_point(|it| it.time.last <= gap.last));
                 let last = next.map_or(settled, |it| settled.min(it.time.first - 1));
-                let ahead = if self.lanes.len() < MANY_LANES { SPANS } else { AHEAD };
                 gap.last = gap.last.max(last.min(ahead.bucket(time.last).last));
             }
             all.push(Found { time, pieces, missing, how });
