@@ -36,6 +36,17 @@ layouts in a heavy partition and a light one. Replaying that run's `system.repli
 
 It stops below 1.1. An exchange cannot change what a node holds in all: with synthetic shards whose nodes' totals were uneven, 1.31 became only 1.22.
 
+On [24 machines](more-machines.md) it did nothing, since no two nodes shared a fitting second partition. One had 1.90 times the mean of `by_sensor`. Other rules were replayed on that placement, where the nodes' totals allow 1.28 at best:
+
+| rule | partitions sorted again | the most of `by_sensor` |
+| --- | ---: | ---: |
+| cycles of up to four nodes | 30 | 1.54 |
+| chains of up to four, whose ends may trade their counts | 18 | 1.49 |
+| one partition, if both nodes' counts stay as even | 5 | 1.42 |
+| **the same, only for a node over 1.4** | 2 | 1.42 |
+
+We expected the longer searches to win, but each partition may change only once, and they use up the useful ones. Single swaps do that too on six nodes, where the test's 1.18 became only 1.15. So they come after all exchanges of two.
+
 ## What is left
 
 - The router prices the far past of a long scan by a few windows. While older windows wait their turn, it may pick a replica there that is not in its order yet.

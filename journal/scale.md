@@ -119,9 +119,28 @@ failure; so few batches got through that its windows came out at up to 1.8. A ru
 
 A node takes one replica at a time, and even an empty one takes 1.5 s, so windows of seconds can outrun the moves.
 
+## A second look
+
+Surveys, the directory of tags, workers and the watch for overdue voters came after those runs. Large clusters still worked, but three costs had crept in. Each row is one run before and one after, on a crowded host.
+
+| what | how we knew | now | before | after |
+| --- | --- | --- | --- | --- |
+| Each connection looked for silence eight times a second, at a time of its own. | An idle node's control thread woke 98 times a second, for 22 pings. | All look on one beat. | 0.76% of a core, idle, on 240 nodes | 0.54% |
+| A node's first query, even of one site, had all sealed partitions listed. That connects every node to every other. | The nodes' open files. | Only clusters of up to 32 nodes list ahead. | 1,043 files a node, under sites' panels on 240 | 323 |
+| Threads for blocking jobs lived for 10 s. | A run of 1,000 was stopped at 29,579 threads. | On one core they live for 0.6 s. | 30 threads at the peak, with the worker's | 24 |
+
+The first two were measured together, so some of the idle gain is the second's. The third costs about 0.1% of a core. Most of what an idle node still does is ping the dozen nodes that share its sleeping groups.
+That could be as seldom as `grace` allows, and was left alone because the bar is met.
+
+We expected to redesign the proxies, since a site's panel had taken 17 ms on 240 nodes. Their [shorter pauses](stamp-proxies.md#shorter-pauses) had already ended that.
+
+One run of 240 nodes failed: a write found no majority for 90 s. Its nodes had the lowest priority on a host with a load of 400, beside a benchmark at the highest, and their logs show them standing still for over 0.6 s again and again.
+
 ## What still grows
 
 - Every node holds the whole catalog and applies every change: 20 MiB in all at this size.
 - A node that allows stale reads fences every open partition five times a second. That was not tried at this size.
 - The `system` tables, `status` and a query of every site connect the node that is asked to all the others, for 30 s.
-- `trefoil bench` was not run on many nodes.
+- Each node combines its own partitions' totals, but there is no tree: the node that is asked merges one reply from each. That is at most one for each shard of a window, and one for each node over many windows.
+- The catalog's leader has three connections for each node.
+- `trefoil bench` was run on 130 nodes at most, with varied panels and a node lost. Nothing was missed, and none of 324 checked panels was wrong.

@@ -140,4 +140,4 @@ higher. The leader's bound is 4,000 requests a second. Each proxy has one under 
 | 5 ms apart: e671b24 | 3.9 | 6.1 | 2.2 |
 | now | 3.2 | 4.9 | 1.7 |
 
-What is left is the proxy's own round trip, on a busy host. By arithmetic, a proxy of 240 or of 1,000 nodes now adds nothing below 500 requests a second, and 1 ms on average above that. Neither size was run.
+What is left is the proxy's own round trip, on a busy host. By arithmetic, a proxy of 240 or of 1,000 nodes now adds nothing below 500 requests a second, and 1 ms on average above that. A site's panel [has since taken](scale.md#a-second-look) 0.7 to 0.8 ms on six nodes, 1.9 on 240 and 1.7 on 1,000.
