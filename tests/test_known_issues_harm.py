@@ -18,9 +18,9 @@ class OverBudget(Exception):
 @pytest.mark.peak_memory
 @pytest.mark.xfail(strict=True, raises=OverBudget, reason="a log entry is copied several times, whatever the budget")
 def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
-    """A leader that also received the write holds its parts, its call, its entry and the log's batch.
+    """The node that receives the write holds its call, its entry and the log's batch, and the last entry if it lags.
 
-    That comes to 500 to 564 MiB, so it fits one time and not the next. It must fit with room to spare.
+    That comes to 455 to 587 MiB, so it fits one time and not the next. It must fit with room to spare.
     """
     cluster = up(memory=MEMORY)
     cluster.sql(f"{NOTES} WITH (shards = 1)")
@@ -28,5 +28,5 @@ def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
         # A busy host may have it refused, which takes the memory all the same.
         with contextlib.suppress(adbc_driver_manager.Error):
             flight.ingest(cluster.nodes[second % 3], "t", largest_write(second))
-        if (peak := max(status_bytes(node, "VmHWM") for node in cluster.nodes)) > 448 * MIB:
+        if (peak := max(status_bytes(node, "VmHWM") for node in cluster.nodes)) > 416 * MIB:
             raise OverBudget(f"{peak // MIB} MiB")
