@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trefoil_model::{ErrorKind, Fence, PartitionId, Result};
@@ -126,7 +127,7 @@ impl Replica {
     pub(super) async fn flush(self: &Arc<Self>, pool: &Pool) -> Result<()> {
         let replica = self.clone();
         let flush = move || {
-            let flushed = replica.store.flush();
+            let flushed = replica.activity.during(|| replica.store.flush());
             let lacks_room = flushed.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull);
             replica.lacks_room.store(lacks_room, Ordering::Relaxed);
             replica.group.release(flushed?.index);
@@ -158,7 +159,7 @@ impl Replica {
             let is_urgent = || is_awaited || self.store.wants_cheap_merge() || is_overdue();
             let has_backlog = self.store.merge_backlog() > 0;
             let rests_until = if has_backlog { deadline } else { deadline + LEISURE };
-            let _turn = tokio::select! {
+            let mut turn = tokio::select! {
                 biased;
                 _ = flushes.wait_for(|()| is_urgent() || is_copy()) => None,
                 turn = context.throttle.turn(rests_until) => Some(turn),
@@ -169,13 +170,18 @@ impl Replica {
                     true => None,
                     false => context.throttle.turn_to_sort(self.sort_order()).await,
                 };
-                if self.sort(&context.merges, usize::MAX).await? {
+                // Dashboards read what is being written, and spend more without its layout than the sort takes.
+                let is_live = self.store.buffer_bytes() > 0;
+                let pool = if is_live { &context.hurried_merges } else { &context.merges };
+                if self.sort(pool, usize::MAX).await? {
                     continue;
                 }
             }
             let pool = if is_overdue() { &context.hurried_merges } else { &context.merges };
             let replica = self.clone();
-            if !pool.run(move || replica.store.merge()).await? {
+            let (merged, waited) = pool.run(move || with_waits(|| replica.store.merge())).await;
+            turn.iter_mut().for_each(|turn| turn.waited = waited);
+            if !merged? {
                 break;
             }
         }
@@ -191,6 +197,13 @@ impl Replica {
         let outcomes = join_all((0..pool.free_slots().clamp(1, most)).map(sort)).await;
         outcomes.into_iter().try_fold(false, |any, outcome| Ok(any | outcome?))
     }
+}
+
+/// Runs a job, and says for how much of that time its thread did not run.
+fn with_waits<T>(job: impl FnOnce() -> T) -> (T, Duration) {
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let (before, began, outcome) = (used(), std::time::Instant::now(), job());
+    (outcome, began.elapsed().saturating_sub(used().saturating_sub(before)))
 }
 
 /// The first moment after `now` that is a whole number of [`FLUSH_EVERY`] from `phase`.
