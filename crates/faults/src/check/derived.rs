@@ -76,9 +76,14 @@ pub fn check(history: &[Event], report: &mut Report) {
         let sent = acts.iter().filter(|it| it.call.start < sight.call.end);
         let saved = sent.clone().filter(|it| is_kept(it) && it.call.end < sight.call.start);
         let (sent, saved) = (sent.map(|it| it.act), saved.map(|it| it.act));
-        let was_at_risk = |act: Act| {
+        let generations_at_risk = |node| {
             let earlier = recoveries.iter().filter(|it| it.start < sight.call.end);
-            acts.iter().any(|it| it.act == act && earlier.clone().any(|by| may_lose(by, it)))
+            Vec::from_iter(acts.iter().filter_map(|it| match it.act {
+                Act::Swap(of, generation) if of == node => {
+                    earlier.clone().any(|by| may_lose(by, it)).then_some(generation)
+                }
+                _ => None,
+            }))
         };
         let violation = match (sight.subject, &sight.numbers[..]) {
             (Subject::Tally(tally), &[seen]) => {
@@ -94,7 +99,7 @@ pub fn check(history: &[Event], report: &mut Report) {
                 None
             }
             (Subject::Swapped(node), all)
-                if let Some(seen) = generation(all, |it| was_at_risk(Act::Swap(node, it))) =>
+                if let Some(seen) = generation(all, &generations_at_risk(node)) =>
             {
                 let is_later = |act| matches!(act, Act::Swap(of, it) if of == node && it > seen);
                 let was_sent = seen == 0 || { sent }.any(|act| act == Act::Swap(node, seen));
@@ -131,12 +136,15 @@ fn may_have_lost_counter(by: &Recovery, sight: &Sight, acts: &[&Done]) -> bool {
     by.empties(Recovery::OTHER_TABLES) && by.start < sight.call.end && !acts.iter().any(met_it)
 }
 
-/// The one generation that a view and its copy have whole. Either may be empty, if a forced recovery was allowed to lose its rows.
-fn generation(numbers: &[u64], was_at_risk: impl Fn(u64) -> bool) -> Option<u64> {
+/// The one generation that a view and its copy have whole. They may be empty, if a forced recovery was allowed to lose its rows.
+fn generation(numbers: &[u64], at_risk: &[u64]) -> Option<u64> {
     let filled = Vec::from_iter(numbers.chunks(3).filter(|it| it[0] > 0));
-    let seen = *filled.first()?.get(1)?;
+    let Some(first) = filled.first() else {
+        return at_risk.iter().max().copied().filter(|_| !numbers.is_empty());
+    };
+    let seen = *first.get(1)?;
     let is_whole = filled.iter().all(|it| **it == [SWAPPED_ROWS, seen, seen]);
-    (is_whole && (filled.len() == 2 || was_at_risk(seen))).then_some(seen)
+    (is_whole && (filled.len() == 2 || at_risk.contains(&seen))).then_some(seen)
 }
 
 /// Windows expire oldest first, so every bucket after the first that has raw rows has all of its own.
@@ -197,6 +205,35 @@ mod tests {
             let mut report = Report::default();
             let acts = [Act::Raise(Tally::Aggregated), Act::Swap(1, 7), claim].map(did);
             check(&[&acts[..], &[event]].concat(), &mut report);
+            let found = report.violations.into_keys().find(|&it| it != Violation::Vacuous);
+            assert_eq!(found, expected);
+        }
+    }
+
+    #[test]
+    fn a_view_and_its_copy_may_be_empty_only_until_a_swap_that_was_not_at_risk() {
+        let call = |start| Call { start, end: start + 1, ..Call::default() };
+        for (swaps, expected) in [
+            (&[1, 9][..], None),
+            (&[1], Some(Violation::WrongRows)),
+            (&[9, 25], Some(Violation::MissedWrite)),
+        ] {
+            let swap = |&at| Event::Did(Done { act: Act::Swap(1, at), rows: 0, call: call(at) });
+            let mut history = Vec::from_iter(swaps.iter().map(swap));
+            history.extend([
+                Event::ForcedRecovery(Recovery { start: 10, end: 20, kept_before: 8, emptied: 0 }),
+                Event::Saw(Sight {
+                    subject: Subject::Swapped(1),
+                    snapshot: Snapshot::Fresh,
+                    stamp: None,
+                    numbers: [0, u64::MAX, u64::MAX].repeat(2),
+                    aggregate: vec![],
+                    raw: vec![],
+                    call: call(30),
+                }),
+            ]);
+            let mut report = Report::default();
+            check(&history, &mut report);
             let found = report.violations.into_keys().find(|&it| it != Violation::Vacuous);
             assert_eq!(found, expected);
         }
