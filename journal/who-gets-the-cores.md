@@ -59,6 +59,9 @@ partitions one after another, so that a time-out leaves some cached; a merge's w
 
 **Waiting for an idle worker instead of starting one,** on a saturated node (9558a23). At three times a capacity of 400, goodput was 0.68 with it and 0.67 without.
 
+**More places while under 1% is refused.** After its cold start, a slice refused four of the fleet's panels in 15 s on two thirds of its cores, and we suspect the longer calm. But with places for 200 ms then,
+the model's late cheap panels went from 0.9% to 2.5%, so this was not kept.
+
 ## Slow is not hung
 
 On a host with far too few cores, one flush outlasted the 10 s for which a write is held, and one step of applying the 25 s for which a verdict is awaited. Longer limits would only move that, and delay the refusal when a disk hangs.
