@@ -49,19 +49,21 @@ The mix of varied panels went from 5.8 to 3.2 ms a panel on the query threads, w
 
 ## On the whole fleet
 
-The largest gain was [huge pages](huge-pages.md). The rest were trimmings. These are cores in two profiles of the whole fleet with one seed, before with 20 minutes of history and after with 10. So they flatter every row that grows with history,
-and huge pages and other work are in them too. None was built by itself. An earlier profile, with 5 minutes and another seed, bounds them from the other side.
+The largest gain was [huge pages](huge-pages.md). The rest were trimmings. These are cores in single profiles of the whole fleet, with different histories, and the first with another seed.
+Huge pages and other work are in the two later ones too. No change was built by itself.
 
-| change | what is counted | 5 min, before | 20 min, before | 10 min, after |
+| change | what is counted | 5 min, before | 20 min, before | 10 min, after, twice |
 | --- | --- | ---: | ---: | ---: |
-| A live partition passes long states on unmerged. Sketches add to their buckets in place, sort sparse decimals by digits, and are not copied to be written. | merging calls' states | 1.73 | 1.78 | 1.05 |
-| Aggregates share a busy file's descriptor for a second. | `openat` | 0.14 | 0.24 | 0.06 |
-| A selection remembers its ranks as runs, and a search of blocks probes eight at once. | comparing ranks | 0.38 | 0.60 | 0.31 |
+| A live partition passes long states on unmerged. Sketches add to their buckets in place, sort sparse decimals by digits, and are not copied to be written. | merging calls' states | 1.73 | 1.78 | 1.05, 2.10 |
+| Aggregates share a busy file's descriptor for a second. | `openat` | 0.14 | 0.24 | 0.06, 0.05 |
+| A selection remembers its ranks as runs, and a search of blocks probes eight at once. | comparing ranks | 0.38 | 0.60 | 0.31, 0.26 |
+
+So **no gain is shown for the states.** The run with 1.05 missed 209 panels, and the one with 2.10 missed 21.
 
 Three later changes have no measurement: an exact percentile counts its values before they travel, a scan no longer copies its version for each batch, and a long list of tags is not looked through for a bound.
 
 **What failed.** A study of one second decodes every run from its start, one value after another. Decoding 16 runs abreast, with the kernels of strips, was expected to be over twice as quick. Against the time of expanding the same rows' keys,
 it went from 1.9 to 1.9 with AVX-512, and from 2.1 to 2.3 with AVX2. Unpacking the residuals and turning the lanes back into rows cost what the predictions had. It is `segment/abreast.rs` in 040fbc06.
 
-**What is left,** in cores: system calls 2.3, planning on replicas 1.6, the allocator 1.0, studies 0.9, planning new shapes 0.6, and quotes 0.4. The aim was to take out four, and about three are. Planning's floor is a few dozen misses of the cache, or 10 µs a partition, and it takes about 70.
+**What is left,** in cores: system calls 2.3, planning on replicas 1.6, the allocator 1.0, merging states up to 2.1, studies 1.0, planning new shapes 0.6, and quotes 0.4. The aim was to take out four. By these figures and the paired trial of huge pages, two or three are, but the whole fleet is still saturated and cannot confirm that. Planning's floor is a few dozen misses of the cache, or 10 µs a partition, and it takes about 70.
 A study is late not for its cost but for its priority: on a saturated host it gets no core.

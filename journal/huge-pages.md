@@ -37,8 +37,11 @@ A whole heap does not shrink with its caches, so their loans are judged by what 
 
 ## What it costs, and what is left
 
-On the whole fleet a node now has 1.2 to 1.4 GB free, where it had 0.4, and the fullest peaked at 6.1 GiB of 8, where it was 5.7. Page faults and `madvise` went from 0.64 cores to 0.11.
-Those are single runs, with 20 and 10 minutes of history. The gain in CPU time was not measured apart at that size.
+In two runs of the whole fleet a node had 1.2 to 1.9 GB free, where it had 0.4, and the fullest peaked at 6.1 and 6.6 GiB of 8, where it was 5.7. In the second, one node was purged whole within two minutes.
+Giving back only what is needed came after that, and has run only on small nodes. The gain in CPU time was not measured apart at full size.
 
-A fault may wait for the kernel to compact memory, which took 0.04 cores. What a purge has broken up stays so for a long time, and a node whose caches are full is close to purging. No run was long enough to show how much of the gain lasts.
+Page faults and `madvise` took 0.64 cores before. They took 0.11 in the first run and **0.86 in the second**, while the heaps were still growing. Of that, 0.38 was the kernel compacting the host's fragmented memory to find huge pages.
+`defer` in `/sys/kernel/mm/transparent_hugepage/defrag` should spare a node that, but was not tried.
+
+What a purge has broken up stays so for a long time, and a node whose caches are full is close to purging. No run was long enough to show how much of the gain lasts.
 The program's code is still in small pages.
