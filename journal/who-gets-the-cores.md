@@ -43,14 +43,17 @@ Three nodes on six cores, 5,000 turbines and 900 panels a second, of which a thi
 | bf39f63 | 22.7 | 112 | 63 |
 | priorities, fewer threads, and places for at most 225 ms that last until 4 s are calm (d0e001a) | 9.3 | 40 | 41 |
 
-The whole fleet ran once at 9558a23, pinned to 22 cores so that it stayed saturated, with ten minutes of history and seed 90217. Its data was on tmpfs. The first row is from a slower host with a disk, so it shows the problem and is no fair baseline.
+The whole fleet ran twice, pinned to 22 cores so that it stayed saturated, with ten minutes of history and seed 90217. Its data was on tmpfs. The first row is from a slower host with a disk, so it shows the problem and is no fair baseline.
 
 | waits in ms | missed | turbines' p50, p99 | sites' | writes' |
 | --- | ---: | --- | --- | --- |
 | 6bcc8bb, 32 cores, the middle one of three runs | 4.1% | 74, 2,432 | 85, 2,538 | 58, 209 |
 | 9558a23, 22 cores | 2.9% | 12, 105 | 13, 395 | 8.9, 27 |
+| b0e87da, 22 cores | 0.4% | 12, 93 | 13, 202 | 9.2, 40 |
 
-At half the load the same writes have a p50 of 8 ms, so little is left to gain there. A turbine's p99 is mostly first sights, which are planned at the priority of queued scans.
+The last has all of this page, the further places that were not kept, and a cheaper engine too. It refused nothing: its misses were time-outs. Why its writes' p99 rose is not traced.
+
+At half the load the same writes have a p50 of 8 ms, so little is left to gain in the median. A turbine's p99 is mostly first sights, which are planned at the priority of queued scans.
 
 In the shedder's model, the longer calm and the bound of 225 ms together took the cheap panels that are late from 1.8% to none, and from 1.6% to 0.9%. Three more changes were not measured apart: a scan that is short of threads ends its
 partitions one after another, so that a time-out leaves some cached; a merge's wait for a core counts as its rest; and a lost node excuses no overload once clients give up.
