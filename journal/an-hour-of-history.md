@@ -14,14 +14,15 @@ The host had a load of 200 to 340 on 32 cores, and one program's figure moved by
 
 ## Merges that queries were paying for
 
-Much of the difference was not history. Loading had left 1,169 segments unmerged, and the throttle held them back for its 90 s because the node was being queried. So every dashboard was opened on short runs, at three times the cost for a row.
+Some of the difference was probably not history. Loading had left 1,169 segments unmerged, and the throttle held them back for its 90 s because the node was being queried. So every dashboard was opened on short runs, at three times the cost for a row.
 The merges that are made only for their readers had no deadline at all, and ran below the priority of queries.
 
 A merge is now overdue at once if it [pays for itself](../crates/store/src/compaction/policy.rs): it lengthens the runs of one spell, which aggregates have read twice over.
 In the next run of the whole fleet, `by_sensor` had no backlog, and reading segments took 3.1 cores. **That run had ten minutes of history and other changes too, so the gain by itself is not known.**
 
 **A wrong step.** The first rule asked only whether the segments were read. Overviews read `by_time` often, whose runs stay short whatever is merged. Merges then took 3.4 cores for a part of each five minutes, ahead of the panels.
-The rule now asks for a long grain too.
+The rule now asks for a long grain too. In the next run merges took 1.5 cores, and 21 panels were missed where 209 had been. But other changes came with it, and it began with a backlog of 798 segments, and read segments for 5.4 cores.
+A profile of twelve seconds depends much on where in a spell it falls.
 
 ## Each change
 
