@@ -217,7 +217,9 @@ def test_the_trash_does_not_keep_a_recovery_waiting_for_a_disk_that_was_replaced
     cluster.kill([lost, emptied])
     shutil.rmtree(emptied.data)
     emptied.start()
-    eventually(lambda: emptied.value("SELECT trefoil_snapshot()"))
+    # Until then the catalog itself would wait for the old disk.
+    votes = f"SELECT catalog_voter FROM system.nodes WHERE node = {emptied.number}"
+    wait_until(lambda: eventually(lambda: emptied.value(votes)), "the new disk has a vote")
 
     more = {"nothing": [], "the catalog's majority": others, "the last replica": [survivor]}
     cluster.kill(more[also_lost])
