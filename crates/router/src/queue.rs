@@ -8,10 +8,11 @@
 //! its size is passed no more, which makes this *earliest deadline first*, with deadlines by size.
 //!
 //! A node may have more threads than it gets cores, and then the operating system decides what runs. So each
-//! [`Tier`] of sizes has its own threads, of a lower priority than the one before. When there is more work than the threads can do, the dearest requests
+//! [`Tier`] of sizes has its own threads, of a lower priority than the one before, and uses only
+//! [as many as get cores](crate::Concurrency). When there is more work than the threads can do, the dearest requests
 //! starve, until their gateways' [shedders](crate::Shedder) give them up.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -123,7 +124,7 @@ struct Request<Task> {
     /// When it first wanted a thread.
     came: Option<Instant>,
     /// Those of its tasks that want a thread, and how many have one.
-    ready: VecDeque<Task>,
+    ready: Vec<Task>,
     running: usize,
     /// For how long it has wanted a thread and had none: before the present wait, and since when.
     waited: Duration,
@@ -207,8 +208,8 @@ impl<Task> Queue<Task> {
     }
 
     /// Ends a request, and gives back those of its tasks that were waiting.
-    pub fn leave(&mut self, id: RequestId) -> VecDeque<Task> {
-        let Some(request) = self.requests.remove(&id) else { return VecDeque::new() };
+    pub fn leave(&mut self, id: RequestId) -> Vec<Task> {
+        let Some(request) = self.requests.remove(&id) else { return Vec::new() };
         self.account(id, &request, false);
         request.ready
     }
@@ -232,11 +233,14 @@ impl<Task> Queue<Task> {
     }
 
     /// The task that a thread of this tier is to run next. [`Self::end_turn`] must follow it.
+    ///
+    /// Of one request's tasks, it is the one that ran last. So if they are more than the threads, they end one after
+    /// another, and a request that is given up half way has cached half of its partitions instead of none.
     pub fn pop(&mut self, tier: Tier, now: Instant) -> Option<(RequestId, Task)> {
         let &(_, id) = self.ready[tier as usize].0.first()?;
         let task = self.change(id, now, |request| {
             request.running += 1;
-            request.ready.pop_front()
+            request.ready.pop()
         });
         Some((id, task??))
     }
@@ -249,6 +253,11 @@ impl<Task> Queue<Task> {
     /// How many tasks want a thread of this tier.
     pub fn ready(&self, tier: Tier) -> usize {
         self.ready[tier as usize].1
+    }
+
+    /// How many requests those belong to.
+    pub fn waiting_requests(&self, tier: Tier) -> usize {
+        self.ready[tier as usize].0.len()
     }
 
     /// For how long a request has wanted a thread and had none.
@@ -320,6 +329,20 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn a_request_that_gets_one_thread_ends_its_tasks_one_after_another() {
+        let (mut queue, now) = (Queue::new(4), Instant::now());
+        let id = queue.enter(Class::Panel, 4 * SMALL).unwrap();
+        (0..3).for_each(|task| _ = queue.push(id, task, Duration::ZERO, now));
+        let turns = [true, false, true, false, true, false].map(|goes_on| {
+            let (_, task) = queue.pop(Tier::Small, now).unwrap();
+            queue.end_turn(id, now);
+            goes_on.then(|| queue.push(id, task, Duration::ZERO, now));
+            task
+        });
+        assert_eq!(turns, [2, 2, 1, 1, 0, 0]);
+    }
 
     #[test]
     fn a_request_that_waits_for_its_client_is_no_load_until_it_goes_on() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::recoveries::SNAPSHOT_TOO_OLD;
 use super::{Report, Violation};
-use crate::derived::{Act, Done, Race, SWAPPED_ROWS, Sight, Subject};
+use crate::derived::{Act, Done, Race, SWAPPED_ROWS, Sight, Subject, Tally};
 use crate::history::{Call, Event, Outcome, Recovery, Snapshot};
 
 const READ_ERRORS: &[&str] = &["57P03", "53000"];
@@ -76,9 +76,14 @@ pub fn check(history: &[Event], report: &mut Report) {
         let sent = acts.iter().filter(|it| it.call.start < sight.call.end);
         let saved = sent.clone().filter(|it| is_kept(it) && it.call.end < sight.call.start);
         let (sent, saved) = (sent.map(|it| it.act), saved.map(|it| it.act));
-        let was_at_risk = |act: Act| {
+        let generations_at_risk = |node| {
             let earlier = recoveries.iter().filter(|it| it.start < sight.call.end);
-            acts.iter().any(|it| it.act == act && earlier.clone().any(|by| may_lose(by, it)))
+            Vec::from_iter(acts.iter().filter_map(|it| match it.act {
+                Act::Swap(of, generation) if of == node => {
+                    earlier.clone().any(|by| may_lose(by, it)).then_some(generation)
+                }
+                _ => None,
+            }))
         };
         let violation = match (sight.subject, &sight.numbers[..]) {
             (Subject::Tally(tally), &[seen]) => {
@@ -88,8 +93,13 @@ pub fn check(history: &[Event], report: &mut Report) {
                     .then_some(Violation::MissedWrite)
                     .or((seen > most as u64).then_some(Violation::StrangeRow))
             }
+            (Subject::Tally(Tally::Updated), [])
+                if recoveries.iter().any(|by| may_have_lost_counter(by, sight, &acts)) =>
+            {
+                None
+            }
             (Subject::Swapped(node), all)
-                if let Some(seen) = generation(all, |it| was_at_risk(Act::Swap(node, it))) =>
+                if let Some(seen) = generation(all, &generations_at_risk(node)) =>
             {
                 let is_later = |act| matches!(act, Act::Swap(of, it) if of == node && it > seen);
                 let was_sent = seen == 0 || { sent }.any(|act| act == Act::Swap(node, seen));
@@ -119,12 +129,22 @@ pub fn check(history: &[Event], report: &mut Report) {
     }
 }
 
-/// The one generation that a view and its copy have whole. Either may be empty, if a forced recovery was allowed to lose its rows.
-fn generation(numbers: &[u64], was_at_risk: impl Fn(u64) -> bool) -> Option<u64> {
+/// The counter's one row is gone for good if all its replicas were lost, so no later update can have met it.
+fn may_have_lost_counter(by: &Recovery, sight: &Sight, acts: &[&Done]) -> bool {
+    let met_it =
+        |it: &&Done| it.act == Act::Raise(Tally::Updated) && it.rows > 0 && it.call.start > by.end;
+    by.empties(Recovery::OTHER_TABLES) && by.start < sight.call.end && !acts.iter().any(met_it)
+}
+
+/// The one generation that a view and its copy have whole. They may be empty, if a forced recovery was allowed to lose its rows.
+fn generation(numbers: &[u64], at_risk: &[u64]) -> Option<u64> {
     let filled = Vec::from_iter(numbers.chunks(3).filter(|it| it[0] > 0));
-    let seen = *filled.first()?.get(1)?;
+    let Some(first) = filled.first() else {
+        return at_risk.iter().max().copied().filter(|_| !numbers.is_empty());
+    };
+    let seen = *first.get(1)?;
     let is_whole = filled.iter().all(|it| **it == [SWAPPED_ROWS, seen, seen]);
-    (is_whole && (filled.len() == 2 || was_at_risk(seen))).then_some(seen)
+    (is_whole && (filled.len() == 2 || at_risk.contains(&seen))).then_some(seen)
 }
 
 /// Windows expire oldest first, so every bucket after the first that has raw rows has all of its own.
@@ -147,7 +167,6 @@ fn code_of(call: &Call) -> Option<&str> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::derived::Tally;
 
     #[test]
     fn each_wrong_sight_is_found() {
@@ -188,6 +207,61 @@ mod tests {
             check(&[&acts[..], &[event]].concat(), &mut report);
             let found = report.violations.into_keys().find(|&it| it != Violation::Vacuous);
             assert_eq!(found, expected);
+        }
+    }
+
+    #[test]
+    fn a_view_and_its_copy_may_be_empty_only_until_a_swap_that_was_not_at_risk() {
+        let call = |start| Call { start, end: start + 1, ..Call::default() };
+        for (swaps, expected) in [
+            (&[1, 9][..], None),
+            (&[1], Some(Violation::WrongRows)),
+            (&[9, 25], Some(Violation::MissedWrite)),
+        ] {
+            let swap = |&at| Event::Did(Done { act: Act::Swap(1, at), rows: 0, call: call(at) });
+            let mut history = Vec::from_iter(swaps.iter().map(swap));
+            history.extend([
+                Event::ForcedRecovery(Recovery { start: 10, end: 20, kept_before: 8, emptied: 0 }),
+                Event::Saw(Sight {
+                    subject: Subject::Swapped(1),
+                    snapshot: Snapshot::Fresh,
+                    stamp: None,
+                    numbers: [0, u64::MAX, u64::MAX].repeat(2),
+                    aggregate: vec![],
+                    raw: vec![],
+                    call: call(30),
+                }),
+            ]);
+            let mut report = Report::default();
+            check(&history, &mut report);
+            let found = report.violations.into_keys().find(|&it| it != Violation::Vacuous);
+            assert_eq!(found, expected);
+        }
+    }
+
+    #[test]
+    fn the_counter_may_vanish_only_with_all_its_replicas() {
+        let call = |start| Call { start, end: start + 1, ..Call::default() };
+        let all = 1 << Recovery::OTHER_TABLES;
+        for (emptied, seen_at, rows, is_wrong) in
+            [(all, 30, 0, false), (1, 30, 0, true), (all, 5, 0, true), (all, 30, 1, true)]
+        {
+            let history = [
+                Event::ForcedRecovery(Recovery { start: 10, end: 20, kept_before: 8, emptied }),
+                Event::Saw(Sight {
+                    subject: Subject::Tally(Tally::Updated),
+                    snapshot: Snapshot::Fresh,
+                    stamp: None,
+                    numbers: vec![],
+                    aggregate: vec![],
+                    raw: vec![],
+                    call: call(seen_at),
+                }),
+                Event::Did(Done { act: Act::Raise(Tally::Updated), rows, call: call(40) }),
+            ];
+            let mut report = Report::default();
+            check(&history, &mut report);
+            assert_eq!(report.violations.contains_key(&Violation::WrongRows), is_wrong);
         }
     }
 }
