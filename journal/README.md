@@ -54,6 +54,7 @@ Why things are as they are, with what was tried and what failed.
 - [What a panel costs besides its rows](fixed-costs.md)
 - [What a small fresh query pays besides planning and scanning](round-trips.md)
 - [Why the whole fleet collapsed, and what each remedy was worth](refreshes-of-the-whole-fleet.md)
+- [What an hour of history costs a replica, and what was taken off that](an-hour-of-history.md)
 
 ### SQL
 
@@ -111,6 +112,7 @@ Why things are as they are, with what was tried and what failed.
 - [Backups](backups.md)
 - [Rolling upgrades](upgrades.md)
 - [Metrics, slow queries and the console](monitoring.md)
+- [Checking release 0.2](release-0.2.md)
 
 ### Memory and overload
 
@@ -122,6 +124,8 @@ Why things are as they are, with what was tried and what failed.
 - [One rule for overload](shedding-by-cost.md)
 - [Failures under varied panels](failures-at-peak.md)
 - [The tail on small machines](tails.md)
+- [A heap in huge pages](huge-pages.md)
+- [Who gets the cores](who-gets-the-cores.md)
 
 ### Scale and zones
 
