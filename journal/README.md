@@ -98,6 +98,7 @@ Why things are as they are, with what was tried and what failed.
 - [A voter that stays silent loses its vote](overdue-voters.md)
 - [Wrong clocks, and the trash](wrong-clocks.md)
 - [Between nodes](peers.md)
+- [Why the log outgrew `wal_size`](size-of-the-log.md)
 
 ### Repair and operation
 
@@ -113,6 +114,7 @@ Why things are as they are, with what was tried and what failed.
 - [Rolling upgrades](upgrades.md)
 - [Metrics, slow queries and the console](monitoring.md)
 - [Checking release 0.2](release-0.2.md)
+- [Repairing the trash](repairing-the-trash.md)
 
 ### Memory and overload
 
@@ -134,6 +136,7 @@ Why things are as they are, with what was tried and what failed.
 - [The limit on replicas](replica-limit.md)
 - [Losing a zone](zones.md)
 - [How many nodes share a partition](copysets.md)
+- [What more machines give](more-machines.md)
 
 ### Tests
 

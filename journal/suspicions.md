@@ -119,3 +119,9 @@ The documents of 860ddf4 also admitted some doubts and limits themselves. Those 
 | A late request to join may displace a running node's disk. | Reproduced, and [fixed](bug-late-request-to-join.md). |
 | One run left a returned node "catching up" for longer than the scrub should allow. | Not seen again. The lost answers above would explain it. |
 | A node whose connections are reset stalled the others for over 2 s, perhaps only because the machine was loaded. | It was not the load. Two waits are [fixed, and one cause is open](bug-resets-were-waited-out.md). |
+
+## From a review of 0.2.0
+
+A member whose floor is stranded, and that no report has committed, now asks for a checkpoint only after a second survey. One that has its mark gives up that floor after three election time-outs, which is before that survey.
+So it may never ask, where it used to ask at once and give up the floor just as soon. This was left, and was settled only by reading. If its disk is honest, it has forgotten nothing, and Raft needs no floor.
+If not, it is a resumed machine whose clock hid the gap while the other holder is silent, which is [a stated limit](../docs/guarantees.md#what-three-replicas-cannot-do). No test drives this case.
