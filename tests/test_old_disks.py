@@ -375,7 +375,7 @@ def test_a_disk_that_was_replaced_while_it_joined_comes_back_by_itself(cluster):
 
 
 def test_two_old_disks_that_share_a_group_only_with_an_absent_node_are_found_out_by_the_catalogs_voters(up):
-    cluster = up(nodes=5, threads=2)
+    cluster = up(nodes=5, threads=2, keep_free=0)
     wait_until(lambda: len(cluster.sql("SELECT * FROM system.nodes WHERE catalog_voter")) == 5, "all vote")
     # A partition's replicas are a third of the ring apart, so of three more nodes the first and the last can share one.
     arguments = {cluster.add_node(): cluster.processes[-1].args[2:] for _ in range(3)}

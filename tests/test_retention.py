@@ -57,7 +57,8 @@ def test_a_window_expires_whole_and_older_snapshots_keep_it(cluster):
     cluster.verify()
 
 
-def test_the_files_of_an_expired_window_go_once_the_horizon_has_passed(cluster):
+def test_the_files_of_an_expired_window_go_once_the_horizon_has_passed(up):
+    cluster = up(keep_free=0)
     create(cluster, window="1 minute", retention="1 hour")
     fill(cluster, timedelta(minutes=-50))
     folders = [cluster.folder_of(replica) for replica in cluster.replicas("t")]
