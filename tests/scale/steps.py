@@ -190,7 +190,7 @@ class Trial:
         meter = self.meter()
         with self.traffic() as traffic:
             time.sleep(self.options.seconds)
-            costs = meter.read()
+        costs = meter.read()
         self.check_all()
         return traffic.figures() | costs
 
