@@ -513,3 +513,86 @@ The two runs that did not recover, for [the known issues](../docs/known-issues.m
 
     --seed 20302 --duration 150s --faults kill,wipe,roll-back,reboot,corrupt-segment,corrupt-manifest,lose,restore,recover,rolling
     --seed 20304 --duration 130s --faults kill,pause,isolate,wipe,roll-back,corrupt-segment,lose,restore,recover,rolling
+
+## A tenth check, of the release 0.2.0
+
+Someone else again, who wrote none of the server, checked the release build of 9cdc2146. **In 63 runs, with 1,193 faults, 692,490 saved writes and 520,349 checked answers,
+no saved write was found lost, no answer was wrong, and no node died.** Four runs failed, by findings 2 and 3, which are the checkers' mistakes. Each run was made once.
+The nodes' folders were on tmpfs. The load was between 46 and 465 on 32 cores.
+
+| test | faults | nodes | seeds | runs | number | writes saved | answers | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the fault test | `--all-faults --changes` | 3 | 32001 | 1 | 43 | 70,152 | 41,267 | 1 |
+| the fault test | all 37 kinds, in groups; all but one run with `--derived --layouts --changes` | 3 to 6 | 32002, 32003, 32005, 32007, 32009, 32011, 32020, and the ninth check's 20304 | 8 | 77 | 152,056 | 109,194 | 1, **3** |
+| the fault test | kills, cuts, reboots and lost replies | 3 to 7 | 32004, 32006, 32008, 32010, 32012, 32021 to 32027 | 12 | 431 | 347,711 | 228,183 | 1 |
+| the fault test | `--stalls 1` | 3 | 32090 | 1 | 22 | 13,388 | 8,154 | |
+| the record | all 29 of the mix; restores, recoveries, damage, a wrong clock | 3, 5, 7 | 32013 to 32015, 32019 | 4 | 80 | 22,664 | 39,520 | **2** |
+| the record | eight of the nine faults behind bugs of 860ddf4 | 3 to 5 | 32033 to 32040 | 8 | 8 | 12,665 | 31,762 | |
+| new clients | the mix | 4 | 32018 | 1 | 20 | 10,056 | 14,675 | |
+| the ninth check's panels | kills, pauses, reboots, emptied disks | 3, 4 | 32028, 32029 | 2 | 23 | 2,754 | 7,465 | |
+| panels, protocols and shortcuts under faults | their own | 3 | 32030 to 32032 | 3 | 44 | 15,804 | 36,046 | |
+| slices of the fleet | lag, a slow node, a lost one | 4 | 32016, 32017 | 2 | 4 | 7,395 | 4,057 | |
+| long answers | a kill or a stop, up to 0.4 s into each | 4 | 32041 | 1 | 26 | 15 | 26 | |
+| power cuts | at a random call on a file, dropping what was not synced | 3 | 32042 to 32061 | 20 | 415 | 37,830 | not counted | |
+
+The fault test's counts are of its main table alone. After each power cut, all three layouts were read back. In half of those runs a name counted only once its folder had been synced.
+A *slice* is two partitions of full size, with uneven clocks and a site that sends its history again: `varied` on AVX2 and `mixed` on AVX-512. All their 304 million rows were checked.
+
+Of the 186 cases of former bugs, 185 held at once. One could not set itself up at a load of about 400, and held when it was run again.
+The differential test ran 28,821 queries without a finding: seed 32100 with another set of vector instructions on each node, and 32110, 32120 and 32130 with all on AVX2, AVX-512 and none.
+
+### The newer promises
+
+| promise | checked under faults by | result |
+| --- | --- | --- |
+| An ordinary table takes a key once, and one without a key repeats no row. | `--derived`; new clients | held |
+| An `UPDATE`, or a `DELETE` by value, overwrites no change that it did not read. | the same | held |
+| A transaction's definitions, and a view's refresh, take effect at one stamp or not at all. | the same | held |
+| `REPEATABLE READ` keeps one snapshot, through a view and an aggregate too. | new clients | held |
+| A new policy holds from the next statement: by three protocols, through views and aggregates, and at earlier pins. | new clients; the ninth check's panels | held |
+| New layouts change no answer, and the change outlasts any fault. | `--layouts`; those panels | held |
+| A continuous aggregate equals its query, and outlives its rows. | `--derived`; those panels | held |
+| Any one zone can be lost, also with the other disks nearly full. | seed 32002 | held |
+| A long answer has each row once, bit for bit, although another node fails. | 300,000 odd values as text, binary, `COPY`, Flight SQL, CSV and JSON by HTTP, and both exports | held |
+
+### What it found
+
+1. **Twenty-five of the fault test's 294 losses of one node stalled the others for over 2 s, and for up to 61 s** (P54). Of those, 23 began within 3 s of another fault's end, and the other two took 2.2 and 2.6 s.
+   All but one were in the first runs, which the checker had pinned to 14 cores. That was a mistake: for four minutes up to 32 threads queued on each of six cores, while others idled.
+   So a node had not caught up when the next one failed, and one stall ran through several faults. Only the longest was traced through the logs: a node had lost its votes after a pause as long as `grace`, and lacked two when the next failed.
+   In the ten later runs of kills and cuts, one of 221 losses took over 2 s. None of the record's 35 did, and the 22 of `--stalls` took at most 1.3 s at a load of about 290.
+2. **The record took ten refusals of a pin for failures of a rolling restart** (P53), in three runs. Each pin was from before an earlier power cut, and had to get `72000`. With just those excused, the same records break nothing.
+3. **The fault test took eleven such refusals for undocumented errors.** `fill-disk` had made the nodes purge expired windows of `--derived`, and pins that saw them got `72000`, as the guarantees say. That checker is not mended.
+
+### The rehearsal
+
+Four earlier builds, from bf39f63e to 7c2caf63, had 46 runs with 512 faults, 359,741 saved writes and 359,276 checked answers, at loads of up to 716. No write was lost and no answer was wrong.
+
+| seed | what failed | cause |
+| --- | --- | --- |
+| 31004 | 97 of 447 partitions lacked a copy 90 s after a disk was emptied. | The ninth check's finding 3: small replicas were rebuilt at two or three a second. After the mend, this seed got through 15 faults before it was stopped. |
+| 31001 | A replica was still `sorting` after 90 s, at a load of 150. | Not proven, since its files were gone. The trash was being rebuilt all the while, which goes first. |
+| 20304 | A replica was still catching up after 90 s. | A benchmark had priority, and the nodes' threads waited 170 times as long as they ran. The seed passed on the release. |
+| 31008 | After a power cut, the founder's replicas "had lost the entries after 0", in four runs of four. | The rig did not see `trefoil init` make and sync their folder, and so dropped it. The first guess was a missing fsync. The seed passes once `init` runs first. |
+| 31002 | The record reported five rows under P18. | Its writers' numbers wrap at 64 bits, and one check's did not. That shows only after five minutes. |
+| 31004 | `WrongRows`: a counter had no row, and in the second run a view and its table had none. | All three replicas of the first were on nodes that had been given up. The others were filled while disks were being copied. The guarantees allow both, and the fault test now does, with a test of each bound. |
+
+Three cases of former bugs had to restart a lone founder with a `join` list, and those that restore copies had to say `--replace` or `--clone`. Nobody else has reviewed these changes, or those of the rig and the record.
+
+Three failures had been left untraced:
+
+- **The stall of 4.2 s with `--layouts`** has nothing to do with layouts. Seed 9 cuts off a node a second after it has emptied another. With `--layouts`, 41 plain cuts and kills took at most 1.2 s.
+- **`no_tags`, in `test_materialized.py`, is still not explained.** The guess was the time of day, but it passed at 33 different ones, with those of the failure among them. Three other tests had failed with it, as the host ran out of memory.
+- **Nor is the test of [clocks that differ in a pause](bug-clock-of-another-page.md).** It passed 41 more times, on new clusters at loads of over 100.
+
+### The changes of fault tests
+
+Each change since bf39f63e of a fault test or a simulation, other than the checker's own two, was read. None is less strict. Three stories are new, and the seeds of the old ones draw what they drew.
+The test of idle cursors now measures the live heap, where it measured resident memory while it was expected to fail.
+
+### What was not checked
+
+- Any commit after 9cdc2146, and debug assertions.
+- The three old disks that [can lose writes](../docs/guarantees.md#what-three-replicas-cannot-do), beyond the record's forms of them, and a reboot within a lost node's `grace`. After two bad disks the cluster refused, so not all of its rows could be read back.
+- `--all-faults` in one run on five or six nodes. Seeds 31001 and 31004 were not run again on the release.
+- Stalls on a quiet machine, overload, upgrades, real power cuts and separate machines.

@@ -8,7 +8,9 @@ The *aims* are what Trefoil was set out to do. The *rule* stands above them: "Ki
 right answer. A node that comes back with an old or empty disk catches up before it votes or answers. Never lose data that was confirmed as saved."
 The other sources are files in `docs/` at that commit.
 
-The results are those of [the seventh independent check](checking-the-promises.md#a-seventh-check), and of the known issues. It repeated the record, and the cases of former bugs
+The release 0.2.0 has [a later check](checking-the-promises.md#a-tenth-check-of-the-release-020), which also lists the newer promises. Many of the bugs below were mended before it, and [the known issues](../docs/known-issues.md) has those that are left.
+
+The results here are those of [the seventh independent check](checking-the-promises.md#a-seventh-check), and of the known issues. It repeated the record, and the cases of former bugs
 about failing disks and access. What is said of direct tests, the fault test and the other cases is still from [the sixth](checking-the-promises.md#a-sixth-check-of-2128ddf), of commit 2128ddf.
 **Of the 93 promises, 23 are broken and 70 held, some of them only in the part that the result names.** At 2128ddf, 26 were broken. At 860ddf4, 64 were, 17 held and 12 had not been checked.
 Seven promises were changed on purpose. Their results say how, and go by the new form.
