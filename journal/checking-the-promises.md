@@ -541,6 +541,9 @@ A *slice* is two partitions of full size, with uneven clocks and a site that sen
 Of the 186 cases of former bugs, 185 held at once. One could not set itself up at a load of about 400, and held when it was run again.
 The differential test ran 28,821 queries without a finding: seed 32100 with another set of vector instructions on each node, and 32110, 32120 and 32130 with all on AVX2, AVX-512 and none.
 
+Of 62 lies that were planted in three records, the record's checker caught 56, and five had no place. It missed one: a query just after a `REVOKE`, which it excuses for 30 s after a `GRANT` of unknown outcome.
+Lies in the new clients' policies, and rows left out of the long answers, were caught too.
+
 ### The newer promises
 
 | promise | checked under faults by | result |
@@ -552,7 +555,7 @@ The differential test ran 28,821 queries without a finding: seed 32100 with anot
 | A new policy holds from the next statement: by three protocols, through views and aggregates, and at earlier pins. | new clients; the ninth check's panels | held |
 | New layouts change no answer, and the change outlasts any fault. | `--layouts`; those panels | held |
 | A continuous aggregate equals its query, and outlives its rows. | `--derived`; those panels | held |
-| Any one zone can be lost, also with the other disks nearly full. | seed 32002 | held |
+| Any one zone can be lost, also with the other disks nearly full. | seed 32002 | held. One of its six losses stalled the others for 2.6 s, in the four minutes of finding 1. |
 | A long answer has each row once, bit for bit, although another node fails. | 300,000 odd values as text, binary, `COPY`, Flight SQL, CSV and JSON by HTTP, and both exports | held |
 
 ### What it found
@@ -560,7 +563,7 @@ The differential test ran 28,821 queries without a finding: seed 32100 with anot
 1. **Twenty-five of the fault test's 294 losses of one node stalled the others for over 2 s, and for up to 61 s** (P54). Of those, 23 began within 3 s of another fault's end, and the other two took 2.2 and 2.6 s.
    All but one were in the first runs, which the checker had pinned to 14 cores. That was a mistake: for four minutes up to 32 threads queued on each of six cores, while others idled.
    So a node had not caught up when the next one failed, and one stall ran through several faults. Only the longest was traced through the logs: a node had lost its votes after a pause as long as `grace`, and lacked two when the next failed.
-   In the ten later runs of kills and cuts, one of 221 losses took over 2 s. None of the record's 35 did, and the 22 of `--stalls` took at most 1.3 s at a load of about 290.
+   In the ten later runs of kills and cuts, one of 221 losses took over 2 s. None of the record's 35 did, and the 22 of `--stalls` took at most 1.3 s at a load of over 250.
 2. **The record took ten refusals of a pin for failures of a rolling restart** (P53), in three runs. Each pin was from before an earlier power cut, and had to get `72000`. With just those excused, the same records break nothing.
 3. **The fault test took eleven such refusals for undocumented errors.** `fill-disk` had made the nodes purge expired windows of `--derived`, and pins that saw them got `72000`, as the guarantees say. That checker is not mended.
 
