@@ -590,7 +590,7 @@ Three failures had been left untraced:
 
 ### The changes of fault tests
 
-Each change since bf39f63e of a fault test or a simulation, other than the checker's own two, was read. None is less strict. Three stories are new, and the seeds of the old ones draw what they drew.
+Each change since bf39f63e of a fault test or a simulation, other than the checker's own two, was read. None is less strict. Someone else read those two: each excuses only a loss that a forced recovery is allowed. Three stories are new, and the seeds of the old ones draw what they drew.
 The test of idle cursors now measures the live heap, where it measured resident memory while it was expected to fail.
 
 ### What was not checked
