@@ -14,7 +14,7 @@ six would take half an hour to load over this network.
 
 **The first is no.** With an hour of history it nearly holds: a turbine's, a site's and the fleet's panels do, and a region's and a model's do not. A lost node makes it miss panels for half a minute.
 
-**The second is yes, at equal waits.** Four times the machines gave 3.7 to 4.6 times the panels within their targets. But of all 16 stages, only one was judged to hold the targets.
+**The second is yes.** On two seeds, four times the machines answered 4.3 and 3.9 times the panels within their targets. But only one stage of 16 answered 99% of its panels so, and the capacities at that bar are unknown.
 
 No checked answer was wrong in any run. A full day and several fleets were not tried: an hour took ten minutes to load.
 
@@ -64,7 +64,7 @@ Each cell has seed 82611 and then 82612. Each run had about 1,400 panels checked
 At most, six machines answered 598 and 577 panels a second within their targets, and 24 answered 2,599 and 2,255. That is **4.3 and 3.9 times**.
 It flatters the large cluster, since writes and analysts do not grow with it. One more panel costs 9 to 11 ms of CPU on six machines and 12 on 24, so a CPU-second does about 80% as much.
 
-We first used `--scenario capacity`. On these machines some class's p99 is over its target at nearly any rate, so that search found nothing, and `ramp` was written.
+We first used `--scenario capacity`. On these machines and an older build, no rate from 2,800 down to 350 held, so we gave that search up and wrote `ramp`.
 
 ## An earlier, worse run
 
@@ -73,7 +73,7 @@ bf39f63e ran on 24 other machines of four cores, at 1,200 panels a second with t
 - One machine had about two of its cores taken by other guests. It was the slowest node of 73% of the sampled panels that took over 100 ms.
 - One node had 1.9 times the mean of `by_sensor`. [Single swaps](changing-layouts.md#exchanges) were added for that. They give 1.42 on that placement, but seed 82611 still had 1.62.
 
-We had expected the calls between nodes to be the cost of a large cluster. Their sockets took about one of those cores.
+We had expected the calls between nodes to be the cost of a large cluster. Their sockets took about one of those cores, and the tunnels five more.
 
 ## The next bottlenecks
 

@@ -136,6 +136,30 @@ We expected to redesign the proxies, since a site's panel had taken 17 ms on 240
 
 One run of 240 nodes failed: a write found no majority for 90 s. Its nodes had the lowest priority on a host with a load of 400, beside a benchmark at the highest, and their logs show them standing still for over 0.6 s again and again.
 
+## A thousand nodes on a quiet host
+
+    cargo xtask scale --nodes 1000 --favour-voters --seconds 12 fill idle panel read load kill-apart kill-any lose-leader restart
+
+One run of the release build of 9cdc2146, on 32 cores, with 5,760 partitions and every answer checked. The load is 400 batches, 1,200 sites' panels and 12 of the fleet's a second.
+A batch is one row, so this tests the number of nodes, with far less than a thousandth of the data.
+
+| step | outcome |
+| --- | --- |
+| `up` | 23 s; 28 and 79 s in two earlier runs, which were stopped before any node was killed |
+| idle | 0.56% of a core and 23 MiB. The most is 2.5%, apart from the leader's 16% and **175 MiB**. |
+| one panel at a time | a site's takes 1.8 ms and the fleet's 4.8, where six nodes take 0.7 and 1.3 |
+| a query of all 90 days | 0.6 s the first time, and then 0.1 s |
+| the full load | all got through, on 12.4 cores, with a p99 of 68 ms for a site, 91 for the fleet and 72 for a write; the leader used 27% of a core |
+| 30 killed that share nothing, under that load | no request failed, and the longest took 0.56 s; 518 replicas were rebuilt within 24 s |
+| 30 killed at random | of 527 partitions on them, exactly the 4 without a majority refused |
+| the catalog's leader frozen, under that load | no request failed, and the longest took 0.53 s |
+| all killed and started again | ready in 11 s, with every row there, and `verify` agreed |
+
+Under the load a site's panel has a median of 10 ms, which was not traced. The leader's memory was 67 MiB in the first runs, and its growth was not traced either.
+
+The leader did not fall behind, as we had feared above. The step that took 115 s was probably the test's own fault: it read a thousand processes' files while its 48 clients held Python's lock.
+That step ran for over 87 s again, beside a healthy cluster, and takes 20 s now that it reads them afterwards.
+
 ## What still grows
 
 - Every node holds the whole catalog and applies every change: 20 MiB in all at this size.
