@@ -69,7 +69,7 @@ small, mostly have no tiers and pay nothing. A lost node takes a sixth of the fi
 
 With all of that, `wide` refused nothing after a loss. But the host was full while the copies were checked and sorted, and large panels ran at nearly the priority of that work: 4 against 5.
 Making it 2 against 10, and the analysts' 13, was the last change. The worst 10 s after the first were 412 ms before it and 222 ms after, in one run each, the second with five times the
-history. [docs/performance.md](../docs/performance.md#the-whole-fleet) has the figures.
+history. [earlier-figures.md](earlier-figures.md#the-whole-fleet) has the figures.
 
 ## Wrong guesses
 

@@ -23,4 +23,4 @@ query cost twice its own layout's reads, because estimating read the lists of bl
 The answers are not checked against the generator here. They are held against one another: thirteen runs of each query, on three layouts with
 shortcuts on and off, must give the same bits, on a table whose every row the benchmark has just checked.
 
-[docs/performance.md](../docs/performance.md) has the figures.
+[earlier-figures.md](earlier-figures.md#what-three-layouts-are-worth) has the figures.

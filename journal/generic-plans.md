@@ -94,7 +94,7 @@ These are milliseconds of CPU for a refresh on 100 turbines, from `tests/measure
 On an 8-core machine, `trefoil bench --turbines 100 --sites 12 --history 30m --scenario cost` compared 6e7019f with 2434a9b, which has much other work in it too.
 `--panels varied` went from 54 panels a CPU-second to 283. **The nine fixed panels went from about 660 to about 530**, with the writes stopped, and that is not mended.
 The profile shows no one cause: 14% of a node's time is the store's planning and stepping, 6% writing to sockets, 4% filling in a template and 4% routing.
-[performance.md](../docs/performance.md#the-time-series-benchmark-suite) has TSBS.
+[earlier-figures.md](earlier-figures.md#the-time-series-benchmark-suite) has TSBS.
 
 ## What went wrong on the way
 

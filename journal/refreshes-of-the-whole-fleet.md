@@ -4,7 +4,7 @@
 
 Six nodes of 8 GiB and the driver ran on one 32-core host, ahead of compilers that took what was left. Each row is one run, with
 `--profile wide --panels varied --seed 48113 --history 4m --warmup 35s --duration 25s --timeout 5s`, and 1,200 panels a second. The last two had 45 and 55 s of warm-up.
-All were saturated, at 26.5 to 28 cores. No checked answer was wrong. [docs/performance.md](../docs/performance.md) has the comparison on a quiet host.
+All were saturated, at 26.5 to 28 cores. No checked answer was wrong. [measuring-the-release.md](measuring-the-release.md) has the comparison on a quiet host.
 
 | code, each with what is above it | missed | p50, ms |
 | --- | ---: | ---: |
@@ -72,5 +72,5 @@ The last but one is void: it gave four [wrong answers](bug-clock-of-another-page
 
 The two largest steps were both memory, and not arithmetic. A panel that is evicted costs a first sight at each refresh.
 A panel still takes about 15 ms of CPU, against a floor of 6.3 with a whole day of history. An hour of history was not run.
-This is also the seed that all the tuning used. With a new one, ten minutes and another host, [the same code missed 3 to 5%](../docs/performance.md).
+This is also the seed that all the tuning used. With a new one, ten minutes and another host, [the same code missed 3 to 5%](measuring-the-release.md).
 Of the last run's cores, reading segments took 3.3, the node that was asked 3.2, plates 2.3 and the replicas' planning 1.8. The allocator took 1.6, within those and elsewhere.

@@ -116,7 +116,7 @@ same seed. The processors under such VMs vary by a factor of two, and so did the
 
 We blamed the second on admission, whose budget had been cut between the builds. On the third set of VMs, two and a half times the
 threads, and so the budget, changed nothing (92 ms). That does not clear it, since those VMs were never near the limit.
-[docs/performance.md](../docs/performance.md) has the runs on one host.
+[earlier-figures.md](earlier-figures.md) has the runs on one host.
 
 ## Corrections and summaries
 

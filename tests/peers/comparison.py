@@ -28,6 +28,8 @@ def measure(options, dir):
         flags = ["seed", "panels", "turbines", "sites", "shards", "history", "panel_rate"]
         size = {name: value for name in flags if (value := getattr(options, name)) is not None}
         report = ours.bench(**size, duration=f"{options.duration}s", scenario="cost")
+        if unknown := unknown_outcomes(report):
+            sys.exit(f"{unknown} writes of unknown outcome went uncorrected, so the peers would get other rows")
         tape, sizes = Tape.of(report), ours.bytes()
         say("Trefoil, at rest")
         panels, studies, cpu, expected = at_rest(ours, tape, options)
@@ -80,6 +82,11 @@ def measure(options, dir):
         ],
         "empty": collections.Counter(query.kind for query, [answer, *_] in expected.items() if not answer.num_rows),
     }
+
+
+def unknown_outcomes(report):
+    phases = [report["history"], *(stage["live"] for stage in report["trials"][0]["stages"])]
+    return sum(phase["unknown_attempts"] for phase in phases)
 
 
 def at_rest(ours, tape, options):
