@@ -5,7 +5,7 @@ Nobody had run more than a dozen. The aim was 1,000 processes on one host with 5
 
     cargo xtask scale --nodes 1000 --favour-voters --save figures.json    # --help lists the steps
     cargo xtask scale --nodes 6 --shards 12 --seconds 5 --panels 100 fill grow
-    scripts/scale-plot.py figures.json docs/plots/scale.svg
+    scripts/scale-plot.py figures.json scale.svg
 
 **The host was shared and overloaded throughout**, with these runs at the lowest priority: they got between one and
 eight cores. CPU time, memory and counts can be trusted. Waits and rates say more about the host than about Trefoil, and
@@ -45,8 +45,6 @@ The next run built 23, but it also had more of the host, and `--favour-voters`.
 Neither was needed: with those pings and each node's standing request for changes, it idles at 14% of a core.
 
 ## Idle
-
-![What an idle node costs](../docs/plots/scale.svg)
 
 | nodes | partitions | % of a core: mean | most | leader | private MiB: mean | most | leader | threads | files: mean | leader |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

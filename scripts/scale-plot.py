@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws what nodes cost against how many there are. It needs `pip install matplotlib`.
 
-    scripts/scale-plot.py figures.json docs/plots/scale.svg
+    scripts/scale-plot.py figures.json scale.svg
 
 The figures are from `cargo xtask scale --save figures.json`, run once for each size.
 """
