@@ -163,6 +163,8 @@ Why things are as they are, with what was tried and what failed.
 - [The times of the build and of CI](build-and-ci-times.md)
 - [Splitting `query`, and what made it slow to build](splitting-query.md)
 - [Why the release has no link-time optimisation](link-time-optimisation.md)
+- [Measuring 0.2.0](measuring-the-release.md)
+- [Figures of earlier versions](earlier-figures.md)
 
 ## Bugs
 

@@ -23,6 +23,13 @@ Its own tests are the most complete programs that follow its documents. So 638 o
 | 4 | Names are cut, decimal literals are `numeric`, and a write changes only its columns. | yes |
 | 4 | `READ WRITE` after a query is refused, where it was ignored. | **no**, until this check |
 
+## Installing
+
+The program was installed outside a checkout from `cargo xtask package`, and by `cargo install --git` from a local clone. Each ran `varied` on one partition of full size, with no miss and no wrong answer.
+`cargo xtask old-releases` migrated from formats 3 and 10. dbt, pandas, Ibis and Superset worked as [clients.md](../docs/clients.md) says.
+
+Following the README in a fresh clone found two small faults, both mended. The demo's first hint named a program that was not on the path, and at 1,280 pixels the console cut a label short and left one chart alone in its row.
+
 ## What the differential test did not draw
 
 Policies, gap filling, definitions in transactions and changes of layouts had only tests of their own. They now have trials, the first three beside PostgreSQL.

@@ -100,3 +100,8 @@ By reading, a full disk makes a node wait or start over in the same process. Tho
 In 4 of 90 runs on a busy host, a returning node copied all its replicas again. Each time it had heard of the latest catalog before it had started
 them, and only a running replica can become a spare. A node with over 256 replicas would have met this nearly always, since it looks at the
 catalog again after each 256. It now starts all those of its saved catalog first, and 150 of 150 runs kept their files.
+
+## Stalls on the release
+
+On 9cdc2146, at a load of about 45, seeds 41001 to 41003 of that fault run lost a zone 18 times, half of them with nearly full disks. The other nodes stalled for 0.14 to 1.06 s, and every promise was kept.
+At loads of 170 and more, three earlier losses had taken 2.2 to 2.6 s. Those were not traced.
