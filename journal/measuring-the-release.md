@@ -48,3 +48,8 @@ With one or two of them, as many sites differed from the tape, over a few minute
 **A live row's cost depends on what shares the nodes.** One partition on four nodes pays alone for their idling, their fsyncs and their stamps. So its 1,500 ns would make 6.8 cores for the whole fleet, whose profile showed about 3.8.
 
 **The peers' ratios move with the host's load.** The first of the three runs met a load of 270, and the last one of 30 to 60. The first was also the worst for Trefoil, whose six nodes wake one another for each query. The seeds differ too.
+
+## An hour on the release
+
+The crowded host ran it once nothing else did, [with these results](../docs/performance.md#an-hour-of-history). The p99 of each 10 s fell from 444 ms to between 147 and 269, and the backlog of merges went from 214 to 10. So the cold start had not quite ended after 80 s.
+The peak was 6.63 GiB, and memory stood still over the last two thirds. 1,878 panels and 585 studies were checked.
