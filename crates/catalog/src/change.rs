@@ -223,6 +223,13 @@ impl Catalog {
         Ok(())
     }
 
+    /// Whether the upgrade to format 17 has been finished, so that no node runs 0.2.0.
+    ///
+    /// Every copy of the catalog gives the same answer at the same change, which `format::active` does not.
+    pub fn has_format_17(&self) -> bool {
+        self.format >= 17
+    }
+
     /// The node that has this data directory.
     pub fn node_with_disk(&self, disk: u128) -> Option<&Arc<NodeEntry>> {
         self.nodes.values().find(|entry| entry.disk == disk)

@@ -53,7 +53,7 @@ pub(crate) fn recall(disk: &Disk) -> Result<()> {
     // The log is about to get entries that an older program would take for damage. This file stops that
     // program before it reads them.
     if prepared.is_none() && disk.version_of("identity")? == Some(format::OLDEST) {
-        disk.save_as(format::VERSION, FILE, &format::VERSION)?;
+        disk.save_as(format::PREVIOUS, FILE, &format::PREVIOUS)?;
     }
     PREPARED.fetch_max(prepared.unwrap_or(0), SeqCst);
     Ok(())
@@ -106,7 +106,7 @@ pub(crate) async fn follow(
 /// Raises the cluster's version to this release's.
 pub(crate) async fn finish(client: &CatalogClient, leaders: &Leaders) -> Result<()> {
     let (catalog, version) = (client.copy.get(), format::newest());
-    if version <= format::active().max(catalog.format) {
+    if version <= catalog.format {
         return Ok(());
     }
     // A node without a disk comes back with an empty one, and is checked when it joins.

@@ -22,12 +22,12 @@ pub use self::fields::{Until15, as_12, decode, is_reading_12, since_15};
 use crate::{ErrorKind, Result};
 
 /// This release's own version. It must have an even number of one bits, so the
-/// next are 17, 18 and 20.
-pub const VERSION: u8 = 15;
+/// next are 18, 20 and 23.
+pub const VERSION: u8 = 17;
 const _: () = assert!(VERSION.count_ones().is_multiple_of(2));
 
-/// The version of the release before this one. There has been none that can share a cluster with it.
-const PREVIOUS: u8 = VERSION;
+/// The version of the release before this one, 0.2.0, which can share a cluster with it.
+pub const PREVIOUS: u8 = 15;
 
 /// The oldest version whose files can be read.
 pub const OLDEST: u8 = 12;
