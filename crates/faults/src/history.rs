@@ -88,12 +88,8 @@ impl Recovery {
 
     /// Whether it was allowed to lose what a call saved in these windows.
     pub fn may_lose(&self, call: &Call, mut windows: impl Iterator<Item = u8>) -> bool {
-        let is_emptied = |window| self.empties(window);
+        let is_emptied = |window: u8| self.emptied >> window & 1 == 1;
         call.start <= self.end && (self.kept_before <= call.end || windows.any(is_emptied))
-    }
-
-    pub fn empties(&self, window: u8) -> bool {
-        self.emptied >> window & 1 == 1
     }
 }
 

@@ -12,7 +12,6 @@ use crate::history::{Call, Event, Form, Micros, Outcome, Recovery, Snapshot};
 const STEP_ERRORS: [&str; 4] = ["57P03", "53000", "53100", "40003"];
 const LOOK_ERRORS: [&str; 2] = ["57P03", "53000"];
 const UNDEFINED_COLUMN: &str = "42703";
-const SNAPSHOT_TOO_OLD: &str = "72000";
 const NEEDED: [(&str, usize); 6] = [
     ("changes: deletions that removed rows", 20),
     ("changes: columns added", 2),
@@ -43,10 +42,9 @@ pub fn check(history: &[Event], report: &mut Report) {
         }
     }
     let is_known = |script, at| known_until.get(&script).is_none_or(|&until| at < until);
-    let is_due = |call: &Call| match call.failure.as_ref().and_then(|it| it.code.as_deref()) {
-        Some(UNDEFINED_COLUMN) => !is_known(None, call.end),
-        Some(SNAPSHOT_TOO_OLD) => recoveries.iter().any(|it| it.start < call.end),
-        _ => false,
+    let is_due = |call: &Call| {
+        let code = call.failure.as_ref().and_then(|it| it.code.as_deref());
+        code == Some(UNDEFINED_COLUMN) && !is_known(None, call.end)
     };
     let is_comparable = |Looked { look, call, .. }: &Looked| {
         let is_during = |it: &Recovery| it.start <= call.end && call.start <= it.end;

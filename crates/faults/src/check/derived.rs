@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::recoveries::SNAPSHOT_TOO_OLD;
-use super::{Report, Violation};
+use super::{Report, Violation, finals};
 use crate::derived::{Act, Done, Race, SWAPPED_ROWS, Sight, Subject, Tally};
 use crate::history::{Call, Event, Outcome, Recovery, Snapshot};
 
@@ -34,11 +33,9 @@ pub fn check(history: &[Event], report: &mut Report) {
                 let is_claim = matches!(act, Act::Race(Race::InsertKey, _));
                 (call, WRITE_ERRORS, is_claim.then_some(DUPLICATE_KEY))
             }
-            Event::Saw(sight @ Sight { snapshot, call, .. }) => {
+            Event::Saw(sight) => {
                 sights.push((line, sight));
-                let has_ended =
-                    *snapshot != Snapshot::Fresh && recoveries.iter().any(|it| it.start < call.end);
-                (call, READ_ERRORS, has_ended.then_some(SNAPSHOT_TOO_OLD))
+                (&sight.call, READ_ERRORS, None)
             }
             _ => continue,
         };
@@ -76,15 +73,6 @@ pub fn check(history: &[Event], report: &mut Report) {
         let sent = acts.iter().filter(|it| it.call.start < sight.call.end);
         let saved = sent.clone().filter(|it| is_kept(it) && it.call.end < sight.call.start);
         let (sent, saved) = (sent.map(|it| it.act), saved.map(|it| it.act));
-        let generations_at_risk = |node| {
-            let earlier = recoveries.iter().filter(|it| it.start < sight.call.end);
-            Vec::from_iter(acts.iter().filter_map(|it| match it.act {
-                Act::Swap(of, generation) if of == node => {
-                    earlier.clone().any(|by| may_lose(by, it)).then_some(generation)
-                }
-                _ => None,
-            }))
-        };
         let violation = match (sight.subject, &sight.numbers[..]) {
             (Subject::Tally(tally), &[seen]) => {
                 let is_own = |act: &Act| *act == Act::Raise(tally);
@@ -93,13 +81,8 @@ pub fn check(history: &[Event], report: &mut Report) {
                     .then_some(Violation::MissedWrite)
                     .or((seen > most as u64).then_some(Violation::StrangeRow))
             }
-            (Subject::Tally(Tally::Updated), [])
-                if recoveries.iter().any(|by| may_have_lost_counter(by, sight, &acts)) =>
-            {
-                None
-            }
-            (Subject::Swapped(node), all)
-                if let Some(seen) = generation(all, &generations_at_risk(node)) =>
+            (Subject::Swapped(node), all @ &[_, seen, ..])
+                if all == [SWAPPED_ROWS, seen, seen].repeat(2) =>
             {
                 let is_later = |act| matches!(act, Act::Swap(of, it) if of == node && it > seen);
                 let was_sent = seen == 0 || { sent }.any(|act| act == Act::Swap(node, seen));
@@ -109,9 +92,18 @@ pub fn check(history: &[Event], report: &mut Report) {
                     .or((!was_sent).then_some(Violation::RefusedButVisible))
             }
             (Subject::Buckets, _) => {
-                let first = *by_stamp.entry(sight.stamp).or_insert(&sight.aggregate);
+                // An answer without rows does not say its stamp.
+                let stamp = match (sight.stamp, sight.snapshot) {
+                    (Some(stamp), _) | (None, Snapshot::Pinned(stamp)) => Some(stamp),
+                    _ => None,
+                };
+                let first = stamp.map(|it| by_stamp.entry(it).or_insert((line, sight)).1);
+                let differs = first.is_some_and(|it| it.aggregate != sight.aggregate);
+                let is_emptied = sight.aggregate.is_empty() && { saved }
+                    .any(|act| act == Act::Raise(Tally::Aggregated));
                 check_buckets(sight, report)
-                    .or((*first != sight.aggregate).then_some(Violation::TwoAnswers))
+                    .or(differs.then_some(Violation::TwoAnswers))
+                    .or(is_emptied.then_some(Violation::MissedWrite))
             }
             _ => Some(Violation::WrongRows),
         };
@@ -122,29 +114,12 @@ pub fn check(history: &[Event], report: &mut Report) {
             );
         }
     }
+    finals::check(by_stamp.into_values(), &recoveries, report);
     for kind in NEEDED {
         if report.counts.get(kind).is_none_or(|&count| count == 0) {
             report.add(Violation::Vacuous, format_args!("no {kind}"));
         }
     }
-}
-
-/// The counter's one row is gone for good if all its replicas were lost, so no later update can have met it.
-fn may_have_lost_counter(by: &Recovery, sight: &Sight, acts: &[&Done]) -> bool {
-    let met_it =
-        |it: &&Done| it.act == Act::Raise(Tally::Updated) && it.rows > 0 && it.call.start > by.end;
-    by.empties(Recovery::OTHER_TABLES) && by.start < sight.call.end && !acts.iter().any(met_it)
-}
-
-/// The one generation that a view and its copy have whole. They may be empty, if a forced recovery was allowed to lose its rows.
-fn generation(numbers: &[u64], at_risk: &[u64]) -> Option<u64> {
-    let filled = Vec::from_iter(numbers.chunks(3).filter(|it| it[0] > 0));
-    let Some(first) = filled.first() else {
-        return at_risk.iter().max().copied().filter(|_| !numbers.is_empty());
-    };
-    let seen = *first.get(1)?;
-    let is_whole = filled.iter().all(|it| **it == [SWAPPED_ROWS, seen, seen]);
-    (is_whole && (filled.len() == 2 || at_risk.contains(&seen))).then_some(seen)
 }
 
 /// Windows expire oldest first, so every bucket after the first that has raw rows has all of its own.
@@ -211,57 +186,31 @@ mod tests {
     }
 
     #[test]
-    fn a_view_and_its_copy_may_be_empty_only_until_a_swap_that_was_not_at_risk() {
+    fn no_recovery_lets_a_counter_or_a_swapped_table_vanish() {
         let call = |start| Call { start, end: start + 1, ..Call::default() };
-        for (swaps, expected) in [
-            (&[1, 9][..], None),
-            (&[1], Some(Violation::WrongRows)),
-            (&[9, 25], Some(Violation::MissedWrite)),
+        let none = [0, u64::MAX, u64::MAX];
+        for (subject, numbers) in [
+            (Subject::Tally(Tally::Updated), vec![]),
+            (Subject::Swapped(1), none.repeat(2)),
+            (Subject::Swapped(1), [[20, 7, 7], none].concat()),
         ] {
-            let swap = |&at| Event::Did(Done { act: Act::Swap(1, at), rows: 0, call: call(at) });
-            let mut history = Vec::from_iter(swaps.iter().map(swap));
-            history.extend([
-                Event::ForcedRecovery(Recovery { start: 10, end: 20, kept_before: 8, emptied: 0 }),
+            let recovery = Recovery { start: 10, end: 20, kept_before: 8, emptied: u64::MAX };
+            let history = [
+                Event::Did(Done { act: Act::Swap(1, 7), rows: 0, call: call(9) }),
+                Event::ForcedRecovery(recovery),
                 Event::Saw(Sight {
-                    subject: Subject::Swapped(1),
+                    subject,
                     snapshot: Snapshot::Fresh,
                     stamp: None,
-                    numbers: [0, u64::MAX, u64::MAX].repeat(2),
+                    numbers,
                     aggregate: vec![],
                     raw: vec![],
                     call: call(30),
                 }),
-            ]);
-            let mut report = Report::default();
-            check(&history, &mut report);
-            let found = report.violations.into_keys().find(|&it| it != Violation::Vacuous);
-            assert_eq!(found, expected);
-        }
-    }
-
-    #[test]
-    fn the_counter_may_vanish_only_with_all_its_replicas() {
-        let call = |start| Call { start, end: start + 1, ..Call::default() };
-        let all = 1 << Recovery::OTHER_TABLES;
-        for (emptied, seen_at, rows, is_wrong) in
-            [(all, 30, 0, false), (1, 30, 0, true), (all, 5, 0, true), (all, 30, 1, true)]
-        {
-            let history = [
-                Event::ForcedRecovery(Recovery { start: 10, end: 20, kept_before: 8, emptied }),
-                Event::Saw(Sight {
-                    subject: Subject::Tally(Tally::Updated),
-                    snapshot: Snapshot::Fresh,
-                    stamp: None,
-                    numbers: vec![],
-                    aggregate: vec![],
-                    raw: vec![],
-                    call: call(seen_at),
-                }),
-                Event::Did(Done { act: Act::Raise(Tally::Updated), rows, call: call(40) }),
             ];
             let mut report = Report::default();
             check(&history, &mut report);
-            assert_eq!(report.violations.contains_key(&Violation::WrongRows), is_wrong);
+            assert!(report.violations.contains_key(&Violation::WrongRows), "{subject:?}");
         }
     }
 }

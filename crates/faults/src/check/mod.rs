@@ -6,7 +6,8 @@ mod answers;
 mod calls;
 mod changes;
 mod derived;
-mod power_cuts;
+mod ended_snapshots;
+mod finals;
 mod recoveries;
 mod retries;
 mod stalls;
@@ -53,6 +54,8 @@ pub enum Violation {
     WrongCount,
     /// A bucket of a continuous aggregate differs from its raw rows.
     StaleAggregate,
+    /// A bucket has changed after its raw rows expired, or counts fewer rows than were written to it.
+    LostBucket,
     UndocumentedError,
     BadInputAccepted,
     /// A request failed while another node was being restarted gracefully.
@@ -90,11 +93,12 @@ pub fn check(history: &[Event]) -> Report {
     let mut report = Report { stalls: stalls::measure(history), ..Report::default() };
     let periods = recoveries::Periods::of(history);
     periods.check(&mut report, answers::check);
-    calls::check(&power_cuts::without_due_refusals(&periods.without_due_refusals()), &mut report);
+    let undue = ended_snapshots::without_due_refusals(history);
+    calls::check(&undue, &mut report);
     retries::check(history, &mut report);
     stamps::check(history, &mut report);
-    changes::check(&power_cuts::without_due_refusals(history), &mut report);
-    derived::check(&power_cuts::without_due_refusals(history), &mut report);
+    changes::check(&undue, &mut report);
+    derived::check(&undue, &mut report);
     for event in history {
         let (violation, at, detail) = match event {
             Event::Died { node, at, how } => {

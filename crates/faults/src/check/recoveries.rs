@@ -14,7 +14,6 @@ use super::{Report, Violation};
 use crate::history::*;
 use crate::lanes::{Cell, Lane};
 
-pub const SNAPSHOT_TOO_OLD: &str = "72000";
 /// Keeps the lines of a history where they are.
 pub const NOTHING: Event = Event::Recovered { at: 0 };
 
@@ -67,23 +66,6 @@ impl<'a> Periods<'a> {
     fn may_be_lost(&self, Write { call, statement, .. }: &Write, period: usize) -> bool {
         let risks = |it: &Recovery| it.may_lose(call, statement.cells.iter().map(|cell| cell.1));
         self.recoveries[..period].iter().any(risks)
-    }
-
-    /// The history without the refusals of snapshots that a recovery has ended.
-    pub fn without_due_refusals(&self) -> Vec<Event> {
-        let is_due = |read: &Read| {
-            let code = read.call.failure.as_ref().and_then(|failure| failure.code.as_deref());
-            let has_ended =
-                |it: usize| self.recoveries.get(it).is_some_and(|it| it.start < read.call.end);
-            matches!(read.question.snapshot, Snapshot::Pinned(_))
-                && code == Some(SNAPSHOT_TOO_OLD)
-                && self.period_of(read).is_none_or(has_ended)
-        };
-        let keep = |event: &Event| match event {
-            Event::Read(read) if is_due(read) => NOTHING,
-            other => other.clone(),
-        };
-        self.history.iter().map(keep).collect()
     }
 
     /// Has `check_answers` judge each period, and judges what lies between them.

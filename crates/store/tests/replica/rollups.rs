@@ -125,7 +125,7 @@ fn shortcuts_give_the_bits_of_a_scan_while_layouts_and_cohorts_keep_changing() {
     let options = Options { block_rows: 100, segment_bytes: 100_000, ..Options::default() };
     let measures =
         vec![Measure::of(Function::Sum, 4), Measure::of(Function::Min, 4), Measure::ROWS];
-    for seed in seeds(0..2) {
+    for seed in seeds(0..4) {
         println!("seed {seed}");
         let (mut model, dir, rng) =
             (Model::new(&table), tempfile::tempdir().unwrap(), &mut Random::new(seed).rng);

@@ -1,9 +1,11 @@
-//! A power cut ends the snapshots from before the cluster has got over it, and excuses nothing else.
+//! A power cut or a forced recovery ends the snapshots from before the cluster has got over it, and no later ones.
 
 use std::collections::HashMap;
 
-use super::recoveries::{NOTHING, SNAPSHOT_TOO_OLD};
-use crate::history::{Call, Event, Micros, Snapshot};
+use super::recoveries::NOTHING;
+use crate::history::{Call, Event, Micros, Recovery, Snapshot};
+
+const SNAPSHOT_TOO_OLD: &str = "72000";
 
 /// What a query asked for, the stamp that it was given, and its call.
 fn query(event: &Event) -> Option<(Snapshot, Option<i64>, &Call)> {
@@ -22,7 +24,9 @@ pub fn without_due_refusals(history: &[Event]) -> Vec<Event> {
         stamp.into_iter().for_each(|stamp| _ = taken.entry(stamp).or_insert(call.start));
     }
     let cuts = Vec::from_iter(history.iter().filter_map(|event| match *event {
-        Event::PowerCut { start, end } => Some(start..end),
+        Event::PowerCut { start, end } | Event::ForcedRecovery(Recovery { start, end, .. }) => {
+            Some(start..end)
+        }
         _ => None,
     }));
     let is_due = |(snapshot, _, call): (Snapshot, _, &Call)| {
@@ -34,4 +38,28 @@ pub fn without_due_refusals(history: &[Event]) -> Vec<Event> {
     let keep =
         |event: &Event| if query(event).is_some_and(is_due) { NOTHING } else { event.clone() };
     history.iter().map(keep).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::derived::{Sight, Subject};
+    use crate::history::Failure;
+
+    #[test]
+    fn a_recovery_excuses_the_refusal_of_no_later_pin() {
+        let saw = |snapshot, rows: &[Vec<Option<&str>>], start, failure| {
+            let call = Call { start, end: start + 1, failure, ..Call::default() };
+            Event::Saw(Sight::of(Subject::Swapped(1), snapshot, rows, call).unwrap())
+        };
+        for (taken, refused, is_due) in [(5, 30, true), (25, 30, false), (2, 5, false)] {
+            let refusal = Failure { code: Some(SNAPSHOT_TOO_OLD.into()), message: String::new() };
+            let history = [
+                Event::ForcedRecovery(Recovery { start: 10, end: 20, kept_before: 8, emptied: 0 }),
+                saw(Snapshot::Fresh, &[vec![Some("7")]], taken, None),
+                saw(Snapshot::Pinned(7), &[], refused, Some(refusal)),
+            ];
+            assert_eq!(query(&without_due_refusals(&history)[2]).is_none(), is_due);
+        }
+    }
 }
