@@ -2,10 +2,14 @@
 
 import json
 import re
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from harness import listing, trefoil, wait_until
+from harness import PATIENCE, listing, trefoil, wait_until
+from harness.command import spawn
 from harness.readings import LAYOUTS
 
 
@@ -78,6 +82,22 @@ def test_answers_stay_right_through_a_backfill_and_on_a_node_that_lags(cluster):
     assert figures["hours resent"] > 0
     assert any("apply their logs 2s late" in log.read_text() for log in listing(cluster.dir, "*/log"))
     cluster.verify()
+
+
+def test_the_demo_asks_about_its_history_however_long_ago_it_was_loaded(unstarted):
+    cluster = unstarted()
+    output, flags = cluster.dir / "demo.log", ["--dir", cluster.dir, "--base-port", cluster.base_port]
+    demo = spawn("demo", "--once", "--turbines", 16, "--history", "5m", *flags, output=output)
+    cluster.processes.append(demo)
+    wait_until(lambda: "rows of history" in output.read_text(), "the history is loaded", 3 * PATIENCE)
+    demo.send_signal(signal.SIGSTOP)
+    loaded = datetime.now(UTC)
+    time.sleep(2)
+    demo.send_signal(signal.SIGCONT)
+    assert demo.wait(3 * PATIENCE) == 0, output.read_text()
+    [second] = re.findall(r"WHERE time >= '(.*)'", output.read_text())
+    assert datetime.fromisoformat(second) <= loaded - timedelta(minutes=1)
+    assert "(0 rows" not in output.read_text()
 
 
 def test_the_demo_lands_three_queries_on_three_layouts_and_cleans_up(unstarted):

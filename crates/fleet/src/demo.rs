@@ -9,7 +9,7 @@ use anyhow::Result;
 use tokio::sync::Mutex;
 
 use crate::client::{self, Cluster, Ingester, Pool};
-use crate::clock::{self, SECOND};
+use crate::clock::{self, Micros, SECOND};
 use crate::data::{Fleet, MODELS, REGIONS};
 use crate::options::Ingest;
 use crate::pace::Pace;
@@ -47,6 +47,8 @@ pub struct Example {
 pub struct Demo {
     fleet: Arc<Fleet>,
     writers: Mutex<Writers>,
+    /// When the loading of history ended.
+    loaded: Micros,
 }
 
 impl Demo {
@@ -68,7 +70,7 @@ impl Demo {
         }
         let ingester = Arc::new(Ingester::new(cluster, fleet.clone(), Ingest::Flight)?);
         let writers = Mutex::new(Writers::new(fleet.clone(), ingester, start / SECOND));
-        Ok(Self { fleet, writers })
+        Ok(Self { fleet, writers, loaded: start })
     }
 
     /// Loads whatever the table lacks of the history, up to the present, with a progress bar on
@@ -79,6 +81,7 @@ impl Demo {
             rows.fetch_add(receipt.saved.rows as u64, Ordering::Relaxed);
         });
         loading.await?;
+        self.loaded = clock::now();
         Ok(rows.into_inner())
     }
 
@@ -104,12 +107,14 @@ impl Demo {
             layout,
             sql: lines.join("\n"),
         };
-        // The last few seconds would not do: they are still in the buffers, which no layout orders.
+        // A second of the history, however long merging that takes. Later rows are in the buffers or in small
+        // files, where no order is better than another.
+        let second = (self.loaded / SECOND - 60) * SECOND;
         let by_time = [
             "SELECT region, count(DISTINCT turbine) AS turbines, count(*) AS readings",
             "FROM readings",
-            "WHERE time > now() - interval '60 seconds'",
-            "  AND time <= now() - interval '59 seconds'",
+            &format!("WHERE time >= '{}'", clock::iso(second)),
+            &format!("  AND time < '{}'", clock::iso(second + SECOND)),
             "GROUP BY region ORDER BY region",
         ];
         // Over a few minutes, `by_time` reads so few blocks more that the state of the merges can decide.

@@ -24,6 +24,7 @@ use crate::signal::StopRequests;
 const SHOWN_ROWS: usize = 4;
 /// The width of the bar of the layout that would read the most.
 const BAR_WIDTH: u64 = 32;
+const ESTIMATES_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -157,7 +158,7 @@ async fn ask(client: &Client, example: &Example, number: usize) -> Result<()> {
     }
     say!("\n{rows}\n  ({} in {})\n", counted(answer.rows.len(), "row"), style(took).bold());
 
-    let costs = costs(&client.run(&format!("EXPLAIN {}", example.sql)).await?);
+    let costs = costs(&explain(client, &example.sql).await?);
     let most = costs.iter().map(|cost| cost.blocks).max().unwrap_or(0).max(1);
     let mut chart = Columns::new(["layout", "blocks", ""]);
     for Cost { layout, blocks, chosen } in costs {
@@ -168,6 +169,19 @@ async fn ask(client: &Client, example: &Example, number: usize) -> Result<()> {
     }
     say!("{chart}");
     Ok(())
+}
+
+/// A replica that is slow to give its estimate is left out of the sums, which a chart cannot then compare.
+async fn explain(client: &Client, sql: &str) -> Result<Answer> {
+    let started = Instant::now();
+    loop {
+        let answer = client.run(&format!("EXPLAIN {sql}")).await?;
+        if !answer.rows.iter().flatten().flatten().any(|line| line.contains("no estimate")) {
+            return Ok(answer);
+        }
+        ensure!(started.elapsed() < ESTIMATES_PATIENCE, "some replica gives no estimate");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// What `EXPLAIN` says of one layout.
