@@ -15,14 +15,13 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import PATIENCE, eventually, listing, trefoil, wait_until
+from harness import PATIENCE, eventually, listing, releases, trefoil, wait_until
 from harness.bucket import bucket
 from harness.command import spawn
 from harness.fsync import Fsyncs, Power
 
 TABLE = "CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))"
 DIRECT = {"NO_PROXY": "*", "no_proxy": "*"}
-NEXT_RELEASE = {"TREFOIL_REHEARSE_NEXT_RELEASE": "true"}
 #: What marked a place before format 12.
 OLD_IDENTITY = b'"4548b3b67c2184450aad544512155a6d"\n959d1a177cccce53d5497e16dd2b49d9\n'
 
@@ -360,21 +359,22 @@ def test_a_file_that_cannot_be_read_is_sent_again(unstarted, tmp_path):
 
 
 def test_backups_and_restores_keep_the_way_back_from_an_upgrade(up, tmp_path):
-    cluster, other, place = up(nodes=1), up(nodes=1), tmp_path / "place"
+    with releases.previous():
+        cluster, other, place = up(nodes=1), up(nodes=1), tmp_path / "place"
     for node in [cluster.node(1), other.node(1)]:
         node.kill(signal.SIGTERM)
-        node.start(env=NEXT_RELEASE)
+        node.start()
     eventually(lambda: cluster.sql(TABLE))
     add(cluster, 0, 100)
     before = backup(cluster, place)["backup"]
-    cluster.sql("FINISH UPGRADE")
-    wait_until(lambda: cluster.value("SELECT format = newest_format FROM system.nodes"), "it writes the new format")
+    releases.finish_upgrade(cluster)
     backup(cluster, place, "--full")
 
     eventually(lambda: other.sql("SELECT 1 FROM system.tables"))
     assert "FINISH UPGRADE" in refusal(other, "restore", place)
     other.node(1).kill(signal.SIGTERM)
-    other.node(1).start()
+    with releases.previous():
+        other.node(1).start()
     eventually(lambda: other.sql("SELECT 1 FROM system.tables"))
     assert restored(other, place, "--backup", before) == rows(cluster)
 

@@ -10,7 +10,7 @@ from harness.readings import grid
 from test_corruption import assert_repaired, file_of, until_copied
 from test_verify import ROWS, load
 
-NEXT_VERSION = 17
+NEXT_VERSION = 18
 
 
 def set_version(file, at, version=NEXT_VERSION):

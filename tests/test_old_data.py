@@ -7,20 +7,23 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import listing, trefoil, wait_until
+from harness import listing, releases, trefoil, wait_until
 from harness.command import spawn
 from harness.fsync import Power
-from old_data import contents
+from old_data import contents, objects
 
 ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("*.tar.xz"))
 IN_BACKUP = list(contents.before_backup())
 IN_FOLDER = IN_BACKUP + list(contents.after_backup())
+
+only_format_12 = pytest.mark.parametrize("old", ARCHIVES[:1], ids=["format-12"], indirect=True)
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name.partition(".")[0])
 def old(request, unstarted):
     """The saved cluster, not yet started. Only its ports have changed."""
     cluster = unstarted()
+    cluster.format = contents.format_of(request.param)
     with tarfile.open(request.param) as tar:
         tar.extractall(cluster.dir, filter="tar")
     for node in cluster.nodes:
@@ -36,7 +39,9 @@ def spelled(rows):
 
 
 def assert_holds(cluster, steps):
-    tables = contents.rows_after(steps)
+    if cluster.format >= 15:
+        objects.assert_whole(cluster, "kept")
+    tables = contents.rows_after(steps, cluster.format)
     for table, rows in tables.items():
         layouts, expected = {replica.layout for replica in cluster.replicas(table)}, spelled(rows)
         assert len(layouts) == 3
@@ -74,6 +79,21 @@ def test_a_folder_that_was_killed_opens_with_every_row_and_user(old):
     assert_has_users(old)
     assert old.value("SELECT max(incarnation) FROM system.nodes") == 0
     old.sql("RESTORE TABLE dropped")
+
+
+def test_every_object_goes_on_working_once_the_upgrade_is_finished(old):
+    old.start()
+    trefoil("status", "--wait", "--url", old.url)
+    releases.finish_upgrade(old)
+    old.kill(old.nodes)
+    old.stop()
+    old.start()
+    trefoil("status", "--wait", "--url", old.url)
+    assert_holds(old, IN_FOLDER)
+    assert_has_users(old)
+    if old.format >= 15:
+        objects.assert_can_change(old, "kept")
+        objects.assert_trash_comes_back(old, "kept")
 
 
 @pytest.mark.parametrize("fsyncs_before", [0, 4, 12, 30])
@@ -120,6 +140,7 @@ def test_its_rows_can_be_corrected_merged_and_opened_again(old):
     assert_holds(old, [*IN_FOLDER, correction])
 
 
+@only_format_12
 def test_an_opened_folder_has_a_file_that_stops_the_old_program(old):
     old.start()
     version = old.value("SELECT min(format) FROM system.nodes")
@@ -127,17 +148,21 @@ def test_an_opened_folder_has_a_file_that_stops_the_old_program(old):
         assert (node.data / "format").read_bytes()[4:12] == b"trefoil" + bytes([version])
 
 
+@only_format_12
 def test_keep_leaves_a_backup_that_names_no_cluster(old, cluster):
     place = old.dir / "backup"
     name = max(listing(place, "backups/*")).name
     trefoil("backup", place, "--keep", 1, "--url", cluster.url)
     trefoil("backup", place, f"--verify={name}", "--url", cluster.url)
     [stop] = listing(place, "finishing/*")
-    assert stop.read_text().startswith('{"format":15}'), "the old program's prune must stop at it"
+    assert stop.read_text().startswith('{"format":17}'), "the old program's prune must stop at it"
 
 
 def test_a_backup_restores_with_every_row_and_user(old, cluster):
     trefoil("restore", old.dir / "backup", "--url", cluster.url)
     trefoil("status", "--wait", "--url", cluster.url)
+    cluster.format = old.format
     assert_holds(cluster, IN_BACKUP)
     assert_has_users(cluster)
+    if old.format >= 15:
+        objects.assert_can_change(cluster, "kept")

@@ -1,29 +1,30 @@
-"""A cluster is upgraded one node at a time under load, and can go back until the upgrade is finished.
-
-Until there are two releases, the next one is this program with a format that differs on purpose."""
+"""A cluster of the previous release is upgraded one node at a time under load, and can go back until that is finished."""
 
 import shutil
-import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from harness import Load, listing, readings, trefoil, wait_until
+from harness import Load, listing, readings, releases, trefoil, wait_until
 from harness.fsync import Fsyncs
+from harness.releases import FORMAT, PREVIOUS_FORMAT, current, previous, restart
+from old_data import objects
 from test_repair import assert_sound
 
-NEXT_RELEASE = {"TREFOIL_REHEARSE_NEXT_RELEASE": "true"}
-NEXT_FORMAT = 255
+
+@pytest.fixture
+def cluster(up):
+    """Three nodes of the previous release, which keep their trash also on a host whose disk is nearly full."""
+    with previous():
+        return up(keep_free="0")
 
 
-def restart(cluster, node, release):
-    other = next(it for it in cluster.nodes if it is not node)
-    trefoil("status", "--wait", "--url", other.url)
-    node.kill(signal.SIGTERM)
-    node.start(env=release)
-    trefoil("status", "--wait", "--url", other.url)
+def assert_catalogs_agree(cluster):
+    """Each node works out its catalog by itself. The file has a checksum and a header before it."""
+    files = [node.data / "catalog" for node in cluster.nodes]
+    wait_until(lambda: len({file.read_bytes()[12:] for file in files}) == 1, "all have saved the same catalog")
 
 
 def segment_versions(cluster):
@@ -41,10 +42,11 @@ def test_a_rolling_upgrade_can_be_undone_until_it_is_finished(cluster):
     first, second, third = cluster.nodes
     cluster.sql(readings.create(shards=2))
     old = cluster.value("SELECT max(format) FROM system.nodes")
+    assert old == PREVIOUS_FORMAT
     with Load([first, second, third]) as load:
         load.advance()
-        restart(cluster, second, NEXT_RELEASE)
-        restart(cluster, third, NEXT_RELEASE)
+        restart(second, current)
+        restart(third, current)
         assert "FINISH UPGRADE" in trefoil("status", "--url", first.url).stdout
         for node in [first, second]:
             with pytest.raises(psycopg.Error, match="node 1 is not ready"):
@@ -53,22 +55,23 @@ def test_a_rolling_upgrade_can_be_undone_until_it_is_finished(cluster):
         # The old release reads what the new one has written meanwhile.
         load.advance()
         assert segment_versions(cluster) == {old}
-        restart(cluster, third, None)
-        restart(cluster, third, NEXT_RELEASE)
-        restart(cluster, first, NEXT_RELEASE)
+        restart(third, previous)
+        restart(third, current)
+        restart(first, current)
 
         first.sql("FINISH UPGRADE")
-        wait_until(lambda: cluster.value("SELECT min(format) FROM system.nodes") == NEXT_FORMAT, "all write it")
+        releases.until_current_format(cluster)
         load.advance()
-        assert NEXT_FORMAT in segment_versions(cluster)
+        assert FORMAT in segment_versions(cluster)
         assert "UPGRADE" not in trefoil("status", "--url", first.url).stdout
 
         # It now has files of both formats. The old release refuses them, and the new one reads them.
         third.kill()
-        refusal = trefoil("node", "--config", third.dir / "config.toml", check=False)
-        assert refusal.returncode == 1 and f"format version {NEXT_FORMAT}" in refusal.stderr
-        assert {(third.data / name).read_bytes()[11] for name in ["identity", "format"]} == {old, NEXT_FORMAT}
-        third.start(env=NEXT_RELEASE)
+        with previous():
+            refusal = trefoil("node", "--config", third.dir / "config.toml", check=False)
+        assert refusal.returncode == 1 and f"format version {FORMAT}" in refusal.stderr
+        assert {(third.data / name).read_bytes()[11] for name in ["identity", "format"]} == {old, FORMAT}
+        third.start()
         load.advance()
     assert_sound(cluster, load)
     assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
@@ -76,24 +79,70 @@ def test_a_rolling_upgrade_can_be_undone_until_it_is_finished(cluster):
     # Nor can the old release come in on an empty disk.
     third.kill()
     shutil.rmtree(third.data)
-    third.start()
+    with previous():
+        third.start()
     wait_until(lambda: "this node needs a newer release" in third.log(), "it says why it waits")
     third.kill()
-    third.start(env=NEXT_RELEASE)
+    third.start()
     trefoil("status", "--wait", "--url", first.url)
     assert_sound(cluster, load)
 
 
+@pytest.mark.parametrize("leading", [previous, current], ids=["previous", "current"])
+def test_both_releases_make_the_same_of_every_kind_of_change(cluster, leading):
+    first, second, third = cluster.nodes
+    objects.create(cluster.nodes, "before")
+    new = [third] if leading is previous else [second, third]
+    for node in new:
+        restart(node, current)
+    other = third if leading is previous else first
+    if cluster.catalog_leader() is other:
+        with other.paused():
+            asked = "SELECT 1 FROM system.nodes WHERE catalog_leader AND node <> %s"
+            wait_until(lambda: second.sql(asked, [other.number]), "the other release leads")
+        trefoil("status", "--wait", "--url", other.url)
+
+    # Each statement goes once through either release.
+    for schema, nodes in {"odd": [first, third], "even": [third, first]}.items():
+        objects.create(nodes, schema)
+        assert_catalogs_agree(cluster)
+        for node in nodes:
+            objects.assert_whole(node, schema)
+    objects.assert_can_change(third, "odd")
+    objects.assert_trash_comes_back(third, "odd")
+    assert_catalogs_agree(cluster)
+    cluster.settle()
+    cluster.verify()
+
+    # The previous release replays what the new one has logged.
+    restart(third, previous)
+    objects.assert_whole(third, "even")
+    assert_catalogs_agree(cluster)
+
+    for node in cluster.nodes:
+        restart(node, current)
+    releases.finish_upgrade(cluster)
+    # One node now replays the changes from before the upgrade, having heard of it.
+    restart(second, current)
+    for schema in ["before", "even"]:
+        objects.assert_whole(second, schema)
+        objects.assert_can_change(first, schema)
+        objects.assert_trash_comes_back(third, schema)
+    assert_catalogs_agree(cluster)
+    cluster.settle()
+    cluster.verify()
+
+
 def test_a_new_cluster_has_its_own_releases_format(unstarted):
-    cluster = unstarted(nodes=3).start(env=NEXT_RELEASE)
-    wait_until(lambda: cluster.value("SELECT min(format) FROM system.nodes") == NEXT_FORMAT, "all write it")
+    cluster = unstarted(nodes=3).start()
+    releases.until_current_format(cluster)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD")
 def test_a_new_cluster_has_that_format_although_nodes_join_while_its_founder_prepares(unstarted, tmp_path):
     fsyncs, cluster = Fsyncs(tmp_path), unstarted(nodes=3)
     with ThreadPoolExecutor() as pool, fsyncs.hanging(cluster.node(1).data / "format.new"):
-        started = pool.submit(cluster.start, fsyncs.env | NEXT_RELEASE)
+        started = pool.submit(cluster.start, fsyncs.env)
         wait_until(lambda: all("joined as" in node.log() for node in cluster.nodes[1:]), "the others have joined")
     started.result()
-    wait_until(lambda: cluster.value("SELECT min(format) FROM system.nodes") == NEXT_FORMAT, "all write it")
+    releases.until_current_format(cluster)

@@ -1,4 +1,4 @@
-"""Makes an archive with the program in TREFOIL_BIN: `python -m old_data old_data/format-12.tar.xz`."""
+"""Makes an archive with the program in TREFOIL_BIN: `python -m old_data old_data/format-15.tar.xz`."""
 
 import sys
 import tarfile
@@ -8,7 +8,7 @@ from pathlib import Path
 
 from harness import Cluster, trefoil
 
-from . import contents
+from . import contents, objects
 from .contents import Delete, Step, Write
 
 #: The nodes remember their addresses, and may call them. No test is given these ports.
@@ -33,6 +33,8 @@ def main(archive: str) -> None:
         cluster = Cluster(Path(folder, "cluster"), BASE_PORT, 3, wal_size="64MiB", block_rows=64)
         try:
             run(cluster.start(), contents.before_backup())
+            if contents.format_of(Path(archive)) >= 15:
+                objects.create(cluster.nodes, "kept")
             trefoil("backup", Path(folder, "backup"), "--url", cluster.url)
             run(cluster, contents.after_backup())
             cluster.kill(cluster.nodes)

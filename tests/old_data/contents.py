@@ -7,6 +7,7 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import Any
 
 Row = tuple[Any, ...]
@@ -34,6 +35,10 @@ class Delete:
 
 
 Step = str | Write | Delete
+
+
+def format_of(archive: Path) -> int:
+    return int(archive.name.removeprefix("format-").partition(".")[0])
 
 
 def at(second: int) -> datetime:
@@ -98,12 +103,14 @@ def after_backup() -> Iterator[Step]:
     yield Write("events", [row[:4] for row in events(range(1, 4), "narrow").rows], "(time, park, unit, note)")
 
 
-def rows_after(steps: list[Step]) -> dict[str, list[Row]]:
-    """What each table holds after these steps."""
+def rows_after(steps: list[Step], format: int) -> dict[str, list[Row]]:
+    """What each table holds after a release of this format has taken these steps."""
     tables: dict[str, dict[Row, Row]] = {name: {} for name in KEYS}
     for step in steps:
         if isinstance(step, Write):
-            tables[step.table] |= {row[: KEYS[step.table]]: row for row in step.rows}
+            for row in step.rows:
+                stored, key = tables[step.table], row[: KEYS[step.table]]
+                stored[key] = row + (stored.get(key, ())[len(row) :] if format > 12 else ())
         elif isinstance(step, Delete):
             tables[step.table] = {key: row for key, row in tables[step.table].items() if not step.matches(row)}
     widths = {name: max(map(len, rows.values())) for name, rows in tables.items()}

@@ -64,6 +64,9 @@ const OTHER_FAULT_RUNS: &[&str] = &[
     "--seed 4 --duration 1s --nodes 4 --faults restore,recover,readdress",
 ];
 
+/// The faults at each stage of an upgrade from the previous release.
+const UPGRADE_RUN: &str = "--seed 11 --duration 1s --derived --changes --faults kill,isolate";
+
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
                             (on Debian or Ubuntu: apt install python3-venv)";
 
@@ -158,6 +161,9 @@ fn python_module(name: &str, arguments: &[String]) -> Result<()> {
 fn python_in_tests(module: &str) -> Result<Command> {
     let mut command = Command::new(install()?);
     command.args(["-m", module]).current_dir(root().join("tests")).env("TREFOIL_BIN", server()?);
+    if module == "pytest" {
+        command.env("TREFOIL_PREVIOUS_BIN", old_releases::previous()?);
+    }
     Ok(command)
 }
 
@@ -178,7 +184,9 @@ fn short_fault_runs() -> Result<()> {
     let words = |line: &str| Vec::from_iter(line.split_whitespace().map(String::from));
     let mut runs = vec![fault_test(&[])];
     runs.extend(OTHER_FAULT_RUNS.iter().map(|line| fault_test(&words(line))));
-    runs.push(panels_under_faults());
+    let mut upgrade = fault_test(&words(UPGRADE_RUN))?;
+    upgrade.arg("--upgrade-from").arg(old_releases::previous()?);
+    runs.extend([Ok(upgrade), panels_under_faults()]);
     run_side_by_side(runs.into_iter().collect::<Result<_>>()?)
 }
 

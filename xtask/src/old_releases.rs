@@ -1,14 +1,16 @@
-//! Builds the releases whose files no longer open, and tests the way forward from each.
+//! Builds earlier releases from the repository's history, to test the way forward from each.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::{env, fs};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
-use crate::{cargo_in, python_in_tests, root, run, target};
+use crate::{PROFILE, cargo, cargo_in, python_in_tests, root, run, target};
 
-/// Those of formats 3 and 10.
+/// Release 0.2.0, which can share a cluster with this one.
+const PREVIOUS: &str = "27786b8d";
+/// Those of formats 3 and 10, whose files no longer open.
 const COMMITS: [&str; 2] = ["6e7019f", "860ddf4"];
 
 pub fn migrate_from_each() -> Result<()> {
@@ -20,20 +22,51 @@ pub fn migrate_from_each() -> Result<()> {
     outcomes.into_iter().collect()
 }
 
-/// Only the program is kept.
+/// The program of the previous release. It is kept with the compiled libraries, which it shares.
+pub fn previous() -> Result<PathBuf> {
+    let libraries =
+        root().join(env::var_os("CARGO_BUILD_BUILD_DIR").map_or_else(target, PathBuf::from));
+    kept_in(&libraries, PREVIOUS, |source| {
+        // Another level of optimisation keeps its crates apart from ours, which have the same names.
+        // Naming the examples resolves the features that the tests do.
+        run(cargo("build")
+            .args(["--locked", "--workspace", "--bin", "trefoil", "--examples"])
+            .envs([("CARGO_PROFILE_CHECKED_OPT_LEVEL", "2"), ("CARGO_INCREMENTAL", "0")])
+            .env("CARGO_BUILD_BUILD_DIR", &libraries)
+            .env("CARGO_TARGET_DIR", source.join("target"))
+            .current_dir(source))?;
+        Ok(source.join("target").join(PROFILE))
+    })
+}
+
 fn build(commit: &str) -> Result<PathBuf> {
-    let folder = target().join("old-releases").join(commit);
-    let (program, archive) = (folder.with_extension("bin"), folder.join("source.tar"));
-    if !program.exists() {
-        fs::create_dir_all(&folder)?;
-        run(Command::new("git").args(["archive", commit, "-o"]).arg(&archive).current_dir(root()))?;
-        run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&folder))?;
+    kept_in(&target(), commit, |source| {
         run(cargo_in("dev", "build")
             .args(["--locked", "--package", "trefoil"])
             .envs([("CARGO_PROFILE_DEV_DEBUG", "false"), ("CARGO_INCREMENTAL", "0")])
-            .env("CARGO_TARGET_DIR", folder.join("target"))
-            .current_dir(&folder))?;
-        fs::rename(folder.join("target/debug/trefoil"), &program)?;
+            .env("CARGO_TARGET_DIR", source.join("target"))
+            .current_dir(source))?;
+        Ok(source.join("target/debug"))
+    })
+}
+
+/// Only the program is kept. `compile` is given the source, and returns the folder that has the program.
+fn kept_in(
+    dir: &Path,
+    commit: &str,
+    compile: impl FnOnce(&Path) -> Result<PathBuf>,
+) -> Result<PathBuf> {
+    let folder = dir.join("old-releases").join(commit);
+    let (program, archive) = (folder.with_extension("bin"), folder.join("source.tar"));
+    if !program.exists() {
+        fs::create_dir_all(&folder)?;
+        run(Command::new("git").args(["archive", commit, "-o"]).arg(&archive).current_dir(root()))
+            .context(
+                "the tests of upgrades need the repository's history (git fetch --unshallow)",
+            )?;
+        run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&folder))?;
+        fs::copy(compile(&folder)?.join("trefoil"), folder.join("trefoil"))?;
+        fs::rename(folder.join("trefoil"), &program)?;
         fs::remove_dir_all(folder)?;
     }
     Ok(program)

@@ -97,6 +97,10 @@ struct Options {
     #[arg(long, env = "TREFOIL_BIN", default_value = "target/release/trefoil")]
     binary: PathBuf,
 
+    /// Start on this program of the previous release, and upgrade. Each stage has a round of the faults
+    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["stalls", "url"])]
+    upgrade_from: Option<PathBuf>,
+
     /// The first node's first port. Each node, and each replacement, takes four. By default, any that are free.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..60_000))]
     base_port: Option<u16>,
@@ -151,6 +155,7 @@ async fn run(options: &Options) -> Result<bool> {
     if options.url.is_empty() {
         let plan = Plan {
             binary: options.binary.clone(),
+            previous: options.upgrade_from.clone(),
             dir: dir.clone(),
             ports: Ports::new(options.base_port),
             settings: options.set.clone(),
@@ -166,6 +171,9 @@ async fn run(options: &Options) -> Result<bool> {
         match options.stalls {
             Some(rounds) => {
                 load(&workload, options, nemesis.drill(&options.losses, rounds)).await?
+            }
+            None if options.upgrade_from.is_some() => {
+                load(&workload, options, nemesis.upgrade(&options.faults, options.duration)).await?
             }
             None => {
                 load(&workload, options, nemesis.run(&options.faults, options.duration)).await?

@@ -179,7 +179,7 @@ impl Cluster for ClusterHandle {
 
     fn finish_upgrade(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
-            let is_newer = |report: NodeReport| report.formats[1] > format::newest();
+            let is_newer = |report: NodeReport| report.formats[1] > format::VERSION;
             if self.reports().await.into_iter().any(|(_, report)| report.is_ok_and(is_newer)) {
                 return Err(upgrade::not_ready(self.node(), "it runs the old release"));
             }

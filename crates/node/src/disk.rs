@@ -122,7 +122,7 @@ impl Disk {
             // Opened first, so that only the fsync can fail once the new file is in place.
             let root = File::open(&self.root)?;
             let mut file = File::create(&draft)?;
-            let content = [&format::header_of(version)[..], &recode(version, &body)].concat();
+            let content = [&format::header_of(version)[..], &body].concat();
             file.write_all(&[&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat())?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;
@@ -174,14 +174,9 @@ fn body_of(path: &Path, bytes: &[u8]) -> Result<(u8, Vec<u8>)> {
     let (&[.., version], body) =
         content.split_first_chunk::<HEADER_LEN>().filter(|_| is_intact).ok_or_else(damaged)?;
     match format::readable_version(content) {
-        Some(version) => Ok((version, recode(version, body))),
+        Some(version) => Ok((version, body.to_vec())),
         None => Err(unknown_version(path.display(), version)),
     }
-}
-
-/// Turns a body into that of a version, or back. The version for rehearsals differs on purpose.
-fn recode(version: u8, body: &[u8]) -> Vec<u8> {
-    body.iter().map(|&byte| if version == format::REHEARSAL { !byte } else { byte }).collect()
 }
 
 /// Fails if a directory that no node has used has a `scratch` folder with somebody's files, since each start empties that.

@@ -151,7 +151,7 @@ impl Reporter {
             cluster_time,
             catalog_voter,
             release: env!("CARGO_PKG_VERSION").into(),
-            formats: [trefoil_model::format::active(), trefoil_model::format::newest()],
+            formats: [trefoil_model::format::active(), trefoil_model::format::VERSION],
             catalog_leader,
             uptime_seconds: self.started.elapsed().as_secs_f64(),
             cpu_seconds: usage.cpu_seconds,

@@ -67,7 +67,7 @@ pub(crate) fn serve(disk: &Arc<Disk>, handlers: &mut Handlers) {
 }
 
 fn check_known(version: u8) -> Result<()> {
-    let newest = format::newest();
+    let newest = format::VERSION;
     let unknown = || format!("it knows no format after {newest}, and {version} is wanted");
     (version <= newest).then_some(()).ok_or_else(|| ErrorKind::UnknownFormat.error(unknown()))
 }
@@ -105,7 +105,7 @@ pub(crate) async fn follow(
 
 /// Raises the cluster's version to this release's.
 pub(crate) async fn finish(client: &CatalogClient, leaders: &Leaders) -> Result<()> {
-    let (catalog, version) = (client.copy.get(), format::newest());
+    let (catalog, version) = (client.copy.get(), format::VERSION);
     if version <= catalog.format {
         return Ok(());
     }

@@ -41,10 +41,6 @@ pub struct Options {
     /// Die with the parent process, which holds the other end of standard input.
     #[arg(long, hide = true)]
     tethered: bool,
-
-    /// For tests: act as the next release, with a format that no real release can read.
-    #[arg(long, hide = true, env = "TREFOIL_REHEARSE_NEXT_RELEASE")]
-    rehearse_next_release: bool,
 }
 
 pub async fn run(options: Options) -> Result<()> {
@@ -52,9 +48,6 @@ pub async fn run(options: Options) -> Result<()> {
     block_broken_pipes()?;
     if options.tethered {
         die_with_parent()?;
-    }
-    if options.rehearse_next_release {
-        trefoil_model::format::rehearse_next_release();
     }
     let mut stop = StopRequests::listen()?;
     let from_file = options.config.as_deref().map(Settings::read).transpose()?;

@@ -17,6 +17,7 @@ mod network;
 mod ports;
 mod power_cuts;
 mod recoveries;
+mod upgrade;
 mod zones;
 
 use std::ops::Range;
@@ -186,6 +187,14 @@ impl<'a> Nemesis<'a> {
     /// Injects faults for `duration` and for at least one round, or until the cluster fails to become
     /// whole after one.
     pub async fn run(mut self, kinds: &[Kind], duration: Duration) -> Result<()> {
+        if self.rounds(kinds, duration).await? {
+            self.power_cuts.into_inner().finish(self.patience).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if the cluster has failed to become whole.
+    async fn rounds(&mut self, kinds: &[Kind], duration: Duration) -> Result<bool> {
         let deadline = Instant::now() + duration;
         let harmless: Vec<_> = kinds
             .iter()
@@ -205,18 +214,18 @@ impl<'a> Nemesis<'a> {
             if kind == Kind::Rolling {
                 for node in self.workload.nodes() {
                     if !self.until_whole(false).await? {
-                        return Ok(());
+                        return Ok(false);
                     }
                     self.inject(kind, &[node]).await?;
                 }
             } else if kind.needs_zones() {
                 if !self.lose_each_zone(kind).await? {
-                    return Ok(());
+                    return Ok(false);
                 }
             } else if kind.destroys() {
                 self.all_have_before = self.workload.recorder.now();
                 if !self.until_whole(false).await? {
-                    return Ok(());
+                    return Ok(false);
                 }
                 self.inject_at_random(kind).await?;
                 if let Some(&&other) = harmless.choose(&mut self.rng).filter(|_| self.rng.random())
@@ -226,14 +235,14 @@ impl<'a> Nemesis<'a> {
                 }
                 let damaged = matches!(kind, Kind::CorruptSegment | Kind::CorruptManifest);
                 if !self.until_whole(damaged).await? {
-                    return Ok(());
+                    return Ok(false);
                 }
             } else {
                 self.inject_at_random(kind).await?;
             }
             self.wait(CALM).await;
         }
-        self.power_cuts.into_inner().finish(self.patience).await
+        Ok(true)
     }
 
     async fn until_whole(&self, damaged: bool) -> Result<bool> {

@@ -168,13 +168,13 @@ impl Nemesis<'_> {
         }))
     }
 
-    fn stuck(&self, detail: String) -> Result<()> {
+    pub(super) fn stuck(&self, detail: String) -> Result<()> {
         let recorder = &self.workload.recorder;
         recorder.record(&Event::Stuck { at: recorder.now(), detail })
     }
 
     /// The first column of an answer.
-    async fn ask(&self, node: usize, sql: &str) -> Option<Vec<String>> {
+    pub(super) async fn ask(&self, node: usize, sql: &str) -> Option<Vec<String>> {
         let connection = Connection::open(&self.workload.url(node), CALL_TIMEOUT).await.ok()?;
         let rows = connection.query(sql).await.ok()?;
         rows.iter().map(|row| row.get(0).map(String::from)).collect()

@@ -32,36 +32,26 @@ pub const PREVIOUS: u8 = 15;
 /// The oldest version whose files can be read.
 pub const OLDEST: u8 = 12;
 
-/// A version that no release will have. It lets tests upgrade a cluster before there are two releases.
-pub const REHEARSAL: u8 = u8::MAX;
+const READABLE: [u8; 3] = [OLDEST, PREVIOUS, VERSION];
 
 /// What a file begins with. Its version follows.
 pub const NAME: [u8; 7] = *b"trefoil";
 /// The length of the name and the version.
 pub const HEADER_LEN: usize = NAME.len() + 1;
 
-static NEWEST: AtomicU8 = AtomicU8::new(VERSION);
 static ACTIVE: AtomicU8 = AtomicU8::new(PREVIOUS);
 
-/// Has this process act as the next release would, with [`REHEARSAL`] as its own version.
-pub fn rehearse_next_release() {
-    NEWEST.store(REHEARSAL, SeqCst);
-    activate(VERSION);
-}
-
-/// The newest version that this process knows.
-pub fn newest() -> u8 {
-    NEWEST.load(SeqCst)
-}
-
-/// The version in which it writes files and speaks to its peers.
+/// The version in which this process writes files and greets its peers.
+///
+/// It is [`PREVIOUS`] at each start until the node has read its catalog, and always in a worker. So what a change
+/// does must never depend on it, but on the catalog's own version.
 pub fn active() -> u8 {
     ACTIVE.load(SeqCst)
 }
 
 /// Raises the active version, once the whole cluster has agreed to. It never goes down.
 pub fn activate(version: u8) {
-    ACTIVE.fetch_max(version.min(newest()), SeqCst);
+    ACTIVE.fetch_max(version.min(VERSION), SeqCst);
 }
 
 /// What a file of some version begins with.
@@ -77,17 +67,13 @@ pub fn header() -> [u8; HEADER_LEN] {
 /// The version of a file that begins with `bytes`, if it is one that can be read.
 pub fn readable_version(bytes: &[u8]) -> Option<u8> {
     let found = *bytes.strip_prefix(&NAME)?.first()?;
-    readable().contains(&found).then_some(found)
-}
-
-fn readable() -> [u8; 4] {
-    [OLDEST, PREVIOUS, VERSION, newest()]
+    READABLE.contains(&found).then_some(found)
 }
 
 /// Fails if a file that begins with `bytes` is of a version that cannot be read. A damaged header passes.
 pub fn check_version(file: impl Display, bytes: &[u8]) -> Result<()> {
     match bytes.strip_prefix(&NAME).and_then(<[u8]>::first) {
-        Some(&found) if readable().iter().all(|known| (found ^ known).count_ones() > 1) => {
+        Some(&found) if READABLE.iter().all(|known| (found ^ known).count_ones() > 1) => {
             Err(unknown_version(file, found))
         }
         _ => Ok(()),
@@ -116,8 +102,7 @@ mod tests {
             assert_eq!(check_version("file", &flipped), Ok(()));
         }
         assert_eq!(check_version("file", &NAME), Ok(()));
-        for version in
-            (0..=u8::MAX).filter(|it| it.count_ones() % 2 == 0 && !readable().contains(it))
+        for version in (0..=u8::MAX).filter(|it| it.count_ones() % 2 == 0 && !READABLE.contains(it))
         {
             let refusal = check_version("file", &header_of(version)).unwrap_err();
             assert_eq!(refusal.kind, ErrorKind::UnknownFormat);

@@ -171,7 +171,7 @@ pub(crate) fn channel(
 pub(crate) async fn say(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
     let length = u16::try_from(body.len()).map_err(io::Error::other)?;
-    let versions = [versions::oldest_allowed(), format::newest()];
+    let versions = [versions::oldest_allowed(), format::VERSION];
     stream.write_all(&[&MAGIC[..], &versions, &length.to_be_bytes(), &body].concat()).await?;
     stream.flush().await
 }

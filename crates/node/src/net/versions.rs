@@ -16,7 +16,7 @@ pub(crate) fn oldest_allowed() -> u8 {
 
 /// Fails unless a peer that can speak these versions has one in common with this node.
 pub(crate) fn check_peer(theirs: RangeInclusive<u8>) -> Result<(), String> {
-    let ours = oldest_allowed()..=format::newest();
+    let ours = oldest_allowed()..=format::VERSION;
     let advice = match () {
         () if theirs.end() < ours.start() => "it needs a newer release",
         () if ours.end() < theirs.start() => "this node needs a newer release",
