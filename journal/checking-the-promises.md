@@ -578,7 +578,7 @@ Four earlier builds, from bf39f63e to 7c2caf63, had 46 runs with 512 faults, 359
 | 20304 | A replica was still catching up after 90 s. | A benchmark had priority, and the nodes' threads waited 170 times as long as they ran. The seed passed on the release. |
 | 31008 | After a power cut, the founder's replicas "had lost the entries after 0", in four runs of four. | The rig did not see `trefoil init` make and sync their folder, and so dropped it. The first guess was a missing fsync. The seed passes once `init` runs first. |
 | 31002 | The record reported five rows under P18. | Its writers' numbers wrap at 64 bits, and one check's did not. That shows only after five minutes. |
-| 31004 | `WrongRows`: a counter had no row, and in the second run a view and its table had none. | All three replicas of the first were on nodes that had been given up. The others were filled while disks were being copied. The guarantees allow both, and the fault test now does, with a test of each bound. |
+| 31004 | `WrongRows`: a counter had no row, and in the second run a view and its table had none. | All three replicas of the first were on nodes that had been given up. The others were filled while disks were being copied. The fault test was made to allow both, [which was a mistake](bug-checker-excused-vanished-tables.md). |
 
 Three cases of former bugs had to restart a lone founder with a `join` list, and those that restore copies had to say `--replace` or `--clone`. Nobody else has reviewed these changes, or those of the rig and the record.
 
@@ -590,7 +590,7 @@ Three failures had been left untraced:
 
 ### The changes of fault tests
 
-Each change since bf39f63e of a fault test or a simulation, other than the checker's own two, was read. None is less strict. Someone else read those two: each excuses only a loss that a forced recovery is allowed. Three stories are new, and the seeds of the old ones draw what they drew.
+Each change since bf39f63e of a fault test or a simulation, other than the checker's own two, was read. None is less strict. Someone else read those two: each seemed to excuse only a loss that a forced recovery is allowed. [That was wrong.](bug-checker-excused-vanished-tables.md) Three stories are new, and the seeds of the old ones draw what they drew.
 The test of idle cursors now measures the live heap, where it measured resident memory while it was expected to fail.
 
 ### What was not checked

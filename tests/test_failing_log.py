@@ -17,7 +17,6 @@ from harness.waiting import PATIENCE
 from test_failing_calls import CHURNING, filled, forget_panics, pytestmark, revive, rows_served
 from test_old_disks import restart_without_a_join_list
 from test_recovery import recover
-from test_upgrades import NEXT_RELEASE
 
 
 def incarnation(cluster, number):
@@ -147,7 +146,7 @@ def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unsta
 
 @pytest.mark.parametrize("file, fault", [("format", "unreadable"), ("format", "damaged")])
 def test_a_bad_file_that_few_disks_have_costs_one_rebuild(unstarted, fsyncs, file, fault):
-    cluster = unstarted().start(env := fsyncs.env | NEXT_RELEASE)
+    cluster = unstarted().start(env := fsyncs.env)
     rows, node = filled(cluster), cluster.node(3)
     wait_until((node.data / "format").exists, "it has prepared for the next format")
     node.kill()

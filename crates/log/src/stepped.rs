@@ -13,6 +13,7 @@ use trefoil_model::{MemberId, PartitionId, Result};
 
 use crate::disk::{Batch, Disk, Record};
 use crate::driver::{Driver, Input};
+use crate::membership::Membership;
 use crate::memory::MemoryDisk;
 use crate::threads::{Event, Threads};
 use crate::{Log, Options, Transport, history};
@@ -26,6 +27,17 @@ impl SimulatedDisk {
     pub fn reboot(&self) {
         let mut disk = self.0.lock();
         disk.reboots = disk.reboots.one_more(rand::random());
+    }
+
+    /// The groups that have such voters, or will once a change that is synced here takes effect.
+    pub fn groups_with_voters(&self, is_wanted: impl Fn(&[MemberId]) -> bool) -> Vec<PartitionId> {
+        let disk = self.0.lock();
+        let groups = disk.groups.iter().filter(|(_, (record, entries))| {
+            let later = entries.range(record.membership.since + 1..);
+            let mut changes = later.filter_map(|(_, entry)| Membership::from_entry(entry));
+            is_wanted(&record.membership.voters) || changes.any(|it| is_wanted(&it.voters))
+        });
+        groups.map(|(&group, _)| group).collect()
     }
 
     /// A copy of all that is synced.

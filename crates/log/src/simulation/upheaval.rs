@@ -132,12 +132,16 @@ impl World {
     fn may_lose_a_disk(&mut self) -> bool {
         let is_shared = |group| {
             // The entry that makes a second voter, and maybe more, is committed by the first alone.
-            let saved = self.checker.last_committed(group).index.0;
-            let records = self.nodes.iter().filter_map(|node| node.disk.group(group));
-            let latest = self.latest_membership(group);
-            latest.is_some_and(|it| {
-                it.voters.len() > 1
-                    && records.filter(|log| log.last >= saved.max(it.since)).count() > 1
+            let saved = self.checker.last_committed(group);
+            let logs = self.nodes.iter().filter_map(|node| node.disk.groups.get(&group));
+            // A log may be as long, and have another leader's entry in that place.
+            let holders = logs.filter(|(record, entries)| {
+                record.base.index >= saved.index
+                    || entries.get(&saved.index.0).is_some_and(|it| it.term == saved.term.0)
+            });
+            self.latest_membership(group).is_some_and(|it| {
+                let reach = saved.index.0.max(it.since);
+                it.voters.len() > 1 && holders.filter(|(log, _)| log.last >= reach).count() > 1
             })
         };
         GROUPS.into_iter().all(is_shared) && self.steward().bad_disk.is_none()

@@ -154,6 +154,7 @@ impl World {
                 if fault == Fault::Wipe {
                     victim.wipe();
                     self.wiped.set(victim.id).expect("it is the only one");
+                    self.note_groups_of_two(victim.id);
                     self.checker.count("wipes", 1);
                 }
                 sleep(lasting).await;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 use trefoil_log::Status;
-use trefoil_model::{MemberId, PartitionId};
+use trefoil_model::{MemberId, NodeId, PartitionId};
 
 use super::clients::Clients;
 use super::weather::{Setup, any, ms, up_to};
@@ -57,6 +57,17 @@ impl World {
         self.insist("three ready replicas of everything", || self.says_it_is_safe()).await;
     }
 
+    pub fn note_groups_of_two(&self, wiped: NodeId) {
+        for other in self.machines.iter().filter(|it| it.id != wiped) {
+            let are_these_two = |voters: &[MemberId]| {
+                let votes = |node| voters.iter().any(|voter| voter.node == node);
+                voters.len() == 2 && votes(wiped) && votes(other.id)
+            };
+            let groups = other.log_disk.lock().groups_with_voters(are_these_two);
+            self.wiped_of_two.lock().extend(groups);
+        }
+    }
+
     pub async fn force_groups_that_lost_one_of_two_voters(&self) -> Option<()> {
         let emptied = MemberId { node: *self.wiped.get()?, incarnation: 0 };
         (self.setup.grace < OPERATORS_PATIENCE).then_some(())?;
@@ -78,7 +89,11 @@ impl World {
             let mut rolls = [&it.voters].into_iter().chain(&it.next_voters);
             rolls.any(|voters| voters.len() == 2 && voters.contains(&emptied))
         };
-        for members in groups.values().filter(|all| all.iter().any(|(it, _)| is_stuck(it))) {
+        for (id, members) in groups.iter().filter(|all| all.1.iter().any(|(it, _)| is_stuck(it))) {
+            assert!(
+                self.wiped_of_two.lock().contains(id),
+                "group {id} is stuck by a demotion that its other voter saved only after the disk was emptied"
+            );
             let (_, foremost) =
                 members.iter().max_by_key(|(it, _)| (it.last.term, it.last.index))?;
             foremost.force_alone(0).await.ok()?;

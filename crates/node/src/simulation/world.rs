@@ -50,6 +50,8 @@ pub struct World {
     /// The node that was last seen to lead each group.
     pub leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
     pub wiped: OnceLock<NodeId>,
+    /// The groups in which its disk and one other were then the only voters, by that other's disk.
+    pub wiped_of_two: Mutex<Vec<PartitionId>>,
     weather: Mutex<Weather>,
     /// A checksum of when each message arrived, and how long it was.
     arrivals: Mutex<crc32fast::Hasher>,
@@ -83,6 +85,7 @@ pub fn run(seed: u64, dir: &Path) -> Tally {
         cuts: Mutex::default(),
         leaders: Mutex::default(),
         wiped: OnceLock::new(),
+        wiped_of_two: Mutex::default(),
         weather: Weather::fair().into(),
         arrivals: Mutex::default(),
         runtime: runtime.handle().clone(),
