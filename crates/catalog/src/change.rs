@@ -142,7 +142,11 @@ pub struct Applicant {
 impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
+        let before = (self.has_format_17() && change.may_name()).then(|| self.tables.clone());
         self.make(stamp, change)?;
+        if let Some(before) = before {
+            self.revoke_from_strangers(&before, stamp);
+        }
         self.reconcile_aggregates(stamp);
         self.begin_version(stamp);
         Ok(())

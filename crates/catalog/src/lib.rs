@@ -26,6 +26,7 @@ mod repair;
 mod requests;
 mod restore;
 mod retention;
+mod reunion;
 mod seal;
 mod snapshots;
 mod stamps;

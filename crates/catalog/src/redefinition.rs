@@ -61,13 +61,17 @@ impl Redefinition {
 
 impl Catalog {
     /// The catalog as it looks, at `stamp`, to the connection that has made these changes. They prevail over what
-    /// others have done since, although that may fail their commit.
+    /// others have done since, although that may fail their commit. The name of a table that has been
+    /// [lost](was_lost) leads to no other, in any schema.
     pub fn with_uncommitted(&self, changes: &[Redefinition], stamp: Stamp) -> Self {
         let mut seen = self.clone();
         for change in changes {
             if let Redefinition::Show { table, schema, name }
             | Redefinition::Edit(table, Edit::Move(schema, name)) = change
             {
+                if !self.tables.contains_key(table) {
+                    seen.tables.retain(|_, it| it.table.own_name() != name);
+                }
                 let name = full_name(schema, name);
                 seen.tables.retain(|id, it| id == table || it.name_at(stamp) != Some(&name));
             }
@@ -207,7 +211,8 @@ impl Catalog {
         (name, id): &(String, TableId),
         stamp: Stamp,
     ) -> Option<&Arc<TableEntry>> {
-        let own = self.tables.get(id).filter(|it| it.name_at(stamp).is_some());
+        let own =
+            self.tables.get(id).filter(|it| it.name_at(stamp).is_some() && it.first_id() == *id);
         let entry = own.or_else(|| self.tables_at(stamp).find(|it| it.copy_of == Some(*id)))?;
         let read = view.query().into_iter().flat_map(|it| &it.sources);
         let mut used = read.filter(|it| it.table == *name).flat_map(|it| &it.used);

@@ -126,6 +126,7 @@ pub struct TableEntry {
     #[serde(default, deserialize_with = "since_15")]
     pub former_declarations: Vec<(Stamp, Arc<trefoil_model::Declaration>)>,
     /// If it is a materialized view that has been refreshed, the id that it was created with.
+    /// An earlier copy that is restored gets an id that no table has.
     #[serde(default, deserialize_with = "since_15")]
     pub copy_of: Option<TableId>,
 }

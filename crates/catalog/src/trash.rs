@@ -89,6 +89,11 @@ impl Trash {
         self.table_absences.push((until..until, name.into()));
     }
 
+    /// When a table that has lately been restored was dropped.
+    pub(crate) fn last_drop(&self) -> Option<Stamp> {
+        self.table_absences.iter().rfind(|it| !it.0.is_empty()).map(|it| it.0.start)
+    }
+
     /// Whatever the grace period, snapshots from before `trashed` must stay readable.
     fn kept_until(&self, trashed: Stamp, grace: Duration) -> Stamp {
         let since = self.skipped.iter().filter(|leap| trashed <= leap.start);
@@ -142,11 +147,27 @@ impl Catalog {
                 .error(format!("table \"{name}\" already exists"))
                 .with_hint("Give the old one another name: RESTORE TABLE name AS other."));
         }
+        if let Some(successor) = self.successor_of(id).filter(|_| self.has_format_17()) {
+            // It becomes a view of its own. Grants that were revoked since the refresh do not come back.
+            let rights = successor.table.declaration.rights.clone();
+            self.last_id += 1;
+            let first_id = TableId(self.last_id);
+            let entry = Arc::make_mut(self.table_mut(id)?);
+            entry.copy_of = Some(first_id);
+            let own = &mut Arc::make_mut(&mut Arc::make_mut(&mut entry.table).declaration).rights;
+            Arc::make_mut(own).grants.retain(|it| rights.grants.contains(it));
+        }
         let entry = Arc::make_mut(self.table_mut(id)?);
         entry.trash.table_absences.push((dropped..stamp, entry.table.name.clone()));
         entry.table = renamed(&entry.table, name);
         entry.dropped = None;
         Ok(())
+    }
+
+    /// The latest copy of a materialized view, if this is one that a refresh has put in the trash.
+    pub(crate) fn successor_of(&self, id: TableId) -> Option<&Arc<TableEntry>> {
+        let first = self.tables.get(&id).filter(|it| it.dropped.is_some())?.first_id();
+        self.tables.values().rfind(|it| it.id > id && it.copy_of == Some(first))
     }
 
     /// Brings all of a table's expired windows back. They expire again after another grace period,

@@ -90,6 +90,7 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
         // A forced recovery ends the connection's own last snapshot too.
         if let Some(old) = floor.choose(stale.as_ref(), Instant::now(), settings.max_staleness)
             && cluster.catalog().check_barrier(old.stamp).is_ok()
+            && !settings.clearance.postdates(old.stamp)
         {
             floor.read = old.stamp;
             return Ok(old);

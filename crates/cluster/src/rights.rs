@@ -1,12 +1,14 @@
 //! Holds a client against its user's roles, and against the rights on tables.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_model::{
     Client, Error, ErrorKind, Holder, Privilege, Result, Role, Scope, Stamp, Table, TableId,
+    TableKind,
 };
 
 /// The client's user, if that still exists.
@@ -63,8 +65,8 @@ pub struct Clearance(Option<Arc<Limits>>);
 
 #[derive(Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Limits {
-    /// The tables and views that it may name, unless it may name all.
-    granted: Option<BTreeSet<TableId>>,
+    /// The tables and views that it may name, unless it may name all. Each has the snapshots at which it may not.
+    granted: Option<BTreeMap<TableId, Vec<Range<Stamp>>>>,
     /// The rows that it sees of each table that hides some, however it comes to read that.
     scopes: BTreeMap<TableId, Scope>,
     /// The materialized views in which rows that are hidden from it may count.
@@ -110,6 +112,37 @@ impl Limits {
     }
 }
 
+/// The recent snapshots at which a table was not granted. It may have had rows and columns then that were removed for the grant.
+fn times_without_grant(entry: &TableEntry, user: Holder) -> Vec<Range<Stamp>> {
+    let former = entry.former_declarations.iter().map(|(until, it)| (*until, it));
+    let (mut times, mut from) = (Vec::new(), Stamp(i64::MIN));
+    for (until, declaration) in former.chain([(Stamp(i64::MAX), &entry.table.declaration)]) {
+        if !declaration.rights.allow(user, Privilege::Select) {
+            times.push(from..until);
+        }
+        from = until;
+    }
+    times
+}
+
+/// When each view, or one that it reads, last got another query. A grant does not cover the earlier ones.
+fn last_replacements(catalog: &Catalog) -> BTreeMap<TableId, Stamp> {
+    let mut next = Vec::from_iter(catalog.tables.values().filter_map(|entry| {
+        let text = &entry.table.view()?.text;
+        let differs = |kind: &TableKind| matches!(kind, TableKind::View(it) if it.text != *text);
+        Some((entry, entry.former_declarations.iter().rfind(|it| differs(&it.1.kind))?.0))
+    }));
+    let mut replaced = BTreeMap::new();
+    while let Some((entry, stamp)) = next.pop() {
+        if replaced.get(&entry.id) < Some(&stamp) {
+            replaced.insert(entry.id, stamp);
+            let views = catalog.tables.values().filter(|it| it.table.view().is_some());
+            next.extend(views.filter(|it| it.table.reads(&entry.table.name)).map(|it| (it, stamp)));
+        }
+    }
+    replaced
+}
+
 impl Clearance {
     /// That of a client. One whose user is gone may name no table.
     pub fn of(catalog: &Catalog, client: &Client) -> Self {
@@ -121,12 +154,21 @@ impl Clearance {
         let copies = catalog.tables.values().filter(|it| it.restoring.is_none());
         let latest = BTreeMap::from_iter(copies.filter_map(|it| Some((it.copy_of?, it))));
         let all = || {
-            let with_latest = catalog.tables.values().map(|it| (it, latest.get(&it.first_id())));
-            with_latest
-                .map(|(it, latest)| (it.id, &latest.map_or(it, |it| *it).table.declaration.rights))
+            catalog.tables.values().map(|it| {
+                let ruling = latest.get(&it.first_id()).filter(|_| it.dropped.is_some());
+                (it, &ruling.map_or(it, |it| *it).table.declaration.rights)
+            })
         };
-        let granted = || all().filter(|it| it.1.allow(user, Privilege::Select)).map(|it| it.0);
-        let scopes = all().filter_map(|(id, it)| Some((id, it.scope(user, Privilege::Select)?)));
+        let granted = || {
+            let replaced = last_replacements(catalog);
+            all().filter(|it| it.1.allow(user, Privilege::Select)).map(move |(entry, _)| {
+                let mut closed = times_without_grant(entry, user);
+                closed.extend(replaced.get(&entry.id).map(|&until| Stamp(i64::MIN)..until));
+                (entry.id, closed)
+            })
+        };
+        let scopes =
+            all().filter_map(|(it, rights)| Some((it.id, rights.scope(user, Privilege::Select)?)));
         let mut limits = Limits {
             granted: user.role.is_none().then(|| granted().collect()),
             scopes: scopes.collect(),
@@ -138,12 +180,33 @@ impl Clearance {
         Self((limits != Limits::default()).then(|| limits.into()))
     }
 
-    /// Fails unless a query may name a table or a view. What a view reads in turn needs no grant.
-    pub fn check_may_name(&self, entry: &TableEntry) -> Result<()> {
-        match self.0.as_ref().and_then(|it| it.granted.as_ref()) {
-            Some(all) if !all.contains(&entry.id) => Err(lacks(Privilege::Select, &entry.table)),
-            _ => Ok(()),
+    /// Fails unless a query at `stamp` may name a table or a view, which must be granted both then and now. What a
+    /// view reads in turn needs no grant.
+    pub fn check_may_name(&self, entry: &TableEntry, stamp: Stamp) -> Result<()> {
+        let Some(granted) = self.granted() else { return Ok(()) };
+        match granted.get(&entry.id) {
+            None => Err(lacks(Privilege::Select, &entry.table)),
+            Some(closed) if closed.iter().any(|it| it.contains(&stamp)) => {
+                Err(denied(&entry.table)
+                    .with_hint("It was granted or replaced after this snapshot. Take a new one."))
+            }
+            Some(_) => Ok(()),
         }
+    }
+
+    fn granted(&self) -> Option<&BTreeMap<TableId, Vec<Range<Stamp>>>> {
+        self.0.as_ref()?.granted.as_ref()
+    }
+
+    /// Whether it may name a table now, and does not reach it only through views.
+    pub fn is_granted(&self, table: TableId) -> bool {
+        self.granted().is_none_or(|all| all.contains_key(&table))
+    }
+
+    /// Whether a snapshot is too old for one of its grants.
+    pub fn postdates(&self, stamp: Stamp) -> bool {
+        let mut closed = self.granted().into_iter().flat_map(BTreeMap::values).flatten();
+        closed.any(|it| it.contains(&stamp) && it.end < Stamp(i64::MAX))
     }
 
     /// Fails for a materialized view that cannot apply the policies of the tables that it reads, however a query comes to it.
@@ -163,7 +226,8 @@ impl Clearance {
 
     /// Whether it may read every row of a table.
     pub fn covers(&self, entry: &TableEntry) -> bool {
-        self.check_may_name(entry).and(self.check_not_withheld(entry)).is_ok()
+        self.is_granted(entry.id)
+            && self.check_not_withheld(entry).is_ok()
             && self.scope(entry.id).is_none()
     }
 

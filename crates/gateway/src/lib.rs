@@ -9,6 +9,7 @@ mod http;
 mod login;
 mod postgres;
 mod probes;
+mod scrub;
 mod spans;
 mod standalone;
 mod supervised;

@@ -261,7 +261,7 @@ impl<'a> Planner<'a> {
                 && let Some(entry) = catalog.table_in(schema, name.table(), *stamp)
             {
                 let entry = entry.as_of(*stamp);
-                self.clearance.check_may_name(&entry).map_err(into_datafusion)?;
+                self.clearance.check_may_name(&entry, *stamp).map_err(into_datafusion)?;
                 self.named.borrow_mut().may_be_hidden |=
                     name.schema().is_none() && path.may_hide(schema);
                 self.note_source(written, &entry.table, by_position);

@@ -183,7 +183,7 @@ impl Engine {
             if let Some(description) =
                 declaration.as_ref().and_then(|it| self.plans.description(it))
                 && let Some(prepared) = match description.for_ever() {
-                    None => description.at(&self.snapshot(settings).await?),
+                    None => description.at(&self.snapshot(settings).await?, &settings.clearance),
                     lasting => lasting,
                 }
             {
@@ -304,7 +304,7 @@ impl Engine {
             };
             // An error is an answer too, and not a sign that the client has given up.
             let note = |_: &Error| start.statement.run.iter().for_each(|it| it.1.note_answer());
-            let answer = answer.inspect_err(note)?;
+            let answer = answer.inspect_err(note).map_err(|it| start.statement.discreet(it))?;
             Ok(recorded(answer.until(refused), start.statement))
         });
         running.unless_cancelled(answer).await.inspect_err(|error| running.finish(Some(error)))
@@ -354,7 +354,9 @@ impl Engine {
         let snapshot = statement.wait(Phase::Snapshot, self.snapshot(settings)).await?;
         let template = match slot {
             Some(Slot::Ready(template)) => Some(template),
-            Some(Slot::Rehearsed(rehearsal)) if rehearsal.holds_at(&snapshot) => {
+            Some(Slot::Rehearsed(rehearsal))
+                if rehearsal.holds_at(&snapshot, &settings.clearance) =>
+            {
                 let lesson =
                     (Shape::clone(shape), key.clone(), parameters.clone(), snapshot.clone());
                 Box::pin(self.learn(statement.clone(), rehearsal, lesson)).await?
@@ -571,7 +573,7 @@ fn recorded(Answer { schema, batches }: Answer, statement: Arc<Statement>) -> An
     let batches =
         stream::try_unfold((batches, statement), move |(mut batches, statement)| async move {
             statement.enter(Phase::Running);
-            let batch = batches.try_next().await;
+            let batch = batches.try_next().await.map_err(|it| statement.discreet(it));
             statement.enter(Phase::Sending);
             match &batch {
                 Ok(Some(batch)) => statement.note_rows(batch.num_rows()),

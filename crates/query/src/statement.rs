@@ -1,6 +1,7 @@
 //! One query, as the node that was sent it sees it: the [`Host`] that routes and admits it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use datafusion::catalog::TableProvider;
 use datafusion::logical_expr::Expr;
@@ -8,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Phase, Settings, Snapshot};
-use trefoil_model::{Filter, Grouping, PartitionId, Result, Stamp};
+use trefoil_model::{Error, ErrorKind, Filter, Grouping, PartitionId, Result, Stamp};
 use trefoil_plan::scope::narrowed;
 use trefoil_plan::system::SystemTables;
 use trefoil_router::{Class, Kind};
@@ -26,6 +27,8 @@ pub(crate) struct Statement {
     pub run: Option<(Arc<Running>, Permit)>,
     /// The scans that it has routed freely, each with its aggregate if it has one.
     scans: Mutex<Vec<RoutedScan>>,
+    /// Whether it reads a table that its user reaches only through a view.
+    reads_ungranted: AtomicBool,
 }
 
 type RoutedScan = (Arc<Route>, Option<Arc<Grouping>>);
@@ -44,7 +47,19 @@ impl Statement {
         settings: Settings,
         run: Option<(Arc<Running>, Permit)>,
     ) -> Self {
-        Self { engine, settings, run, scans: Mutex::default() }
+        Self { engine, settings, run, scans: Mutex::default(), reads_ungranted: false.into() }
+    }
+
+    /// An error without its wording, if that could quote a value which a view keeps from the user.
+    pub fn discreet(&self, error: Error) -> Error {
+        use ErrorKind::{Internal, InvalidQuery, Unsupported};
+        let may_quote = error.kind.sqlstate().starts_with("22")
+            || matches!(error.kind, Internal | InvalidQuery | Unsupported);
+        if !may_quote || !self.reads_ungranted.load(Relaxed) {
+            return error;
+        }
+        let message = "the query has failed, and the reason could quote a row that a view hides";
+        error.kind.error(message).with_hint("A user who may read the view's tables is told why.")
     }
 
     /// Counts its time from now on as spent in this phase.
@@ -74,7 +89,7 @@ impl Statement {
     }
 
     /// Records how it ended.
-    pub fn finish(&self, outcome: Result<(), &trefoil_model::Error>) {
+    pub fn finish(&self, outcome: Result<(), &Error>) {
         if let Some((running, permit)) = &self.run {
             running.finish(outcome.err());
             permit.note_answer();
@@ -114,9 +129,17 @@ impl Host for Statement {
     ) -> BoxFuture<'a, Result<Arc<Route>>> {
         Box::pin(async move {
             self.enter(Phase::Routing);
-            let is_explained = is_explained || self.run.is_none();
             self.settings.check_clearance(&self.engine.cluster().catalog())?;
             self.settings.clearance.check_not_withheld(entry)?;
+            if !self.settings.clearance.is_granted(entry.id) {
+                self.reads_ungranted.store(true, Relaxed);
+                // A plan shows the results of a view's subqueries, and the keys of its joins.
+                if is_explained {
+                    let message = "permission denied: EXPLAIN needs a grant on a view's tables";
+                    return Err(ErrorKind::Forbidden.error(message));
+                }
+            }
+            let is_explained = is_explained || self.run.is_none();
             let scope = self.settings.clearance.scope(entry.id);
             let shown = scope.map(|it| narrowed(&entry.table, filter, it)).transpose()?;
             let filter = shown.as_ref().unwrap_or(filter);

@@ -377,7 +377,7 @@ impl Session {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
         self.variables.settings.clear_by(&self.engine.cluster().catalog());
-        self.check_temporary()?;
+        self.check_temporary(access)?;
         self.truncate_before(statement).await?;
         self.variables.settings.recency.note_arrival(arrived);
         self.has_queried |= statement.query().is_some();
@@ -596,7 +596,8 @@ impl Session {
                 return Err(ErrorKind::ActiveTransaction.error(message).with_hint("COMMIT first."));
             }
             Command::Trash(command) => {
-                let change = command.change(&self.fresh_snapshot().await?)?;
+                let path = self.variables.settings.conventions.search_path;
+                let change = command.change(&self.fresh_snapshot().await?, path)?;
                 self.define(engine.cluster().change(change)).await?;
                 Outcome::Done(command.tag())
             }

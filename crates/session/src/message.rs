@@ -24,6 +24,8 @@ impl Deletions {
         match &*statement.0 {
             Rollback | Show(_) | Named(_) => true,
             Modify(delete) if delete.is_truncate => true,
+            // Like `SET`, it can change what their names mean.
+            _ if statement.has_name(|name| name == crate::setting_functions::SET) => false,
             Query(_)
             | CopyOut(..)
             | InsertValues(..)

@@ -14,7 +14,7 @@ use trefoil_sql::variables::Variables;
 use trefoil_sql::{Query, literal};
 
 const GET: &str = "current_setting";
-const SET: &str = "set_config";
+pub(crate) const SET: &str = "set_config";
 /// This runs in the node, where many calls must not each copy something long.
 const MAX_ARGUMENT_BYTES: usize = 4096;
 const MAX_ANSWERED_BYTES: usize = 1 << 20;

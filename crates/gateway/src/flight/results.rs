@@ -22,6 +22,7 @@ use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_kernels::runs;
 
 use super::{frames, status};
+use crate::scrub::scrubbed;
 use crate::spans::{SLACK, Span};
 use crate::unsent;
 
@@ -153,12 +154,13 @@ fn portable(
     let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| {
         let (ty, is_text) = (field.data_type(), *field.data_type() == DataType::Utf8);
         if ty.is_primitive() && ty == array.data_type() {
-            return Ok(array.clone());
+            return scrubbed(array);
         } else if let Some(texts) = spelled_out(array).filter(|_| is_text) {
             return Ok(Arc::new(texts) as ArrayRef);
         }
         let array = trefoil_scalar::numerics_as_doubles(array);
         let array = cast(&array.map_err(|error| ArrowError::ExternalError(error.into()))?, ty)?;
+        let array = scrubbed(&array)?;
         if is_text { cast(&array, &DataType::Binary) } else { Ok(array) }
     });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));

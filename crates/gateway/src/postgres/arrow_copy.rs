@@ -19,6 +19,7 @@ use trefoil_scalar::Numeric;
 use trefoil_sql::failure::from_arrow;
 
 use super::outbox::Outbox;
+use crate::scrub::scrubbed;
 
 /// Returns the number of rows.
 pub(super) async fn send(answer: Answer, outbox: &mut Outbox) -> Result<usize> {
@@ -60,7 +61,7 @@ fn as_sent(batch: &RecordBatch, schema: &Arc<Schema>) -> Result<RecordBatch, Arr
         .columns()
         .iter()
         .zip(schema.fields())
-        .map(|(array, field)| convert(array, field.data_type()));
+        .map(|(array, field)| convert(&scrubbed(array)?, field.data_type()));
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
 }

@@ -63,11 +63,12 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    /// The rows are sent with the types of `described`, which is what the client was told.
+    /// The rows must have the names and the types of `described`, which is what the client was told.
     pub fn new(answer: Answer, described: &Schema, zone: Tz) -> Result<Self> {
         check_width(described)?;
         let types: Vec<_> = described.fields().iter().map(|it| types::of_column(it)).collect();
-        if !answer.schema.fields().iter().map(|it| types::of_column(it)).eq(types.clone()) {
+        let told = described.fields().iter().map(|it| it.name()).zip(types.iter().cloned());
+        if !answer.schema.fields().iter().map(|it| (it.name(), types::of_column(it))).eq(told) {
             return Err(ErrorKind::Unsupported
                 .error("cached plan must not change result type")
                 .with_hint(

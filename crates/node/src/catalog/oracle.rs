@@ -447,8 +447,10 @@ impl LeaderTerm {
 
     async fn change(&mut self, change: Change, time: Stamp) -> Result<(), LeaderError> {
         let stamp = self.issue(1, time).await?;
-        let mut trial = Catalog::clone(&self.voter.state.borrow().catalog);
+        let before = self.voter.state.borrow().catalog.clone();
+        let mut trial = Catalog::clone(&before);
         trial.apply(stamp, &change).map_err(LeaderError::Refused)?;
+        trial.check_reunions(&before, stamp, &change).map_err(LeaderError::Refused)?;
         self.commit(Command::Change(stamp, change)).await
     }
 

@@ -49,7 +49,12 @@ impl Binder<'_> {
         let table = entry.table.clone();
         let shown: Vec<_> = match as_then {
             None => table.declared().into_iter().map(|(at, it)| (at, it.name)).collect(),
-            Some(source) if table.columns.starts_with(&source.stored) => source.columns.clone(),
+            Some(source)
+                if table.columns.starts_with(&source.stored)
+                    && !source.used.iter().any(|&at| table.hides(at)) =>
+            {
+                source.columns.clone()
+            }
             Some(_) => return Err(is_another(&table)),
         };
         if let Some(materialized) = table.materialized() {

@@ -6,11 +6,11 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_cluster::{Clearance, Settings, Snapshot};
-use trefoil_model::{Conventions, Table};
+use trefoil_model::Conventions;
 use trefoil_resources::{Cache, Share};
 use trefoil_sql::Shape;
 
-use super::{Rehearsal, Template};
+use super::{Basis, Rehearsal, Template};
 use crate::PreparedQuery;
 use crate::template::weight::ENTRY_BYTES;
 
@@ -89,7 +89,7 @@ impl Declaration {
 
 /// A statement's types, which hold for as long as its tables' definitions do.
 pub(crate) struct Description {
-    tables: Vec<Arc<Table>>,
+    tables: Basis,
     prepared: PreparedQuery,
 }
 
@@ -99,8 +99,8 @@ impl Description {
         self.tables.is_empty().then(|| self.prepared.clone())
     }
 
-    pub fn at(&self, snapshot: &Snapshot) -> Option<PreparedQuery> {
-        super::are_current(&self.tables, snapshot).then(|| self.prepared.clone())
+    pub fn at(&self, snapshot: &Snapshot, clearance: &Clearance) -> Option<PreparedQuery> {
+        self.tables.holds_at(snapshot, clearance).then(|| self.prepared.clone())
     }
 }
 
@@ -140,12 +140,7 @@ impl PlanCache {
     }
 
     /// Keeps the types of a query that reads these tables and nothing else.
-    pub fn describe(
-        &self,
-        declaration: Declaration,
-        tables: Vec<Arc<Table>>,
-        prepared: &PreparedQuery,
-    ) {
+    pub fn describe(&self, declaration: Declaration, tables: Basis, prepared: &PreparedQuery) {
         let columns =
             declaration.declared.len() + prepared.parameters.len() + prepared.schema.fields().len();
         let bytes = declaration.text.len() as u64 + ENTRY_BYTES * (2 + columns as u64) / 2;

@@ -15,6 +15,7 @@
 //! before any row is read. What the node runs is judged by its real values and
 //! rows, and must be [bounded](trefoil_dialect::bounded).
 
+mod basis;
 mod cache;
 mod fragment;
 mod reader;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
+pub(crate) use basis::Basis;
 pub(crate) use cache::{Declaration, Key, PlanCache, Slot};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
@@ -35,17 +37,14 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, lit
 use fragment::Fragment;
 pub(crate) use run::{Arguments, Declined, Run, RunCaches};
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::TableEntry;
-use trefoil_cluster::Snapshot;
+use trefoil_cluster::{Clearance, Snapshot};
 use trefoil_dialect::fill::placeholder;
 use trefoil_dialect::parameters;
-use trefoil_model::Table;
 use trefoil_plan::inputs::{self, Input, Purpose};
 use trefoil_plan::joins::{self, Rewrites, Sizes};
-use trefoil_plan::logical::{Named, Planner};
+use trefoil_plan::logical::Planner;
 use trefoil_plan::statement::{self, Wanted};
 use trefoil_plan::subqueries;
-use trefoil_plan::table::{UserTable, scans_of};
 use trefoil_scan::meter;
 use trefoil_sql::Shape;
 use trefoil_sql::statement::{parse_query, with_cut_names};
@@ -58,7 +57,7 @@ const MAX_SUBQUERIES: usize = 16;
 /// What a worker has found out, with which a node builds the same template as it did.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Rehearsal {
-    pub tables: Vec<Arc<Table>>,
+    pub tables: Basis,
     pub sizes: Sizes,
     pub rewrites: Rewrites,
 }
@@ -66,7 +65,7 @@ pub(crate) struct Rehearsal {
 /// A query's generic plans, before its joins have been rewritten.
 #[derive(Clone)]
 pub(crate) struct Draft {
-    pub tables: Vec<Arc<Table>>,
+    pub tables: Basis,
     /// Its scalar subqueries, innermost first, and then the query itself.
     pub plans: Vec<LogicalPlan>,
     /// The processor time that making this took.
@@ -75,7 +74,7 @@ pub(crate) struct Draft {
 
 /// A query's generic plans, ready to be run.
 pub(crate) struct Template {
-    tables: Vec<Arc<Table>>,
+    tables: Basis,
     /// In the order in which they are run, each with the number by which later ones refer to it.
     inputs: Vec<(usize, Fragment, Purpose)>,
     query: Fragment,
@@ -91,7 +90,7 @@ impl Draft {
         let query = parse_query(&with_cut_names(&shape.text, planner.snapshot?)).ok()?;
         let admitted = statement::admit(&query).ok().filter(|it| it.reads_table)?;
         let plan = planner.plan(admitted.query, &parameters::types_of(values)).ok()?;
-        let tables = tables_of(&plan, planner.named.take())?;
+        let tables = Basis::of(&plan, planner.named.take())?;
         let mut plan = generic(plan, shape, values).ok()?;
         let mut plans = Vec::new();
         while let Some(subquery) = subqueries::innermost(&plan).ok()? {
@@ -144,8 +143,8 @@ impl Draft {
 
 impl Rehearsal {
     /// Whether it was made with the tables as they are defined at a snapshot.
-    pub fn holds_at(&self, snapshot: &Snapshot) -> bool {
-        are_current(&self.tables, snapshot)
+    pub fn holds_at(&self, snapshot: &Snapshot, clearance: &Clearance) -> bool {
+        self.tables.holds_at(snapshot, clearance)
     }
 
     /// Builds the template that the worker did, at a snapshot at which the rehearsal holds.
@@ -169,29 +168,6 @@ impl Template {
     fn bytes(&self) -> u64 {
         self.inputs.iter().map(|(_, it, _)| it).chain([&self.query]).map(Fragment::bytes).sum()
     }
-}
-
-/// A table at a snapshot, if it still has this definition.
-fn entry_of<'a>(table: &Arc<Table>, snapshot: &'a Snapshot) -> Option<&'a Arc<TableEntry>> {
-    snapshot
-        .catalog
-        .table_at(&table.name, snapshot.stamp)
-        .filter(|entry| entry.table_as_of(snapshot.stamp) == *table)
-}
-
-fn are_current(tables: &[Arc<Table>], snapshot: &Snapshot) -> bool {
-    tables.iter().all(|table| entry_of(table, snapshot).is_some())
-}
-
-/// The tables and views whose definitions decide a plan, if nothing else does.
-pub(crate) fn tables_of(plan: &LogicalPlan, named: Named) -> Option<Vec<Arc<Table>>> {
-    let table = |scan| Some(UserTable::of(scan)?.entry.table.clone());
-    let mut tables: Vec<_> = scans_of(plan).iter().map(table).collect::<Option<_>>()?;
-    (!tables.is_empty() && !named.may_be_hidden).then_some(())?;
-    tables.extend(named.views);
-    tables.sort_by(|one, other| one.name.cmp(&other.name));
-    tables.dedup();
-    Some(tables)
 }
 
 /// The plan with placeholders for the functions that read the stamp, and with values for the

@@ -29,7 +29,7 @@ use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
 use super::small_tables::SmallTables;
 use super::weight::ENTRY_BYTES;
-use super::{Draft, Template, are_current, entry_of};
+use super::{Draft, Template};
 use crate::execution::{Execution, needs_worker};
 
 /// Why a template gives no answer.
@@ -86,6 +86,8 @@ struct InputKey {
     purpose: Purpose,
     zone: Arc<str>,
     values: Vec<ScalarValue>,
+    /// That of each scan, since one without partitions leaves no trace among those.
+    tables: Vec<trefoil_model::TableId>,
     partitions: Vec<PartitionId>,
     clearance: Clearance,
 }
@@ -174,7 +176,7 @@ impl Run<'_> {
     }
 
     async fn start(&mut self, template: &Template) -> Result<Answer> {
-        if !are_current(&template.tables, &self.arguments.snapshot) {
+        if !template.tables.holds_at(&self.arguments.snapshot, &self.arguments.clearance) {
             return Err(Declined::Outdated);
         }
         self.arguments.outcomes = vec![Outcome::default(); template.inputs.len()];
@@ -271,6 +273,7 @@ impl Run<'_> {
             purpose: purpose.clone(),
             zone: self.arguments.zone.clone(),
             values: values.collect::<Option<_>>()?,
+            tables: scans.entries.iter().map(|it| it.id).collect(),
             partitions,
             clearance: self.arguments.clearance.clone(),
         };
@@ -284,8 +287,7 @@ impl Run<'_> {
         let (entries, filters, residuals) = Default::default();
         let mut scans = Scans { entries, filters, residuals };
         for Scan { table, predicates } in &fragment.scans {
-            let table = template.tables.iter().find(|it| it.name == *table);
-            let entry = table.and_then(|it| entry_of(it, snapshot)).ok_or(Declined::Outdated)?;
+            let entry = template.tables.entry(table, snapshot).ok_or(Declined::Outdated)?;
             let predicates = predicates.iter().map(|it| filler.expr(it.clone()).ok());
             let predicates: Vec<_> = predicates.collect::<Option<_>>().ok_or(Declined::Unsuited)?;
             let (filter, residual) = filter::boxed(&entry.table, zone, &predicates);

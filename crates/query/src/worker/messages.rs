@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_cluster::Settings;
-use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TableId};
+use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, TableId};
 use trefoil_plan::joins::Rewrites;
 use trefoil_router::Kind;
 use trefoil_scan::messages::Scan;
@@ -57,7 +57,7 @@ pub(crate) enum Report {
     Described {
         parameters: Bytes,
         columns: Bytes,
-        tables: Option<Vec<Arc<Table>>>,
+        tables: Option<crate::template::Basis>,
         sources: Vec<trefoil_model::ViewSource>,
         bucketing: Option<Result<trefoil_model::Bucketing>>,
     },

@@ -158,7 +158,8 @@ impl Planning<'_> {
         let plan = planner.analyze(plan).map_err(from_datafusion)?;
         let columns = encode_schema(&admitted.wanted.schema(&plan))?;
         let (parameters, sources) = (encode_types(&types)?, std::mem::take(&mut named.sources));
-        let tables = if is_constant { Some(Vec::new()) } else { template::tables_of(&plan, named) };
+        let tables =
+            if is_constant { Some(Default::default()) } else { template::Basis::of(&plan, named) };
         self.report(Report::Described { parameters, columns, tables, sources, bucketing }).await
     }
 

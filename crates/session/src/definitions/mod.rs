@@ -186,14 +186,18 @@ impl Session {
         }
     }
 
-    /// Fails once if the catalog has given up a temporary table, whose name would otherwise mean another table.
-    pub(crate) fn check_temporary(&mut self) -> Result<()> {
-        if self.temporary.is_empty()
-            || !self.temporary.forget_lost(&self.engine.cluster().catalog())
-        {
+    /// Fails if the catalog has given up a table that only this connection sees, whose name would otherwise mean another
+    /// table. It does so once for a temporary table, and until the rollback for one that the transaction has made.
+    pub(crate) fn check_temporary(&mut self, access: Access) -> Result<()> {
+        if access == Access::Anyone || self.temporary.is_empty() && !self.has_new_tables() {
             return Ok(());
         }
-        self.settle();
+        let catalog = self.engine.cluster().catalog();
+        if self.temporary.forget_lost(&catalog) {
+            self.settle();
+        } else if !self.open().is_some_and(|open| open.definitions.has_lost(&catalog)) {
+            return Ok(());
+        }
         Err(trefoil_catalog::was_lost())
     }
 

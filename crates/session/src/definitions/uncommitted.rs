@@ -145,6 +145,11 @@ impl Uncommitted {
         }
     }
 
+    /// Whether the catalog no longer has a table that they show.
+    pub fn has_lost(&self, catalog: &Catalog) -> bool {
+        self.shown().any(|it| !catalog.tables.contains_key(&it.0))
+    }
+
     /// Forgets the tables that the catalog no longer has, and says whether there were any.
     pub fn forget_lost(&mut self, catalog: &Catalog) -> bool {
         let before = self.len();

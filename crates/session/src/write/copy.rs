@@ -122,7 +122,7 @@ impl CopyIn {
         attempt: Option<Attempt>,
     ) -> Result<Self> {
         let columns = copied_columns(&load.table, names)?;
-        load.attempt = attempt;
+        load.attempt = attempt.map(|it| load.own_attempt(it));
         load.assign(&columns);
         let builder = load.builder(&columns);
         let decoder = Decoder::new(format, builder)?;

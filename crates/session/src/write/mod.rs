@@ -282,6 +282,7 @@ impl Load {
     fn assign(&mut self, columns: &[usize]) {
         self.on_conflict = match self.table.declaration.kind {
             TableKind::Keyed if self.attempt.is_none() => OnConflict::Fail,
+            TableKind::Keyless if self.may_only_append() => OnConflict::Nothing,
             _ => OnConflict::set(&self.table, columns),
         };
     }
@@ -576,7 +577,7 @@ impl Load {
     async fn finish(mut self, rows: Rows) -> Result<usize> {
         self.save(rows).await?;
         self.progress.lock().unfinished = None;
-        Ok(self.saved - self.skipped)
+        Ok(if self.has_clients_keys() { self.saved } else { self.saved - self.skipped })
     }
 
     fn record(&self, in_doubt: usize) {

@@ -3,26 +3,23 @@
 use std::collections::BTreeSet;
 
 use trefoil_catalog::{Change, TrashItem};
-use trefoil_cluster::{Snapshot, find_table};
-use trefoil_model::{Error, ErrorKind, Result, cut_name, find_named, full_name};
+use trefoil_cluster::Snapshot;
+use trefoil_model::{
+    Error, ErrorKind, Result, SearchPath, TableId, cut_name, find_named, full_name,
+};
 
-use super::TableName;
 use super::objects::unsupported;
+use super::{TableName, table_name};
 use crate::lexer::Lexer;
 
 #[derive(Debug)]
 pub enum TrashCommand {
     /// `RESTORE TABLE name [AS other]`, for the table of that name that was dropped last.
-    RestoreTable { name: String, new_name: Option<TableName> },
+    RestoreTable { name: TableName, new_name: Option<TableName> },
     /// `RESTORE WINDOWS OF name`.
-    RestoreWindows(String),
+    RestoreWindows(TableName),
     /// `PURGE TRASH [OF name]`.
-    Purge(Option<String>),
-}
-
-/// The trash goes by no `search_path`.
-fn table_name(lexer: &mut Lexer) -> Result<String> {
-    Ok(super::table_name(lexer)?.to_string())
+    Purge(Option<TableName>),
 }
 
 /// Parses what follows `RESTORE`.
@@ -34,7 +31,7 @@ pub(super) fn restore(lexer: &mut Lexer) -> Result<TrashCommand> {
         return Err(lexer.expected("TABLE or WINDOWS OF"));
     }
     let name = table_name(lexer)?;
-    let new_name = lexer.keywords("as").then(|| super::table_name(lexer)).transpose()?;
+    let new_name = lexer.keywords("as").then(|| table_name(lexer)).transpose()?;
     Ok(TrashCommand::RestoreTable { name, new_name })
 }
 
@@ -55,16 +52,14 @@ impl TrashCommand {
     }
 
     /// The change that it asks for, given the trash of a fresh snapshot.
-    pub fn change(&self, snapshot: &Snapshot) -> Result<Change> {
+    pub fn change(&self, snapshot: &Snapshot, path: SearchPath) -> Result<Change> {
         let trash = snapshot.catalog.trash();
-        let names = BTreeSet::from_iter(trash.iter().map(|it| &*it.entry.table.name));
-        let of = |name: &str| {
-            let name = find_named(names.iter().map(|&it| (it, it)), name);
-            Vec::from_iter(trash.iter().filter(|it| Some(&*it.entry.table.name) == name))
-        };
+        let named = |name| Namesakes::along(path, name, snapshot, &trash);
         match self {
             Self::RestoreTable { name, new_name } => {
-                let dropped = of(name).into_iter().rfind(|item| item.window.is_none());
+                let all = named(name);
+                let dropped = all.iter().rev().filter_map(Namesakes::last_dropped);
+                let dropped = dropped.max_by_key(|it| it.trashed);
                 let entry = &dropped.ok_or_else(|| none_in_trash("dropped table", name))?.entry;
                 let name = match new_name {
                     None => entry.table.name.clone(),
@@ -77,20 +72,70 @@ impl TrashCommand {
                 };
                 Ok(Change::RestoreTable { table: entry.id, name })
             }
-            Self::RestoreWindows(name) => Ok(Change::RestoreWindows(find_table(snapshot, name)?.0)),
+            Self::RestoreWindows(name) => {
+                let live = named(name).iter().find_map(|it| it.live);
+                live.map(Change::RestoreWindows).ok_or_else(|| {
+                    ErrorKind::UndefinedTable.error(format!("table \"{name}\" does not exist"))
+                })
+            }
             Self::Purge(None) => Ok(Change::Purge(trash.iter().map(TrashItem::key).collect())),
             Self::Purge(Some(name)) => {
-                let keys: Vec<_> = of(name).into_iter().map(TrashItem::key).collect();
-                if keys.is_empty() && find_table(snapshot, name).is_err() {
-                    return Err(none_in_trash("table", name));
+                let all = named(name);
+                let (first, others) =
+                    all.split_first().ok_or_else(|| none_in_trash("table", name))?;
+                // `DROP TABLE` and `RESTORE TABLE` would then have meant another table by this name.
+                let dropped = |it: &Namesakes| it.last_dropped().map(|it| it.trashed);
+                if first.live.is_none() && others.iter().any(|it| dropped(it) > dropped(first)) {
+                    return Err(ErrorKind::InvalidParameter
+                        .error(format!("the trash has tables \"{name}\" of several schemas"))
+                        .with_hint("Write the schema before the table's name."));
                 }
-                Ok(Change::Purge(keys))
+                Ok(Change::Purge(first.trash.iter().map(|it| it.key()).collect()))
             }
         }
     }
 }
 
-fn none_in_trash(what: &str, name: &str) -> Error {
+/// All that has one name in one schema.
+struct Namesakes<'a> {
+    live: Option<TableId>,
+    /// Oldest first.
+    trash: Vec<&'a TrashItem>,
+}
+
+impl<'a> Namesakes<'a> {
+    /// Those of each schema that a name leads to, in order. A schema counts even if it has been dropped.
+    fn along(
+        path: SearchPath,
+        name: &TableName,
+        Snapshot { stamp, catalog }: &Snapshot,
+        trash: &'a [TrashItem],
+    ) -> Vec<Self> {
+        let mut made = catalog.schemas_at(*stamp);
+        made.extend(trash.iter().map(|it| it.entry.table.schema()));
+        let schemas = match &name.schema {
+            Some(schema) => vec![&**schema],
+            None => path.searched(made.iter().copied()),
+        };
+        let in_schema = |schema| {
+            let items = trash.iter().filter(|it| it.entry.table.schema() == schema);
+            let names = BTreeSet::from_iter(items.clone().map(|it| it.entry.table.own_name()));
+            let stored = find_named(names.iter().map(|&it| (it, it)), name);
+            Self {
+                live: catalog.table_in(schema, name, *stamp).map(|it| it.id),
+                trash: items.filter(|it| Some(it.entry.table.own_name()) == stored).collect(),
+            }
+        };
+        let all = schemas.into_iter().map(in_schema);
+        all.filter(|it| it.live.is_some() || !it.trash.is_empty()).collect()
+    }
+
+    fn last_dropped(&self) -> Option<&'a TrashItem> {
+        self.trash.iter().copied().rfind(|it| it.window.is_none())
+    }
+}
+
+fn none_in_trash(what: &str, name: &TableName) -> Error {
     ErrorKind::UndefinedTable
         .error(format!("the trash has no {what} \"{name}\""))
         .with_hint("system.trash lists what it has. For expired windows: RESTORE WINDOWS OF name.")

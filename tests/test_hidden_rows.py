@@ -1,0 +1,226 @@
+"""Nothing of a row that a user may not read reaches that user, and no such row can be changed."""
+
+import struct
+
+import adbc_driver_manager
+import psycopg
+import pytest
+
+from harness import trefoil
+from harness.clients import Refused
+from test_users import new_user, refused
+
+#: Every hidden text begins with these bytes, and every hidden number has them as its own.
+MARK = b"QZXJWVKY"
+NUMBER = struct.unpack("<q", MARK)[0]
+FORMS = [MARK[:4], MARK[:4].lower(), MARK[::-1], str(NUMBER).encode()[:12]]
+PAY = """CREATE TABLE {0} (name text PRIMARY KEY, firm text);
+    INSERT INTO {0} VALUES ('ann', 'acme'), ('hidden', 'other')"""
+
+
+@pytest.fixture
+def secure(shared_secure_cluster):
+    return shared_secure_cluster
+
+
+@pytest.fixture
+def user(secure):
+    """One without a role."""
+    return new_user(secure)
+
+
+def copied(user, query, format):
+    with user.postgres() as db, db.cursor().copy(f"COPY ({query}) TO STDOUT (FORMAT {format})") as copy:
+        return b"".join(map(bytes, copy))
+
+
+def by_postgres(user, query):
+    with user.postgres() as db:
+        notices = []
+        db.add_notice_handler(lambda it: notices.append(it.message_primary))
+        return repr([db.execute(query).fetchall(), notices]).encode()
+
+
+def by_flight(user, query):
+    with user.flight() as db, db.cursor() as cursor:
+        columns = cursor.execute(query).fetch_arrow_table().columns
+    return b"".join(bytes(it) for column in columns for chunk in column.chunks for it in chunk.buffers() if it)
+
+
+DOORS = {
+    "postgres": by_postgres,
+    "flight": by_flight,
+    "http": lambda user, query: user.http("/sql", query).encode(),
+    **{f"copy {it}": lambda user, query, it=it: copied(user, query, it) for it in ["arrow", "binary", "csv"]},
+}
+ANSWERED = [
+    "TABLE {0}",
+    "SELECT * FROM {0} ORDER BY time DESC LIMIT 3",
+    "SELECT DISTINCT turbine, note FROM {0}",
+    "SELECT maker, max(turbine), max(n), array_agg(DISTINCT note) FROM {0} GROUP BY 1",
+    "SELECT b.* FROM (VALUES ('1'), ('none')) a (turbine) LEFT JOIN {0} b USING (turbine)",
+]
+#: These would fail for a hidden row, and for no other.
+PRYING = [
+    "SELECT count(*) FROM {0} WHERE turbine::int > 0",
+    "SELECT count(*) FROM {0} WHERE note::int > 0 AND n::int > 0",
+    "SELECT turbine::int, count(*) FROM {0} GROUP BY 1",
+    "SELECT count(*) FILTER (WHERE turbine::int > 1) FROM {0}",
+    "SELECT count(*) FROM {0} JOIN (VALUES (1), (2)) a (k) ON k = turbine::int",
+    "SELECT count(*) FROM {0} WHERE turbine::int IN (SELECT generate_series(1, 2))",
+    "SELECT count(*) FROM (SELECT turbine::int AS k FROM {0}) a WHERE k = 1",
+]
+HIDINGS = {
+    "policy": """GRANT SELECT ON {0}_t TO {0}; CREATE POLICY own ON {0}_t USING (maker = 'acme');
+        ALTER TABLE {0}_t ENABLE ROW LEVEL SECURITY; ALTER TABLE {0}_t RENAME TO {0}""",
+    "condition": "CREATE VIEW {0} AS SELECT * FROM {0}_t WHERE n < 100",
+    "join": """CREATE TABLE {0}_own AS SELECT generate_series(1, 4)::int8 AS n;
+        CREATE VIEW {0} AS SELECT * FROM {0}_t JOIN {0}_own USING (n)""",
+    "subquery": "CREATE VIEW {0} AS SELECT * FROM {0}_t WHERE note <> (SELECT max(note) FROM {0}_t)",
+    "mask": """CREATE VIEW {0} AS SELECT time, CASE WHEN n < 100 THEN maker END AS maker, CASE WHEN n < 100 THEN n END AS n,
+        CASE WHEN n < 100 THEN turbine END AS turbine, CASE WHEN n < 100 THEN note END AS note FROM {0}_t""",
+}
+
+
+@pytest.mark.parametrize("hiding", HIDINGS)
+def test_no_byte_of_any_reply_is_from_a_hidden_row(secure, user, hiding):
+    name, mark = user.name, MARK.decode()
+    secure.sql(f"""CREATE TABLE {name}_t (time timestamptz, maker text, turbine text, note text, n int8,
+            PRIMARY KEY (time, maker, turbine));
+        INSERT INTO {name}_t SELECT timestamptz '2026-03-01' + i * interval '1 second', maker, prefix || t, note, coalesce(n, t)
+        FROM generate_series(1, 10000) i, generate_series(1, 4) t,
+            (VALUES ('acme', '', '1', NULL), ('{mark}', '{mark}', '{mark}, at some length', {NUMBER})) a (maker, prefix, note, n)""")
+    secure.sql(f"{HIDINGS[hiding].format(name)}; GRANT SELECT ON {name} TO {name}")
+    for query in ANSWERED + PRYING:
+        text = query.format(name)
+        asked = [(door, text) for door in DOORS] + [("postgres", f"EXPLAIN {it} {text}") for it in ["", "ANALYZE"]]
+        for door, statement in asked:
+            try:
+                reply = DOORS[door](user, statement)
+            except (Refused, psycopg.Error, adbc_driver_manager.Error, OSError) as error:
+                reply = str(error).encode()
+                assert query in PRYING or statement != text, (door, statement, reply)
+            assert not [it for it in FORMS if it in reply], (door, statement, reply[:2000])
+
+
+def now(cluster):
+    return cluster.value("SELECT trefoil_snapshot()")
+
+
+def names_at(user, pin, table):
+    with user.postgres() as db:
+        db.execute(f"SET trefoil.snapshot = {pin}")
+        return db.execute(f"SELECT name FROM {table} GROUP BY 1").fetchall()
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        "CREATE OR REPLACE VIEW {0} AS SELECT * FROM {0}_v WHERE firm = 'acme'; GRANT SELECT ON {0} TO {0}",
+        "DELETE FROM {0}_t WHERE firm = 'other'; GRANT SELECT ON {0} TO {0}",
+    ],
+)
+def test_a_grant_opens_no_earlier_snapshot(secure, user, changes):
+    name = user.name
+    secure.sql(f"{PAY.format(name + '_t')}; CREATE VIEW {name}_v AS TABLE {name}_t; CREATE VIEW {name} AS TABLE {name}_v")
+    pin = now(secure)
+    secure.sql(changes.format(name))
+    assert names_at(user, now(secure), name) == [("ann",)]
+    with refused("42501"):
+        names_at(user, pin, name)
+
+
+def test_a_view_that_is_narrowed_is_so_for_pins_and_stale_reads(secure, user):
+    name = user.name
+    secure.sql(f"{PAY.format(name + '_t')}; CREATE VIEW {name}_v AS TABLE {name}_t; CREATE VIEW {name} AS TABLE {name}_v")
+    secure.sql(f"GRANT SELECT ON {name} TO {name}")
+    pin = now(secure)
+    with user.postgres() as stale:
+        stale.execute("SET trefoil.max_staleness = '1min'")
+        assert len(stale.execute(f"TABLE {name}").fetchall()) == len(names_at(user, pin, name)) == 2
+        secure.sql(f"CREATE OR REPLACE VIEW {name}_v AS SELECT * FROM {name}_t WHERE firm = 'acme'")
+        assert stale.execute(f"TABLE {name}").fetchall() == [("ann", "acme")]
+    with refused("42501"):
+        names_at(user, pin, name)
+
+
+def test_a_cached_plan_needs_the_grant_of_the_table_that_it_reads(secure, user):
+    name, granted = user.name, f"{PAY.format(user.name)}; GRANT SELECT ON {user.name} TO {user.name}"
+    secure.sql(granted)
+    first = now(secure)
+    secure.sql(f"ALTER TABLE {name} RENAME TO {name}_old; {granted}")
+    second = now(secure)
+    secure.sql(f"REVOKE SELECT ON {name} FROM {name}")
+    for _ in range(3):
+        assert len(names_at(user, first, name)) == 2
+    with refused("42501"):
+        names_at(user, second, name)
+
+
+@pytest.mark.parametrize("refreshes", [1, 2])
+def test_a_restored_copy_of_a_materialized_view_has_grants_of_its_own(up, refreshes):
+    cluster = up(1, secure=True, keep_free="0")
+    live, old = new_user(cluster, node=1), new_user(cluster, node=1)
+    cluster.sql(f"{PAY.format('pay')}; CREATE MATERIALIZED VIEW m AS TABLE pay; GRANT SELECT ON m TO {old.name}")
+    for _ in range(refreshes):
+        cluster.sql("REFRESH MATERIALIZED VIEW m")
+    cluster.sql(f"REVOKE ALL ON m FROM {old.name}")
+    cluster.sql("RESTORE TABLE m AS earlier")
+    cluster.sql(f"GRANT SELECT ON m TO {live.name}")
+    for user in live, old:
+        with refused("42501"):
+            user.run("postgres", "TABLE earlier")
+    cluster.sql(f"GRANT SELECT ON earlier TO {old.name}; DELETE FROM pay; REFRESH MATERIALIZED VIEW m")
+    cluster.sql("CREATE VIEW of_m AS TABLE m; CREATE VIEW of_earlier AS TABLE earlier")
+    assert live.run("postgres", "TABLE m") == cluster.sql("TABLE of_m") == []
+    assert len(old.run("postgres", "TABLE earlier")) == len(cluster.sql("TABLE of_earlier")) == 2
+
+
+DROP, OTHER, VIEWS = "DROP TABLE pay CASCADE", PAY.format("pay"), "RESTORE TABLE below; RESTORE TABLE shown"
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_same"),
+    [
+        ([DROP, "RESTORE TABLE pay", VIEWS], True),
+        ([DROP, VIEWS, "RESTORE TABLE pay"], True),
+        ([DROP, OTHER, VIEWS], False),
+        ([f"{DROP}; {OTHER}", VIEWS], False),
+        ([DROP, VIEWS, OTHER], False),
+        ([DROP, "ALTER TABLE older RENAME TO pay", VIEWS], False),
+        ([DROP, "DROP TABLE older", "RESTORE TABLE older AS pay", VIEWS], False),
+        ([DROP, OTHER, *(f"RESTORE FROM '{{}}' WITH (table = '{it}')" for it in ["shown", "below"])], False),
+    ],
+)
+def test_a_restored_view_keeps_its_grants_only_with_its_own_table(up, tmp_path, steps, is_same):
+    cluster = up(1, secure=True, keep_free="0")
+    user = new_user(cluster, node=1)
+    cluster.sql(f"{PAY.format('older')}; {OTHER}; CREATE VIEW below AS TABLE pay; CREATE VIEW shown AS TABLE below")
+    cluster.sql(f"GRANT SELECT ON shown TO {user.name}")
+    trefoil("backup", "--url", cluster.url, tmp_path / "place")
+    for step in steps:
+        cluster.sql(step.format(tmp_path / "place"))
+    if not is_same:
+        with refused("42501"):
+            user.run("postgres", "TABLE shown")
+        cluster.sql(f"GRANT SELECT ON shown TO {user.name}")
+    assert len(user.run("postgres", "TABLE shown")) == 2
+
+
+def attempt(db, table, attempt, *lines):
+    with db.cursor() as cursor:
+        with cursor.copy(f"COPY {table} FROM STDIN (ATTEMPT '{attempt}')") as copy:
+            copy.write("".join(f"{it}\n" for it in lines))
+        assert cursor.rowcount == len(lines)
+
+
+def test_an_attempt_of_a_user_who_may_only_append_changes_no_row_and_stops_no_other_user(secure, user):
+    name = user.name
+    secure.sql(f"CREATE TABLE {name} (v text); INSERT INTO {name} VALUES ('a'); GRANT INSERT ON {name} TO {name}")
+    digits = "%016x" % (secure.value(f'SELECT "stored column 1" FROM {name}') % 2**64)
+    with user.postgres() as db, secure.connect() as admin:
+        attempt(db, name, f"{digits}/7/0", "b")
+        attempt(db, name, f"{digits}/8/0", "b", "c")
+        attempt(db, name, f"{digits}/9/0", "changed")
+        attempt(admin, name, f"{digits}/1/0", "d")
+    assert secure.value(f"SELECT string_agg(v, '' ORDER BY v) FROM {name}") == "abcd"

@@ -1,0 +1,137 @@
+"""A name goes on meaning the table or the column that it meant, or the statement fails."""
+
+import itertools
+
+import pytest
+
+from harness import eventually, trefoil
+from test_users import refused
+
+_schemas = itertools.count()
+
+
+@pytest.fixture
+def db(shared_cluster):
+    """A connection whose search path is two new schemas, `db.first` and `db.second`."""
+    with shared_cluster.connect() as connection:
+        connection.first, connection.second = first, second = f"s{next(_schemas)}", f"s{next(_schemas)}"
+        connection.execute(f"CREATE SCHEMA {first}; CREATE SCHEMA {second}; SET search_path = {first}, {second}")
+        yield connection
+
+
+def rows(db, query, **options):
+    return db.execute(query, **options).fetchall()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER TABLE t DROP wind, ADD pitch int",
+        "DROP TABLE t; CREATE TABLE t AS SELECT 2000 AS kw, 10 AS wind",
+        "ALTER TABLE t RENAME wind TO x; ALTER TABLE t RENAME kw TO wind; ALTER TABLE t RENAME x TO kw",
+    ],
+)
+def test_a_prepared_query_fails_once_its_columns_have_other_names(db, shared_cluster, change):
+    db.execute("CREATE TABLE t AS SELECT 10 AS wind, 2000 AS kw")
+    assert rows(db, "SELECT * FROM t", prepare=True) == [(10, 2000)]
+    shared_cluster.sql(f"SET search_path = {db.first}; {change}")
+    with refused("0A000"):
+        db.execute("SELECT * FROM t", prepare=True)
+
+
+def twins(db):
+    for schema in db.first, db.second:
+        db.execute(f"CREATE TABLE {schema}.t AS SELECT '{schema}' AS v")
+
+
+@pytest.mark.parametrize("call", ["set_config", "pg_catalog.SET_CONFIG"])
+def test_a_truncate_goes_by_the_search_path_that_it_was_sent_under(db, call):
+    twins(db)
+    db.execute(f"TRUNCATE t; SELECT {call}('search_path', '{db.second}', false)")
+    assert rows(db, f"TABLE {db.first}.t UNION ALL TABLE {db.second}.t") == [(db.second,)]
+
+
+def test_the_trash_goes_by_the_search_path(db):
+    db.execute(f"CREATE TABLE public.{db.first} AS SELECT 'kept' AS v; CREATE TABLE {db.first} AS SELECT 'own' AS v")
+    for statement in ["DROP TABLE {}", "DROP TABLE public.{}", "RESTORE TABLE {}"]:
+        db.execute(statement.format(db.first))
+    assert rows(db, f"TABLE {db.first}") == [("own",)]
+    for statement in ["PURGE TRASH OF {}", "DROP TABLE {}", "PURGE TRASH OF {}", "RESTORE TABLE public.{}"]:
+        db.execute(statement.format(db.first))
+    assert rows(db, f"TABLE public.{db.first}") == [("kept",)]
+    with refused("42P01"):
+        db.execute(f"RESTORE TABLE {db.first}")
+
+
+def test_a_purge_is_refused_if_its_name_last_meant_a_table_further_along_the_path(db):
+    twins(db)
+    db.execute("DROP TABLE t")
+    db.execute("DROP TABLE t")
+    with refused("22023"):
+        db.execute("PURGE TRASH OF t")
+    db.execute("RESTORE TABLE t")
+    assert rows(db, "TABLE t") == [(db.second,)]
+
+
+def test_a_transactions_lost_temporary_table_does_not_uncover_the_lasting_one(up):
+    cluster = up(5)
+    node = cluster.node(1)
+    node.sql("CREATE TABLE t AS SELECT generate_series(1, 100) AS k")
+    cluster.settle()
+    lost = [number for (number,) in node.sql("SELECT node FROM system.replicas WHERE node <> 1")][:2]
+    with node.connect() as db:
+        db.execute("BEGIN; CREATE TEMP TABLE t AS TABLE t; SAVEPOINT made")
+        cluster.kill([cluster.node(it) for it in lost])
+        eventually(lambda: node.sql(f"RECOVER WITHOUT NODE {lost[0]}, {lost[1]}"))
+        eventually(lambda: node.sql("TABLE t"))
+        for _ in range(2):
+            with refused("42P01"):
+                db.execute("DELETE FROM t")
+            db.execute("ROLLBACK TO made")
+        db.execute("ROLLBACK")
+        assert rows(db, "SELECT count(*) FROM t") == [(100,)]
+
+
+GOOD = "CREATE VIEW good AS SELECT {} FROM t"
+PEAK = f"CREATE TABLE t AS SELECT 1500 AS kw, 7 AS wind; {GOOD.format('kw, wind')}; CREATE VIEW peak AS SELECT max(kw) FROM good"
+
+
+@pytest.mark.parametrize("is_restored_first", [False, True])
+def test_a_restored_view_does_not_meet_a_view_whose_columns_have_moved(db, is_restored_first):
+    db.execute(PEAK)
+    db.execute("DROP VIEW good CASCADE")
+    first, second = [GOOD.format("wind, kw"), "RESTORE TABLE peak"][:: -1 if is_restored_first else 1]
+    db.execute(first)
+    with refused("42P16"):
+        db.execute(second)
+    db.execute(f"DROP VIEW IF EXISTS good; {GOOD.format('kw, 1 AS other')}")
+    if not is_restored_first:
+        db.execute(second)
+    assert rows(db, "TABLE peak") == [(1500,)]
+
+
+def test_nor_does_one_from_a_backup(up, tmp_path):
+    cluster = up(1)
+    cluster.sql(PEAK)
+    trefoil("backup", "--url", cluster.url, tmp_path / "place")
+    cluster.sql(f"DROP VIEW good CASCADE; {GOOD.format('wind, kw')}")
+    with refused("42P16"):
+        cluster.sql(f"RESTORE FROM '{tmp_path}/place' WITH (table = 'peak')")
+
+
+@pytest.mark.parametrize(
+    "view", ["VIEW total", "MATERIALIZED VIEW total", "MATERIALIZED VIEW total WITH (timescaledb.continuous)"]
+)
+def test_a_view_is_not_restored_onto_a_dropped_column(db, view):
+    db.execute("CREATE TABLE t (time timestamptz PRIMARY KEY, kw int)")
+    db.execute(f"CREATE {view} AS SELECT time_bucket('1 hour', time), sum(kw) FROM t GROUP BY 1")
+    db.execute("ALTER TABLE t DROP kw CASCADE, ADD kw int")
+    with refused("42P16"):
+        db.execute("RESTORE TABLE total")
+
+
+def test_a_view_is_restored_onto_a_renamed_column(db):
+    db.execute(PEAK)
+    db.execute("ALTER TABLE t RENAME kw TO power; DROP TABLE t CASCADE")
+    db.execute("RESTORE TABLE peak; RESTORE TABLE t; RESTORE TABLE good")
+    assert rows(db, "TABLE peak") == [(1500,)]
