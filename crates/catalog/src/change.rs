@@ -212,6 +212,9 @@ impl Catalog {
                     let changed = "a node has joined or moved meanwhile";
                     return Err(ErrorKind::InvalidParameter.error(changed).with_hint("Try again."));
                 }
+                if *format >= 17 && !self.has_format_17() {
+                    self.upgrade_aggregates();
+                }
                 self.format = *format;
             }
             Change::SetFormat { .. } => {}

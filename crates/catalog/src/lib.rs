@@ -36,7 +36,7 @@ mod users;
 mod watermarks;
 mod windows;
 
-pub use aggregates::{Footprint, Upkeep};
+pub use aggregates::{Footprint, Upkeep, bucket_is_final};
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;

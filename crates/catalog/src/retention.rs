@@ -47,9 +47,7 @@ impl Catalog {
         let now = self.time.for_retention(stamp);
         let is_seen = entry.dropped.is_none() && entry.restoring.is_none();
         let is_too_old = move |&time: &TimeRange| {
-            is_seen
-                && has_expired(&entry.table, time, now)
-                && self.aggregate_that_needs(entry, time, stamp).is_none()
+            is_seen && has_expired(&entry.table, time, now) && !self.is_needed(entry, time, stamp)
         };
         let too_old = entry.windows.values().map(|window| window.time).take_while(is_too_old);
         let is_spared = move |first: &i64| entry.trash.spared.get(first) > Some(&stamp);

@@ -186,15 +186,12 @@ impl Catalog {
 }
 
 impl Trash {
-    /// The times of the windows that expired at just this stamp.
-    pub(crate) fn expired_at(
-        &self,
-        stamp: Stamp,
-    ) -> impl Iterator<Item = trefoil_model::TimeRange> {
-        self.windows.values().filter(move |it| it.at == stamp).map(|it| it.window.time)
+    /// The time of each window, and when it expired.
+    pub(crate) fn expiries(&self) -> impl Iterator<Item = (trefoil_model::TimeRange, Stamp)> {
+        self.windows.values().map(|it| (it.window.time, it.at))
     }
 
-    /// The starts of those that were restored then.
+    /// The starts of the windows that were restored at just this stamp.
     pub(crate) fn restored_at(&self, stamp: Stamp) -> impl Iterator<Item = i64> {
         self.window_absences.iter().filter(move |it| it.0.end == stamp).map(|it| it.1)
     }

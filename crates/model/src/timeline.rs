@@ -81,6 +81,11 @@ impl TimeSet {
         self.0.is_empty()
     }
 
+    /// Whether it has this time.
+    pub fn contains(&self, time: i64) -> bool {
+        self.0.get(self.0.partition_point(|it| it.last < time)).is_some_and(|it| it.first <= time)
+    }
+
     /// From its first time to its last.
     pub fn hull(&self) -> Option<TimeRange> {
         Some(TimeRange { first: self.0.first()?.first, last: self.0.last()?.last })

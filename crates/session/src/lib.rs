@@ -597,7 +597,8 @@ impl Session {
             }
             Command::Trash(command) => {
                 let change = command.change(&self.fresh_snapshot().await?)?;
-                self.define(engine.cluster().change(change)).await?;
+                self.define(engine.cluster().change(change.clone())).await?;
+                self.revive_buckets(&change).await;
                 Outcome::Done(command.tag())
             }
             Command::Checkpoint => {

@@ -3,14 +3,17 @@
 //! The holdings are part of the aggregate's definition. So a backup has them, and a cached plan ends when they change.
 
 #[cfg(test)]
+mod lifetimes;
+#[cfg(test)]
 mod model;
+mod reconcile;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    Continuous, ErrorKind, Holdings, Problem, Result, Severity, Stamp, Table, TableId, TableKind,
-    TimeRange, TimeSet,
+    Continuous, Error, ErrorKind, Holdings, Problem, Result, Severity, Stamp, Table, TableId,
+    TableKind, TimeRange, TimeSet,
 };
 
 use crate::{Catalog, TableEntry};
@@ -27,6 +30,8 @@ pub enum Upkeep {
     Begin(TableId, u64, TimeRange),
     /// Says that the job has stored them all.
     Finish(TableId, u64),
+    /// Opens final buckets whose stored rows the raw rows gave at this stamp. Since format 17.
+    Revive(TableId, Stamp, TimeSet),
 }
 
 /// Where a write or a deletion falls.
@@ -91,16 +96,28 @@ impl Catalog {
             let error = ErrorKind::Conflict.error("the aggregate's buckets have changed meanwhile");
             return Err(error.with_hint("Run the statement again."));
         }
-        let is_too_late = |it: &Holdings| !write.times.intersect(&it.finals()).is_empty();
-        match self.aggregates_of(table).find(|it| !write.deletes && is_too_late(it.1)) {
+        let is_too_late = |finals: &TimeSet| !write.times.intersect(finals).is_empty();
+        match self.final_buckets(table).find(|it| !write.deletes && is_too_late(&it.1)) {
             None => Ok(()),
-            Some((view, _)) => Err(ErrorKind::TimeOutOfRange
-                .error(format!(
-                    "some rows belong to buckets of \"{}\" whose other rows have expired",
-                    view.table.name
-                ))
-                .with_hint("Those buckets cannot be computed again. Leave the rows out.")),
+            Some((view, _)) => Err(bucket_is_final(view)),
         }
+    }
+
+    /// Each aggregate of a table, with the times for which it lets the table take no rows.
+    pub fn final_buckets(&self, table: TableId) -> impl Iterator<Item = (&Table, TimeSet)> {
+        self.aggregates_of(table).map(|(view, holdings)| (&*view.table, holdings.finals()))
+    }
+
+    /// An aggregate's final buckets that may be [revived](Upkeep::Revive), since its table has other windows for them.
+    pub fn replaced_buckets(&self, id: TableId, stamp: Stamp) -> TimeSet {
+        let found = || {
+            let table = &self.tables.get(&id)?.table;
+            let aggregate = table.continuous().filter(|it| it.is_following)?;
+            let windows = self.tables.get(&aggregate.source?)?.live_times();
+            let replaced = aggregate.holdings.replaced_by(&windows);
+            Some(replaced.intersect(&self.retained_buckets(table, stamp)))
+        };
+        self.has_format_17().then(found).flatten().unwrap_or_default()
     }
 
     /// The buckets of an aggregate that are within its own retention.
@@ -109,9 +126,25 @@ impl Catalog {
         aggregate.continuous().map(|it| it.holdings.buckets_within(time)).unwrap_or_default()
     }
 
+    /// Whether an aggregate keeps a window of its raw table from expiring.
+    pub(crate) fn is_needed(&self, raw: &TableEntry, window: TimeRange, stamp: Stamp) -> bool {
+        // Beyond its own retention it stores nothing. But a bucket that may get rows must not become final, and an
+        // outdated one must be computed again if its window comes back before it is purged.
+        let may_compute = |(view, holdings): (&TableEntry, &Holdings)| {
+            let buckets = holdings.buckets_of(&window.into()).without(&holdings.finals());
+            let writable = self.accepted_times(&raw.table, stamp).into();
+            let retained = self.accepted_times(&view.table, stamp).first;
+            let old = view.all_windows().map(|it| it.time).filter(|it| it.last < retained);
+            let outdated = holdings.outdated_in(&old.collect());
+            [writable, outdated].iter().any(|it| !buckets.intersect(it).is_empty())
+        };
+        self.aggregate_that_needs(raw, window, stamp).is_some()
+            || self.has_format_17() && self.aggregates_of(raw.id).any(may_compute)
+    }
+
     /// An aggregate that still needs a window of its raw table, because it has yet to store its buckets, or
     /// because one of those reaches into the retention and may get more rows.
-    pub(crate) fn aggregate_that_needs(
+    fn aggregate_that_needs(
         &self,
         raw: &TableEntry,
         window: TimeRange,
@@ -121,7 +154,7 @@ impl Catalog {
             let buckets = holdings.buckets_of(&window.into());
             let wanted = buckets.intersect(&self.retained_buckets(&view.table, stamp));
             let writable = self.accepted_times(&raw.table, stamp).into();
-            !wanted.without(&holdings.held().without(&writable)).is_empty()
+            !wanted.without(&holdings.settled().without(&writable)).is_empty()
         };
         self.aggregates_of(raw.id).find(needs).map(|it| &*it.0.table)
     }
@@ -158,43 +191,16 @@ impl Catalog {
                     it.holdings.finish(stamp, job);
                 }
             }),
+            Upkeep::Revive(id, read, ref buckets) => self.change_aggregate(id, |this, it| {
+                if let Some(raw) = it.source.and_then(|id| this.tables.get(&id))
+                    && it.switched <= read
+                {
+                    let buckets = buckets.intersect(&this.replaced_buckets(id, stamp));
+                    it.holdings.thaw(stamp, &buckets.intersect(&raw.live_times()));
+                    it.holdings.reopen(stamp, &buckets);
+                }
+            }),
         }
-    }
-
-    /// Brings every aggregate in line with whatever has just been changed.
-    pub(crate) fn reconcile_aggregates(&mut self, stamp: Stamp) {
-        let aggregates = self.tables.values().filter(|it| it.table.continuous().is_some());
-        for id in Vec::from_iter(aggregates.map(|it| it.id)) {
-            self.change_aggregate(id, |this, it| this.reconcile(&this.tables[&id], it, stamp));
-        }
-    }
-
-    fn reconcile(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
-        let Continuous { holdings, source, switched, is_following, .. } = aggregate;
-        if entry.restoring.is_some() {
-            // It may come from a backup, with another cluster's ids and stamps.
-            (*source, *switched, *is_following) = Default::default();
-            return holdings.forget_stamps_below(Stamp(i64::MAX));
-        }
-        // Also while it is in the trash, since nothing later tells these windows from new ones.
-        if let Some(raw) = source.and_then(|id| self.tables.get(&id)) {
-            let restored = raw.trash.restored_at(stamp).filter_map(|first| raw.windows.get(&first));
-            holdings.thaw(stamp, &restored.map(|it| it.time).collect());
-        }
-        let raw = self.raw_table_of(&entry.table, stamp).filter(|_| entry.dropped.is_none());
-        let Some(raw) = raw else {
-            if std::mem::take(is_following) {
-                *switched = stamp;
-            }
-            return;
-        };
-        let windows = TimeSet::from_iter(raw.windows.values().map(|it| it.time));
-        if !*is_following || *source != Some(raw.id) || *switched < self.barrier() {
-            (*source, *switched, *is_following) = (Some(raw.id), stamp, true);
-            holdings.start_over(stamp, &windows);
-        }
-        holdings.reopen(stamp, &entry.trash.expired_at(stamp).collect());
-        holdings.follow_windows(stamp, &windows);
     }
 
     fn change_aggregate(&mut self, id: TableId, change: impl FnOnce(&Self, &mut Continuous)) {
@@ -210,6 +216,14 @@ impl Catalog {
             *aggregate = after;
         }
     }
+}
+
+/// What a write is told that has a row of one of an aggregate's final buckets.
+pub fn bucket_is_final(aggregate: &Table) -> Error {
+    let name = &aggregate.name;
+    ErrorKind::TimeOutOfRange
+        .error(format!("some rows belong to buckets of \"{name}\" whose other rows have expired"))
+        .with_hint("Those buckets cannot be computed again. Leave the rows out.")
 }
 
 impl TableEntry {

@@ -14,9 +14,9 @@ use super::*;
 use crate::Change;
 use crate::example::{SECOND, TABLE, create_table, open_window};
 
-const VIEW: TableId = TableId(2);
-const CELL: i64 = SECOND / 2;
-const BUCKETS: i64 = 4;
+pub(super) const VIEW: TableId = TableId(2);
+pub(super) const CELL: i64 = SECOND / 2;
+pub(super) const BUCKETS: i64 = 4;
 
 /// The stamp of the last write to each cell of a bucket, or 0.
 type Value = [i64; 3];
@@ -50,9 +50,9 @@ enum Pending {
 }
 
 #[derive(Default)]
-struct World {
-    catalog: Catalog,
-    now: Stamp,
+pub(super) struct World {
+    pub catalog: Catalog,
+    pub now: Stamp,
     raw: BTreeSet<(Stamp, i64)>,
     /// Each with its bucket, and the stamp that it was computed at.
     stored: BTreeSet<(Stamp, i64, Stamp)>,
@@ -63,13 +63,14 @@ struct World {
     was_dropped: bool,
 }
 
-fn time_of(bucket: i64) -> TimeRange {
+pub(super) fn time_of(bucket: i64) -> TimeRange {
     TimeRange { first: 3 * CELL * bucket, last: 3 * CELL * (bucket + 1) - 1 }
 }
 
 impl World {
-    fn new() -> Self {
+    pub fn new(format: u8) -> Self {
         let mut world = Self { now: Stamp(10 * SECOND), ..Self::default() };
+        world.change(Change::SetFormat { format, nodes_version: 0 });
         world.change(create_table("t", 1, None));
         let Change::CreateTable { mut table, request } = create_table("v", 1, None) else {
             panic!()
@@ -88,12 +89,12 @@ impl World {
         world
     }
 
-    fn stamp(&mut self) -> Stamp {
+    pub fn stamp(&mut self) -> Stamp {
         self.now.0 += 1;
         self.now
     }
 
-    fn change(&mut self, change: Change) {
+    pub fn change(&mut self, change: Change) {
         let stamp = self.stamp();
         let _ = self.catalog.apply(stamp, &change);
     }
@@ -219,8 +220,9 @@ impl World {
 }
 
 /// How many answers were of buckets that had outlived some of their rows, or what went wrong.
-fn history(seed: u64, flaw: Flaw) -> Result<usize, String> {
-    let (mut world, rng, mut outlived) = (World::new(), &mut SmallRng::seed_from_u64(seed), 0);
+fn history(seed: u64, format: u8, flaw: Flaw) -> Result<usize, String> {
+    let (mut world, rng, mut outlived) =
+        (World::new(format), &mut SmallRng::seed_from_u64(seed), 0);
     (0..600).for_each(|_| world.step(rng, flaw));
     for &(stamp, ref catalogs) in &world.snapshots {
         for (bucket, catalog) in
@@ -244,20 +246,22 @@ fn history(seed: u64, flaw: Flaw) -> Result<usize, String> {
 
 #[test]
 fn every_bucket_equals_all_the_rows_that_were_ever_saved_for_it() {
-    let outlived: usize = (0..500).map(|seed| history(seed, Flaw::None).unwrap()).sum();
-    assert!(outlived > 1000, "only {outlived} answers came after an expiry");
+    for format in [15, 17] {
+        let outlived: usize = (0..500).map(|seed| history(seed, format, Flaw::None).unwrap()).sum();
+        assert!(outlived > 1000, "only {outlived} answers came after an expiry");
+    }
 }
 
 #[test]
 fn each_rule_is_needed() {
     for flaw in [Flaw::OpenNowIsEnough, Flaw::JobsAreNotFenced, Flaw::JobsDoNotLook] {
-        assert!((0..2000).any(|seed| history(seed, flaw).is_err()), "{flaw:?}");
+        assert!((0..2000).any(|seed| history(seed, 17, flaw).is_err()), "{flaw:?}");
     }
 }
 
 #[test]
 fn a_recovery_keeps_only_the_buckets_that_cannot_be_computed_again() {
-    let mut world = World::new();
+    let mut world = World::new(17);
     (0..6).for_each(|second| world.change(open_window(second)));
     world.change(Change::Upkeep(Upkeep::Begin(VIEW, 1, TimeRange { first: 0, ..time_of(3) })));
     world.change(Change::Upkeep(Upkeep::Finish(VIEW, 1)));

@@ -77,9 +77,11 @@ impl Session {
                 let time = TimeRange { first: end(0).unwrap_or(i64::MIN), last };
                 Filler::new(&self.engine, &self.loads, id).fill_now(time).await?;
             }
-            Materialization::Policy { function, retention } => {
+            Materialization::Policy { function, retention, if_not_exists } => {
                 match *retention {
                     None => _ = aggregate(self)?,
+                    _ if *if_not_exists
+                        && self.find_as(snapshot, name, None)?.table.retention.is_some() => {}
                     retention => {
                         let id = self.find_as(snapshot, name, None)?.id;
                         let options = TableChanges { retention, ..TableChanges::default() };

@@ -31,9 +31,9 @@ const PIECE_BUCKETS: i64 = 4096;
 
 /// Works on one aggregate.
 pub(crate) struct Filler {
-    engine: Arc<Engine>,
+    pub(super) engine: Arc<Engine>,
     loads: Budget,
-    id: TableId,
+    pub(super) id: TableId,
 }
 
 #[derive(Clone, Copy)]
@@ -43,9 +43,9 @@ struct Job {
 }
 
 /// A fresh snapshot, with the aggregate and its raw table in it.
-struct Look {
-    snapshot: Snapshot,
-    aggregate: Arc<Table>,
+pub(super) struct Look {
+    pub snapshot: Snapshot,
+    pub aggregate: Arc<Table>,
     raw: Arc<TableEntry>,
 }
 
@@ -56,12 +56,16 @@ impl Filler {
 
     /// Stores the buckets of some time that have ended, but for those that others write or store meanwhile.
     pub async fn fill_now(&self, time: TimeRange) -> Result<()> {
+        self.revive()
+            .await
+            .map_err(crate::definitions::never_seen)
+            .map_err(recency::for_unpinned)?;
         // Those that another job has are left to the last, by when it has probably finished.
         for takes_over in [false, true] {
             let wanted = |aggregate: &Table, snapshot: &Snapshot| {
                 let holdings = &aggregate.continuous()?.holdings;
                 let ended = TimeRange { last: time.last.min(snapshot.now()), ..time };
-                let ended = holdings.buckets_within(ended).without(&holdings.held());
+                let ended = holdings.buckets_within(ended).without(&holdings.settled());
                 Some(if takes_over { ended } else { ended.without(&holdings.closed_among(&ended)) })
             };
             // Whatever it has done, no answer has changed.
@@ -99,7 +103,7 @@ impl Filler {
         Ok(())
     }
 
-    async fn look(&self) -> Result<Option<Look>> {
+    pub(super) async fn look(&self) -> Result<Option<Look>> {
         let snapshot = self.engine.cluster().snapshot(None).await?;
         let Snapshot { stamp, catalog } = &snapshot;
         let aggregate = catalog.tables.get(&self.id).map(|it| it.table.clone());
@@ -160,10 +164,7 @@ impl Filler {
         let sql = format!(
             "SELECT {value}, min({at}), max({at}) FROM {table} WHERE {at} BETWEEN $1 AND $2 {by}"
         );
-        let ends = [time.first, time.last];
-        let ends =
-            ends.map(|it| ScalarValue::TimestampMicrosecond(Some(it), Some("+00:00".into())));
-        let answer = self.engine.run(&Query::new(&sql), ends.into(), &look.settings()).await?;
+        let answer = self.engine.run(&Query::new(&sql), ends_of(time), &look.settings()).await?;
         let value = |row: Vec<ScalarValue>| {
             use ScalarValue::TimestampMicrosecond as Time;
             let [value, Time(first, _), Time(last, _)] = &row[..] else { return None };
@@ -201,12 +202,12 @@ impl Filler {
 }
 
 impl Look {
-    fn grid(&self) -> &Buckets {
+    pub fn grid(&self) -> &Buckets {
         &self.aggregate.continuous().expect("only aggregates are looked at").holdings.grid
     }
 
     /// The first range of some buckets that the aggregate retains, as far as so many windows of the raw table reach.
-    fn first_job(&self, buckets: &TimeSet, windows: usize) -> Option<TimeRange> {
+    pub fn first_job(&self, buckets: &TimeSet, windows: usize) -> Option<TimeRange> {
         let retained = self.snapshot.catalog.retained_buckets(&self.aggregate, self.snapshot.stamp);
         let time = buckets.intersect(&retained).iter().next()?;
         let ends = self.raw.windows.values().map(|it| self.grid().bucket(it.time.last).last);
@@ -214,7 +215,7 @@ impl Look {
         Some(TimeRange { last: end.min(time.last), ..time })
     }
 
-    fn settings(&self) -> Settings {
+    pub fn settings(&self) -> Settings {
         let (snapshot, distribute) = (Some(self.snapshot.id()), Distribute::Off);
         // Nobody will ask for the same again.
         Settings { snapshot, distribute, plan_cache: false, tiles: false, ..Settings::default() }
@@ -228,6 +229,12 @@ impl Look {
     }
 }
 
+/// The first and the last time, as parameters.
+pub(super) fn ends_of(time: TimeRange) -> Vec<ScalarValue> {
+    let value = |it| ScalarValue::TimestampMicrosecond(Some(it), Some("+00:00".into()));
+    vec![value(time.first), value(time.last)]
+}
+
 fn taken_over() -> Error {
     ErrorKind::Conflict.error("the buckets have been written or stored by others")
 }
@@ -237,7 +244,7 @@ pub(crate) fn sql_name(table: &Table) -> String {
     format!("{}.{}", quote_name(table.schema()), quote_name(table.own_name()))
 }
 
-fn column_name(table: &Table, at: usize) -> String {
+pub(super) fn column_name(table: &Table, at: usize) -> String {
     quote_name(&table.declared_at(at).expect("the columns of a key are never dropped").name)
         .to_string()
 }

@@ -5,18 +5,21 @@
 //! One of the catalog's voters does it. If two believe that they should, the catalog keeps them apart.
 
 mod filler;
+mod revival;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trefoil_catalog::Change;
 use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{Table, TimeRange, TimeSet};
 use trefoil_query::Engine;
 use trefoil_sql::failure::contain;
 
 pub(crate) use self::filler::{Filler, rows_of, sql_name};
-use crate::Budget;
+use crate::{Budget, Session};
 
 const ROUND: Duration = Duration::from_secs(2);
 /// How long after its end a bucket is stored.
@@ -31,14 +34,50 @@ const TURN: Duration = Duration::from_secs(30);
 /// Runs for as long as its node does.
 pub async fn keep_aggregates(engine: Arc<Engine>, loads: Budget) -> Infallible {
     let cluster = engine.cluster();
+    // Final buckets take no rows, so those that could not be revived need no second try.
+    let mut tried = BTreeMap::new();
     loop {
         tokio::time::sleep(ROUND).await;
-        for (&id, entry) in &cluster.catalog().tables {
-            if entry.table.continuous().is_some_and(|it| it.is_following)
-                && is_in_charge(&**cluster, id.0 as usize)
-                && let Err(error) = contain(Filler::new(&engine, &loads, id).fill(due, TURN)).await
+        let catalog = cluster.catalog();
+        tried.retain(|id, _| catalog.tables.contains_key(id));
+        for (&id, entry) in &catalog.tables {
+            let Some(aggregate) = entry.table.continuous() else { continue };
+            if !aggregate.is_following || !is_in_charge(&**cluster, id.0 as usize) {
+                continue;
+            }
+            let (filler, name) = (Filler::new(&engine, &loads, id), &entry.table.name);
+            let replaced = (aggregate.switched, catalog.replaced_buckets(id, catalog.changed));
+            if tried.get(&id) != Some(&replaced) {
+                match contain(filler.revive()).await {
+                    Ok(()) => _ = tried.insert(id, replaced),
+                    Err(error) => {
+                        tracing::warn!("cannot compare \"{name}\" with its table: {error}")
+                    }
+                }
+            }
+            if let Err(error) = contain(filler.fill(due, TURN)).await {
+                tracing::warn!("cannot store buckets of \"{name}\" yet: {error}");
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Has a table or an aggregate that has just come back from the trash answer rightly from the next statement on.
+    pub(crate) async fn revive_buckets(&self, change: &Change) {
+        let (Change::RestoreTable { table: restored, .. } | Change::RestoreWindows(restored)) =
+            *change
+        else {
+            return;
+        };
+        for (&id, entry) in &self.engine.cluster().catalog().tables {
+            if entry
+                .table
+                .continuous()
+                .is_some_and(|it| id == restored || it.source == Some(restored))
             {
-                tracing::warn!("cannot store buckets of \"{}\" yet: {error}", entry.table.name);
+                // It has been restored all the same, and the background tries again and reports.
+                let _ = Box::pin(Filler::new(&self.engine, &self.loads, id).revive()).await;
             }
         }
     }

@@ -1,19 +1,40 @@
 //! Writes a continuous aggregate's own rows. No client is behind them, and they need not be saved all or nothing.
+//! Keeps clients' rows out of its final buckets.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
+use trefoil_catalog::bucket_is_final;
 use trefoil_cluster::{Answer, Cluster, Snapshot};
-use trefoil_model::{Assignment, Gathered, OnConflict, PART_BYTES, Result, Rows, Table, TableId};
+use trefoil_model::{
+    Assignment, Error, Gathered, OnConflict, PART_BYTES, Result, Rows, Table, TableId, TimeSet,
+};
 use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::failure::from_arrow;
 use trefoil_sql::off_the_reactor;
 
-use super::Reservation;
 use super::conform::conform;
 use super::declared::Rules;
 use super::ingest::batch_bytes;
+use super::{Load, Reservation};
+
+/// The final buckets of each aggregate of a load's table at its snapshot, with the error for a row of them.
+pub(super) type Finals = OnceLock<Vec<(TimeSet, Error)>>;
+
+impl Load {
+    /// A leader would refuse it too, but with all its partition's rows, and after others have saved theirs.
+    pub(super) fn first_in_final_bucket(&self, times: &[i64]) -> Option<(usize, Error)> {
+        (!matches!(self.on_conflict, OnConflict::DeleteAsRead(_))).then_some(())?;
+        let finals = self.finals.get_or_init(|| {
+            let all = self.snapshot.catalog.final_buckets(self.id);
+            all.map(|(aggregate, buckets)| (buckets, bucket_is_final(aggregate))).collect()
+        });
+        finals.iter().find_map(|(buckets, error)| {
+            Some((times.iter().position(|&it| buckets.contains(it))?, error.clone()))
+        })
+    }
+}
 
 /// Saves an answer that has all of a table's stored columns, and was computed at a snapshot. Returns the number of its rows.
 pub(crate) async fn store_buckets(

@@ -158,6 +158,7 @@ pub(super) struct Load {
     client: Arc<Client>,
     snapshot: Snapshot,
     snapshot_taken: Instant,
+    finals: buckets::Finals,
     /// The table's name, with its schema.
     name: TableName,
     id: TableId,
@@ -208,6 +209,7 @@ impl Load {
             client: session.client.clone(),
             snapshot,
             snapshot_taken,
+            finals: Default::default(),
             name: TableName::new(table.schema(), table.own_name()),
             id,
             rules: Rules::of(&table, session.time_style()).map(Arc::new),
@@ -341,6 +343,10 @@ impl Load {
 
     /// The first of these that the table does not accept, and why.
     fn first_bad_time(&self, times: &[i64]) -> Option<(usize, Error)> {
+        self.first_out_of_range(times).or_else(|| self.first_in_final_bucket(times))
+    }
+
+    fn first_out_of_range(&self, times: &[i64]) -> Option<(usize, Error)> {
         self.read_at().is_none().then_some(())?;
         let accepted = self.snapshot.catalog.accepted_times(&self.table, self.snapshot.stamp);
         let range = accepted.first..=accepted.last;
@@ -366,6 +372,7 @@ impl Load {
     async fn refresh(&mut self) -> Result<()> {
         self.snapshot = self.cluster.snapshot_to_write().await?.with_uncommitted(&self.uncommitted);
         self.snapshot_taken = Instant::now();
+        self.finals = Default::default();
         if find_table(&self.snapshot, SearchPath::default(), &self.name)?.0 != self.id {
             let message = format!("table \"{}\" was dropped meanwhile", self.name);
             return Err(ErrorKind::UndefinedTable.error(message));

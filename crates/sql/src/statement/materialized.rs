@@ -1,5 +1,6 @@
 //! The statements about materialized views, and TimescaleDB's functions for continuous aggregates and retention.
 
+use std::array::from_fn;
 use std::time::Duration;
 
 use trefoil_model::{ErrorKind, Result, TableChanges, TableDefinition, cut_name};
@@ -15,6 +16,19 @@ const POLICIES: &[&str] = &[
     "remove_continuous_aggregate_policy",
     "add_retention_policy",
     "remove_retention_policy",
+];
+/// The other arguments of a refresh policy, which an aggregate that is always current has no use for.
+const OF_REFRESHES: [&str; 10] = [
+    "start_offset",
+    "end_offset",
+    "schedule_interval",
+    "if_not_exists",
+    "initial_start",
+    "timezone",
+    "include_tiered_data",
+    "buckets_per_batch",
+    "max_batches_per_execution",
+    "refresh_newest_first",
 ];
 /// They only allow TimescaleDB to give older answers, or say how it stores them.
 const MOOT_OPTIONS: [&str; 5] =
@@ -35,6 +49,8 @@ pub enum Materialization {
         function: &'static str,
         /// The retention that it sets, if it is about that.
         retention: Option<Option<Duration>>,
+        /// Whether it leaves alone a retention that the table has.
+        if_not_exists: bool,
     },
 }
 
@@ -66,8 +82,9 @@ pub(super) fn parse(
             (name, Materialization::Refresh(with_data))
         }
         "call" if lexer.keywords("refresh_continuous_aggregate") => {
-            let [name, start, end] =
-                arguments(lexer, ["continuous_aggregate", "window_start", "window_end"])?;
+            // A stored bucket is never out of date, so there is nothing to force.
+            let required = ["continuous_aggregate", "window_start", "window_end"];
+            let ([name, start, end], _) = arguments(lexer, required, ["force", "options"])?;
             let time = |text: &str| match Lexer::new(text).keywords("interval") {
                 true => format!("now() - ({text})"),
                 false => format!("CAST(({text}) AS timestamptz)"),
@@ -75,17 +92,7 @@ pub(super) fn parse(
             let query = format!("SELECT {} AS first, {} AS last", time(start), time(end));
             (relation(name)?, Materialization::Store(allowance.parse(&query)?))
         }
-        "select" if let Some(function) = policy(lexer) => {
-            let (name, retention) = match function {
-                "add_retention_policy" => {
-                    let [name, after] = arguments(lexer, ["relation", "drop_after"])?;
-                    (name, Some(Some(literal::duration(&constant(after, "interval")?, "s")?)))
-                }
-                "remove_retention_policy" => (arguments(lexer, ["relation"])?[0], Some(None)),
-                _ => (arguments(lexer, ["continuous_aggregate"])?[0], None),
-            };
-            (relation(name)?, Materialization::Policy { function, retention })
-        }
+        "select" if let Some(function) = policy(lexer) => policy_call(function, lexer)?,
         "alter" => return moot_alteration(lexer),
         _ => return Ok(None),
     };
@@ -165,8 +172,36 @@ fn policy(lexer: &mut Lexer) -> Option<&'static str> {
     (ahead.peek() == Ok(Token::Symbol(b'('))).then(|| *lexer = ahead).map(|()| *function)
 }
 
-/// The texts of a call's first arguments, which have these names. Any others are passed over.
-fn arguments<'a, const N: usize>(lexer: &mut Lexer<'a>, names: [&str; N]) -> Result<[&'a str; N]> {
+/// Reads the arguments of such a function. Those that are passed over only say when TimescaleDB runs its job.
+fn policy_call(function: &'static str, lexer: &mut Lexer) -> Result<(TableName, Materialization)> {
+    let (name, retention, if_not_exists) = match function {
+        "add_retention_policy" => {
+            let optional = ["if_not_exists", "schedule_interval", "initial_start", "timezone"];
+            let ([name, after], [keeps, ..]) =
+                arguments(lexer, ["relation", "drop_after"], optional)?;
+            let retention = literal::duration(&constant(after, "interval")?, "s")?;
+            (name, Some(Some(retention)), keeps.map_or(Ok(false), truth)?)
+        }
+        "remove_retention_policy" => {
+            (arguments(lexer, ["relation"], ["if_exists"])?.0[0], Some(None), false)
+        }
+        "add_continuous_aggregate_policy" => {
+            (arguments(lexer, ["continuous_aggregate"], OF_REFRESHES)?.0[0], None, false)
+        }
+        _ => {
+            let optional = ["if_not_exists", "if_exists"];
+            (arguments(lexer, ["continuous_aggregate"], optional)?.0[0], None, false)
+        }
+    };
+    Ok((relation(name)?, Materialization::Policy { function, retention, if_not_exists }))
+}
+
+/// The texts of a call's arguments, given by position or by name. Any other is refused.
+fn arguments<'a, const N: usize, const M: usize>(
+    lexer: &mut Lexer<'a>,
+    required: [&str; N],
+    optional: [&str; M],
+) -> Result<([&'a str; N], [Option<&'a str>; M])> {
     let given = lexer.group(|lexer| {
         let mut ahead = *lexer;
         let name =
@@ -174,13 +209,33 @@ fn arguments<'a, const N: usize>(lexer: &mut Lexer<'a>, names: [&str; N]) -> Res
         name.iter().for_each(|_| *lexer = ahead);
         Ok((name, lexer.list_item()?))
     })?;
-    let mut texts = [""; N];
-    for (at, name) in names.into_iter().enumerate() {
-        let named = given.iter().find(|it| it.0.as_deref() == Some(name));
-        let missing = || ErrorKind::UndefinedFunction.error(format!("argument {name} is missing"));
-        texts[at] = named.or(given.get(at).filter(|it| it.0.is_none())).ok_or_else(missing)?.1;
+    let (names, mut texts) = ([&required[..], &optional].concat(), vec![None; N + M]);
+    for (at, (name, text)) in given.into_iter().enumerate() {
+        let at = name.map_or(Some(at), |name| names.iter().position(|it| *it == name));
+        let Some(slot @ None) = at.and_then(|at| texts.get_mut(at)) else {
+            let message = format!("the function takes {}, each once", names.join(", "));
+            return Err(ErrorKind::UndefinedFunction.error(message));
+        };
+        *slot = Some(text);
     }
-    Ok(texts)
+    if let Some((name, _)) = required.iter().zip(&texts).find(|it| it.1.is_none()) {
+        return Err(ErrorKind::UndefinedFunction.error(format!("argument {name} is missing")));
+    }
+    Ok((from_fn(|at| texts[at].unwrap_or_default()), from_fn(|at| texts[N + at])))
+}
+
+/// `true` or `false`, perhaps in quotes.
+fn truth(argument: &str) -> Result<bool> {
+    let lexer = &mut Lexer::new(argument);
+    let truth = match lexer.any_of(&["true", "false"]) {
+        Some(word) => word == "true",
+        None if matches!(lexer.peek()?, Token::Text(_)) => literal::boolean(&lexer.value()?)?,
+        None => return Err(lexer.expected("true or false")),
+    };
+    if lexer.operator(&[("::", ())]).is_some() {
+        lexer.any_of(&["boolean", "bool"]);
+    }
+    lexer.expect_end().map(|()| truth)
 }
 
 /// The text of a literal, which may be marked as of a type.

@@ -11,12 +11,17 @@
 //! A query reads the held buckets from the aggregate's partitions, and computes the others from the raw rows.
 //! Each step is a change of the catalog, and so has a stamp. A write to the raw table is logged only if its buckets
 //! were open at its own stamp. So the raw rows of a bucket that is held have not changed since its filling began.
-//! Whatever is stored for any other bucket means nothing, and the next filling deletes it.
+//! Whatever is stored for an open bucket means nothing, and the next filling deletes it.
+//!
+//! A final bucket is never filled. It is opened only when the very windows that it was computed from are back, or
+//! when others have been shown to give all its rows.
+
+mod windows;
 
 use serde::{Deserialize, Serialize};
 
 use crate::timeline::Timeline;
-use crate::{Buckets, Stamp, TimeRange, TimeSet};
+use crate::{Buckets, Stamp, TableId, TimeRange, TimeSet};
 
 /// Stands for any stamp that is far below the horizon, so that neighbouring pieces become one.
 const LONG_AGO: Stamp = Stamp(0);
@@ -31,6 +36,8 @@ enum Bucket {
     /// By the job that has drawn this number.
     Filling(u64),
     Held,
+    /// Stored and right, but in a window that is in the aggregate's trash. Since format 17.
+    Shelved,
 }
 
 /// What has become of the raw table's windows.
@@ -38,8 +45,16 @@ enum Bucket {
 enum Raw {
     Kept,
     Absent,
-    /// They have expired while their buckets were held, which makes those final.
+    /// They are lost for good, which makes their buckets final. Before format 17, they may be in the trash.
     Gone,
+    /// Their buckets are final, but this table still has them: in its trash, or it is not followed. Since format 17.
+    Aside(TableId),
+}
+
+impl Raw {
+    fn is_final(self) -> bool {
+        matches!(self, Self::Gone | Self::Aside(_))
+    }
 }
 
 /// The state of every bucket. Each state comes with the stamp since which it has lasted.
@@ -85,7 +100,12 @@ impl Holdings {
 
     /// The buckets that can no longer be computed, since some of their raw rows have expired.
     pub fn finals(&self) -> TimeSet {
-        self.buckets_of(&self.raw.times_where(|it| it.0 == Raw::Gone))
+        self.buckets_of(&self.raw.times_where(|it| it.0.is_final()))
+    }
+
+    /// The buckets that no job need store, or can.
+    pub fn settled(&self) -> TimeSet {
+        self.held().iter().chain(self.finals().iter()).collect()
     }
 
     /// The buckets that are computed from raw rows, or could be.
@@ -103,14 +123,15 @@ impl Holdings {
         let (held, finals) = (self.held(), self.finals());
         let avoids =
             |times: &TimeSet, gap: TimeRange| TimeSet::from(gap).intersect(times).is_empty();
-        let computed = self.live().without(&held).coarsened(1, |gap| avoids(&held, gap));
+        let computed = self.live().without(&held);
+        let computed = computed.coarsened(1, |gap| avoids(&held, gap) && avoids(&finals, gap));
         let computed = computed.coarsened(MAX_COMPUTED, |gap| avoids(&finals, gap));
         (held.without(&computed), computed)
     }
 
-    /// The buckets that are not held, and have been left alone since this stamp.
+    /// The buckets that are not settled, and have been left alone since this stamp.
     pub fn waiting_since(&self, stamp: Stamp) -> TimeSet {
-        self.buckets.times_where(|(state, since)| state != Bucket::Held && since <= stamp)
+        self.buckets.times_where(|it| it.1 <= stamp).without(&self.settled())
     }
 
     /// What a snapshot at `stamp` may go by, if that is not this itself.
@@ -141,7 +162,7 @@ impl Holdings {
     pub fn was_open_at(&self, times: &TimeSet, stamp: Stamp) -> bool {
         let is_open = |(_, (state, since))| state == Bucket::Open && since < stamp;
         let are_open = |it: &TimeSet| it.iter().flat_map(|it| self.buckets.within(it)).all(is_open);
-        let gone = || self.raw.times_where(|(raw, since)| raw == Raw::Gone && since < stamp);
+        let gone = || self.raw.times_where(|(raw, since)| raw.is_final() && since < stamp);
         self.remembers(stamp)
             && (are_open(times) || are_open(&times.without(&self.buckets_of(&gone()))))
     }
@@ -157,7 +178,7 @@ impl Holdings {
         let is_free = |(state, since)| match state {
             Bucket::Open => since < stamp,
             Bucket::Filling(_) => since < read,
-            Bucket::Held => false,
+            Bucket::Held | Bucket::Shelved => false,
         };
         let others = times.without(&self.buckets.times_where(is_free));
         let may_delete = |it: &Self| others.without(&it.deletable()).is_empty();
@@ -170,9 +191,11 @@ impl Holdings {
         closed.peek().is_some() && closed.all(|it| it.1.0 == Bucket::Filling(job))
     }
 
-    /// Gives a job those buckets of some time that are not held.
+    /// Gives a job those buckets of some time that can be stored, and are not yet.
     pub fn begin(&mut self, stamp: Stamp, job: u64, time: TimeRange) {
-        self.step(stamp, &self.buckets_within(time), |it| it != Bucket::Held, Bucket::Filling(job));
+        let buckets = self.buckets_within(time).without(&self.finals());
+        let is_wanted = |it| matches!(it, Bucket::Open | Bucket::Filling(_));
+        self.step(stamp, &buckets, is_wanted, Bucket::Filling(job));
     }
 
     /// Holds the buckets that a job still has.
@@ -198,44 +221,8 @@ impl Holdings {
         }
     }
 
-    /// Takes note of the times for which the raw table now has windows.
-    pub fn follow_windows(&mut self, stamp: Stamp, windows: &TimeSet) {
-        let new = windows.intersect(&self.raw.times_where(|it| it.0 == Raw::Absent));
-        let lost = self.raw.times_where(|it| it.0 == Raw::Kept).without(windows);
-        if new.is_empty() && lost.is_empty() {
-            return;
-        }
-        self.raw.update(&new, |_| (Raw::Kept, LONG_AGO));
-        // Its writes would otherwise reopen it a bucket at a time.
-        self.reopen(stamp, &new);
-        self.raw.update(&lost, |_| (Raw::Absent, stamp));
-        self.raw.update(&lost.intersect(&self.held()), |_| (Raw::Gone, stamp));
-
-        let (gone, empty) = (self.raw.times_where(|it| it.0 == Raw::Gone), self.deletable());
-        let is_empty = |gap| TimeSet::from(gap).without(&empty).is_empty();
-        let bridges = gone.coarsened(MANY_PIECES / 2, is_empty).without(&gone);
-        self.raw.update(&bridges, |_| (Raw::Gone, stamp));
-        self.note_change(stamp);
-    }
-
-    /// Takes note that the raw table has these windows back from its trash.
-    pub fn thaw(&mut self, stamp: Stamp, windows: &TimeSet) {
-        if windows.is_empty() {
-            return;
-        }
-        self.keep_former(stamp);
-        self.raw.update(windows, |_| (Raw::Kept, LONG_AGO));
-        self.reopen(stamp, windows);
-    }
-
-    /// Trusts no bucket that can be computed again, since writes to either table may have been missed or lost.
-    pub fn start_over(&mut self, stamp: Stamp, windows: &TimeSet) {
-        self.keep_former(stamp);
-        self.follow_windows(stamp, windows);
-        self.reopen(stamp, &TimeSet::all());
-    }
-
-    fn keep_former(&mut self, stamp: Stamp) {
+    /// Must come before a change after which an earlier snapshot cannot turn to the raw rows instead.
+    pub fn keep_former(&mut self, stamp: Stamp) {
         self.former.push((stamp, self.without_history()));
         self.note_change(stamp);
     }

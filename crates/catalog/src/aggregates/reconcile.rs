@@ -1,0 +1,130 @@
+//! Tells each aggregate's holdings, after every change, what has become of its windows and of its raw table's.
+
+use trefoil_model::{Continuous, Stamp, TimeRange, TimeSet};
+
+use crate::{Catalog, TableEntry};
+
+impl TableEntry {
+    pub(super) fn live_times(&self) -> TimeSet {
+        self.windows.values().map(|it| it.time).collect()
+    }
+
+    fn trashed_times(&self) -> TimeSet {
+        self.trash.expiries().map(|it| it.0).collect()
+    }
+}
+
+impl Catalog {
+    /// Brings every aggregate in line with whatever has just been changed.
+    pub(crate) fn reconcile_aggregates(&mut self, stamp: Stamp) {
+        let rules = if self.has_format_17() { Self::reconcile } else { Self::reconcile_until_17 };
+        self.change_aggregates(|this, entry, it| rules(this, entry, it, stamp));
+    }
+
+    /// Runs once, as format 17 begins.
+    pub(crate) fn upgrade_aggregates(&mut self) {
+        self.change_aggregates(|this, _, aggregate| {
+            let Some(raw) = aggregate.source.and_then(|id| this.tables.get(&id)) else { return };
+            for (window, expired) in raw.trash.expiries() {
+                aggregate.holdings.upgrade(raw.id, window, expired);
+            }
+        });
+    }
+
+    fn change_aggregates(&mut self, change: impl Fn(&Self, &TableEntry, &mut Continuous)) {
+        let aggregates = self.tables.values().filter(|it| it.table.continuous().is_some());
+        for id in Vec::from_iter(aggregates.map(|it| it.id)) {
+            self.change_aggregate(id, |this, it| change(this, &this.tables[&id], it));
+        }
+    }
+
+    fn reconcile(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
+        if entry.restoring.is_some() {
+            if entry.created == stamp {
+                self.take_in(entry, aggregate, stamp);
+            }
+            return;
+        }
+        let Continuous { holdings, source, switched, is_following, .. } = aggregate;
+        let raw = self.raw_table_of(&entry.table, stamp).filter(|_| entry.dropped.is_none());
+        let is_another = raw.is_some_and(|it| *source != Some(it.id));
+        // Writes to either table may have been missed or lost, so it trusts no bucket that can be computed again.
+        let starts_over =
+            raw.is_some() && (is_another || !*is_following || *switched < self.barrier());
+        if starts_over {
+            holdings.keep_former(stamp);
+        }
+
+        let trashed = entry.trashed_times();
+        holdings.unshelve(stamp, &entry.live_times(), &trashed);
+        let last = source.and_then(|id| self.tables.get(&id)).filter(|_| !is_another);
+        let expired = raw.filter(|_| !starts_over).map(|raw| {
+            let last = self.accepted_times(&raw.table, stamp).first - 1;
+            holdings.buckets_within(TimeRange { last, ..TimeRange::default() })
+        });
+        let left = last.map(|it| it.live_times()).unwrap_or_default();
+        holdings.lose_windows(stamp, *source, &left, &expired.unwrap_or_default());
+        holdings.forget_purged(stamp, |id| {
+            let windows = self.tables.get(&id).into_iter().flat_map(|it| it.all_windows());
+            windows.map(|it| it.time).collect()
+        });
+
+        if starts_over || *is_following != raw.is_some() {
+            (*switched, *is_following) = (stamp, raw.is_some());
+        }
+        let Some(raw) = raw else { return };
+        *source = Some(raw.id);
+        let windows = raw.live_times();
+        let returned = holdings.returned(raw.id, &windows);
+        holdings.thaw(stamp, &returned);
+        holdings.shelve(stamp, &trashed);
+        holdings.gain_windows(stamp, &windows);
+        holdings.reopen(stamp, &if starts_over { TimeSet::all() } else { returned });
+    }
+
+    /// An aggregate from a backup may have another cluster's ids and stamps. Its buckets are known to come from
+    /// the table that is restored with it, or else from the one that it followed, if that is in this cluster.
+    fn take_in(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
+        let Continuous { holdings, source, switched, is_following, .. } = aggregate;
+        let mut together = self.tables_of_restore(entry.request);
+        let followed = source.and_then(|id| self.tables.get(&id));
+        let followed = followed.filter(|it| (it.created..stamp).contains(switched));
+        *source =
+            together.find(|it| entry.table.reads(&it.table.name)).or(followed).map(|it| it.id);
+        (*switched, *is_following) = Default::default();
+        holdings.forget_purged(stamp, |_| TimeSet::default());
+        holdings.forget_stamps_below(Stamp(i64::MAX));
+    }
+
+    /// Every copy of the catalog must compute the same, so these rules hold for as long as a node may run 0.2.0.
+    fn reconcile_until_17(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
+        let Continuous { holdings, source, switched, is_following, .. } = aggregate;
+        if entry.restoring.is_some() {
+            (*source, *switched, *is_following) = Default::default();
+            return holdings.forget_stamps_below(Stamp(i64::MAX));
+        }
+        if let Some(raw) = source.and_then(|id| self.tables.get(&id)) {
+            let restored = raw.trash.restored_at(stamp).filter_map(|first| raw.windows.get(&first));
+            let restored = restored.map(|it| it.time).collect();
+            holdings.thaw(stamp, &restored);
+            holdings.reopen(stamp, &restored);
+        }
+        let raw = self.raw_table_of(&entry.table, stamp).filter(|_| entry.dropped.is_none());
+        let Some(raw) = raw else {
+            if std::mem::take(is_following) {
+                *switched = stamp;
+            }
+            return;
+        };
+        let windows = raw.live_times();
+        if !*is_following || *source != Some(raw.id) || *switched < self.barrier() {
+            (*source, *switched, *is_following) = (Some(raw.id), stamp, true);
+            holdings.keep_former(stamp);
+            holdings.follow_times(stamp, &windows);
+            holdings.reopen(stamp, &TimeSet::all());
+        }
+        let expired = entry.trash.expiries().filter(|it| it.1 == stamp);
+        holdings.reopen(stamp, &expired.map(|it| it.0).collect());
+        holdings.follow_times(stamp, &windows);
+    }
+}

@@ -1,0 +1,142 @@
+//! What becomes of the buckets as windows come and go, be they the raw table's or the aggregate's own.
+//!
+//! A table's windows never overlap, those in its trash included, and the holdings hear of every change of the catalog.
+//! So a table and a time name one window for as long as that exists, and no later window can pass for it.
+
+use super::{Bucket, Holdings, LONG_AGO, MANY_PIECES, Raw};
+use crate::{Stamp, TableId, TimeRange, TimeSet};
+
+impl Holdings {
+    fn raw_times(&self, state: Raw) -> TimeSet {
+        self.raw.times_where(|it| it.0 == state)
+    }
+
+    /// Takes note of those among the raw table's windows that are new.
+    pub fn gain_windows(&mut self, stamp: Stamp, windows: &TimeSet) {
+        let new = windows.intersect(&self.raw_times(Raw::Absent));
+        if !new.is_empty() {
+            self.raw.update(&new, |_| (Raw::Kept, LONG_AGO));
+            // Its writes would otherwise reopen it a bucket at a time.
+            self.reopen(stamp, &new);
+            self.note_change(stamp);
+        }
+    }
+
+    /// Takes note that only these windows of a table are `left` to compute from. The others' buckets become final
+    /// if they are stored. So do those that have `expired`, or they would be computed from a part of their rows.
+    pub fn lose_windows(
+        &mut self,
+        stamp: Stamp,
+        table: Option<TableId>,
+        left: &TimeSet,
+        expired: &TimeSet,
+    ) {
+        let lost = self.raw_times(Raw::Kept).without(left);
+        if lost.is_empty() {
+            return;
+        }
+        let buckets = self.buckets_of(&lost);
+        self.step(stamp, &buckets, |it| it == Bucket::Shelved, Bucket::Held);
+        self.step(stamp, &buckets, |it| matches!(it, Bucket::Filling(_)), Bucket::Open);
+        let finals = lost.intersect(&self.held().iter().chain(expired.iter()).collect());
+        self.raw.update(&lost, |_| (Raw::Absent, stamp));
+        self.raw.update(&finals, |_| (table.map_or(Raw::Gone, Raw::Aside), stamp));
+        self.note_change(stamp);
+    }
+
+    /// Gives up the windows that have been purged, given the times of all that each table has, in its trash or not.
+    pub fn forget_purged(&mut self, stamp: Stamp, windows_of: impl Fn(TableId) -> TimeSet) {
+        let table = |(_, (raw, _))| if let Raw::Aside(id) = raw { Some(id) } else { None };
+        let mut tables = Vec::from_iter(self.raw.within(TimeRange::default()).filter_map(table));
+        tables.dedup();
+        for id in tables {
+            let purged = self.raw_times(Raw::Aside(id)).without(&windows_of(id));
+            if !purged.is_empty() {
+                self.raw.update(&purged, |(_, since)| (Raw::Gone, since));
+                self.bridge_gaps(stamp);
+                self.note_change(stamp);
+            }
+        }
+    }
+
+    /// Keeps a sparse history from growing without bound, by making empty buckets between purged windows final.
+    fn bridge_gaps(&mut self, stamp: Stamp) {
+        let aside = self.raw.times_where(|it| matches!(it.0, Raw::Aside(_)));
+        let (gone, empty) = (self.raw_times(Raw::Gone), self.deletable().without(&aside));
+        let is_empty = |gap| TimeSet::from(gap).without(&empty).is_empty();
+        let bridges = gone.coarsened(MANY_PIECES / 2, is_empty).without(&gone);
+        self.raw.update(&bridges, |_| (Raw::Gone, stamp));
+    }
+
+    /// Those of a table's windows that final buckets were computed from.
+    pub fn returned(&self, table: TableId, windows: &TimeSet) -> TimeSet {
+        windows.intersect(&self.raw_times(Raw::Aside(table)))
+    }
+
+    /// The final buckets for which these windows stand in the place of all that were lost.
+    /// Only their rows can tell whether the buckets can be computed again.
+    pub fn replaced_by(&self, windows: &TimeSet) -> TimeSet {
+        let missing = self.raw.times_where(|it| it.0.is_final()).without(windows);
+        self.finals().without(&self.buckets_of(&missing))
+    }
+
+    /// Takes note that the rows of these times are back. Their buckets must then be [reopened](Self::reopen).
+    pub fn thaw(&mut self, stamp: Stamp, times: &TimeSet) {
+        if !times.is_empty() {
+            self.keep_former(stamp);
+            self.raw.update(times, |_| (Raw::Kept, LONG_AGO));
+        }
+    }
+
+    /// A bucket's rows lie in the window that has its start.
+    fn stored_in(&self, windows: &TimeSet) -> TimeSet {
+        let from = |first| self.buckets_within(TimeRange { first, last: i64::MAX });
+        let own = |it: TimeRange| self.buckets_of(&it.into()).intersect(&from(it.first)).hull();
+        windows.iter().filter_map(own).collect()
+    }
+
+    /// Takes note that these of the aggregate's own windows are in its trash.
+    pub fn shelve(&mut self, stamp: Stamp, trashed: &TimeSet) {
+        let buckets = self.stored_in(trashed).without(&self.finals());
+        self.step(stamp, &buckets, |it| it == Bucket::Held, Bucket::Shelved);
+        self.step(stamp, &buckets, |it| matches!(it, Bucket::Filling(_)), Bucket::Open);
+    }
+
+    /// Takes note of its own windows that are no longer `trashed`, but `live` again or purged.
+    pub fn unshelve(&mut self, stamp: Stamp, live: &TimeSet, trashed: &TimeSet) {
+        self.step(stamp, &self.stored_in(live), |it| it == Bucket::Shelved, Bucket::Held);
+        let others = TimeSet::all().without(&self.stored_in(trashed));
+        self.step(stamp, &others, |it| it == Bucket::Shelved, Bucket::Open);
+    }
+
+    /// The buckets for which these of its own windows do not have the right rows.
+    pub fn outdated_in(&self, windows: &TimeSet) -> TimeSet {
+        let right = self.buckets.times_where(|it| matches!(it.0, Bucket::Held | Bucket::Shelved));
+        self.stored_in(windows).without(&right)
+    }
+}
+
+/// Before format 17 the holdings knew only the times of windows. These rules are part of that format.
+impl Holdings {
+    /// Takes note of the times for which the raw table now has windows.
+    pub fn follow_times(&mut self, stamp: Stamp, windows: &TimeSet) {
+        let lost = self.raw_times(Raw::Kept).without(windows);
+        if lost.is_empty() && windows.intersect(&self.raw_times(Raw::Absent)).is_empty() {
+            return;
+        }
+        self.gain_windows(stamp, windows);
+        self.raw.update(&lost, |_| (Raw::Absent, stamp));
+        self.raw.update(&lost.intersect(&self.held()), |_| (Raw::Gone, stamp));
+        self.bridge_gaps(stamp);
+        self.note_change(stamp);
+    }
+
+    /// Takes note of a raw window that is in the trash as format 17 begins. One that may have `expired` after its
+    /// buckets became final need not be the one that they came from.
+    pub fn upgrade(&mut self, table: TableId, window: TimeRange, expired: Stamp) {
+        self.raw.update(&window.into(), |it| match it {
+            (Raw::Gone, since) if expired <= since => (Raw::Aside(table), since),
+            other => other,
+        });
+    }
+}

@@ -1,0 +1,60 @@
+//! Makes final buckets live again, if other windows than the ones that they came from have their rows.
+//!
+//! That is so when a table has been made anew and loaded with the old one's rows. The catalog cannot tell it from a
+//! table that has one stray row there. So the buckets are computed, and must give every row that is stored for them.
+
+use datafusion::common::ScalarValue;
+use trefoil_catalog::{Change, Upkeep};
+use trefoil_cluster::Settings;
+use trefoil_model::{AggregatePart, Result, TimeRange, TimeSet};
+use trefoil_sql::Query;
+
+use super::filler::{Filler, Look, column_name, ends_of, rows_of, sql_name};
+
+/// The buckets that stay final among those of one window form at most so many ranges, since a query pays for each.
+const MAX_RANGES: usize = 8;
+
+impl Filler {
+    /// Tries all the buckets that [may be revived](trefoil_catalog::Catalog::replaced_buckets), a window at a time.
+    pub async fn revive(&self) -> Result<()> {
+        let mut left = TimeRange::default();
+        while let Some(look) = self.look().await?
+            && let replaced = look.snapshot.catalog.replaced_buckets(self.id, look.snapshot.stamp)
+            && let Some(time) = look.first_job(&replaced.intersect(&left.into()), 1)
+        {
+            let kept = self.irreplaceable(&look, time).await?.coarsened(MAX_RANGES, |_| true);
+            let buckets = TimeSet::from(time).without(&kept);
+            if !buckets.is_empty() {
+                let step = Upkeep::Revive(self.id, look.snapshot.stamp, buckets);
+                self.engine.cluster().change(Change::Upkeep(step)).await?;
+            }
+            left.first = time.last + 1;
+        }
+        Ok(())
+    }
+
+    /// The buckets of some time that have a stored row which the raw rows do not give.
+    async fn irreplaceable(&self, look: &Look, time: TimeRange) -> Result<TimeSet> {
+        let table = &look.aggregate;
+        let (name, start) = (sql_name(table), column_name(table, table.time));
+        let (mut texts, mut keys) = (String::new(), String::new());
+        for (at, _) in table.declared() {
+            texts += &format!(", CAST({} AS text) AS c{at}", column_name(table, at));
+            keys += &format!(", c{at}");
+        }
+        // The part applies to the first mention of the aggregate alone.
+        let sql = format!(
+            "SELECT DISTINCT bucket FROM (SELECT false AS is_stored, {start} AS bucket{texts} FROM {name} \
+             UNION ALL SELECT true, {start}{texts} FROM {name} WHERE {start} BETWEEN $1 AND $2) AS found \
+             GROUP BY bucket{keys} HAVING bool_and(is_stored)"
+        );
+        let aggregate_part = Some((self.id, AggregatePart::Computed(time)));
+        let settings = Settings { aggregate_part, ..look.settings() };
+        let answer = self.engine.run(&Query::new(&sql), ends_of(time), &settings).await?;
+        let bucket = |row: Vec<ScalarValue>| match row[..] {
+            [ScalarValue::TimestampMicrosecond(Some(start), _)] => look.grid().bucket(start),
+            _ => time,
+        };
+        Ok(rows_of(answer).await?.into_iter().map(bucket).collect())
+    }
+}

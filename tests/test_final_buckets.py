@@ -1,0 +1,178 @@
+"""A bucket that cannot be computed again is kept, whatever becomes of its table and of either retention."""
+
+import time
+
+import psycopg
+import pytest
+
+from harness import trefoil, wait_until
+from test_http import post
+
+READINGS = "CREATE TABLE r (time timestamptz, turbine text, kw float8, PRIMARY KEY (time, turbine))"
+QUERY = "SELECT time_bucket({}) AS day, turbine, count(*) AS n, sum(kw) AS total FROM r GROUP BY 1, 2"
+LATE = "INSERT INTO r VALUES (now() - interval '6 days', 'T1', 1)"
+
+
+@pytest.fixture
+def node(up):
+    return up(1, keep_free="0")
+
+
+@pytest.fixture
+def db(node):
+    with node.connect() as connection:
+        yield connection
+
+
+def run(db, *statements):
+    for statement in statements:
+        db.execute(statement)
+
+
+def rows(db, query="TABLE daily"):
+    return sorted(tuple(row) for row in db.execute(query))
+
+
+def refreshed(db):
+    """The aggregate's rows, once all that have ended are stored."""
+
+    def is_stored():
+        db.execute("CALL refresh_continuous_aggregate('daily', NULL, NULL)")
+        old = "state = 'computed' AND range_start < now() - interval '1 day'"
+        return not rows(db, f"SELECT 1 FROM system.continuous_aggregates WHERE {old}")
+
+    wait_until(is_stored, "all buckets are stored")
+    return rows(db)
+
+
+def create(db, window="1 day", bucket="'1 day', time", options=""):
+    """Eight days of readings that end a day ago, and their aggregate."""
+    run(
+        db,
+        f"{READINGS} WITH (time_window = '{window}')",
+        """INSERT INTO r SELECT now() - h * interval '1 hour', 'T' || t, h
+            FROM generate_series(25, 216) h, generate_series(1, 2) t""",
+        f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous{options}) AS {QUERY.format(bucket)}",
+    )
+    return refreshed(db)
+
+
+def expire(db, table="r"):
+    db.execute(f"SELECT add_retention_policy('{table}', INTERVAL '3 days')")
+    old = f"SELECT 1 FROM system.replicas WHERE table_name = '{table}' AND window_end <= now() - interval '4 days'"
+    wait_until(lambda: not rows(db, old), "the old windows expire")
+
+
+def assert_refused(db, statement, code="22008"):
+    with pytest.raises(psycopg.Error) as error:
+        db.execute(statement)
+    assert error.value.sqlstate == code
+
+
+def assert_live(db):
+    run(db, LATE, "DELETE FROM r WHERE turbine = 'T2'")
+    assert rows(db) == refreshed(db) == rows(db, QUERY.format("'1 day', time"))
+
+
+def test_a_refused_row_leaves_nothing_that_could_pass_for_the_expired_ones(db):
+    before = create(db)
+    expire(db)
+    run(db, "PURGE TRASH", "ALTER TABLE r RESET (retention)")
+    assert_refused(db, LATE)
+    expire(db)
+    db.execute("ALTER TABLE r RESET (retention)")
+    assert refreshed(db) == before
+
+
+def test_windows_that_come_back_to_a_table_open_no_buckets_until_that_is_followed_again(db):
+    before = create(db)
+    expire(db)
+    run(db, "DROP TABLE r CASCADE", "RESTORE TABLE r AS old", "RESTORE TABLE daily")
+    run(db, "ALTER TABLE old RESET (retention)", READINGS)
+    assert refreshed(db) == before
+    run(db, "DROP TABLE r CASCADE", "ALTER TABLE old RENAME TO r", "RESTORE TABLE daily")
+    assert_live(db)
+
+
+def test_an_aggregates_own_windows_come_back_with_their_buckets(db):
+    before = create(db, options=", time_window = '1 day'")
+    expire(db, "daily")
+    expire(db)
+    assert len(rows(db)) < len(before)
+    db.execute("SELECT remove_retention_policy('daily')")
+    assert rows(db) == refreshed(db) == before
+
+
+def test_an_aggregate_that_has_met_an_empty_table_follows_its_own_again(db):
+    create(db)
+    run(db, "DROP TABLE r CASCADE", READINGS, "RESTORE TABLE daily", "DROP MATERIALIZED VIEW daily")
+    run(db, "ALTER TABLE r RENAME TO stray", "RESTORE TABLE r", "RESTORE TABLE daily")
+    assert_live(db)
+
+
+@pytest.mark.parametrize("way", ["trash", "backup"])
+def test_a_stray_row_in_a_new_table_replaces_no_bucket(db, node, tmp_path, way):
+    before = create(db, window="3650 days")
+    trefoil("backup", tmp_path / "backups", "--url", node.url)
+    run(db, "DROP TABLE r CASCADE", f"{READINGS} WITH (time_window = '3650 days')", LATE)
+    db.execute("INSERT INTO r VALUES (now() - interval '20 days', 'T9', 1)")
+    if way == "trash":
+        db.execute("RESTORE TABLE daily")
+    else:
+        trefoil("restore", tmp_path / "backups", "--url", node.url, "--table", "daily")
+    assert refreshed(db) == rows(db, QUERY.format("'1 day', time"))[:1] + before
+
+
+def test_a_new_table_takes_over_the_buckets_that_it_gives_or_that_were_deleted(db):
+    before = create(db)
+    run(db, "DROP TABLE r CASCADE", "RESTORE TABLE r AS old", READINGS)
+    run(db, "INSERT INTO r SELECT * FROM old WHERE kw <> 200", "RESTORE TABLE daily")
+    assert rows(db) == before
+    [(day,)] = rows(db, "SELECT DISTINCT time_bucket('1 day', time) FROM old WHERE kw = 200")
+    finals = "SELECT range_start, range_end - interval '1 day' FROM system.continuous_aggregates WHERE state = 'final'"
+    assert rows(db, finals) == [(day, day)]
+    db.execute(f"DELETE FROM daily WHERE day = '{day}'")
+    refreshed(db)
+    assert_live(db)
+
+
+def test_a_bucket_that_begins_before_the_aggregates_retention_is_whole_or_gone(db):
+    db.execute(f"{READINGS} WITH (time_window = '1 day')")
+    [(origin,)] = rows(db, "SELECT date_trunc('day', now()) - interval '18 days 12 hours'")
+    db.execute(f"""INSERT INTO r SELECT timestamptz '{origin}' + h * interval '1 hour', 'T1', 1
+        FROM generate_series(0, 431) h""")
+    query = QUERY.format(f"'9 days', time, timestamptz '{origin}'")
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous, retention = '9 days') AS {query}")
+    db.execute("ALTER TABLE r SET (retention = '3 days')")
+    wait_until(lambda: rows(db, "SELECT 1 FROM system.trash"), "the first bucket's rows expire")
+    assert rows(db, "SELECT n FROM daily") == [(216,)]
+
+
+def test_a_row_of_a_final_bucket_refuses_its_whole_statement_but_only_its_own_line(db, node):
+    create(db, bucket="'1 day', time, 'America/New_York'")
+    expire(db)
+    db.execute("PURGE TRASH")
+    db.execute("ALTER TABLE r RESET (retention)")
+    before = rows(db, "TABLE r")
+    assert_refused(db, "UPDATE r SET kw = -kw")
+    assert_refused(db, f"{LATE}, (now(), 'T1', 1)")
+    assert rows(db, "TABLE r") == before
+
+    now = int(time.time())
+    lines = f"r,turbine=late kw=-1 {now - 6 * 86400}\nr,turbine=fresh kw=-1 {now}"
+    assert post(node.node(1), "/api/v2/write?precision=s", lines.encode())[0] == 422
+    assert rows(db, "SELECT turbine FROM r WHERE kw < 0") == [("fresh",)]
+
+
+def test_a_retention_policy_heeds_all_its_arguments(db):
+    db.execute(READINGS)
+    add = "SELECT add_retention_policy('r', INTERVAL '2 days', {})"
+    db.execute(add.format("if_not_exists => true"))
+    assert_refused(db, LATE)
+    db.execute("SELECT add_retention_policy('r', INTERVAL '1 year', if_not_exists => false)")
+    for rest in ["if_not_exists => true", "TRUE", "schedule_interval => '1 hour', if_not_exists := 't'::boolean"]:
+        run(db, add.format(rest), LATE)
+    for rest in ["if_not_exist => true", "drop_created_before => INTERVAL '1 year'", "drop_after => '1 year'"]:
+        assert_refused(db, add.format(rest), "42883")
+    assert_refused(db, add.format("if_not_exists => NOT false"), "42601")
+    assert rows(db, "SELECT count(*) FROM r") == [(3,)]
