@@ -176,3 +176,10 @@ def test_a_retention_policy_heeds_all_its_arguments(db):
         assert_refused(db, add.format(rest), "42883")
     assert_refused(db, add.format("if_not_exists => NOT false"), "42601")
     assert rows(db, "SELECT count(*) FROM r") == [(3,)]
+
+
+def test_a_bucket_of_the_year_one_outlasts_a_refresh(db):
+    query = QUERY.format("'1 day', time, 'Europe/Paris'")
+    run(db, READINGS, "INSERT INTO r VALUES ('0001-01-01 00:00Z', 'T1', 1), ('1960-01-01', 'T1', 2)")
+    run(db, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}", "REFRESH MATERIALIZED VIEW daily")
+    assert rows(db, "SELECT total FROM daily") == [(1,), (2,)]

@@ -69,13 +69,20 @@ impl From<Grid> for Buckets {
 
 impl Buckets {
     /// Those with these starts, which ascend. All earlier ones are treated as one, and so are all later ones.
-    pub fn starting_at(starts: &[i64]) -> Self {
+    /// Where the first begins tells whether it [is old](Self::is_old_calendar).
+    pub fn starting_at(starts: &[i64], is_old: bool) -> Self {
         let starts = starts.iter().copied().filter(|&it| it > DAWN);
-        let all = Vec::from_iter([DAWN].into_iter().chain(starts).chain([i64::MAX / 2]));
+        let first = if is_old { DAWN } else { 2 * DAWN };
+        let all = Vec::from_iter([first].into_iter().chain(starts).chain([i64::MAX / 2]));
         let each = all.windows(2).map(|pair| Grid { origin: pair[0], width: pair[1] - pair[0] });
         let mut grids = Vec::from_iter(each);
         grids.dedup_by_key(|it| it.width);
         Self(grids.into())
+    }
+
+    /// Whether they were listed before format 17, by the `time_bucket` of then, which must go on computing them.
+    pub fn is_old_calendar(&self) -> bool {
+        self.0.len() > 1 && self.0[0].origin == DAWN
     }
 
     /// The one that holds `time`.

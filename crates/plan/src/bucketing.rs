@@ -3,7 +3,6 @@
 //! Each row of its answer must follow from the raw rows of one bucket and from nothing else: not from another table,
 //! the time, chance or the connection. Then a bucket that was stored earlier is what any reader would compute.
 
-use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, ScalarValue};
@@ -12,6 +11,7 @@ use trefoil_dialect::{Bucket, called};
 use trefoil_model::{
     Bucketing, Buckets, Error, ErrorKind, Grid, GroupKey, Result, Table, TableKind,
 };
+use trefoil_scalar::Zone;
 
 use crate::logical::Planner;
 use crate::table::UserTable;
@@ -83,16 +83,14 @@ fn grid_of(key: &Expr, aggregate: &Aggregate, table: &Table, planner: &Planner) 
     let ty = time.get_type(aggregate.input.schema()).ok()?;
     let is_time = |it: &Column| table.column(&it.name) == Some(table.time);
     origin(time.clone(), &aggregate.input).try_as_col().filter(|it| is_time(it))?;
-    let third = match rest {
-        [] => None,
-        [third] => Some(value_of(third, planner)?),
-        _ => return None,
-    };
+    let rest: Vec<_> = rest.iter().map(|it| value_of(it, planner)).collect::<Option<_>>()?;
     let bucket = call.func.inner().downcast_ref::<Bucket>()?;
     let width = &value_of(width, planner)?;
-    Some(match bucket.even_grid(width, third.as_ref(), &ty) {
+    Some(match bucket.even_grid(width, &rest, &ty) {
         Some((width, origin)) => Grid { width, origin }.into(),
-        None => Buckets::starting_at(&bucket.calendar(width, third.as_ref(), &ty)?),
+        None => {
+            Buckets::starting_at(&bucket.calendar(width, &rest, &ty)?, planner.has_old_buckets())
+        }
     })
 }
 
@@ -134,8 +132,11 @@ fn depends_on_zone(expr: &Expr, schema: &DFSchema, planner: &Planner) -> bool {
         (_, None) => false,
         (_, Some(("time_bucket" | "date_bin", [_, _, rest @ ..]))) => {
             let is_offset = |it: &Expr| matches!(it.get_type(schema), Ok(DataType::Interval(_)));
-            let is_zone =
-                |it| value_of(it, planner).is_some_and(|it| it.to_string().parse::<Tz>().is_ok());
+            // An abbreviation such as CST may mean something else to another connection.
+            let is_zone = |it| {
+                let zone = value_of(it, planner).and_then(|it| Zone::named(&it.to_string()).ok());
+                zone.is_some_and(|it| !matches!(it, Zone::Abbreviation(_, offset) if offset != 0))
+            };
             zoned(expr) && !rest.iter().all(|it| zoned(it) || is_offset(it) || is_zone(it))
         }
         (_, Some((name, _))) if ZONELESS.contains(&name) => false,
@@ -156,5 +157,5 @@ pub fn refusal(what: &str) -> Error {
 fn needs_buckets() -> Error {
     ErrorKind::Unsupported
         .error("a continuous aggregate must group its table once, by time_bucket of the key's time")
-        .with_hint("Give it an offset, an origin or a time zone, but only one of those, and a zone only with whole days.")
+        .with_hint("Give it a time zone only with whole days.")
 }

@@ -44,6 +44,8 @@ impl End {
                     };
                     limit = Some(fetch);
                 }
+                // Any of its rows may come first, so it needs them all.
+                LogicalPlan::Sort(_) if limit.is_some() => return None,
                 LogicalPlan::Sort(_)
                 | LogicalPlan::Projection(_)
                 | LogicalPlan::SubqueryAlias(_) => {}

@@ -20,7 +20,8 @@ use trefoil_scalar::time::is_finite;
 use trefoil_scalar::{TimeStyle, Type, Zone, text};
 use trefoil_sql::failure::into_datafusion;
 
-const DAY: i64 = 86_400_000_000;
+pub(super) const DAY: i64 = 86_400_000_000;
+const START_OF_YEAR_1: i64 = -719_162 * DAY;
 const START_OF_2000: i64 = 10_957 * DAY;
 
 /// A stretch of time in which a function has one value.
@@ -47,7 +48,9 @@ pub fn map_spans<T: Copy + Default>(
     Ok(values)
 }
 
-/// `f(width, time)`, or `f(width, time, x)` where `x` is an origin, an offset or a time zone.
+/// `f(width, time, ...)`, where the rest are an origin, an offset and a time zone, each if it is wanted.
+///
+/// Just three arguments mean what they do in 0.2.0, whose nodes may send them. So the typer adds a null offset to those.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Bucket {
     name: &'static str,
@@ -75,11 +78,11 @@ impl Bucket {
     pub fn even_grid(
         &self,
         width: &ScalarValue,
-        third: Option<&ScalarValue>,
+        rest: &[ScalarValue],
         times: &DataType,
     ) -> Option<(i64, i64)> {
-        match self.grid(width, third, times).ok()?? {
-            Grid { width: Width::Micros(width), origin, zone: None } if is_finite(origin) => {
+        match self.grid(width, rest, times).ok()?? {
+            Grid { width: Width::Micros(width), origin, zone: None, .. } if is_finite(origin) => {
                 Some((width, origin))
             }
             _ => None,
@@ -90,16 +93,19 @@ impl Bucket {
     pub fn calendar(
         &self,
         width: &ScalarValue,
-        third: Option<&ScalarValue>,
+        rest: &[ScalarValue],
         times: &DataType,
     ) -> Option<Vec<i64>> {
-        let grid = self.grid(width, third, times).ok()??;
+        let grid = self.grid(width, rest, times).ok()??;
         (!matches!(grid.width, Width::Micros(width) if width % DAY != 0)).then_some(())?;
         let (mut starts, mut end) = (Vec::new(), START_OF_2000 + 36_525 * DAY);
         while end > 0 {
             end = Some(grid.span(end - 1)?.value).filter(|&start| start < end)?;
             starts.push(end);
         }
+        // A bucket that begins before the year 1 cannot be stored, and must not keep the later ones from that.
+        let early = grid.span(grid.bounds(START_OF_YEAR_1 + DAY)?.1.checked_add(DAY)?)?.value;
+        starts.extend((!grid.is_old && early < end).then_some(early));
         starts.reverse();
         Some(starts)
     }
@@ -108,7 +114,7 @@ impl Bucket {
     pub(super) fn grid(
         &self,
         width: &ScalarValue,
-        third: Option<&ScalarValue>,
+        rest: &[ScalarValue],
         times: &DataType,
     ) -> Result<Option<Grid>> {
         let &ScalarValue::IntervalMonthDayNano(Some(width)) = width else {
@@ -124,19 +130,39 @@ impl Bucket {
                 );
             }
         };
-        let (origin, zone) = match third {
-            None => (Some(origin), None),
-            Some(&ScalarValue::IntervalMonthDayNano(Some(offset))) if offset.months == 0 => {
-                (micros(offset).and_then(|offset| origin.checked_add(offset)), None)
+        let is_old = rest.len() == 1;
+        let (mut zone, mut given, mut offset) = (None, None, IntervalMonthDayNano::ZERO);
+        for argument in rest {
+            match (argument, argument.try_as_str()) {
+                (null, text) if null.is_null() && (is_old || text.is_some()) => return Ok(None),
+                (null, _) if null.is_null() => {}
+                (&ScalarValue::IntervalMonthDayNano(Some(it)), _) => offset = it,
+                (_, Some(Some(text))) if let Some(it) = zone_of(text, times, is_old) => {
+                    zone = Some(it)
+                }
+                _ => given = Some(origin_of(argument, times)?.ok_or_else(out_of_range)?),
             }
-            Some(null) if null.is_null() => return Ok(None),
-            Some(other) => match other.try_as_str().flatten().map(str::parse::<Tz>) {
-                Some(Ok(zone)) => (Some(origin), Some(Zone::of_arrow(zone))),
-                _ => (origin_of(other, times)?, None),
-            },
+        }
+        let origin = given.map_or(origin, |it| zone.unwrap_or(Zone::UTC).to_local(it));
+        let shift = micros(offset).ok_or_else(out_of_range)?;
+        let (origin, shift) = match width {
+            Width::Months(_) if !is_old => (origin, (offset.months, shift)),
+            _ if offset.months != 0 => {
+                return not_impl_err!("these buckets take no offset of months");
+            }
+            _ => (origin.checked_add(shift).ok_or_else(out_of_range)?, (0, 0)),
         };
-        Ok(Some(Grid { width, origin: origin.ok_or_else(out_of_range)?, zone }))
+        Ok(Some(Grid { width, origin, shift, zone, is_old }))
     }
+}
+
+/// The zone that `AT TIME ZONE` would take a text for, or else 0.2.0.
+fn zone_of(text: &str, times: &DataType, is_old: bool) -> Option<Zone> {
+    if is_old && let Ok(zone) = text.parse::<Tz>() {
+        return Some(Zone::of_arrow(zone));
+    }
+    let DataType::Timestamp(_, Some(own)) = times else { return None };
+    Some(Zone::named(text).ok()?.for_connection(Zone::of_connection(own).ok()?))
 }
 
 /// The microseconds in an interval's days and time, if they are whole.
@@ -187,8 +213,8 @@ impl ScalarUDFImpl for Bucket {
             [_, _, ..] => vec![interval.clone(), time(Some("+00:00".into()))],
             _ => Vec::new(),
         };
-        coerced.extend(types.get(2).map(|third| match third {
-            DataType::Interval(_) | DataType::Duration(_) => interval,
+        coerced.extend(types.iter().skip(2).map(|other| match other {
+            DataType::Interval(_) | DataType::Duration(_) => interval.clone(),
             DataType::Null => time(Some("+00:00".into())),
             other => other.clone(),
         }));
@@ -212,8 +238,9 @@ impl ScalarUDFImpl for Bucket {
             ColumnarValue::Scalar(value) => Ok(value),
             _ => not_impl_err!("argument {} of {} must be a constant", index + 1, self.name),
         };
-        let third = (args.args.len() > 2).then(|| constant(2)).transpose()?;
-        let Some(grid) = self.grid(constant(0)?, third, args.return_type())? else {
+        let rest: Vec<_> =
+            (2..args.args.len()).map(|at| constant(at).cloned()).collect::<Result<_>>()?;
+        let Some(grid) = self.grid(constant(0)?, &rest, args.return_type())? else {
             return Ok(ScalarValue::try_from(args.return_type())?.into());
         };
         super::map(&args.args[1], |times| {
@@ -235,7 +262,11 @@ enum Width {
 pub(super) struct Grid {
     width: Width,
     origin: i64,
+    /// The months and then the microseconds by which each bucket of months is moved.
+    shift: (i32, i64),
     zone: Option<Zone>,
+    /// Whether it treats changes of the clocks as 0.2.0 does.
+    is_old: bool,
 }
 
 impl Grid {
@@ -270,14 +301,34 @@ impl Grid {
             let (start, end) = self.bounds(time)?;
             return Some(Span { start, length: end.abs_diff(start), value: start });
         };
-        let (start, _) = self.bounds(zone.to_local(time))?;
-        // If the clocks show the start twice, take the later one that has come. If they skip it,
-        // take it by the clocks of the day before.
-        let value = match zone.to_instant(start).ok()? {
-            later if later <= time => later,
-            _ => start.checked_sub(zone.offset_at(start.checked_sub(DAY)?))?,
+        let (start, end) = self.bounds(zone.to_local(time))?;
+        // If the clocks skip a start, it is taken by those of the day before.
+        let as_before = |local: i64| local.checked_sub(zone.offset_at(local.checked_sub(DAY)?));
+        let first = |local| {
+            as_before(local)
+                .filter(|&it| zone.to_local(it) == local)
+                .or_else(|| zone.to_instant(local).ok())
         };
-        Some(Span { start: time, length: 1, value })
+        let is_of_days = !matches!(self.width, Width::Micros(width) if width % DAY != 0);
+        // If they show it twice, a day begins the first time, and a shorter bucket both times.
+        let value = match is_of_days && !self.is_old {
+            true => first(end).filter(|&it| it <= time).or_else(|| first(start))?,
+            false => Some(zone.to_instant(start).ok()?)
+                .filter(|&it| it <= time)
+                .or_else(|| as_before(start))?,
+        };
+        if value <= time || self.is_old {
+            return Some(Span { start: time, length: 1, value });
+        }
+        // Until a skipped start has come, the last bucket before the change goes on.
+        let (mut before, mut after) = (time.checked_sub(DAY)?, time);
+        while after - before > 1 {
+            match before.midpoint(after) {
+                middle if zone.offset_at(middle) == zone.offset_at(time) => after = middle,
+                middle => before = middle,
+            }
+        }
+        Some(Span { start: time, ..self.span(before)? })
     }
 
     /// The start of the bucket that holds `time`, and of the next.
@@ -288,18 +339,20 @@ impl Grid {
                 Some((start, start.checked_add(width)?))
             }
             Width::Months(width) => {
-                let (origin, date) = (calendar(self.origin)?, calendar(time)?);
+                let (origin, date) =
+                    (calendar(self.origin)?, calendar(time.checked_sub(self.shift.1)?)?);
                 let start_of = |bucket: i32| {
-                    let months = bucket.checked_mul(width)?;
+                    let months = bucket.checked_mul(width)?.checked_add(self.shift.0)?;
                     let step = Months::new(months.unsigned_abs());
                     let start = match months {
                         0.. => origin.checked_add_months(step),
                         _ => origin.checked_sub_months(step),
                     };
-                    Some(start?.and_utc().timestamp_micros())
+                    start?.and_utc().timestamp_micros().checked_add(self.shift.1)
                 };
                 let month = |date: NaiveDateTime| date.year() * 12 + date.month() as i32;
-                let bucket = (month(date) - month(origin)).div_euclid(width);
+                let bucket =
+                    (month(date) - month(origin)).checked_sub(self.shift.0)?.div_euclid(width);
                 let bucket = bucket - i32::from(start_of(bucket)? > time);
                 Some((start_of(bucket)?, start_of(bucket + 1)?))
             }

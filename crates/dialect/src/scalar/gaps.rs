@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, TimestampMicrosecondArray};
 use arrow::buffer::OffsetBuffer;
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, TimestampMicrosecondType};
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{
@@ -15,7 +16,7 @@ use trefoil_model::ErrorKind;
 use trefoil_scalar::time::is_finite;
 use trefoil_sql::failure::into_datafusion;
 
-use super::bucket::Bucket;
+use super::bucket::{Bucket, DAY};
 
 /// The most buckets for one batch of rows.
 const MAX_BUCKETS: usize = 1 << 23;
@@ -49,16 +50,18 @@ impl ScalarUDFImpl for Buckets {
 
 /// What [`BUCKETS`] gives. It fails if that is over `most` buckets in all.
 pub fn buckets(arrays: &[ArrayRef], most: usize) -> Result<ArrayRef> {
-    let ty = arrays[0].data_type();
+    let result = arrays[0].data_type();
+    let (ty, are_dates) = (arrays[4].data_type(), *result == DataType::Date32);
     let grid = match arrays[0].len() {
         0 => Vec::new(),
         _ => {
             let constants = arrays[4..].iter().map(|it| ScalarValue::try_from_array(it, 0));
-            grid(&constants.collect::<Result<Vec<_>>>()?, ty, most)?
+            grid(&constants.collect::<Result<Vec<_>>>()?, ty, are_dates, most)?
         }
     };
+    let times = [cast(&arrays[0], ty)?, cast(&arrays[1], ty)?, cast(&arrays[2], ty)?];
     let [own, previous, next] =
-        [0, 1, 2].map(|at| arrays[at].as_primitive::<TimestampMicrosecondType>());
+        times.each_ref().map(|it| it.as_primitive::<TimestampMicrosecondType>());
     let before = |time: i64| grid.partition_point(|&it| it < time);
     let (mut buckets, mut lengths) = (Vec::new(), Vec::new());
     for (row, (own, next)) in own.iter().zip(next).enumerate() {
@@ -78,19 +81,34 @@ pub fn buckets(arrays: &[ArrayRef], most: usize) -> Result<ArrayRef> {
         lengths.push(buckets.len() - start);
     }
     let buckets = TimestampMicrosecondArray::from(buckets).with_data_type(ty.clone());
-    let field = Arc::new(Field::new_list_field(ty.clone(), true));
+    let field = Arc::new(Field::new_list_field(result.clone(), true));
     let offsets = OffsetBuffer::from_lengths(lengths);
-    Ok(Arc::new(ListArray::try_new(field, offsets, Arc::new(buckets), None)?))
+    Ok(Arc::new(ListArray::try_new(field, offsets, cast(&buckets, result)?, None)?))
 }
 
 /// The starts of all the buckets.
-fn grid(constants: &[ScalarValue], times: &DataType, most: usize) -> Result<Vec<i64>> {
+fn grid(
+    constants: &[ScalarValue],
+    times: &DataType,
+    are_dates: bool,
+    most: usize,
+) -> Result<Vec<i64>> {
     use ScalarValue::TimestampMicrosecond as Time;
     let [Time(start, _), Time(finish, _), width, zone @ ..] = constants else {
         return internal_err!("the ends of the buckets are no times");
     };
     let ends = start.filter(|&it| is_finite(it)).zip(finish.filter(|&it| is_finite(it)));
-    match (Bucket::time_bucket().grid(width, zone.first(), times)?, ends) {
+    match (Bucket::time_bucket().grid(width, zone, times)?, ends) {
+        (Some(grid), Some((start, finish))) if are_dates => {
+            let midnight = |time: i64| time - time.rem_euclid(DAY);
+            let starts = grid.starts(midnight(start - 1) + DAY, midnight(finish - 1) + 1, most);
+            let starts = starts.ok_or_else(too_many)?;
+            if starts.iter().any(|&it| it != midnight(it)) {
+                let message = "the buckets of dates must be whole days";
+                return Err(into_datafusion(ErrorKind::InvalidParameter.error(message)));
+            }
+            Ok(starts)
+        }
         (Some(grid), Some((start, finish))) => {
             grid.starts(start, finish, most).ok_or_else(too_many)
         }

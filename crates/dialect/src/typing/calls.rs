@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 use std::sync::LazyLock;
 
-use arrow::array::timezone::Tz;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, lit};
@@ -178,7 +177,7 @@ impl Typer<'_> {
                     arguments.map(|it| self.marked(it, label)).collect::<Result<_>>()?;
                 self.marked(self.call(name, arguments)?, label)
             }
-            ("date_bin" | "time_bucket", 2 | 3) => self.bucket(name, arguments),
+            ("date_bin", 2 | 3) | ("time_bucket", 2..=5) => self.bucket(name, arguments),
             ("between symmetric", 3) => {
                 let row = |at: usize| Result::<_>::Ok(vec![self.copy(&arguments[at])?]);
                 let between = |low, high| self.between(row(0)?, row(low)?, row(high)?);
@@ -300,32 +299,5 @@ impl Typer<'_> {
         let is_equal = self.compare(self.copy(&value)?, Operator::Eq, other)?;
         let null = lit(ScalarValue::try_from(self.arrow(ty))?);
         Ok(Typed::new(first_of([(is_equal, null)], self.cast(value, ty)?.expr), ty))
-    }
-
-    /// `date_bin` or `time_bucket`, whose third argument may be an origin, an offset or a zone.
-    fn bucket(&self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
-        let has = |ty| arguments[1..].iter().any(|it| it.ty == ty);
-        let time = if has(Type::Timestamp) && !has(Type::Timestamptz) {
-            Type::Timestamp
-        } else {
-            Type::Timestamptz
-        };
-        let third = match arguments.get(2) {
-            Some(it) if it.ty == Type::Interval || it.ty.is_string() => it.ty,
-            Some(it) if it.literal().is_some_and(|text| text.parse::<Tz>().is_ok()) => Type::Text,
-            _ => time,
-        };
-        let convert = |(argument, ty): (Typed, Type)| {
-            if !argument.ty.fits(ty) && !super::blanks::is_parameter(&argument.expr) {
-                let message = format!(
-                    "function {name} takes an interval and a timestamp, not {}",
-                    argument.ty
-                );
-                return Err(error(ErrorKind::UndefinedFunction, message));
-            }
-            Ok(self.cast(argument, ty)?.expr)
-        };
-        let arguments = arguments.into_iter().zip([Type::Interval, time, third]).map(convert);
-        Ok(Typed::new(self.installed(name)?.call(arguments.collect::<Result<_>>()?), time))
     }
 }

@@ -8,6 +8,7 @@
 //! its optimiser and our pruning understand. All else becomes a call of a builtin.
 
 pub mod blanks;
+mod buckets;
 mod calls;
 mod collation;
 mod conditions;
@@ -139,6 +140,8 @@ pub struct Typer<'a> {
     pub current_schema: Option<String>,
     /// How literals are read within a view, which keeps that from when it was made.
     pub literal_style: Option<TimeStyle>,
+    /// Whether buckets must be those of 0.2.0: a node may still run that, or it has stored them.
+    pub has_old_buckets: bool,
     /// Which expressions have been given a collation.
     pub collation: collation::Collation,
     copied_nodes: Cell<usize>,
@@ -171,6 +174,7 @@ impl<'a> Typer<'a> {
             conventions,
             current_schema: None,
             literal_style: None,
+            has_old_buckets: false,
             collation: Default::default(),
             copied_nodes: Cell::new(0),
             hazards: Cell::new(0),

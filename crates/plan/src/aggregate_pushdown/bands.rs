@@ -94,6 +94,8 @@ impl<'a> Banded<'a> {
                 keys.push(None);
             }
         }
+        // Without keys there is a group even if no band has rows.
+        (!keys.is_empty()).then_some(())?;
         // Bands that had the same keys would be one group.
         let of_band = |band: usize| Vec::from_iter(keys.iter().flatten().map(|it| &it[band]));
         ((0..bands).map(of_band).collect::<HashSet<_>>().len() == bands).then_some(())?;

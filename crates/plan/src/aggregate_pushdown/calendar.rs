@@ -78,6 +78,9 @@ fn of_calendar(time: &Time, expr: &Expr) -> Option<Grid> {
         _ => (None, clock),
     };
     time.is(clock).then_some(())?;
+    let rest = rest.iter().filter(|it| {
+        !it.as_literal().is_some_and(|it| *it == ScalarValue::IntervalMonthDayNano(None))
+    });
     let named = zone.into_iter().chain(rest).map(|zone| Zone::named(&text(zone)?).ok());
     let mut width = unit;
     for zone in named.chain([Zone::of_connection(time.zone).ok()]) {

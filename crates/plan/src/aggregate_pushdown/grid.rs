@@ -50,12 +50,9 @@ impl Time<'_> {
             && let [Expr::Literal(width, _), time, rest @ ..] = &call.args[..]
             && let Some(shift) = self.shift(time)
         {
-            let third = match rest {
-                [] => None,
-                [Expr::Literal(third, _)] => Some(third),
-                _ => return None,
-            };
-            let (width, origin) = bucket.even_grid(width, third, &self.ty())?;
+            let rest: Vec<_> =
+                rest.iter().map(|it| it.as_literal().cloned()).collect::<Option<_>>()?;
+            let (width, origin) = bucket.even_grid(width, &rest, &self.ty())?;
             return Some(Grid { width, origin: origin.checked_sub(shift)? });
         }
         match called(key)? {

@@ -132,7 +132,14 @@ impl<'a> Domain<'a> {
                 LogicalPlan::Join(Join {
                     left, join_type: LeftSemi | LeftAnti | LeftMark, ..
                 }) => left,
-                LogicalPlan::Projection(projection) => &projection.input,
+                // Gap filling gives new values under the old names.
+                LogicalPlan::Projection(it)
+                    if needed.iter().all(|&column| {
+                        it.expr.iter().any(|it| it.try_as_col() == Some(column))
+                    }) =>
+                {
+                    &it.input
+                }
                 LogicalPlan::Window(window) => &window.input,
                 _ => return rows,
             };

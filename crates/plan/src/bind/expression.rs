@@ -276,7 +276,7 @@ impl Binder<'_> {
             "time_bucket_gapfill" => return self.gapfill_call(&call).map(Some),
             "locf" | "interpolate" => return self.fill_call(&call).map(Some),
             name if timescale::is_accessor(name) => return self.accessor(&call).map(Some),
-            _ if timescale::is_long_bucket(&call) => return self.long_bucket(&call).map(Some),
+            _ if timescale::is_long_bucket(&call) => return self.named_bucket(&call).map(Some),
             _ => {}
         }
         if set_function::returns_set(&call.name) {

@@ -6,18 +6,18 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use datafusion::common::{Column, Result, ScalarValue, UnnestOptions};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, UnnestOptions};
 use datafusion::functions_window::lead_lag::{lag_udwf, lead_udwf};
 use datafusion::functions_window::nth_value::last_value_udwf;
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Window, WindowFrame, cast, lit, when};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator as Op};
-use trefoil_dialect::BUCKETS;
+use trefoil_dialect::{BUCKETS, called};
 use trefoil_model::ErrorKind;
 
 use super::expression::{Call, binary, call, without_brackets};
-use super::timescale::{by_name, takes};
+use super::timescale::{by_name, is_null, takes};
 use super::{Binder, error, extend, is_constant, join, named, one_row, project, refusal};
 
 /// What one `SELECT` asks for its empty buckets.
@@ -102,16 +102,22 @@ impl Binder<'_> {
         };
         let key =
             self.expression(&call("time_bucket", [width, time].into_iter().chain(zone).cloned()))?;
-        let (Expr::ScalarFunction(bucket), ty) = (&key, self.type_of(&key)?) else {
-            return Err(takes(syntax, &names));
+        let (mut bucket, ty) = (&key, self.type_of_ends(&key)?);
+        let grid = loop {
+            match called(bucket) {
+                Some(("time_bucket", [width, _, rest @ ..])) => {
+                    break Vec::from_iter([width].into_iter().chain(rest).cloned());
+                }
+                Some((_, [uncast])) => bucket = uncast,
+                _ => return Err(takes(syntax, &names)),
+            }
         };
-        let grid = Vec::from_iter(bucket.args.iter().step_by(2).cloned());
         if zone.is_some() && !self.type_of(&grid[1])?.is_string() {
             return Err(takes(syntax, &names));
         }
         let mut ends = [None, None];
         for (end, syntax) in ends.iter_mut().zip([start, finish]) {
-            if let Some(syntax) = syntax.filter(|it| !it.to_string().eq_ignore_ascii_case("null")) {
+            if let Some(syntax) = syntax.filter(|it| !is_null(it)) {
                 let bound = self.expression(syntax)?;
                 *end = Some(self.convert(bound, &ty)?);
             }
@@ -166,9 +172,19 @@ impl Binder<'_> {
         Ok(column.into())
     }
 
+    /// Those of dates are timestamps, which may lie between two.
+    fn type_of_ends(&self, key: &Expr) -> Result<DataType> {
+        let ty = self.type_of(key)?;
+        Ok(if ty == DataType::Date32 {
+            self.typer.arrow(trefoil_scalar::Type::Timestamp)
+        } else {
+            ty
+        })
+    }
+
     /// The start and the finish: from the call, or else from `WHERE`.
     fn ends(&mut self, buckets: &Buckets, condition: Option<&ast::Expr>) -> Result<Vec<Expr>> {
-        let (ty, mut ends) = (self.type_of(&buckets.key)?, Vec::new());
+        let (ty, mut ends) = (self.type_of_ends(&buckets.key)?, Vec::new());
         let tick = self.embed(lit(ScalarValue::IntervalMonthDayNano(Some(
             IntervalMonthDayNano::new(0, 0, 1000),
         ))));
@@ -207,9 +223,11 @@ impl Binder<'_> {
     }
 
     /// Adds the empty buckets to a plan of groups, if the level asks for that.
+    /// Only the `grouped` columns are left, so a subquery that `HAVING` has joined is joined again if it is needed.
     pub(super) fn fill_gaps(
         &mut self,
         plan: LogicalPlan,
+        grouped: &DFSchema,
         condition: Option<&ast::Expr>,
     ) -> Result<LogicalPlan> {
         let keys = std::mem::take(&mut self.level().keys);
@@ -225,7 +243,7 @@ impl Binder<'_> {
             }
         };
         let (own, grouped, ends) =
-            (&buckets.key, plan.schema().columns(), self.ends(&buckets, condition)?);
+            (&buckets.key, grouped.columns(), self.ends(&buckets, condition)?);
         let others = Vec::from_iter(keys.iter().filter(|key| *key != own).cloned());
         let (is_row, mark) = self.define("is_row", lit(true))?;
         let is_row = Expr::from(is_row);

@@ -61,11 +61,15 @@ impl Binder<'_> {
             }
             branches.push(rows.relation);
         }
+        let around = self.typer.has_old_buckets;
+        self.typer.has_old_buckets |=
+            materialized.continuous.iter().any(|it| it.holdings.grid.is_old_calendar());
         for time in computed.iter() {
             self.raw_time = materialized.continuous.as_ref().map(|_| time);
             let rows = self.view_as(&entry.table, &materialized.view, shown, 0)?;
             branches.push(Relation { order: Vec::new(), ..rows });
         }
+        self.typer.has_old_buckets = around;
         self.union_all(branches).map(Stored::without_key)
     }
 

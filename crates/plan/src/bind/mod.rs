@@ -91,6 +91,7 @@ pub(super) fn bind(
         subquery_name: String::new(),
         size: 0,
     };
+    binder.typer.has_old_buckets = planner.has_old_buckets();
     binder.typer.current_schema = planner.current_schema();
     let relation = binder.outermost(query)?;
     if let Some(parameters) = binder.typer.with_exact_decimals() {

@@ -119,10 +119,11 @@ impl Binder<'_> {
                 plan = this.group(plan, sets.unwrap_or_else(|| vec![Vec::new()]), &mut clauses)?;
             }
             let Clauses { outputs, having, qualify, distinct_on, order } = clauses;
+            let grouped = plan.schema().clone();
             if let Some(condition) = having {
                 plan = this.keep(plan, condition)?;
             }
-            plan = this.fill_gaps(plan, selection.as_ref())?;
+            plan = this.fill_gaps(plan, &grouped, selection.as_ref())?;
             plan = this.compute_windows(plan)?;
             if let Some(condition) = qualify {
                 plan = this.keep(plan, condition)?;

@@ -1,14 +1,16 @@
 //! TimescaleDB's calls that are no plain functions: accessors of its summaries, and `time_bucket` with named arguments.
 
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Expr, cast};
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, FunctionArg, FunctionArgExpr};
+use datafusion::logical_expr::{Expr, cast, lit};
+use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr};
 use trefoil_model::ErrorKind;
+use trefoil_scalar::Type;
 
-use super::expression::{Call, binary, call, positional, without_brackets};
+use super::expression::{Call, call, positional, without_brackets};
 use super::{Binder, error, folded, refusal};
+use crate::logical::Planner;
 
 /// Each aggregate, and what can be taken from it.
 const SUMMARIES: [(&str, &[&str]); 2] = [
@@ -47,9 +49,20 @@ pub(super) fn takes(call: &Call, names: &[&str]) -> datafusion::common::DataFusi
     )
 }
 
-/// Whether a call is of `time_bucket`, with more than its function takes.
+/// Whether a call is of `time_bucket`, with names or over three arguments.
 pub(super) fn is_long_bucket(call: &Call) -> bool {
     call.name == "time_bucket" && (call.arguments.len() > 3 || positional(call.arguments).is_err())
+}
+
+pub(super) fn is_null(syntax: &ast::Expr) -> bool {
+    syntax.to_string().eq_ignore_ascii_case("null")
+}
+
+impl Planner<'_> {
+    /// Whether a replica of 0.2.0 may compute some of a query's buckets.
+    pub(crate) fn has_old_buckets(&self) -> bool {
+        self.snapshot.is_some_and(|it| !it.catalog.has_format_17())
+    }
 }
 
 pub(super) fn is_summary(name: &str) -> bool {
@@ -67,45 +80,34 @@ pub(super) fn apart(name: &str) -> datafusion::common::DataFusionError {
 }
 
 impl Binder<'_> {
-    /// As in TimescaleDB, the time is read on the zone's clocks, and shifted there.
-    pub(super) fn long_bucket(&mut self, syntax: &Call) -> Result<Expr> {
+    /// The same call with its arguments by position, and of the types that say what they are.
+    pub(super) fn named_bucket(&mut self, syntax: &Call) -> Result<Expr> {
         let names = ["bucket_width", "ts", "timezone", "origin", "offset"];
         let [Some(width), Some(time), zone, origin, offset] = by_name(syntax, names)? else {
             return Err(takes(syntax, &names));
         };
-        let mut typed = |syntax: &ast::Expr, ty: trefoil_scalar::Type| {
-            let bound = self.expression(syntax)?;
-            let bound = self.convert(bound, &self.typer.arrow(ty))?;
-            Result::<_>::Ok(self.embed(bound))
-        };
-        let offset = offset.map(|it| typed(it, trefoil_scalar::Type::Interval)).transpose()?;
-        let mut local = |time: &ast::Expr| match zone {
-            Some(zone) => Ok(call(
-                "timezone",
-                [zone.clone(), typed(time, trefoil_scalar::Type::Timestamptz)?],
-            )),
-            None => Result::<_>::Ok(time.clone()),
-        };
-        let (time, origin) = (local(time)?, origin.map(local).transpose()?);
-        let bucket =
-            |time, third| call("time_bucket", [width.clone(), time].into_iter().chain(third));
-        let bucket = match offset {
-            None => bucket(time, origin),
-            Some(_) if zone.is_none() && origin.is_some() => {
-                return Err(refusal(
-                    "an origin with an offset and no zone",
-                    "Add the offset to the origin.",
-                ));
-            }
-            Some(offset) if zone.is_none() => bucket(time, Some(offset)),
-            Some(offset) => {
-                let shifted = binary(time, BinaryOperator::Minus, offset.clone());
-                binary(bucket(shifted, origin), BinaryOperator::Plus, offset)
-            }
-        };
-        self.expression(
-            &zone.into_iter().fold(bucket, |it, zone| call("timezone", [zone.clone(), it])),
-        )
+        let [origin, offset] = [origin, offset].map(|it| it.filter(|it| !is_null(it)));
+        if zone.is_none() && origin.is_some() && offset.is_some() {
+            return Err(refusal(
+                "an origin with an offset and no zone",
+                "Add the offset to the origin.",
+            ));
+        }
+        // In 0.2.0 a zone alone is read otherwise than one that is named.
+        let zero = (self.typer.has_old_buckets && zone.is_some())
+            .then(|| self.embed(lit(ScalarValue::new_interval_mdn(0, 0, 0))));
+        let offset = offset.or(zero.as_ref());
+        let mut arguments = vec![self.resolved(width)?, self.resolved(time)?];
+        arguments.extend(zone.map(|it| self.argument_as(it, Type::Text)).transpose()?);
+        arguments.extend(origin.map(|it| self.resolved(it)).transpose()?);
+        arguments.extend(offset.map(|it| self.argument_as(it, Type::Interval)).transpose()?);
+        self.scalar(call("time_bucket", arguments))
+    }
+
+    fn argument_as(&mut self, syntax: &ast::Expr, ty: Type) -> Result<ast::Expr> {
+        let bound = self.expression(syntax)?;
+        let bound = self.convert(bound, &self.typer.arrow(ty))?;
+        Ok(self.embed(bound))
     }
 
     /// An accessor and the summary within it, as one aggregate.

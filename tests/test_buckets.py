@@ -1,0 +1,58 @@
+"""Every spelling of `time_bucket` gives the same, and filled buckets are rows like any other."""
+
+from datetime import date
+
+import pytest
+
+
+@pytest.fixture
+def db(shared_cluster):
+    with shared_cluster.connect() as connection:
+        connection.execute("SET TimeZone = 'Europe/Berlin'")
+        yield connection
+
+
+def rows(db, query):
+    return [tuple(row) for row in db.execute(query)]
+
+
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "europe/berlin", "Atlantic/Azores", "CET", "+02:00"])
+@pytest.mark.parametrize("width", ["50 minutes", "1 hour", "1 day", "1 month"])
+def test_all_spellings_agree_and_no_bucket_begins_after_its_rows(db, zone, width):
+    rests = [f"timezone => '{zone}'", f"'{zone}', NULL, '0'", f"'{zone}', NULL::timestamptz, NULL::interval"]
+    agree = " AND ".join(f"b = time_bucket('{width}', t, {rest})" for rest in rests)
+    query = f"""SELECT count(*) FILTER (WHERE b <= t AND {agree}) FROM (SELECT t, time_bucket('{width}', t, '{zone}') b
+        FROM (SELECT s + n * interval '10 minutes' AS t FROM generate_series(1, 300) n,
+        (VALUES (timestamptz '2026-03-28Z'), ('2026-10-24Z')) v (s)) times) buckets"""
+    assert rows(db, query) == [(600,)]
+
+
+@pytest.mark.parametrize(
+    "arguments, start",
+    [
+        ("'1 month', date '2026-02-01'", "2026-02-01"),
+        ("'1 week', date '2026-02-01', origin => '2026-01-04'", "2026-02-01"),
+        ("'1 year', date '2026-02-01', interval '3 months'", "2025-04-01"),
+        ("'1 month', timestamp '2026-02-27', interval '-3 days'", "2026-02-26 00:00:00"),
+        ("'1 day', timestamp '2026-07-01 23:30', 'Europe/Berlin'", "2026-07-01 00:00:00+02"),
+        ("'1 day', timestamptz '2026-10-25 12:00Z', 'Atlantic/Azores'", "2026-10-25 02:00:00+02"),
+    ],
+)
+def test_a_bucket_begins_where_its_calendar_says(db, arguments, start):
+    assert rows(db, f"SELECT time_bucket({arguments})::text") == [(start,)]
+
+
+def test_gaps_between_dates_are_filled_with_dates(db):
+    query = """SELECT time_bucket_gapfill('1 day', day), interpolate(max(n))
+        FROM (VALUES (date '2026-10-24', 2), ('2026-10-26', 4)) v (day, n)
+        WHERE day > '2026-10-22' AND day <= '2026-10-27' GROUP BY 1 ORDER BY 1"""
+    assert rows(db, query) == [(date(2026, 10, 23 + at), n) for at, n in enumerate([None, 2, 3, 4, None])]
+
+
+def test_subqueries_are_answered_for_filled_buckets(db):
+    db.execute("CREATE TEMP TABLE one AS SELECT timestamptz '2026-03-01Z' AS time, 'T1' AS turbine, 7 AS kw")
+    bucket = "time_bucket_gapfill('1 day', time, '2026-03-01Z', '2026-03-04Z')"
+    periods = f"(SELECT {bucket} AS b FROM one GROUP BY 1) periods"
+    assert rows(db, f"SELECT (SELECT count(*) FROM one WHERE time <= b) FROM {periods}") == [(1,)] * 3
+    rated = "(SELECT kw FROM one o WHERE o.turbine = one.turbine)"
+    assert rows(db, f"SELECT {rated} FROM one GROUP BY {bucket}, turbine HAVING max(kw) <= {rated}") == [(7,)] * 3
