@@ -598,7 +598,8 @@ impl Session {
             Command::Trash(command) => {
                 let path = self.variables.settings.conventions.search_path;
                 let change = command.change(&self.fresh_snapshot().await?, path)?;
-                self.define(engine.cluster().change(change)).await?;
+                self.define(engine.cluster().change(change.clone())).await?;
+                self.revive_buckets(&change).await;
                 Outcome::Done(command.tag())
             }
             Command::Checkpoint => {
