@@ -6,6 +6,7 @@ Why things are as they are, with what was tried and what failed.
 
 ### Storage
 
+- [Fixing bugs while 0.2.0 is in the cluster](mixed-releases.md)
 - [The segment format](segment-format.md)
 - [Series in runs](runs.md)
 - [A source's batch as a frame](frames.md)
