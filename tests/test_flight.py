@@ -90,6 +90,11 @@ def test_a_statement_is_described_without_being_run(node, cursor, table):
     assert list(zip(schema.names, schema.types)) == [("site", pa.string()), ("avg", pa.float64())]
 
 
+def test_every_time_is_asked_for_in_the_milliseconds_that_jdbc_sends(cursor):
+    clock, instants = cursor.adbc_prepare("SELECT $1::time, $2::timestamptz[]").types
+    assert (clock.unit, instants.value_type.unit) == ("ms", "ms")
+
+
 def test_a_ticket_can_be_taken_to_another_node(shared_cluster, cursor):
     [partition], _ = cursor.adbc_execute_partitions("SELECT $1::int + 1", [41])
     with flight.connect(shared_cluster.node(2)) as other, other.cursor() as reader:

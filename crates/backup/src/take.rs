@@ -119,8 +119,9 @@ impl Repository {
         let mut names = self.names_after(BACKUPS, &prunes).await?;
         let has_had_format_12 = names.iter().any(|it| it.cluster.is_none());
         let latest = names.pop();
+        // A name below one that has been retired would count as retired too.
         let number =
-            latest.as_ref().or(prunes.retired.values().max()).map_or(0, |it| it.number) + 1;
+            latest.iter().chain(prunes.retired.values()).map(|it| it.number).max().unwrap_or(0) + 1;
         let latest = latest.map(|name| name.to_string());
         Ok(Start { latest, generation: prunes.generation, number, has_had_format_12, damage })
     }

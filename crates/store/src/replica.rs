@@ -445,6 +445,46 @@ impl Replica {
         Ok(())
     }
 
+<<<<<<< Updated upstream
+=======
+    /// Applies a part that does not fit in memory and flushes it, in one commit.
+    fn apply_oversize(
+        &self,
+        position: LogPosition,
+        part: &Write,
+        ends_at: Option<Stamp>,
+        verdict: Option<Verdict>,
+    ) -> Result<()> {
+        // From this flush on, every row that the part may replace stays in the segment where it is.
+        let (_merging, _flushing) = (self.merging.write(), self.flushing.lock());
+        self.flush_alone()?;
+        let mut applier = self.applier.lock();
+        let (mut version, mut segments) = (self.version(), Vec::new());
+        self.prepare_for(&part.rows, &mut version, &mut applier)?;
+        let (rows, rewriter) = ((&part.rows, part.stamp), self.rewriter(&version, part.stamp));
+        let change =
+            applier.resolve_in_slices(&version, rows, self.options.block_rows, |chunks| {
+                rewriter.flush(chunks).map(|written| segments.extend(written))
+            })?;
+        let series_file = self.save_series(&version)?;
+        let mut writers = applier.writers.clone();
+        drop(applier);
+
+        writers.note_part(part.id, verdict, ends_at.is_none());
+        self.replacements_made.fetch_add(change.replacement_bytes(), Ordering::Relaxed);
+        self.commit(Some(writers.clone()), |version, applier| {
+            change.clone().commit(version, part.stamp);
+            advance(version, position, ends_at);
+            version.add_segments(&segments, part.stamp, std::iter::empty());
+            version.series_file.clone_from(&series_file);
+            version.flushed = version.applied;
+            if let Some(applier) = applier {
+                applier.writers.clone_from(&writers);
+            }
+        })
+    }
+
+>>>>>>> Stashed changes
     /// Has the current `version` ready to look up these rows.
     fn prepare_for(
         &self,

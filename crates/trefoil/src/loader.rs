@@ -28,6 +28,8 @@ pub struct Loader {
     pub client: Client,
     login: Login,
     attempt: Attempt,
+    /// The columns of the table's key. A row that leaves one to its default may not replace itself.
+    pub key: Vec<String>,
 }
 
 /// A row that cannot be saved.
@@ -57,7 +59,7 @@ impl Loader {
     pub async fn connect(login: Login) -> Result<Self> {
         let attempt =
             Attempt { client: RandomState::new().hash_one(()), number: 0, first_row: Some(0) };
-        Ok(Self { client: Client::log_in(&login).await?, login, attempt })
+        Ok(Self { client: Client::log_in(&login).await?, login, attempt, key: Vec::new() })
     }
 
     /// Saves some rows of binary `COPY`, which have these columns, and returns their number. `table` is as SQL writes it.
@@ -84,6 +86,14 @@ impl Loader {
                 || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT
             {
                 return Err(explain(error));
+            }
+            let may_be_saved =
+                error.code().is_none_or(|it| ["57P01", "40003"].contains(&it.code()));
+            if may_be_saved && let Some(left_out) = self.key.iter().find(|it| !columns.contains(it))
+            {
+                return Err(explain(error).context(format!(
+                    "the last batch may have been saved, and was not sent again, since it leaves \"{left_out}\" of the key to its default"
+                )));
             }
             tokio::time::sleep(RETRY_AFTER).await;
             if self.client.is_closed()

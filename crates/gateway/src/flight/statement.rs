@@ -209,6 +209,8 @@ impl Handle {
 fn parameter_type(ty: &DataType) -> DataType {
     match ty {
         DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone.clone()),
+        DataType::Time64(_) => DataType::Time32(TimeUnit::Millisecond),
+        DataType::List(item) => DataType::new_list(parameter_type(item.data_type()), true),
         other => portable_type(other),
     }
 }

@@ -214,6 +214,13 @@ impl Rules {
             }
             (value, ColumnType::Text) => {
                 let text = text::shown(&value, *ty, Zone::UTC);
+                // Every reader builds an array of it, and only that checks the ranges of elements and intervals.
+                if matches!(value, Value::Array(_) | Value::Interval(_)) {
+                    trefoil_scalar::to_array(
+                        std::slice::from_ref(&value),
+                        &ty.arrow(&"UTC".into()),
+                    )?;
+                }
                 if self.table.tags.contains(&column) {
                     Tag::check_length(text.len())?;
                 }

@@ -361,7 +361,17 @@ impl Plots<'_> {
         for segment in segments {
             let blocks = pruner.blocks_of(&segment.data);
             if !blocks.is_empty()
+<<<<<<< Updated upstream
                 && !segment.read_runs(&predicate, blocks, &mut self.runs, most_bytes)?
+=======
+                && !segment.read_runs(
+                    &predicate,
+                    blocks,
+                    &mut self.runs,
+                    self.most_bytes,
+                    &mut drain,
+                )?
+>>>>>>> Stashed changes
             {
                 return Ok(false);
             }

@@ -139,7 +139,13 @@ impl Applier {
         let most_text = if is_limited { MAX_KEPT_TEXT_BYTES } else { usize::MAX };
         change.found = look_up(version, (&mut rows, rule), &suspects, write.stamp, most_text)?;
         if change.found.kept_text > most_text {
+<<<<<<< Updated upstream
             return Ok(refused());
+=======
+            let oversize =
+                |verdict| Change { verdict, oversize: Some(sent.clone()), ..Change::default() };
+            return Ok(if is_whole { refused() } else { oversize(change.verdict) });
+>>>>>>> Stashed changes
         }
         if let OnConflict::DeleteAsRead(_) = rule {
             let ids = rows.series.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);

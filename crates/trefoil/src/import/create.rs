@@ -56,7 +56,7 @@ impl CreateOptions {
             else {
                 continue;
             };
-            let (plain, ty) = (plain_name(own), type_of(&values, conventions));
+            let (plain, ty) = (plain_name(own), type_of(&values, source.has_types, conventions));
             match drafts.iter_mut().find(|it| it.name == plain) {
                 Some(first) if first.ty == ColumnType::Timestamp || own != name => {
                     first.ty = ColumnType::Timestamp;
@@ -159,7 +159,11 @@ fn sample(source: &mut Source, flags: &ColumnOptions) -> Result<Vec<Option<Array
 }
 
 /// A column of CSV that has only whole numbers so far may still come to a fraction, so it gets doubles if they hold those.
-fn type_of(values: &ArrayRef, Conventions { times, numbers }: &Conventions) -> ColumnType {
+fn type_of(
+    values: &ArrayRef,
+    has_type: bool,
+    Conventions { times, numbers }: &Conventions,
+) -> ColumnType {
     match values.data_type() {
         DataType::Boolean => return ColumnType::Boolean,
         DataType::Float32 => return ColumnType::Float32,
@@ -177,7 +181,7 @@ fn type_of(values: &ArrayRef, Conventions { times, numbers }: &Conventions) -> C
     let is_long = |it: i64| it.unsigned_abs() > 1 << f64::MANTISSA_DIGITS;
     if numbers.convert(&texts, ColumnType::Float64).is_ok() {
         return match numbers.convert(&texts, ColumnType::Int64) {
-            _ if all().any(is_code) => ColumnType::Text,
+            _ if has_type || all().any(is_code) => ColumnType::Text,
             Ok(whole) if whole.as_primitive::<Int64Type>().iter().flatten().any(is_long) => {
                 ColumnType::Int64
             }

@@ -138,7 +138,7 @@ pub fn open(
             .then(|| Box::new(move |columns: &_| lines.parse(&options, columns)) as Chunk))
     };
     let chunks = Box::new(std::iter::from_fn(move || next().transpose()));
-    Ok(Source { names, unit: "line", not_a_header, chunks })
+    Ok(Source { names, unit: "line", has_types: false, not_a_header, chunks })
 }
 
 fn rows_of(

@@ -145,6 +145,11 @@ impl Encoder {
             xxh3_128_with_seed(&series.to_le_bytes(), instants(cell)[cell.instant] as u64)
         };
 
+        let comes_twice = |column: &Option<(Typed, Pick)>, cell: Cell| {
+            let Some((Typed::Times(times, _), pick)) = column else { return false };
+            times[pick.of(cell)].is_some_and(|[earlier, later]| earlier != later)
+        };
+
         let mut encoded = Encoded::default();
         for (row, &place) in values.places.iter().enumerate() {
             for column in (0..unpivoted.len().max(1))
@@ -157,6 +162,13 @@ impl Encoder {
                     let mut bytes = Vec::new();
                     let key = put(Cell { instant: 1, ..cell }, &mut bytes);
                     encoded.later.push((encoded.rows.len(), bytes, key));
+                } else if let Some(at) = typed.iter().position(|it| comes_twice(it, cell)) {
+                    anyhow::bail!(
+                        "{} {place}, column \"{}\": its time is ambiguous, and in-order can follow only \
+                         a time in the table's key; give --repeated-hour earlier or later",
+                        self.unit,
+                        self.table.columns[self.sent[at]]
+                    );
                 }
                 let key = put(cell, &mut encoded.bytes);
                 encoded.rows.push(Row { end: encoded.bytes.len(), place, key });

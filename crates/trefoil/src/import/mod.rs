@@ -103,7 +103,8 @@ pub async fn run(options: Options) -> Result<()> {
         definition => (definition?, None),
     };
 
-    let advice = match definition.has_key() {
+    loader.key = definition.columns.iter().filter(|it| definition.is_key(it)).cloned().collect();
+    let mut advice = match definition.has_key() {
         true => "Importing the same rows again duplicates nothing.",
         false => "The table has no key, so importing them again would duplicate them.",
     };
@@ -123,6 +124,9 @@ pub async fn run(options: Options) -> Result<()> {
     let (started, mut saved, mut files_saved) = (Instant::now(), 0, 0);
     let sending = async {
         while let Some(batch) = ready.recv().await {
+            if loader.key.iter().any(|it| !batch.columns.contains(it)) {
+                advice = "A default fills the key, so importing them again may duplicate them.";
+            }
             let sent = loader.send(&client::quoted_name(name), &batch.columns, &batch.rows).await;
             saved += sent.map_err(|error| locate(error, &batch))?;
             files_saved += usize::from(batch.ends_file);

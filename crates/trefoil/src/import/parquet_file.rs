@@ -38,7 +38,13 @@ pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
         };
         Ok(Box::new(values) as Chunk)
     });
-    Ok(Source { names, unit: "row", not_a_header: String::new(), chunks: Box::new(chunks) })
+    Ok(Source {
+        names,
+        unit: "row",
+        has_types: true,
+        not_a_header: String::new(),
+        chunks: Box::new(chunks),
+    })
 }
 
 /// Times in the old type INT96 are read as nanoseconds, in which those after 2262 would wrap around. So they

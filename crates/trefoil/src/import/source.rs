@@ -10,6 +10,8 @@ pub struct Source {
     pub names: Vec<String>,
     /// What its rows are counted in: `line` or `row`.
     pub unit: &'static str,
+    /// Whether its columns have types of their own, so that a text of digits is still a text.
+    pub has_types: bool,
     /// What to try if the names make no sense.
     pub not_a_header: String,
     pub chunks: Box<dyn Iterator<Item = Result<Chunk>> + Send>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use arrow::array::{ArrayRef, StringViewArray, TimestampNanosecondArray};
-use chrono::format::{Item, Parsed, StrftimeItems};
+use chrono::format::{Item, Numeric, Parsed, StrftimeItems, parse_and_remainder};
 use trefoil_model::ErrorKind;
 use trefoil_scalar::text::excerpt;
 
@@ -87,8 +87,7 @@ impl TimeFormat {
                 (((days - SPREADSHEET_EPOCH) * 86_400e3).round() as i64).checked_mul(1_000_000)
             }
             Self::Pattern { items, has_zone } => {
-                let mut parsed = Parsed::new();
-                chrono::format::parse(&mut parsed, text, items.iter()).ok()?;
+                let mut parsed = parse(text, items)?;
                 if parsed.timestamp().is_none() {
                     if parsed.hour_mod_12().is_none() {
                         parsed.set_hour(0).ok()?;
@@ -106,6 +105,22 @@ impl TimeFormat {
             }
         }
     }
+}
+
+/// `%f` is a fraction of a second, as in Python. To chrono it is a count of nanoseconds.
+fn parse(mut text: &str, items: &[Item]) -> Option<Parsed> {
+    let mut parsed = Parsed::new();
+    for item in items {
+        text = if let Item::Numeric(Numeric::Nanosecond, _) = item {
+            let (digits, rest) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+            let nanoseconds = format!("{digits:0<9.9}").parse().ok().filter(|_| !digits.is_empty());
+            parsed.set_nanosecond(nanoseconds?).ok()?;
+            rest
+        } else {
+            parse_and_remainder(&mut parsed, text, [item].into_iter()).ok()?
+        };
+    }
+    text.is_empty().then_some(parsed)
 }
 
 #[cfg(test)]

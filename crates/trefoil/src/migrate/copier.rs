@@ -24,6 +24,7 @@ use crate::loader::{BATCH_BYTES, BadRow, Loader};
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(60);
 /// Each costs the sending of its batch.
 const MAX_REFUSED_ROWS: usize = 100;
+const FRESH_AND_PATIENT: &str = "SET statement_timeout = 0; SET trefoil.max_staleness = 0";
 
 /// How one table's rows are copied.
 pub struct Transfer {
@@ -116,7 +117,7 @@ impl Copier {
         let (source, target) =
             (Client::log_in(source).await?, Loader::connect(target.clone()).await?);
         for client in [&source, &target.client] {
-            client.run("SET statement_timeout = 0; SET trefoil.max_staleness = 0").await?;
+            client.run(FRESH_AND_PATIENT).await?;
         }
         // PostgreSQL then fails, where a policy would hide rows. Trefoil has no such setting, and lists no such table.
         let _ = source.run("SET row_security = off").await;
@@ -152,6 +153,25 @@ impl Copier {
             ));
         }
         Ok(outcome)
+    }
+
+    /// Each slice was whole when it was read back, but a later one may have replaced rows of it. A table with a
+    /// retention is cut by its key's time, so there none can.
+    pub async fn check_total(target: &Login, transfer: &Transfer, verified: u64) -> Result<()> {
+        if transfer.retention.is_none() {
+            let client = Client::log_in(target).await?;
+            client.run(FRESH_AND_PATIENT).await?;
+            let query = transfer.select("count(*)", Slice::whole(0));
+            let counted = client.driver().query_one(&query, &[]).await.map_err(explain)?;
+            let there = counted.try_get::<_, i64>(0)? as u64;
+            ensure!(
+                there >= verified,
+                "{} rows were sent, but only {} are there: some have the same key",
+                count(verified),
+                count(there)
+            );
+        }
+        Ok(())
     }
 
     async fn oldest_time(&self, retention: Option<Duration>) -> Result<Option<Time>> {

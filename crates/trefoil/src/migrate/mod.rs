@@ -184,6 +184,13 @@ impl Migration {
         let mut all = Outcome::default();
         join_all((0..self.jobs).map(&job)).await.into_iter().for_each(|it| all.add(it));
         progress.borrow().bar.finish_and_clear();
+        let verified = all.copied + all.already_there;
+        if all.failures.is_empty()
+            && let Err(error) =
+                insist(async || Copier::check_total(&self.target, table, verified).await).await
+        {
+            all.failures.push(format!("{error:#}"));
+        }
         all
     }
 
@@ -194,27 +201,31 @@ impl Migration {
         table: &Transfer,
         slice: Slice,
     ) -> Result<Outcome> {
-        let mut first_failure = None;
-        loop {
-            let attempt = async {
-                let mut copier = match kept.take() {
-                    Some(copier) => copier,
-                    None => Copier::connect(&self.source, &self.target).await?,
-                };
-                let outcome = copier.copy(table, slice).await?;
-                *kept = Some(copier);
-                Ok(outcome)
+        insist(async || {
+            let mut copier = match kept.take() {
+                Some(copier) => copier,
+                None => Copier::connect(&self.source, &self.target).await?,
             };
-            match attempt.await {
-                Err(error)
-                    if !client::is_lasting(&error)
-                        && first_failure.get_or_insert_with(Instant::now).elapsed()
-                            < RETRY_TIMEOUT =>
-                {
-                    tokio::time::sleep(RETRY_AFTER).await;
-                }
-                outcome => return outcome,
+            let outcome = copier.copy(table, slice).await?;
+            *kept = Some(copier);
+            Ok(outcome)
+        })
+        .await
+    }
+}
+
+/// Tries again after a failure that may pass.
+async fn insist<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+    let mut first_failure = None;
+    loop {
+        match attempt().await {
+            Err(error)
+                if !client::is_lasting(&error)
+                    && first_failure.get_or_insert_with(Instant::now).elapsed() < RETRY_TIMEOUT =>
+            {
+                tokio::time::sleep(RETRY_AFTER).await;
             }
+            outcome => return outcome,
         }
     }
 }
