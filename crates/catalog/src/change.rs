@@ -142,7 +142,11 @@ pub struct Applicant {
 impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
+        let before = (self.has_format_17() && change.may_name()).then(|| self.tables.clone());
         self.make(stamp, change)?;
+        if let Some(before) = before {
+            self.revoke_from_strangers(&before, stamp);
+        }
         self.reconcile_aggregates(stamp);
         self.begin_version(stamp);
         Ok(())
@@ -211,6 +215,9 @@ impl Catalog {
                 if *nodes_version != self.nodes_version {
                     let changed = "a node has joined or moved meanwhile";
                     return Err(ErrorKind::InvalidParameter.error(changed).with_hint("Try again."));
+                }
+                if *format >= 17 && !self.has_format_17() {
+                    self.upgrade_aggregates();
                 }
                 self.format = *format;
             }

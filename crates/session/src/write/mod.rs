@@ -167,6 +167,7 @@ pub(super) struct Load {
     author: Author,
     snapshot: Snapshot,
     snapshot_taken: Instant,
+    finals: buckets::Finals,
     /// The table's name, with its schema.
     name: TableName,
     id: TableId,
@@ -223,6 +224,7 @@ impl Load {
             author: session.author,
             snapshot,
             snapshot_taken,
+            finals: Default::default(),
             name: TableName::new(table.schema(), table.own_name()),
             id,
             rules: Rules::of(&table, session.time_style()).map(Arc::new),
@@ -303,6 +305,7 @@ impl Load {
         self.columns = columns.into();
         self.on_conflict = match self.table.declaration.kind {
             TableKind::Keyed if self.attempt.is_none() => OnConflict::Fail,
+            TableKind::Keyless if self.may_only_append() => OnConflict::Nothing,
             _ => OnConflict::set(&self.table, columns),
         };
     }
@@ -362,6 +365,10 @@ impl Load {
 
     /// The first of these that the table does not accept, and why.
     fn first_bad_time(&self, times: &[i64]) -> Option<(usize, Error)> {
+        self.first_out_of_range(times).or_else(|| self.first_in_final_bucket(times))
+    }
+
+    fn first_out_of_range(&self, times: &[i64]) -> Option<(usize, Error)> {
         self.read_at().is_none().then_some(())?;
         let accepted = self.snapshot.catalog.accepted_times(&self.table, self.snapshot.stamp);
         let range = accepted.first..=accepted.last;
@@ -388,6 +395,7 @@ impl Load {
         let before = self.snapshot.catalog.tables[&self.id].table_as_of(self.snapshot.stamp);
         self.snapshot = self.cluster.snapshot_to_write().await?.with_uncommitted(&self.uncommitted);
         self.snapshot_taken = Instant::now();
+        self.finals = Default::default();
         if find_table(&self.snapshot, SearchPath::default(), &self.name)?.0 != self.id {
             let message = format!("table \"{}\" was dropped meanwhile", self.name);
             return Err(ErrorKind::UndefinedTable.error(message));
@@ -627,7 +635,7 @@ impl Load {
     async fn finish(mut self, rows: Rows) -> Result<usize> {
         self.save(rows).await?;
         self.progress.lock().unfinished = None;
-        Ok(self.saved - self.skipped)
+        Ok(if self.has_clients_keys() { self.saved } else { self.saved - self.skipped })
     }
 
     fn record(&self, in_doubt: usize) {
