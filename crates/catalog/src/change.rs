@@ -12,8 +12,8 @@ use trefoil_model::{
 
 use crate::retention::{has_expired, window_has_expired};
 use crate::{
-    Addresses, Catalog, Event, Fate, NodeEntry, Partition, Phase, REPLICAS, Request, Secrets,
-    ShardPlan, Step, TableEntry, TimeSetting, Transition, TrashKey, UserChange, Window,
+    Addresses, Catalog, Event, Fate, NodeEntry, Partition, Phase, Request, Secrets, ShardPlan,
+    Step, TableEntry, TimeSetting, Transition, TrashKey, UserChange, Window,
 };
 
 /// A change to the catalog.
@@ -295,12 +295,8 @@ impl Catalog {
         let Some(entry) = self.nodes.get_mut(&node).filter(|_| !is_removed) else {
             return Err(ErrorKind::UndefinedObject.error(format!("there is no node {node}")));
         };
-        if draining && others < REPLICAS {
-            return Err(ErrorKind::InvalidParameter
-                .error(format!(
-                    "without node {node}, {others} nodes would hold {REPLICAS} replicas"
-                ))
-                .with_hint("Add a node first."));
+        if draining {
+            crate::removal::check_enough_stay(node, others)?;
         }
         Arc::make_mut(entry).draining = draining;
         Ok(())

@@ -9,7 +9,16 @@ use std::sync::Arc;
 
 use trefoil_model::{ErrorKind, NodeId, Result};
 
-use crate::{Addresses, Catalog};
+use crate::{Addresses, Catalog, Change, REPLICAS};
+
+pub(crate) fn check_enough_stay(node: NodeId, others: usize) -> Result<()> {
+    if others >= REPLICAS {
+        return Ok(());
+    }
+    Err(ErrorKind::InvalidParameter
+        .error(format!("without node {node}, {others} nodes would hold {REPLICAS} replicas"))
+        .with_hint("Add a node first."))
+}
 
 impl Catalog {
     /// Whether a node has been drained, and is no longer anywhere.
@@ -17,6 +26,22 @@ impl Catalog {
         let entry = self.nodes.get(&node);
         entry.is_some_and(|entry| entry.draining && entry.addresses.peer.is_empty())
             && self.is_empty_handed(node)
+    }
+
+    /// Fails if a change drains a node, and too few others have disks. It is for the leader to ask, since
+    /// applying the change counts nodes that were written off.
+    pub fn check_drains(&self, change: &Change) -> Result<()> {
+        match change {
+            Change::Together(all) => all.iter().try_for_each(|it| self.check_drains(it)),
+            // Draining a node that has no disk takes nothing away.
+            Change::Drain { node, draining: true }
+                if self.nodes.get(node).is_some_and(|it| it.disk != 0 && !it.draining) =>
+            {
+                let staying = self.nodes.values().filter(|it| it.disk != 0 && !it.draining);
+                check_enough_stay(*node, staying.count() - 1)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn remove_node(&mut self, node: NodeId) -> Result<()> {

@@ -406,8 +406,10 @@ async fn start_services(
         "the disk",
         replica::set_aside::look_after(local.clone(), voter.clone(), reporter.notices.clone()),
     );
-    supervisor
-        .spawn("the disk", former::look_after(disk.clone(), copy, me, reporter.notices.clone()));
+    supervisor.spawn(
+        "the disk",
+        former::look_after(disk.clone(), copy, peers.clone(), reporter.notices.clone()),
+    );
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let horizons = delete::keep_moving_horizons(local.clone(), catalog.clone(), writer.clone());
