@@ -4,4 +4,5 @@ pub(crate) mod apply;
 pub(crate) mod conflict;
 pub(crate) mod delete;
 pub(crate) mod lookup;
-pub(crate) mod writers;
+mod slices;
+pub mod writers;
