@@ -460,9 +460,10 @@ impl Replica {
         let (mut version, mut segments) = (self.version(), Vec::new());
         self.prepare_for(&part.rows, &mut version, &mut applier)?;
         let (rows, rewriter) = ((&part.rows, part.stamp), self.rewriter(&version, part.stamp));
-        let change = applier.resolve_in_slices(&version, rows, self.options.block_rows, |chunks| {
-            rewriter.flush(chunks).map(|written| segments.extend(written))
-        })?;
+        let change =
+            applier.resolve_in_slices(&version, rows, self.options.block_rows, |chunks| {
+                rewriter.flush(chunks).map(|written| segments.extend(written))
+            })?;
         let series_file = self.save_series(&version)?;
         let mut writers = applier.writers.clone();
         drop(applier);

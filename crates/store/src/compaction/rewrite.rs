@@ -373,7 +373,13 @@ impl Plots<'_> {
         for segment in segments {
             let blocks = pruner.blocks_of(&segment.data);
             if !blocks.is_empty()
-                && !segment.read_runs(&predicate, blocks, &mut self.runs, self.most_bytes, &mut drain)?
+                && !segment.read_runs(
+                    &predicate,
+                    blocks,
+                    &mut self.runs,
+                    self.most_bytes,
+                    &mut drain,
+                )?
             {
                 return Ok(false);
             }

@@ -147,7 +147,8 @@ impl Applier {
         };
         change.found = look_up(version, (&mut rows, rule), &suspects, write.stamp, most_text)?;
         if change.found.kept_text > most_text {
-            let oversize = |verdict| Change { verdict, oversize: Some(sent.clone()), ..Change::default() };
+            let oversize =
+                |verdict| Change { verdict, oversize: Some(sent.clone()), ..Change::default() };
             return Ok(if is_whole { refused() } else { oversize(change.verdict) });
         }
         if let OnConflict::DeleteAsRead(_) = rule {
