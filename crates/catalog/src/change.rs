@@ -144,6 +144,7 @@ impl Catalog {
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
         self.make(stamp, change)?;
         self.reconcile_aggregates(stamp);
+        self.condense_declarations(stamp);
         self.begin_version(stamp);
         Ok(())
     }

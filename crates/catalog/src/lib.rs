@@ -15,6 +15,7 @@ mod epoch;
 #[cfg(test)]
 mod example;
 mod fork;
+mod former;
 mod layouts;
 mod placement;
 mod proxies;
@@ -45,6 +46,7 @@ pub use change::{Applicant, Change, table_was_dropped};
 pub use cluster_id::ClusterId;
 pub use coverage::Coverage;
 pub use epoch::{Basis, Epoch};
+pub use former::FormerDeclaration;
 pub use placement::{DiskReport, Health, REPLICAS, ShardPlan, check_zone, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
 pub use redefinition::{Redefinition, was_lost};

@@ -226,8 +226,8 @@ impl TableEntry {
             0 => self.table.clone(),
             later => self.table.without_last_columns(later).into(),
         };
-        if let Some((_, former)) = self.former_declarations.iter().find(|it| stamp < it.0) {
-            Arc::make_mut(&mut table).declaration = former.clone();
+        if let Some(former) = self.former_declaration(stamp) {
+            Arc::make_mut(&mut table).declaration = former.into();
         }
         self.date_holdings(&mut table, stamp);
         match self.name_at(stamp).filter(|name| *name != table.name) {

@@ -449,6 +449,8 @@ impl LeaderTerm {
         let stamp = self.issue(1, time).await?;
         let mut trial = Catalog::clone(&self.voter.state.borrow().catalog);
         trial.apply(stamp, &change).map_err(LeaderError::Refused)?;
+        super::size::check(&change, &self.voter.state.borrow().catalog, &trial)
+            .map_err(LeaderError::Refused)?;
         self.commit(Command::Change(stamp, change)).await
     }
 
