@@ -407,7 +407,7 @@ impl Step {
         }
     }
 
-    /// A join may make `room` bytes beside what its footprint has counted.
+    /// A step may make `room` bytes beside what its footprint has counted.
     fn run(
         &self,
         inputs: &[RecordBatch],
@@ -430,7 +430,7 @@ impl Step {
             Self::Limit { skip, fetch } => {
                 Ok(rows.slice(count.min(*skip), count.saturating_sub(*skip).min(*fetch)))
             }
-            Self::Window(window) => window.run(rows),
+            Self::Window(window) => window.run(rows, room),
             Self::Join(join) => join.run(rows, &inputs[1], footprint, room),
             Self::Unnest(unnest) => unnest.run(rows, room),
             Self::Union(_, schema) => Ok(concat_batches(schema, inputs)?),
