@@ -1,5 +1,6 @@
 """A bucket that cannot be computed again is kept, whatever becomes of its table and of either retention."""
 
+import contextlib
 import time
 
 import psycopg
@@ -183,3 +184,40 @@ def test_a_bucket_of_the_year_one_outlasts_a_refresh(db):
     run(db, READINGS, "INSERT INTO r VALUES ('0001-01-01 00:00Z', 'T1', 1), ('1960-01-01', 'T1', 2)")
     run(db, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}", "REFRESH MATERIALIZED VIEW daily")
     assert rows(db, "SELECT total FROM daily") == [(1,), (2,)]
+
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+@known_issue
+def test_a_restored_aggregate_follows_a_table_that_never_had_a_dropped_column(db):
+    run(db, READINGS, "ALTER TABLE r ADD spare int", "ALTER TABLE r DROP spare")
+    query = QUERY.format("'1 day', time")
+    run(db, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}", "DROP TABLE r CASCADE")
+    run(db, "RESTORE TABLE daily", READINGS, LATE)
+    assert rows(db) == rows(db, query)
+
+
+@known_issue
+def test_a_restored_aggregate_reads_no_dropped_column(db):
+    create(db)
+    run(db, "ALTER TABLE r DROP kw CASCADE", "ALTER TABLE r ADD kw float8", "INSERT INTO r VALUES (now(), 'T9', 5)")
+    with contextlib.suppress(psycopg.Error):
+        db.execute("RESTORE TABLE daily")
+        assert rows(db, "SELECT total FROM daily WHERE turbine = 'T9'") == [(5,)]
+
+
+@known_issue
+def test_a_text_is_cast_to_the_same_date_when_it_is_stored(db):
+    query = "SELECT time_bucket('1 day', time), min(turbine::date) FROM r GROUP BY 1"
+    run(db, "SET DateStyle = 'ISO, DMY'", READINGS, "INSERT INTO r VALUES ('2026-01-01', '03/04/2026')")
+    with contextlib.suppress(psycopg.errors.FeatureNotSupported):
+        db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}")
+        assert refreshed(db) == rows(db, query)
+
+
+@known_issue
+def test_an_aggregate_without_its_table_has_the_buckets_that_were_about_to_be_stored_again(db):
+    before = create(db)
+    run(db, LATE, "DROP TABLE r CASCADE", "RESTORE TABLE daily")
+    assert len(rows(db)) == len(before)
