@@ -48,6 +48,11 @@ impl NodeEntry {
         all.filter(|&member| member != self.member)
     }
 
+    /// Whether a disk is the node's, or is among the last that were replaced without an operator's word.
+    pub fn remembers(&self, disk: u128) -> bool {
+        self.disk == disk || self.check_never_had(disk).is_err()
+    }
+
     /// A request to join may arrive after its disk has been replaced, and must not displace the next.
     pub(crate) fn check_never_had(&self, disk: u128) -> Result<()> {
         if self.disks.former.iter().all(|&(former, _)| former != disk) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use trefoil_model::{ErrorKind, NodeId, Result};
 
-use crate::{Addresses, Catalog};
+use crate::{Addresses, Catalog, Change, REPLICAS};
 
 impl Catalog {
     /// Whether a node has been drained, and is no longer anywhere.
@@ -17,6 +17,22 @@ impl Catalog {
         let entry = self.nodes.get(&node);
         entry.is_some_and(|entry| entry.draining && entry.addresses.peer.is_empty())
             && self.is_empty_handed(node)
+    }
+
+    /// Fails if a change drains a node, and too few others have disks. It is for the leader to ask, since
+    /// applying the change counts nodes that were written off.
+    pub fn check_drain(&self, change: &Change) -> Result<()> {
+        let Change::Drain { node, draining: true } = change else { return Ok(()) };
+        let staying = self.nodes.values().filter(|it| it.disk != 0 && !it.draining);
+        let (own, others): (Vec<_>, Vec<_>) = staying.partition(|it| it.member.node == *node);
+        // Draining a node that has no disk takes nothing away.
+        if own.is_empty() || others.len() >= REPLICAS {
+            return Ok(());
+        }
+        let others = others.len();
+        Err(ErrorKind::InvalidParameter
+            .error(format!("without node {node}, {others} nodes would hold {REPLICAS} replicas"))
+            .with_hint("Add a node first."))
     }
 
     pub(crate) fn remove_node(&mut self, node: NodeId) -> Result<()> {

@@ -25,7 +25,8 @@
 //! **A [mark](crate::mark) or a [receipt](crate::receipt)** is wrong only if the whole machine went back.
 //! It spares the member no question, but bounds each wait: once a voter has had [`SILENCE_TICKS`] to report,
 //! or to hand over its entries, a majority will do without it. And the member asks only once, and has
-//! a leader confirm its lead in place of the entry, which with three voters is as good.
+//! a leader confirm its lead in place of the entry, which with three voters is as good. But it never does
+//! without an entry that it knows to be committed.
 //!
 //! A voter whose disk is known to be gone will never report. But it is then the one bad disk, so a
 //! majority is enough.
@@ -130,6 +131,8 @@ pub(crate) struct Doubt {
     pub emptied: BTreeSet<MemberId>,
     /// Those who have committed its floor, if that is [stranded](Finding::Stranded).
     pub keepers: Vec<MemberId>,
+    /// The last entry that any report has shown to be committed. No wait ends with a floor below it.
+    committed: LogPosition,
     reports: BTreeMap<MemberId, Report>,
     ticks: usize,
     /// For how many more ticks it waits, if it is marked.
@@ -148,6 +151,7 @@ impl Doubt {
             callers: BTreeSet::new(),
             emptied: BTreeSet::new(),
             keepers: Vec::new(),
+            committed: LogPosition::default(),
             reports: BTreeMap::new(),
             ticks: 0,
             wait: SILENCE_TICKS,
@@ -159,7 +163,10 @@ impl Doubt {
         (self.ticks, self.wait) = (self.ticks + 1, self.wait.saturating_sub(1));
         if let Some(floor) = self.floor.filter(|_| self.has_waited_enough()) {
             let lesser = self.reports.values().map(|it| it.last).filter(|it| !reaches(*it, floor));
-            self.set_floor(lesser.max_by_key(|it| (it.term, it.index)).unwrap_or_default());
+            let lesser = lesser.max_by_key(|it| (it.term, it.index)).unwrap_or_default();
+            if reaches(lesser, self.committed) {
+                self.set_floor(lesser);
+            }
         }
         if self.floor.is_some() && has_leader {
             (self.is_surveying, self.ticks) = (false, 0);
@@ -196,6 +203,14 @@ impl Doubt {
         if earlier.is_none() {
             // Whatever has brought one voter back may bring another.
             (self.ticks, self.wait) = (0, self.wait.max(ELECTION_TICKS));
+        }
+        let Membership { since, term, .. } = report.membership;
+        for committed in
+            [report.committed, LogPosition { index: LogIndex(since), term: Term(term) }]
+        {
+            if reaches(committed, self.committed) {
+                self.committed = committed;
+            }
         }
         if earlier <= Some(report.term) {
             self.reports.insert(from, report);
@@ -247,15 +262,12 @@ impl Doubt {
             // Someone else holds what it skipped.
             missing.extend(current.voters.iter().chain(&current.learners));
         }
-        let changed = LogPosition { index: LogIndex(current.since), term: Term(current.term) };
-        let committed = (self.reports.values().map(|report| report.committed))
-            .fold(changed, |latest, next| if reaches(next, latest) { next } else { latest });
         match current.voters.iter().filter_map(report).max_by_key(rank) {
             Some(foremost) if missing.is_empty() && (self.term > 0 || self.is_marked) => {
-                if reaches(foremost.last, committed) {
+                if reaches(foremost.last, self.committed) {
                     Finding::Floor(foremost.last)
                 } else {
-                    Finding::Stranded(committed)
+                    Finding::Stranded(self.committed)
                 }
             }
             Some(_) if missing.is_empty() => Finding::Term(self.highest_term() + 2),
@@ -457,6 +469,25 @@ mod tests {
         doubt.note(member_id(2), report(5, 12, &old));
         doubt.note(member_id(3), report(3, 20, &new));
         assert_eq!(doubt.finding(), Finding::Stranded(report(3, 13, &new).last));
+    }
+
+    #[test]
+    fn a_mark_gives_up_a_floor_only_if_that_is_not_known_to_be_committed() {
+        let three = voters(0, &[1, 2, 3]);
+        let (short, long) = (report(1, 5, &three), report(1, 9, &three));
+        let changed = Membership { term: 1, ..voters(9, &[1, 2, 3]) };
+        for (second, expected) in [
+            (long.clone(), short.last),
+            (Report { committed: long.last, ..long.clone() }, long.last),
+            (report(1, 7, &changed), long.last),
+        ] {
+            let mut doubt = Doubt { is_marked: true, ..Doubt::new(0) };
+            doubt.note(member_id(1), short.clone());
+            doubt.note(member_id(2), second);
+            doubt.set_floor(long.last);
+            (0..SILENCE_TICKS).for_each(|_| _ = doubt.tick(false));
+            assert_eq!(doubt.floor, Some(expected));
+        }
     }
 
     #[test]

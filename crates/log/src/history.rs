@@ -50,6 +50,11 @@ pub enum Verdict {
 }
 
 impl Fingerprint {
+    /// Stands for a log of which only the position of a committed entry is known.
+    pub fn at(committed: LogPosition) -> Self {
+        Self { committed, last: committed, hashes: Hashes::new() }
+    }
+
     /// The entries whose hashes stand for a log.
     pub(crate) fn indexes(committed: u64, last: u64) -> impl Iterator<Item = u64> {
         let rounder = |index: &u64| Some(index & index.checked_sub(1)?);

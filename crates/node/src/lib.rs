@@ -389,7 +389,10 @@ async fn start_services(
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
     supervisor.spawn("lapses", voter.lapses.clone().keep_releasing(log.lapses(), catalog.clone()));
     supervisor.spawn("telling of forks", voter.clone().keep_telling_of_forks());
-    supervisor.spawn("the catalog's voter", voter.clone().keep_seat(log.clone(), oracle, inquiry));
+    supervisor.spawn(
+        "the catalog's voter",
+        voter.clone().keep_seat(log.clone(), oracle, inquiry.clone()),
+    );
     supervisor.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     supervisor.spawn("recovery", recovery.clone().run());
     // An operator may restore a disk that the catalog on it has written off.
@@ -399,6 +402,7 @@ async fn start_services(
             "the disk",
             reinstate::keep_place(catalog.clone(), peers.clone(), applicant.clone()),
         );
+        supervisor.spawn("the disk", inquiry.check_while_listed_elsewhere());
         supervisor.spawn("the disk", rejoin::keep_revoking_receipts(copy.clone(), log.clone()));
         supervisor.spawn("the disk", rejoin::keep_disowning(copy.clone(), peers.clone()));
     }
@@ -406,8 +410,10 @@ async fn start_services(
         "the disk",
         replica::set_aside::look_after(local.clone(), voter.clone(), reporter.notices.clone()),
     );
-    supervisor
-        .spawn("the disk", former::look_after(disk.clone(), copy, me, reporter.notices.clone()));
+    supervisor.spawn(
+        "the disk",
+        former::look_after(disk.clone(), copy, peers.clone(), reporter.notices.clone()),
+    );
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let horizons = delete::keep_moving_horizons(local.clone(), catalog.clone(), writer.clone());

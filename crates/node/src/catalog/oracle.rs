@@ -165,6 +165,11 @@ impl Oracle {
                 return Err(LeaderError::Refused(ErrorKind::Unavailable.error(running)));
             }
         }
+        if let CatalogOp::Change(_, Change::Join(applicant)) = &catalog_request.op {
+            let (catalog, peers) = (self.voter.copy.get(), &self.voter.peers);
+            let has_left = crate::membership::reinstate::check_has_left(applicant, &catalog, peers);
+            has_left.await.map_err(LeaderError::Refused)?;
+        }
         let is_for_stamps = matches!(catalog_request.op, CatalogOp::Stamps(_));
         let response = match catalog_request.op {
             CatalogOp::Window { table, time, within } => {
@@ -398,6 +403,8 @@ impl LeaderTerm {
             CatalogOp::Change(request, _) | CatalogOp::AcceptClocks(request)
                 if !self.is_open(&request)? => {}
             CatalogOp::Change(request, change) => {
+                let may_drain = self.voter.state.borrow().catalog.check_drain(&change);
+                may_drain.map_err(LeaderError::Refused)?;
                 if self.voter.state.borrow().catalog.secrets.is_none() {
                     let [decoys, tokens] = rand::random::<[[u8; 32]; 2]>().map(Secret);
                     self.change(Change::Secrets(Secrets { decoys, tokens }), time).await?;

@@ -13,7 +13,7 @@ use trefoil_model::{ErrorKind, PartitionId, Result, ShardMap};
 
 use super::inventories::{GetDiskSummary, Inventory};
 use crate::net::call::Call;
-use crate::net::peers::Peers;
+use crate::net::peers::{Peers, Ping};
 use crate::net::ping_schedule::SMALL_CLUSTER;
 use crate::runtime::threads::blocking;
 
@@ -30,9 +30,16 @@ pub(crate) async fn plan(
     // A node that has been written off has no disk, and may never have one again.
     let nodes = catalog.nodes.values().map(|entry| &**entry).filter(|entry| entry.disk != 0);
     let (draining, mut nodes): (Vec<&NodeEntry>, Vec<_>) = nodes.partition(|entry| entry.draining);
-    // A forced recovery may have left no others.
-    if nodes.is_empty() {
-        nodes.extend(draining.into_iter().filter(|entry| !catalog.is_removed(entry.member.node)));
+    // Nodes may have been lost since the drain was allowed. One that was drained may have been stopped.
+    let heard = nodes.iter().filter(|entry| !peers.is_suspect(entry.member.node)).count();
+    if nodes.len() < REPLICAS || heard <= REPLICAS / 2 {
+        let answering = async |entry: &NodeEntry| {
+            let node = entry.member.node;
+            !catalog.is_removed(node) && peers.call(node, &Ping).await.is_ok()
+        };
+        let answers = join_all(draining.iter().map(|entry| answering(entry))).await;
+        let running = draining.into_iter().zip(answers).filter_map(|(it, up)| up.then_some(it));
+        nodes.extend(running.take(REPLICAS - heard));
     }
     // In a large cluster the rebalancer's last ping will do. Of a thousand new ones, some would be late.
     let is_large = nodes.len() > SMALL_CLUSTER;

@@ -6,19 +6,24 @@
 //! until an operator takes it away.
 
 use std::collections::HashSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 use trefoil_catalog::{Catalog, Partition};
+use trefoil_log::{Fingerprint, Verdict};
 use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result, Severity};
+use trefoil_store::{Owner, Reach};
 
 use super::identity::Identity;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, entries_named, remove_dir_if_present};
+use crate::net::peers::Peers;
 use crate::notices::Notices;
+use crate::replica::departure::verdict_of_successors;
+use crate::replica::set_aside::paths_in;
 use crate::runtime::threads::blocking;
 
 pub(crate) const PREFIX: &str = "former-";
@@ -34,6 +39,14 @@ struct Origin {
 }
 
 impl Origin {
+    /// Whether a partition has yet to replace the disk's replica. The node may have had another number then.
+    fn is_needed_by(&self, partition: &Partition, now: &Catalog) -> bool {
+        partition.replicas.iter().any(|replica| match self.identity {
+            Some(identity) => replica.member == identity.member,
+            None => !now.is_current(replica.member),
+        })
+    }
+
     /// Why a cluster with this catalog may lack something that the disk held, if it may.
     fn doubt(&self, own: Option<Identity>, now: &Catalog) -> Option<&'static str> {
         if self.identity.zip(own).is_some_and(|(old, own)| old.cluster != own.cluster) {
@@ -45,6 +58,14 @@ impl Origin {
         let recovered = self.catalog.as_ref().filter(has_place).map(|then| then.recovered);
         if recovered.unwrap_or_default() != now.recovered {
             return Some("the cluster was recovered without it");
+        }
+        // A recovery is noted before the disks that were named are written off, so one may have saved only that.
+        let was_named = self.identity.zip(self.catalog.as_ref()).is_some_and(|(it, then)| {
+            let entries = then.nodes.get(&it.member.node).zip(now.nodes.get(&it.member.node));
+            entries.is_some_and(|(then, now)| !now.remembers(then.disk))
+        });
+        if was_named {
+            return Some("the cluster has written it off");
         }
         let is_ahead = |then: &Catalog| then.epoch != now.epoch || then.version > now.version;
         if self.catalog.as_ref().is_some_and(is_ahead) {
@@ -102,12 +123,12 @@ pub(crate) fn set_aside(disk: &Disk, epoch: u64, replicas: &[PartitionId]) -> Re
 pub(crate) async fn look_after(
     disk: Arc<Disk>,
     copy: Arc<CatalogCopy>,
-    me: MemberId,
+    peers: Arc<Peers>,
     notices: Arc<Notices>,
 ) -> Result<()> {
     let mut folders = entries_named(disk.root(), PREFIX);
     folders.retain(|dir| is_named_by_a_node(dir));
-    let each = |dir| look_after_one(dir, disk.clone(), &copy, me, &notices);
+    let each = |dir| look_after_one(dir, disk.clone(), &copy, &peers, &notices);
     futures::future::join_all(folders.into_iter().map(each)).await;
     Ok(())
 }
@@ -122,11 +143,11 @@ async fn look_after_one(
     dir: PathBuf,
     disk: Arc<Disk>,
     copy: &CatalogCopy,
-    me: MemberId,
+    peers: &Arc<Peers>,
     notices: &Notices,
 ) {
-    let Some(why) = discard_unless_in_doubt(&dir, disk, copy, me).await else { return };
-    let (node, place) = (me.node, dir.display().to_string());
+    let Some(why) = discard_unless_in_doubt(&dir, disk, copy, peers).await else { return };
+    let (node, place) = (peers.me.node, dir.display().to_string());
     let message = format!(
         "node {node} keeps {place}, which may hold rows that the cluster lacks, since {why}; \
          see docs/recovery.md for how to read them, and delete the folder to free its room"
@@ -148,7 +169,7 @@ async fn discard_unless_in_doubt(
     dir: &Path,
     disk: Arc<Disk>,
     copy: &CatalogCopy,
-    me: MemberId,
+    peers: &Arc<Peers>,
 ) -> Option<String> {
     let folder = dir.file_name()?.to_string_lossy().into_owned();
     let note = format!("{folder}/{KEPT}");
@@ -169,33 +190,93 @@ async fn discard_unless_in_doubt(
         return kept;
     }
 
-    let is_former = |member: MemberId| member.node == me.node && member != me;
-    let is_needed = |partition: &&Arc<Partition>| {
-        partition.replicas.iter().any(|replica| is_former(replica.member))
-    };
-    let (mut settled, mut last_needed) = (copy.settled(), None);
+    let why = discard_what_is_replaced(dir, (&origin, own), copy, peers).await?;
+    if let Err(error) = blocking(move || disk.save(&note, &why)).await {
+        tracing::warn!("cannot note why an earlier disk is kept: {error}");
+    }
+    Some(why.into())
+}
+
+/// Goes on until the folder is gone, or there is a reason to keep what is left of it.
+async fn discard_what_is_replaced(
+    dir: &Path,
+    (origin, own): (&Origin, Option<Identity>),
+    copy: &CatalogCopy,
+    peers: &Arc<Peers>,
+) -> Option<&'static str> {
+    let mut settled = copy.settled();
     loop {
         let catalog = settled.borrow_and_update().clone();
-        if let Some(why) = catalog.as_ref().and_then(|now| origin.doubt(own, now)) {
-            if let Err(error) = blocking(move || disk.save(&note, &why)).await {
-                tracing::warn!("cannot note why an earlier disk is kept: {error}");
+        if let Some(now) = catalog {
+            if let Some(why) = origin.doubt(own, &now) {
+                return Some(why);
             }
-            return Some(why.into());
-        }
-        let needed: Option<HashSet<String>> = catalog.map(|catalog| {
-            catalog.partitions().filter(is_needed).map(|needed| needed.id.to_string()).collect()
-        });
-        if let Some(needed) = needed.filter(|needed| last_needed.as_ref() != Some(needed)) {
-            let (dir, kept) = (dir.to_owned(), needed.clone());
-            if let Err(error) = blocking(move || discard_all_but(&dir, &kept)).await {
-                tracing::warn!("cannot delete what an earlier incarnation left: {error}");
-            }
-            if last_needed.insert(needed).is_empty() {
-                return None;
+            match sweep(dir, origin, &now, peers).await {
+                Ok(Left::Nothing) => return None,
+                Ok(Left::LostWrites) => {
+                    return Some("it has saved writes that a partition has lost");
+                }
+                Ok(Left::Needed) => {}
+                Err(error) => {
+                    tracing::debug!("cannot delete what an earlier incarnation left yet: {error}");
+                    tokio::time::sleep(LOOK_EVERY).await;
+                    continue;
+                }
             }
         }
         settled.changed().await.ok()?;
     }
+}
+
+/// What an earlier disk's folder still has.
+enum Left {
+    Nothing,
+    Needed,
+    LostWrites,
+}
+
+/// Deletes the replicas that have been replaced, unless one's successors lack its entries, and then the folder.
+async fn sweep(dir: &Path, origin: &Origin, now: &Catalog, peers: &Arc<Peers>) -> Result<Left> {
+    let replicas = dir.join("replicas");
+    let stored = blocking(move || paths_in(&replicas)).await?;
+    let mut unneeded: HashSet<PathBuf> = stored.into_iter().collect();
+    let mut left = Ok(Left::Nothing);
+    for partition in Vec::from_iter(now.partitions()) {
+        let folder = dir.join("replicas").join(partition.id.to_string());
+        if origin.is_needed_by(partition, now) {
+            unneeded.remove(&folder);
+            left = left.and(Ok(Left::Needed));
+        } else if unneeded.contains(&folder) {
+            match has_lost_writes(folder.clone(), partition, peers).await {
+                Ok(true) => return Ok(Left::LostWrites),
+                Ok(false) => {}
+                Err(error) => {
+                    unneeded.remove(&folder);
+                    left = Err(error);
+                }
+            }
+        }
+    }
+    if matches!(left, Ok(Left::Nothing)) {
+        unneeded = HashSet::from([dir.to_owned()]);
+    }
+    let mut folders = unneeded.into_iter().filter(|it| it.is_dir());
+    blocking(move || folders.try_for_each(|it| remove_dir_if_present(&it))).await?;
+    left
+}
+
+/// The disk's log may be why it was retired, so this goes by the last entry that the replica had flushed.
+async fn has_lost_writes(
+    folder: PathBuf,
+    partition: &Partition,
+    peers: &Arc<Peers>,
+) -> Result<bool> {
+    let owner = Owner { cluster: peers.cluster.0, partition: partition.id };
+    let flushed = match blocking(move || Reach::read(&folder, owner)).await {
+        Err(error) if error.kind == ErrorKind::Corrupt => return Ok(false),
+        reach => Fingerprint::at(reach?.position),
+    };
+    Ok(verdict_of_successors(peers, partition, flushed).await? == Verdict::Forked)
 }
 
 /// A read that fails says nothing about a file, which may yet show that its disk must be kept.
@@ -204,20 +285,6 @@ fn load_unless_damaged<T: DeserializeOwned>(disk: &Disk, name: &str) -> Result<O
         ErrorKind::Corrupt | ErrorKind::UnknownFormat => Ok(None),
         _ => Err(error),
     })
-}
-
-/// Deletes the replicas in a former disk's folder that are not `needed`, and the folder if none is.
-fn discard_all_but(former: &Path, needed: &HashSet<String>) -> io::Result<()> {
-    if needed.is_empty() {
-        return remove_dir_if_present(former);
-    }
-    let is_needed =
-        |dir: &PathBuf| dir.file_name().is_some_and(|it| needed.contains(&*it.to_string_lossy()));
-    let replicas = entries_named(&former.join("replicas"), "");
-    replicas
-        .iter()
-        .filter(|dir| dir.is_dir() && !is_needed(dir))
-        .try_for_each(|dir| remove_dir_if_present(dir))
 }
 
 #[cfg(test)]
@@ -246,7 +313,8 @@ mod tests {
 
         for (case, then, now, is_kept) in [
             ("the cluster went on", Some(&first), &later, false),
-            ("it took part in the recovery", Some(&recovered), &written_off, false),
+            ("it took part in the recovery", Some(&recovered), &recovered, false),
+            ("it heard of the recovery that named it", Some(&recovered), &written_off, true),
             ("its catalog is damaged, and nothing was ever given up", None, &later, false),
             ("it missed a recovery", Some(&first), &recovered, true),
             ("it heard that it was written off", Some(&written_off), &written_off, true),

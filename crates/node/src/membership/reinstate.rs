@@ -14,6 +14,7 @@ use trefoil_catalog::{Applicant, Catalog, Change};
 use trefoil_log::Log;
 use trefoil_model::{ErrorKind, MemberId, Result};
 
+use super::discovery::Introduce;
 use crate::catalog::client::CatalogClient;
 use crate::catalog::copy::CatalogCopy;
 use crate::net::call::{Call, Handlers};
@@ -100,6 +101,35 @@ pub(crate) async fn keep_place(
         _ = changes.wait_for(is_given_up) => {}
     }
     Err(ErrorKind::StaleDisk.error("the cluster has written this disk off"))
+}
+
+/// Fails if an applicant would move a member away from an address at which that still answers.
+///
+/// The catalog knows a node by its disk's id, which a copy that was left on an old machine has too.
+pub(crate) async fn check_has_left(
+    applicant: &Applicant,
+    catalog: &Catalog,
+    peers: &Peers,
+) -> Result<()> {
+    let Some(entry) = catalog.node_with_disk(applicant.disk) else { return Ok(()) };
+    let (old, new) = (&entry.addresses.peer, &applicant.addresses.peer);
+    if old == new || old.is_empty() {
+        return Ok(());
+    }
+    let (node, epoch) = (peers.me.node, catalog.epoch.clone());
+    let call = Introduce { node, address: peers.address_of(node).unwrap_or_default(), epoch };
+    match peers.call_at(old, &call).await {
+        // One that gives the new address is the applicant itself, under another name.
+        Ok(there)
+            if there.member == entry.member
+                && there.epoch == call.epoch
+                && there.address != *new =>
+        {
+            let running = format!("node {} is running at {old}", entry.member.node);
+            Err(ErrorKind::Unavailable.error(running))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Whether some other voter of the catalog reaches this process at an address, and none reaches another.

@@ -94,6 +94,21 @@ impl Inquiry {
         }
     }
 
+    /// Fails if the disk is an old copy of a node that has moved. No packet comes to this address to give it away.
+    pub async fn check_while_listed_elsewhere(self: Arc<Self>) -> Result<()> {
+        let (mut changes, me) = (self.client.copy.watch(), self.client.peers().me);
+        let is_elsewhere = |catalog: &Arc<Catalog>| {
+            catalog.is_current(me) && catalog.nodes[&me.node].addresses.peer != self.address
+        };
+        while changes.wait_for(is_elsewhere).await.is_ok() {
+            let catalog = self.client.copy.get();
+            let voters = self.addresses_of(&catalog, catalog.voters.iter().copied());
+            try_join_all(voters.iter().map(|address| self.ask(address))).await?;
+            sleep(ASK_EVERY).await;
+        }
+        Ok(())
+    }
+
     /// Lets the catalog's member go, if it is held. Fails if the disk turns out to be old.
     pub async fn release_catalog(&self, group: &Group) -> Result<()> {
         let Some(hold) = group.status().borrow().hold else { return Ok(()) };

@@ -15,6 +15,7 @@ use crate::context::NodeContext;
 use crate::disk::remove_dir_if_present;
 use crate::membership::former;
 use crate::membership::suspension::{PLAN, SUSPENSION, Suspension};
+use crate::replica::set_aside;
 
 /// Adopts a plan if there is one for this disk. Otherwise suspends the log if the disk is to wait for
 /// one, and says so. Must come before any group is started.
@@ -39,9 +40,18 @@ async fn adopt(
     let mut others: BTreeSet<_> = stored.iter().chain(plan.partitions.keys()).copied().collect();
     others.insert(PartitionId::CATALOG);
     groups.iter().for_each(|it| _ = others.remove(&it.group));
-    let is_left_out = |id: &&PartitionId| plan.left_out.contains(&(peers.me.node, **id));
-    let left_out = stored.iter().filter(|id| !kept.contains(id)).filter(is_left_out);
-    former::set_aside(disk, plan.catalog.epoch.id(), &Vec::from_iter(left_out.copied()))?;
+    let is_left_out = |id: &PartitionId| plan.left_out.contains(&(peers.me.node, *id));
+    let (left_out, unused): (Vec<_>, Vec<_>) =
+        stored.iter().copied().filter(|id| !kept.contains(id)).partition(is_left_out);
+    former::set_aside(disk, plan.catalog.epoch.id(), &left_out)?;
+    // The plan compares logs, so it has not seen a spare, which has none.
+    for id in unused {
+        if let Some(beginning) = plan.partitions.get(&id)
+            && log.outline(id)?.is_none()
+        {
+            set_aside::keep_spare_unless_below(disk, (peers.cluster, id), beginning.first)?;
+        }
+    }
     log.refound(&groups, &Vec::from_iter(others)).await?;
 
     for id in stored.iter().filter(|id| !kept.contains(id)) {

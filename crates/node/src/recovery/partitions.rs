@@ -20,7 +20,7 @@ use super::party::{Losses, Party};
 use super::sides;
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers};
-use crate::net::peers::Peers;
+use crate::net::peers::{Peers, Ping};
 use crate::replica::holding::Fitness;
 use crate::replica::local::LocalReplicas;
 use crate::runtime::threads::blocking;
@@ -28,8 +28,14 @@ use crate::runtime::threads::blocking;
 /// Time for a majority to replace its leader, if the group was asleep or the nodes were only just lost.
 const SETTLING: Duration = Duration::from_secs(3);
 
+/// How long a survey waits for a node to open its replicas.
+const STARTING: Duration = Duration::from_secs(20);
+
 /// How often to plan the dismissal of lost replicas before giving up.
 const ATTEMPTS: usize = 10;
+
+/// So many nodes are asked whether they reach one that was named.
+const WITNESSES: usize = 16;
 
 /// Asks where each of a node's members stands.
 #[derive(Serialize, Deserialize)]
@@ -48,6 +54,7 @@ struct Standing {
 impl Call for Survey {
     type Reply = Result<HashMap<PartitionId, Standing>>;
     const NAME: &'static str = "survey";
+    const TIMEOUT: Duration = Duration::from_secs(40);
 }
 
 /// Makes a node's member the only voter of its group.
@@ -64,6 +71,8 @@ impl Call for Force {
 
 pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     handlers.serve(local, |local, Survey| async move {
+        // Those that take longer are missing from the reply, and the recovery is then refused.
+        let _ = tokio::time::timeout(STARTING, local.until_all_started()).await;
         local.groups().iter().for_each(|(_, group)| group.wake());
         tokio::time::sleep(SETTLING).await;
         let standing = async |(id, group): (PartitionId, Group)| {
@@ -99,7 +108,9 @@ pub(super) async fn recover(
     let catalog = client.copy.get();
     let lost = Vec::from_iter(party.losses.nodes.iter().copied().filter(|&it| !party.has(it)));
     let ask = async |&node: &NodeId| Some((node, peers.call(node, &Survey).await.ok()?.ok()?));
-    let standings = join_all(catalog.nodes.keys().map(ask)).await.into_iter().flatten().collect();
+    let answers = join_all(catalog.nodes.keys().map(ask)).await;
+    let standings = HashMap::from_iter(answers.into_iter().flatten());
+    check_are_silent(&lost, party, peers).await?;
     let (losses, stuck) = (&party.losses, Vec::new());
     let mut survivors = Survivors { catalog: &catalog, lost: &lost, losses, standings, stuck };
 
@@ -154,6 +165,25 @@ pub(super) async fn recover(
     Err(ErrorKind::Unavailable
         .error("partitions kept changing while the lost nodes were being written off")
         .with_hint("Run the recovery again."))
+}
+
+/// Fails if a node that was named has come back, or is only cut off from this one.
+async fn check_are_silent(lost: &[NodeId], party: &Party, peers: &Arc<Peers>) -> Result<()> {
+    let mut witnesses = Vec::from_iter(&party.nodes);
+    witnesses.sort_by_key(|it| (it.member != peers.me, !it.leads_catalog));
+    witnesses.truncate(WITNESSES);
+    let mut pings = Vec::new();
+    for &node in lost {
+        for via in witnesses.iter().map(|it| it.member.node) {
+            pings.push(async move { peers.call_via(via, node, &Ping).await.map(|_| (node, via)) });
+        }
+    }
+    match join_all(pings).await.into_iter().flatten().next() {
+        Some((node, via)) => Err(ErrorKind::InvalidParameter
+            .error(format!("node {node} is answering node {via}"))
+            .with_hint("Name only nodes that are gone for good.")),
+        None => Ok(()),
+    }
 }
 
 struct Survivors<'a> {
@@ -215,6 +245,16 @@ impl Survivors<'_> {
         }
         if partition.incoming.is_some() || partition.unsettled {
             return Ok(Verdict::NeedsEpoch);
+        }
+        if let Some((late, _)) = left.iter().find(|(_, standing)| standing.flatten().is_none()) {
+            let name = partition.id.describe();
+            return Err(ErrorKind::Unavailable
+                .error(format!(
+                    "node {late} has yet to open its replica of {name}, which may have the most"
+                ))
+                .with_hint(
+                    "Try again. If `trefoil status` shows that it cannot, stop it and name it too.",
+                ));
         }
         let standings = left.into_iter().filter_map(|(node, it)| Some((node, it.flatten()?)));
         let standings = Vec::from_iter(standings);

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use trefoil_catalog::Partition;
 use trefoil_log::{Fingerprint, Verdict};
 use trefoil_model::{ErrorKind, PartitionId, Result, Severity};
 
 use super::local::LocalReplicas;
 use super::set_aside;
 use crate::net::call::{Call, Handlers};
+use crate::net::peers::Peers;
 use crate::runtime::threads::blocking;
 
 /// How often a node looks whether an operator has taken a kept replica away.
@@ -34,6 +36,26 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     });
 }
 
+/// What a partition's present replicas make of a former one's log. Fails until half of them have said.
+pub(crate) async fn verdict_of_successors(
+    peers: &Arc<Peers>,
+    partition: &Partition,
+    former: Fingerprint,
+) -> Result<Verdict> {
+    let others = partition.replicas.iter().filter(|it| it.member != peers.me);
+    let call = Conflicts(partition.id, former);
+    let replies = join_all(others.map(|it| peers.call(it.member.node, &call))).await;
+    let asked = replies.len();
+    let answers = replies.into_iter().flatten().flatten().filter(|it| *it != Verdict::Behind);
+    let answers = Vec::from_iter(answers);
+    let verdict = answers.iter().copied().max().unwrap_or(Verdict::Unknown);
+    if verdict != Verdict::Forked && 2 * answers.len() < asked {
+        let few = "too few of its successors say that they have its entries";
+        return Err(ErrorKind::Unavailable.error(few));
+    }
+    Ok(verdict)
+}
+
 impl LocalReplicas {
     /// Whether a replica that no longer belongs here has committed entries that its partition lacks. Fails until
     /// a majority has said. One that stored its own demotion has been following a leader, and need not ask.
@@ -50,20 +72,11 @@ impl LocalReplicas {
             Ok(log.fingerprint_as_voter(id, me)?.map(|own| (partition.clone(), own)))
         };
         let Some((partition, own)) = blocking(look).await? else { return Ok(false) };
-        let nodes = partition.replicas.iter().filter(|it| it.member != me).map(|it| it.member.node);
-        let (committed, call) = (own.committed, Conflicts(id, own));
-        let replies = join_all(nodes.map(|node| peers.call(node, &call))).await;
-        let asked = replies.len();
-        let answers = replies.into_iter().flatten().flatten().filter(|it| *it != Verdict::Behind);
-        let answers = Vec::from_iter(answers);
-        let proven = match answers.iter().max() {
-            Some(Verdict::Forked) => return Ok(true),
-            _ if 2 * answers.len() < asked => {
-                return Err(ErrorKind::Unavailable
-                    .error("too few of its successors say that they have its entries"));
-            }
-            Some(Verdict::Has(index)) => Some(*index),
-            _ => None,
+        let committed = own.committed;
+        let proven = match verdict_of_successors(peers, &partition, own).await? {
+            Verdict::Forked => return Ok(true),
+            Verdict::Has(index) => Some(index),
+            Verdict::Behind | Verdict::Unknown => None,
         };
         let (log, disk) = (self.log.clone(), self.context.disk.clone());
         blocking(move || {

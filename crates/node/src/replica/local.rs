@@ -401,8 +401,12 @@ impl LocalReplicas {
             at_start = None;
 
             let spares = &self.context.spares;
-            has_strays |=
-                !spares.is_empty() && spares.give_up_unwanted(&catalog, self.log.has_room().await);
+            has_strays |= !spares.is_empty()
+                && spares.give_up_unwanted(
+                    &catalog,
+                    &self.context.peers,
+                    self.log.has_room().await,
+                );
             let mut must_retry = !awaiting_retry.is_empty() || !spares.is_empty();
             let saved = settled.borrow_and_update().clone();
             if let Some(saved) = saved.filter(|_| has_strays) {
@@ -482,7 +486,7 @@ impl LocalReplicas {
     }
 
     /// Waits until every replica that the catalog places here has been started, or has failed to.
-    pub(super) async fn until_all_started(&self) {
+    pub(crate) async fn until_all_started(&self) {
         let mut placed = Vec::from_iter(self.placed_here(&self.catalog.copy.get()));
         let mut slots = self.slots.subscribe();
         let all_started = slots.wait_for(|slots| {

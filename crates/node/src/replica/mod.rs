@@ -37,7 +37,7 @@ pub(crate) mod damage;
 pub(crate) mod deduplication;
 mod delay;
 pub(crate) mod delete;
-mod departure;
+pub(crate) mod departure;
 mod eviction;
 mod footprint;
 pub(crate) mod holding;

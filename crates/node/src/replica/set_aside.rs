@@ -12,8 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
+use trefoil_catalog::ClusterId;
 use trefoil_log::{Entry, Group, Tail};
 use trefoil_model::{LogIndex, LogPosition, PartitionId, Parts, Result, Severity};
+use trefoil_store::{Owner, Reach};
 
 use super::local::LocalReplicas;
 use super::{Command, Replica, apply};
@@ -88,6 +90,19 @@ pub(super) fn keep_folder(disk: &Disk, id: PartitionId, at: LogPosition) -> Resu
     keep_files(disk, id, at, files.filter_map(named).collect())
 }
 
+/// Keeps a spare that may have entries from `first` on, which is where its partition begins anew.
+pub(crate) fn keep_spare_unless_below(
+    disk: &Disk,
+    (cluster, id): (ClusterId, PartitionId),
+    first: LogIndex,
+) -> Result<()> {
+    let owner = Owner { cluster: cluster.0, partition: id };
+    match Reach::read(&disk.replicas().join(id.to_string()), owner) {
+        Ok(reach) if reach.position.index < first => Ok(()),
+        reach => keep_folder(disk, id, reach.unwrap_or_default().position),
+    }
+}
+
 fn keep_files(
     disk: &Disk,
     id: PartitionId,
@@ -112,7 +127,7 @@ fn keep_files(
     Ok(sync(&disk.set_aside()).and_then(|()| sync(disk.root()))?)
 }
 
-fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
     if !exists(dir)? {
         return Ok(Vec::new());
     }

@@ -1,0 +1,174 @@
+"""No recovery, drain or returning machine leaves a saved row with too few copies, or deletes the last."""
+
+import errno
+import shutil
+import signal
+
+import psycopg
+import pytest
+
+from harness import eventually, listing, readings, trefoil, wait_until
+from harness.cluster import Node
+from harness.readings import grid
+from test_known_issues_disks import StillBroken, known_issue
+from test_old_disks import back_up, write_in_turn
+from test_recovery import day, until_whole, write
+from test_recovery_losses import problems, start_with_one_partition
+
+
+def recover(through, lost):
+    numbers = ",".join(str(node.number) for node in lost)
+    return trefoil("recover", "--lost", numbers, "--url", through.url, check=False)
+
+
+def until_serving(node):
+    eventually(lambda: node.value("SELECT trefoil_snapshot()"))
+
+
+def damage_log(node):
+    with min(node.data.glob("log/*.raftlog")).open("r+b") as file:
+        file.seek(200)
+        file.write(b"oops")
+
+
+def unused_node(cluster):
+    return Node(cluster, len(cluster.nodes) + 1)
+
+
+def until_catalog_is_saved(node, table):
+    """A node looks at its earlier disks each time that it has saved its catalog."""
+    eventually(lambda: node.sql(f"CREATE TABLE IF NOT EXISTS {table} (k int)"))
+    wait_until(lambda: table.encode() in (node.data / "catalog").read_bytes(), "it has saved its catalog")
+
+
+def test_a_recovery_does_not_pass_over_a_survivor_that_cannot_open_its_replica(unstarted, fsyncs):
+    up = lambda nodes: unstarted(nodes).start(fsyncs.env)
+    cluster, rows, holders = start_with_one_partition(up, 5)
+    behind, survivor, lost = holders
+    other = next(node for node in cluster.nodes if node not in holders)
+    behind.kill()
+    eventually(lambda: other.sql("UPDATE readings SET value = -1"))
+    cluster.kill([survivor, lost])
+    behind.start()
+    with fsyncs.failing(f"{survivor.data}/replicas/*", "open", errno.ENFILE):
+        survivor.start(env=fsyncs.env)
+        until_serving(survivor), until_serving(behind)
+        recover(other, [lost])
+    wait_until(lambda: recover(other, [lost]).returncode == 0, "the recovery is made")
+    assert eventually(lambda: other.value("SELECT count(*) FROM readings WHERE value = -1")) == len(rows)
+
+
+def test_a_retired_disk_stays_until_it_is_rebuilt_although_its_node_has_another_number(up):
+    cluster, _, (_, damaged, lost) = start_with_one_partition(up, 5)
+    cluster.settle()
+    cluster.sql("CHECKPOINT")
+    wait_until(lambda: listing(damaged.data, "replicas/*/*.segment"), "it has flushed")
+    cluster.kill([damaged, lost])
+    damage_log(damaged)
+    damaged.port = unused_node(cluster).port
+    damaged.configure(id=None, base_port=damaged.port)
+    damaged.start()
+    for table in "first_sign", "second_sign":
+        until_catalog_is_saved(damaged, table)
+    assert damaged.value("SELECT max(node) FROM system.nodes") == 6
+    assert listing(damaged.data, "former-*/replicas/*/*.segment")
+
+
+def test_a_disk_that_was_named_is_kept_although_no_partition_was_forced(up):
+    cluster, _, (named, other, _) = start_with_one_partition(up, 4)
+    named.kill()
+    wait_until(lambda: recover(other, [named]).returncode == 0, "the recovery is made")
+    named.start()
+    wait_until(lambda: eventually(lambda: problems(other, "kept_disk")), "the disk is named")
+    assert listing(named.data, "former-*/log")
+
+
+def test_a_recovery_keeps_a_spare_that_is_the_last_copy(up):
+    cluster, _, holders = start_with_one_partition(up, 4)
+    [survivor] = [node for node in cluster.nodes if node not in holders]
+    cluster.settle()
+    cluster.sql("CHECKPOINT")
+    wait_until(lambda: listing(holders[0].data, "replicas/*/manifest"), "it has flushed")
+    until_catalog_is_saved(survivor, "a_sign")
+    cluster.kill(cluster.nodes)
+    # A spare is a replica's folder that has no log.
+    shutil.copytree(holders[0].data / "replicas", survivor.data / "replicas", dirs_exist_ok=True)
+    survivor.start()
+    wait_until(lambda: recover(survivor, holders).returncode == 0, "the recovery is made")
+    assert listing(survivor.data, "set-aside/*/*.segment")
+
+
+def test_a_drain_does_not_count_on_a_node_that_was_written_off(up):
+    cluster, _, _ = start_with_one_partition(up, 4)
+    cluster.node(4).kill()
+    wait_until(lambda: recover(cluster, [cluster.node(4)]).returncode == 0, "the recovery is made")
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="2 nodes would hold 3 replicas"):
+        eventually(lambda: cluster.sql("DRAIN NODE 2"))
+    eventually(lambda: cluster.sql("DRAIN NODE 4"))
+
+
+def test_a_new_window_has_three_replicas_if_a_node_is_lost_after_a_drain(up):
+    cluster, _, _ = start_with_one_partition(up, 4)
+    trefoil("drain", 3, "--url", cluster.url)
+    cluster.node(4).kill()
+    wait_until(lambda: recover(cluster, [cluster.node(4)]).returncode == 0, "the recovery is made")
+    until_serving(cluster.node(3))
+    write(cluster, day(1))
+
+    def holders_of_the_newest():
+        replicas = cluster.replicas()
+        return {it.node for it in replicas if it.partition == max(it.partition for it in replicas)}
+
+    wait_until(lambda: holders_of_the_newest() == {1, 2, 3}, "the drained node makes up three")
+
+
+def test_a_copy_of_a_disk_does_not_take_the_address_of_its_running_node(up):
+    cluster, rows, _ = start_with_one_partition(up, 3)
+    running, copy = cluster.node(3), unused_node(cluster)
+    running.kill(signal.SIGTERM)
+    shutil.copytree(running.data, copy.data)
+    running.start()
+    until_whole(cluster)
+    rows = rows + write(cluster, day(1))
+    copy.start(
+        *("--config", running.dir / "config.toml", "--base-port", copy.port, "--data-dir", copy.data),
+        *("--pid-file", copy.dir / "pid", "--log-file", copy.dir / "log"),
+    )
+    wait_until(lambda: "node 3 is already at" in copy.log() + running.log(), "one of them is turned away")
+    assert running.is_running() and not (running.data / "retired").exists()
+    assert eventually(lambda: readings.read(running)) == sorted(rows)
+
+
+@pytest.mark.parametrize(
+    "buffer", ["16KiB", pytest.param("64MiB", marks=known_issue("a retired disk's log is not compared"))]
+)
+def test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept(up, buffer):
+    cluster = up(buffer=buffer)
+    forgetful, holder, ignorant = cluster.nodes
+    cluster.sql(readings.create(shards=1))
+    write_in_turn(cluster, range(2))
+    # A catalog that has forked would have the disk kept as well.
+    until_catalog_is_saved(holder, "a_sign")
+    catalog = (holder.data / "catalog").read_bytes()
+    until_catalog_is_saved(forgetful, "another_sign")
+    ignorant.kill()
+    eventually(lambda: readings.copy(holder, grid(2)))
+    restore = back_up(forgetful, with_mark=True)
+    eventually(lambda: readings.copy(holder, grid(range(2, 200))))
+    if buffer == "16KiB":
+        [replica] = [it for it in holder._cluster.replicas() if it.node == holder.number]
+        eventually(lambda: holder.sql("CHECKPOINT"))
+        wait_until(lambda: sum(it["rows"] for it in cluster.inspect(replica)) >= len(grid(200)), "it has flushed")
+    cluster.kill([forgetful, holder])
+    restore()
+    forgetful.start(), ignorant.start()
+    assert eventually(lambda: readings.read(ignorant)) == sorted(grid(2))
+    damage_log(holder)
+    (holder.data / "catalog").write_bytes(catalog)
+    holder.start()
+    until_serving(holder)
+    is_kept = lambda: listing(holder.data, "former-*/kept")
+    wait_until(lambda: is_kept() or not listing(holder.data, "former-*"), "it has decided")
+    if not is_kept():
+        raise StillBroken("the disk was deleted")
+    assert listing(holder.data, "former-*/replicas/*/*.segment")
