@@ -224,3 +224,54 @@ def test_an_attempt_of_a_user_who_may_only_append_changes_no_row_and_stops_no_ot
         attempt(db, name, f"{digits}/9/0", "changed")
         attempt(admin, name, f"{digits}/1/0", "d")
     assert secure.value(f"SELECT string_agg(v, '' ORDER BY v) FROM {name}") == "abcd"
+
+
+def test_row_security_off_fails_a_query_that_a_policy_would_narrow(secure, user):
+    name = user.name
+    secure.sql(f"""{PAY.format(name)}; GRANT SELECT ON {name} TO {name}; CREATE POLICY p ON {name} USING (name = 'ann');
+        ALTER TABLE {name} ENABLE ROW LEVEL SECURITY""")
+    with user.postgres() as db:
+        for query in [f"SELECT count(*) FROM {name}", f"SELECT (SELECT count(*) FROM {name})"] * 3:
+            assert db.execute(query).fetchall() == [(1,)]
+            db.execute("SET row_security = off")
+            with refused("42501"):
+                db.execute(query)
+            db.execute("RESET row_security")
+
+
+def test_many_large_policies_give_just_their_rows(secure, user):
+    name = user.name
+    secure.sql(f"""CREATE TABLE {name} (site text, turbine int, PRIMARY KEY (site, turbine));
+        INSERT INTO {name} SELECT 's' || i % 700, i / 700 + i % 700 FROM generate_series(0, 1399) i;
+        GRANT SELECT ON {name} TO {name}; ALTER TABLE {name} ENABLE ROW LEVEL SECURITY""")
+    for first in range(0, 300, 100):
+        own = " OR ".join(f"site = 's{it}' AND turbine = {it}" for it in range(first, first + 100))
+        secure.sql(f"CREATE POLICY p{first} ON {name} USING ({own})")
+    assert user.run("postgres", f"TABLE {name} ORDER BY 2") == [(f"s{it}", it) for it in range(300)]
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW", "MATERIALIZED VIEW"])
+def test_a_definitions_query_has_no_password_recorded(secure, user, kind):
+    secure.sql(f"CREATE {kind} {user.name} AS SELECT format('ALTER USER ada PASSWORD %L', 'hunter2') AS line")
+    recorded = str(secure.sql("TABLE system.audit"))
+    assert f"{kind} {user.name}" in recorded and "hunter2" not in recorded
+
+
+def test_a_dropped_table_keeps_a_reader_only_from_the_trash(up):
+    cluster = up(1, secure=True, keep_free="0")
+    user = new_user(cluster, "reader", node=1)
+    cluster.sql(f"{OTHER}; ALTER TABLE pay ENABLE ROW LEVEL SECURITY")
+    cluster.sql(DROP)
+    assert user.http("/metrics") and user.run("postgres", "TABLE system.nodes")
+    with refused("42501"):
+        user.run("postgres", "TABLE system.trash")
+
+
+def test_a_new_password_ends_an_admins_other_connections(secure):
+    admin = new_user(secure, "admin")
+    with admin.postgres() as old, admin.postgres() as owner:
+        owner.execute(PAY.format(admin.name))
+        owner.execute(f"ALTER USER {admin.name} PASSWORD 'another phrase'")
+        with pytest.raises(psycopg.Error, match="new password"):
+            old.execute(f"DELETE FROM {admin.name}")
+        assert len(owner.execute(f"TABLE {admin.name}").fetchall()) == 2

@@ -104,7 +104,9 @@ impl Users {
     /// has ended with its password.
     pub fn of(&self, client: &Client) -> Option<&Arc<User>> {
         let user = self.get(&client.user).filter(|user| user.id == client.user_id)?;
-        let is_logged_in = client.outlives_password || user.password_id == client.password_id;
+        // Nothing else could end the connections of one who has stolen the first user's password.
+        let outlives = client.outlives_password && !user.has(Role::Admin);
+        let is_logged_in = outlives || user.password_id == client.password_id;
         (user.can_login && is_logged_in).then_some(user)
     }
 

@@ -63,7 +63,7 @@ fn lacks(privilege: Privilege, table: &Table) -> Error {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Clearance(Option<Arc<Limits>>);
 
-#[derive(Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Limits {
     /// The tables and views that it may name, unless it may name all. Each has the snapshots at which it may not.
     granted: Option<BTreeMap<TableId, Vec<Range<Stamp>>>>,
@@ -71,6 +71,10 @@ struct Limits {
     scopes: BTreeMap<TableId, Scope>,
     /// The materialized views in which rows that are hidden from it may count.
     withheld: BTreeSet<TableId>,
+    /// Whether it would rather fail than see only some of a table's rows: `row_security = off`.
+    wants_all_rows: bool,
+    /// Whether only dropped tables limit it.
+    is_of_the_past: bool,
 }
 
 impl Limits {
@@ -172,12 +176,21 @@ impl Clearance {
         let mut limits = Limits {
             granted: user.role.is_none().then(|| granted().collect()),
             scopes: scopes.collect(),
-            withheld: BTreeSet::new(),
+            ..Limits::default()
         };
         if !limits.scopes.is_empty() {
             limits.extend_to_stored_views(catalog);
+            let mut limiting = limits.scopes.keys().chain(&limits.withheld);
+            limits.is_of_the_past =
+                limits.granted.is_none() && limiting.all(|id| catalog.tables[id].dropped.is_some());
         }
         Self((limits != Limits::default()).then(|| limits.into()))
+    }
+
+    /// The same, for a connection that is to be refused any table of which policies hide rows.
+    pub(crate) fn without_row_security(mut self) -> Self {
+        self.0.iter_mut().for_each(|it| Arc::make_mut(it).wants_all_rows = true);
+        self
     }
 
     /// Fails unless a query at `stamp` may name a table or a view, which must be granted both then and now. What a
@@ -209,14 +222,17 @@ impl Clearance {
         closed.any(|it| it.contains(&stamp) && it.end < Stamp(i64::MAX))
     }
 
-    /// Fails for a materialized view that cannot apply the policies of the tables that it reads, however a query comes to it.
+    /// Fails for a table or a materialized view to which its policies cannot be applied, however a query comes to it.
     pub fn check_not_withheld(&self, entry: &TableEntry) -> Result<()> {
-        match self.0.as_ref().is_some_and(|it| it.withheld.contains(&entry.id)) {
-            true => {
-                Err(denied(&entry.table).with_hint("Rows that policies keep from you count in it."))
-            }
-            false => Ok(()),
-        }
+        let Some(limits) = &self.0 else { return Ok(()) };
+        let hint = if limits.withheld.contains(&entry.id) {
+            "Rows that policies keep from you count in it."
+        } else if limits.wants_all_rows && limits.scopes.contains_key(&entry.id) {
+            "Its policies keep some rows from you, and row_security is off."
+        } else {
+            return Ok(());
+        };
+        Err(denied(&entry.table).with_hint(hint))
     }
 
     /// The rows of a table that it sees, unless those are all.
@@ -231,9 +247,10 @@ impl Clearance {
             && self.scope(entry.id).is_none()
     }
 
-    /// Fails unless it may read every row of every table, which `what` may count or quote.
-    pub fn check_covers_all(&self, what: &str) -> Result<()> {
+    /// Fails unless it may read every row of every table, which `what` may count or quote. Dropped ones count only `with_trash`.
+    pub fn check_covers_all(&self, what: &str, with_trash: bool) -> Result<()> {
         let message = format!("permission denied: {what} is for users who may read all rows");
-        self.0.as_ref().map_or(Ok(()), |_| Err(ErrorKind::Forbidden.error(message)))
+        let limits = self.0.as_ref().filter(|it| with_trash || !it.is_of_the_past);
+        limits.map_or(Ok(()), |_| Err(ErrorKind::Forbidden.error(message)))
     }
 }

@@ -32,6 +32,8 @@ pub struct Settings {
     pub plan_cache: bool,
     /// `trefoil.distribute`.
     pub distribute: Distribute,
+    /// `row_security`: whether policies narrow a query, rather than fail it.
+    pub row_security: bool,
     /// `TimeZone`: a name or an offset, as Arrow spells them.
     pub time_zone: String,
     /// `DateStyle` and `search_path`.
@@ -77,7 +79,8 @@ impl Settings {
 
     fn newer_clearance(&self, catalog: &Catalog) -> Option<Clearance> {
         let client = self.client.as_ref().filter(|_| !self.is_cleared_by(catalog))?;
-        Some(Clearance::of(catalog, client))
+        let clearance = Clearance::of(catalog, client);
+        Some(if self.row_security { clearance } else { clearance.without_row_security() })
     }
 
     /// A snapshot as the connection sees it.
@@ -110,6 +113,7 @@ impl Default for Settings {
             tiles: true,
             plan_cache: true,
             distribute: Distribute::default(),
+            row_security: true,
             time_zone: "+00:00".into(),
             conventions: Conventions::default(),
             variables: Vec::new(),

@@ -125,6 +125,8 @@ fn depends_on_zone(expr: &Expr, schema: &DFSchema, planner: &Planner) -> bool {
     let is_epoch =
         |it| value_of(it, planner).is_some_and(|it| it.to_string().eq_ignore_ascii_case("epoch"));
     match (expr, called(expr)) {
+        // Only the scan of a stored time casts an integer so.
+        (Expr::Cast(cast), _) if matches!(cast.expr.get_type(schema), Ok(DataType::Int64)) => false,
         (Expr::Cast(cast), _) => {
             zoned(expr) != zoned(&cast.expr)
                 && cast.expr.as_literal().is_none_or(|it| !it.is_null())

@@ -82,12 +82,23 @@ pub(super) enum Found<'v> {
 /// The users' tables and views that a plan's names have meant.
 #[derive(Default)]
 pub struct Named {
-    /// Those that its own text names. Their columns count as `used` only if it gives them other names.
+    /// Those that its own text names.
     pub sources: Vec<ViewSource>,
     /// Every view that it has been made from.
     pub views: Vec<Arc<Table>>,
     /// Whether a new table or schema could give its text another meaning.
     pub may_be_hidden: bool,
+    /// What else a definition must pin down.
+    pub loose: Loose,
+}
+
+/// The parts of a query's text that another connection, or a later statement, would read otherwise.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub struct Loose {
+    /// The literals that it reads as times, each with the name of its type.
+    pub times: Vec<(String, String)>,
+    /// A name without a schema that means a `system` table, although an earlier schema on a view's path has it too.
+    pub system_table: Option<String>,
 }
 
 /// Plans one query, at one snapshot or at none.
@@ -225,12 +236,11 @@ impl<'a> Planner<'a> {
         current.map(Into::into)
     }
 
-    /// What a name means in a query, or `within` a view. The query may take its columns `by_position`.
+    /// What a name means in a query, or `within` a view.
     pub(super) fn find<'v>(
         &self,
         name: &TableReference,
         within: Option<&'v View>,
-        by_position: bool,
     ) -> Result<Found<'v>> {
         let written = (name.schema().map(String::from), name.table().to_owned());
         let known = within.and_then(|view| view.sources.iter().find(|it| it.written == written));
@@ -252,7 +262,16 @@ impl<'a> Planner<'a> {
         for schema in schemas {
             if let Some(own) = Namespace::named(schema).filter(|&it| it != Namespace::Public) {
                 match self.computed(own, name.table())? {
-                    Some(table) => return Ok(Found::Computed(own, table)),
+                    Some(table) => {
+                        if (own, name.schema()) == (Namespace::System, None)
+                            && ["pg_catalog", "information_schema"]
+                                .iter()
+                                .any(|it| is_catalog_relation(Some(it), name.table()))
+                        {
+                            self.named.borrow_mut().loose.system_table = Some(written.1);
+                        }
+                        return Ok(Found::Computed(own, table));
+                    }
                     None => continue,
                 }
             }
@@ -264,7 +283,7 @@ impl<'a> Planner<'a> {
                 self.clearance.check_may_name(&entry, *stamp).map_err(into_datafusion)?;
                 self.named.borrow_mut().may_be_hidden |=
                     name.schema().is_none() && path.may_hide(schema);
-                self.note_source(written, &entry.table, by_position);
+                self.note_source(written, &entry.table);
                 return Ok(Found::Users(entry, None));
             }
         }
@@ -279,16 +298,13 @@ impl<'a> Planner<'a> {
         self.named.borrow_mut().views.extend(table.query().map(|_| table.clone()));
     }
 
-    fn note_source(&self, written: (Option<String>, String), table: &Arc<Table>, uses_all: bool) {
+    fn note_source(&self, written: (Option<String>, String), table: &Arc<Table>) {
         self.note_view(table);
         let columns = Vec::from_iter(table.declared().into_iter().map(|(at, it)| (at, it.name)));
-        let used = columns.iter().map(|it| it.0).filter(|_| uses_all).collect();
         let (stored, table) = (table.columns.clone(), table.name.clone());
         let sources = &mut self.named.borrow_mut().sources;
-        match sources.iter_mut().find(|it| it.written == written) {
-            Some(known) if uses_all => known.used = used,
-            Some(_) => {}
-            None => sources.push(ViewSource { written, table, columns, used, stored }),
+        if sources.iter().all(|it| it.written != written) {
+            sources.push(ViewSource { written, table, columns, used: Vec::new(), stored });
         }
     }
 

@@ -210,7 +210,7 @@ impl Engine {
         let order = Order::Query(query.text.clone(), settings.clone().into(), task);
         let place = self.workers.place().await?;
         let mut job = self.workers.start(place, order, Some(statement.into())).await?;
-        let Some(Report::Described { parameters, columns, tables, sources, bucketing }) =
+        let Some(Report::Described { parameters, columns, tables, sources, loose, bucketing }) =
             job.next().await?
         else {
             return Err(out_of_turn());
@@ -223,6 +223,7 @@ impl Engine {
             parameters,
             schema: worker::decode_schema(&columns)?,
             sources,
+            loose,
             bucketing,
         };
         if let Some((declaration, tables)) = declaration.zip(tables) {

@@ -11,6 +11,8 @@ pub struct PreparedQuery {
     pub schema: SchemaRef,
     /// The tables and views that it names, if it was prepared without the cache of plans.
     pub sources: Vec<trefoil_model::ViewSource>,
+    /// Likewise, what a definition must pin down in its text.
+    pub loose: trefoil_plan::logical::Loose,
     /// Likewise, whether it can be a continuous aggregate.
     pub bucketing: Option<trefoil_model::Result<trefoil_model::Bucketing>>,
 }

@@ -129,7 +129,8 @@ impl Host for Statement {
     ) -> BoxFuture<'a, Result<Arc<Route>>> {
         Box::pin(async move {
             self.enter(Phase::Routing);
-            self.settings.check_clearance(&self.engine.cluster().catalog())?;
+            let catalog = self.engine.cluster().catalog();
+            self.settings.check_clearance(&catalog)?;
             self.settings.clearance.check_not_withheld(entry)?;
             if !self.settings.clearance.is_granted(entry.id) {
                 self.reads_ungranted.store(true, Relaxed);
@@ -141,7 +142,9 @@ impl Host for Statement {
             }
             let is_explained = is_explained || self.run.is_none();
             let scope = self.settings.clearance.scope(entry.id);
-            let shown = scope.map(|it| narrowed(&entry.table, filter, it)).transpose()?;
+            let shown = scope
+                .map(|it| narrowed(&entry.table, filter, it, catalog.has_format_17()))
+                .transpose()?;
             let filter = shown.as_ref().unwrap_or(filter);
             let route = self
                 .engine

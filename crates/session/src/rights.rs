@@ -81,8 +81,9 @@ impl Session {
     /// Fails unless the user may read what describes the whole cluster.
     pub fn check_monitoring(&self) -> Result<()> {
         let catalog = self.engine.cluster().catalog();
-        let outcome = require(&catalog, &self.client, Some(Role::Reader))
-            .and_then(|()| Clearance::of(&catalog, &self.client).check_covers_all("monitoring"));
+        let outcome = require(&catalog, &self.client, Some(Role::Reader)).and_then(|()| {
+            Clearance::of(&catalog, &self.client).check_covers_all("monitoring", false)
+        });
         self.recorded(outcome, || "read the metrics or the console".into())
     }
 

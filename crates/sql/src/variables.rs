@@ -82,7 +82,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
         "0",
         Rule::Applied(|it, value| limit(&mut it.idle_session_timeout, value)),
     ),
-    ("row_security", "on", Rule::Remembered),
+    ("row_security", "on", Rule::Applied(row_security)),
     ("synchronize_seqscans", "on", Rule::Remembered),
     ("lc_messages", "C", Rule::Only(|it| is_c_locale(it) || it.starts_with("en"))),
     ("lc_monetary", "C", Rule::Only(is_c_locale)),
@@ -327,6 +327,11 @@ fn tiles(variables: &mut Variables, value: &str) -> Result<String> {
 
 fn plan_cache(variables: &mut Variables, value: &str) -> Result<String> {
     switch(&mut variables.settings.plan_cache, value)
+}
+
+fn row_security(variables: &mut Variables, value: &str) -> Result<String> {
+    variables.settings.cleared_at = Default::default();
+    switch(&mut variables.settings.row_security, value)
 }
 
 fn isolation(modes: &mut Modes, value: &str) -> Result<String> {

@@ -135,11 +135,14 @@ pub struct Typer<'a> {
     /// Who is connected, unless the plan is for every user.
     user: Option<&'a str>,
     zone: Arc<str>,
-    conventions: Conventions,
+    /// How dates and names are read.
+    pub conventions: Conventions,
     /// What `current_schema()` gives.
     pub current_schema: Option<String>,
     /// How literals are read within a view, which keeps that from when it was made.
     pub literal_style: Option<TimeStyle>,
+    /// The literals outside views that have been read as times, each with its type.
+    pub time_literals: RefCell<Vec<(String, Type)>>,
     /// Whether buckets must be those of 0.2.0: a node may still run that, or it has stored them.
     pub has_old_buckets: bool,
     /// Which expressions have been given a collation.
@@ -174,6 +177,7 @@ impl<'a> Typer<'a> {
             conventions,
             current_schema: None,
             literal_style: None,
+            time_literals: RefCell::default(),
             has_old_buckets: false,
             collation: Default::default(),
             copied_nodes: Cell::new(0),
@@ -329,10 +333,13 @@ impl<'a> Typer<'a> {
         let zone = Zone::of_connection(&self.zone).map_err(into_datafusion)?;
         let order = self.conventions.date_order;
         let parsed = text::parse(text, ty, self.literal_style.unwrap_or(TimeStyle { zone, order }));
+        let is_time =
+            |ty| matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz);
+        if self.literal_style.is_none() && is_time(ty.element().unwrap_or(ty)) {
+            self.time_literals.borrow_mut().push((text.into(), ty));
+        }
         // These words are refused everywhere else, because they read the clock.
-        if parsed.is_err()
-            && matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz)
-        {
+        if parsed.is_err() && is_time(ty) {
             match Moment::parse_in(text, ty, order) {
                 Ok(Moment::Now) => return self.cast(self.now()?, ty),
                 Ok(Moment::FromToday(days, micros, None)) if ty != Type::Time => {

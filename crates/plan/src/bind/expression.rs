@@ -353,6 +353,7 @@ impl Binder<'_> {
         };
         let message = || format!("column \"{}\" does not exist", name.join("."));
         let found = if found.is_some() { found } else { self.synonym(name)? };
+        found.iter().for_each(|it| self.note_use(it));
         found.ok_or_else(|| error(ErrorKind::UndefinedColumn, message()))
     }
 
@@ -366,7 +367,9 @@ impl Binder<'_> {
             ast::Expr::QualifiedWildcard(name, _) => folded_parts(name)?.pop().unwrap_or_default(),
             _ => return Ok(None),
         };
-        self.table_named(&name)
+        let row = self.table_named(&name)?;
+        row.iter().flat_map(|it| &it.0).for_each(|it| self.note_use(&it.expr));
+        Ok(row)
     }
 }
 

@@ -208,16 +208,15 @@ impl Binder<'_> {
         let name = reference.table().to_owned();
         let qualifier = alias.map_or(name.clone(), |alias| folded(&alias.name));
         let within = self.views.last().cloned();
-        let by_position = alias.is_some_and(|alias| !alias.columns.is_empty());
-        let found = self.planner.find(
-            &reference,
-            within.as_ref().and_then(|it| it.query()),
-            by_position,
-        )?;
+        let found = self.planner.find(&reference, within.as_ref().and_then(|it| it.query()))?;
         let (schema, table) = match found {
             Found::Users(entry, as_then) => {
                 let schema = reference.schema().unwrap_or(entry.table.schema()).to_owned();
-                return Ok((self.stored(&qualifier, entry, as_then)?, Some(schema)));
+                let stored = self.stored(&qualifier, entry.clone(), as_then)?;
+                if within.is_none() {
+                    self.uses.offer(&entry.table, &stored.relation.columns);
+                }
+                return Ok((stored, Some(schema)));
             }
             Found::Computed(schema, table) => (Some(schema.name()), table),
         };
@@ -344,6 +343,7 @@ impl Binder<'_> {
                     .clone())
             };
             let sides = [side(left_columns)?, side(right_columns)?];
+            sides.iter().for_each(|it| self.note_use(it));
             let (value, condition) = match is_as_of && Some(name) == shared.last() {
                 true => {
                     let [a, b] = sides.clone().map(|side| self.embed(side));

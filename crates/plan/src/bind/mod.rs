@@ -32,6 +32,7 @@ mod set_function;
 mod stored;
 mod subquery;
 mod timescale;
+mod uses;
 mod window;
 
 use std::cell::RefCell;
@@ -85,6 +86,7 @@ pub(super) fn bind(
         random_ctes: Vec::new(),
         recursions: Vec::new(),
         views: Vec::new(),
+        uses: Default::default(),
         aggregate_part: planner.aggregate_part(),
         raw_time: None,
         bound: Vec::new(),
@@ -98,6 +100,9 @@ pub(super) fn bind(
         return bind(planner, query, &parameters);
     }
     planner.first_uses.replace(binder.typer.first_uses());
+    binder.uses.note_in(&mut planner.named.borrow_mut().sources);
+    let times = binder.typer.time_literals.take().into_iter();
+    planner.named.borrow_mut().loose.times = times.map(|(it, ty)| (it, ty.to_string())).collect();
     let oid = |column: &Named| binder.label_of(&column.expr).map(Label::oid);
     let names = names::marked(relation.columns.iter().map(|it| (it.name.as_str(), oid(it))));
     let columns = relation.columns.iter().zip(names).map(|(it, name)| it.expr.clone().alias(name));
@@ -125,6 +130,7 @@ struct Binder<'a> {
     recursions: Vec<String>,
     /// The views around it, outermost first.
     views: Vec<Arc<trefoil_model::Table>>,
+    uses: uses::Uses,
     /// What the first use of a materialized view stands for, until that has been bound.
     aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
     /// The time to which the next table is narrowed, since it is a continuous aggregate's raw table.

@@ -170,6 +170,7 @@ impl Binder<'_> {
                 _ => return Err(foreign("select list")),
             }
         }
+        outputs.iter().for_each(|it: &Named| self.note_use(&it.expr));
         // Keys are told apart by their expressions, so each draw must have another.
         let mut drawn = HashSet::new();
         for (at, output) in outputs.iter_mut().enumerate() {

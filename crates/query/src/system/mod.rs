@@ -78,7 +78,7 @@ impl System {
     /// A check that the viewer may read every row, for a table that describes the whole cluster.
     fn unrestricted_only(&self, name: &str) -> impl Fn() -> Result<()> + Send + Sync + use<> {
         let (clearance, what) = (self.clearance.clone(), format!("system.{name}"));
-        move || clearance.check_covers_all(&what)
+        move || clearance.check_covers_all(&what, what == "system.trash")
     }
 
     /// Gives the one user whose queries the viewer may see at that moment, unless it may see everybody's.

@@ -59,6 +59,7 @@ pub(crate) enum Report {
         columns: Bytes,
         tables: Option<crate::template::Basis>,
         sources: Vec<trefoil_model::ViewSource>,
+        loose: trefoil_plan::logical::Loose,
         bucketing: Option<Result<trefoil_model::Bucketing>>,
     },
     /// How the node can build the query's template, if it can.

@@ -139,9 +139,16 @@ impl Planning<'_> {
         if let Some((types, columns)) = self.if_of_catalog(admitted, declared, describe).await? {
             let parameters = encode_types(&types.into_iter().map(Some).collect::<Vec<_>>())?;
             let columns = encode_schema(&columns)?;
-            let (tables, sources, bucketing) = Default::default();
+            let (tables, sources, loose, bucketing) = Default::default();
             return self
-                .report(Report::Described { parameters, columns, tables, sources, bucketing })
+                .report(Report::Described {
+                    parameters,
+                    columns,
+                    tables,
+                    sources,
+                    loose,
+                    bucketing,
+                })
                 .await;
         }
         let Planned { mut plan, snapshot, first_uses, mut named } =
@@ -158,9 +165,11 @@ impl Planning<'_> {
         let plan = planner.analyze(plan).map_err(from_datafusion)?;
         let columns = encode_schema(&admitted.wanted.schema(&plan))?;
         let (parameters, sources) = (encode_types(&types)?, std::mem::take(&mut named.sources));
+        let loose = std::mem::take(&mut named.loose);
         let tables =
             if is_constant { Some(Default::default()) } else { template::Basis::of(&plan, named) };
-        self.report(Report::Described { parameters, columns, tables, sources, bucketing }).await
+        self.report(Report::Described { parameters, columns, tables, sources, loose, bucketing })
+            .await
     }
 
     async fn run(

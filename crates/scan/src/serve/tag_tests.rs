@@ -3,9 +3,12 @@
 //! Its code is a fragment that projects the predicate's value, so it travels as
 //! any other expression does, and only if it is bounded.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
 use datafusion::common::DFSchema;
 use datafusion::common::cast::as_boolean_array;
@@ -15,7 +18,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::projection::ProjectionExec;
 use sha2::{Digest, Sha256};
 use trefoil_dialect::bounded;
-use trefoil_model::{ErrorKind, Filter, Result, Table, TagTest};
+use trefoil_model::{ErrorKind, Filter, Result, Scope, Table, Tag, TagTest};
 use trefoil_sql::failure::{from_arrow, from_datafusion};
 use trefoil_store::View;
 
@@ -26,6 +29,8 @@ use crate::states::States;
 /// A replica evaluates and remembers each test of a filter apart.
 const MAX_TESTS: usize = 16;
 const MAX_DESCRIPTION_BYTES: usize = 200;
+/// In place of the zone, this says that a test's code has a [`Scope`], and no fragment. Since format 17.
+const OF_A_SCOPE: &str = "scope";
 
 /// Makes tests of those predicates that can be, and returns the others too.
 pub fn split(table: &Table, zone: &str, predicates: Vec<Expr>) -> (Vec<TagTest>, Vec<Expr>) {
@@ -58,9 +63,20 @@ fn test_of(table: &Table, zone: &str, predicate: &Expr) -> Option<TagTest> {
     let plan = ProjectionExec::try_new([(outcome, "passes".to_owned())], tags).ok()?;
     let plan: Arc<dyn ExecutionPlan> = Arc::new(plan);
     footprint::of(&plan)?;
-    let code = postcard::to_stdvec(&(zone, &columns, fragment::encode(&plan).ok()?)).ok()?;
+    sealed(zone, columns, &fragment::encode(&plan).ok()?, description(predicate))
+}
+
+/// The test for a series to be in a scope, which may be far larger than any expression.
+pub fn of_scope(scope: &Scope) -> Option<TagTest> {
+    let columns = BTreeSet::from_iter(scope.0.iter().flat_map(|it| it.keys().copied()));
+    let code = postcard::to_stdvec(scope).ok()?;
+    sealed(OF_A_SCOPE, Vec::from_iter(columns), &code, "your policies".into())
+}
+
+fn sealed(zone: &str, columns: Vec<usize>, body: &[u8], description: String) -> Option<TagTest> {
+    let code = postcard::to_stdvec(&(zone, &columns, body)).ok()?;
     let digest = u128::from_le_bytes(*Sha256::digest(&code).first_chunk()?);
-    Some(TagTest::new(digest, columns, code.into(), description(predicate)))
+    Some(TagTest::new(digest, columns, code.into(), description))
 }
 
 fn description(predicate: &Expr) -> String {
@@ -78,6 +94,12 @@ fn description(predicate: &Expr) -> String {
 pub(crate) fn prepare(filter: &Filter, states: &Arc<States>) {
     for test in &filter.tests {
         test.prepare(|code| {
+            if let Ok((OF_A_SCOPE, columns, scope)) =
+                postcard::from_bytes::<(&str, Vec<usize>, &[u8])>(&code)
+                && let Ok(scope) = postcard::from_bytes(scope)
+            {
+                return Box::new(move |tags: &[ArrayRef]| in_scope(&scope, &columns, tags));
+            }
             let (states, decoded) = (states.clone(), OnceLock::new());
             Box::new(move |tags: &[ArrayRef]| {
                 let plan = decoded.get_or_init(|| decode(&code, &states)).as_ref();
@@ -90,6 +112,30 @@ pub(crate) fn prepare(filter: &Filter, states: &Arc<States>) {
             })
         });
     }
+}
+
+fn in_scope(scope: &Scope, columns: &[usize], tags: &[ArrayRef]) -> Result<BooleanArray> {
+    let values = |array: &ArrayRef| -> Result<Vec<Tag>> {
+        Ok(match array.data_type().is_integer() {
+            true => {
+                let integers = cast(array, &DataType::Int64).map_err(from_arrow)?;
+                integers
+                    .as_primitive::<Int64Type>()
+                    .values()
+                    .iter()
+                    .map(|&it| Tag::Integer(it))
+                    .collect()
+            }
+            false => {
+                let texts = cast(array, &DataType::Utf8View).map_err(from_arrow)?;
+                texts.as_string_view().iter().map(|it| it.unwrap_or_default().into()).collect()
+            }
+        })
+    };
+    let each = columns.iter().zip(tags).map(|(&at, array)| Ok((at, values(array)?)));
+    let values: BTreeMap<_, _> = each.collect::<Result<_>>()?;
+    let rows = 0..tags.first().map_or(0, |it| it.len());
+    Ok(rows.map(|row| Some(scope.contains(|at| &values[&at][row]))).collect())
 }
 
 fn decode(code: &[u8], states: &States) -> Result<ProjectionExec> {

@@ -46,7 +46,7 @@ impl Session {
         let mut table =
             Table::clone(&snapshot.catalog.tables.get(&id).ok_or_else(table_was_dropped)?.table);
         for alteration in alterations {
-            let edits = self.edits(&snapshot, &table, alteration)?;
+            let edits = self.edits(&snapshot, &table, alteration).await?;
             if let (Alteration::Column { cascade: true, .. }, [Edit::Column(at, _)]) =
                 (alteration, &edits[..])
             {
@@ -80,7 +80,7 @@ impl Session {
         Ok(changes.into())
     }
 
-    fn edits(
+    async fn edits(
         &self,
         snapshot: &Snapshot,
         table: &Table,
@@ -127,8 +127,9 @@ impl Session {
                     (Err(_), _) if *if_exists => return Ok(Vec::new()),
                     (Ok(at), ColumnEdit::Default(default)) => {
                         let column = table.declared_at(at).expect("it has just been found");
-                        let default =
-                            self.fixed_default(&Declared { default: default.clone(), ..column })?;
+                        let default = self
+                            .fixed_default(&Declared { default: default.clone(), ..column })
+                            .await?;
                         Edit::Column(at, ColumnEdit::Default(default))
                     }
                     (at, edit) => Edit::Column(at?, edit.clone()),

@@ -1,5 +1,7 @@
 //! `CREATE TABLE`, `CREATE VIEW` and `CREATE SCHEMA`.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
@@ -11,18 +13,20 @@ use trefoil_model::{
     TableDefinition, TableId, View, ViewSource, cut_name,
 };
 use trefoil_query::PreparedQuery;
-use trefoil_scalar::{Type, Zone, text};
+use trefoil_scalar::Type;
 use trefoil_sql::Query;
-use trefoil_sql::lexer::{Lexer, Token};
-use trefoil_sql::statement::{Definition, Noun, Plain, TableName, Target, Values};
+use trefoil_sql::lexer::{Lexer, Token, mentions};
+use trefoil_sql::statement::{Definition, Noun, TableName, Target};
 
 use super::{Uncommitted, find};
+use crate::upkeep::rows_of;
 use crate::write::{self, insert};
 use crate::{Outcome, Session};
 
 /// Every node holds all views.
 const MAX_VIEW_BYTES: usize = 256 << 10;
 const MAX_VIEW_COLUMNS: usize = 1600;
+const CLOCK_WORDS: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
 
 pub(super) fn schema(
     snapshot: &Snapshot,
@@ -58,7 +62,7 @@ impl Session {
         let name = self.free_name(&self.fresh_snapshot().await?, name)?;
         let mut table = table.moved(schema_of(&name), &name);
         for (at, column) in table.declared().into_iter().filter(|it| it.1.default.is_some()) {
-            let default = self.fixed_default(&column)?;
+            let default = self.fixed_default(&column).await?;
             table = table.edited(&Edit::Column(at, ColumnEdit::Default(default)))?;
         }
         self.check_defaults(&table).await?;
@@ -75,22 +79,47 @@ impl Session {
         created
     }
 
-    /// A column's default, in which a literal time no longer depends on who writes.
-    pub(super) fn fixed_default(&self, column: &Declared) -> Result<Option<String>> {
-        let mut default = column.default.clone();
-        let ty = Type::named(&column.ty.name);
-        if let (Some(text), Some(ty @ (Type::Date | Type::Timestamp | Type::Timestamptz))) =
-            (&column.default, ty)
-        {
-            Values::of_row(&[text])?.for_each(|cell| {
-                if let Some(Plain::Text(literal)) = cell.plain_as(&column.ty) {
-                    let value = text::parse(literal, ty, self.time_style())?;
-                    default = Some(format!("'{}'", text::shown(&value, ty, Zone::UTC)));
-                }
-                Ok(())
-            })?;
+    /// A column's default, in which a literal time no longer depends on who writes, or when.
+    pub(super) async fn fixed_default(&self, column: &Declared) -> Result<Option<String>> {
+        let Some(text) = &column.default else { return Ok(None) };
+        let is_time = ["date", "time"].iter().any(|it| column.ty.name.starts_with(it));
+        let query = match strings_in(text)[..] {
+            [] => return Ok(column.default.clone()),
+            _ if is_time => format!("SELECT CAST(({text}) AS {})", column.ty),
+            [(ref only, _)] if only.len() == text.len() => return Ok(column.default.clone()),
+            _ => format!("SELECT ({text})"),
+        };
+        let settings = Settings { plan_cache: false, ..self.variables.settings.clone() };
+        let prepared = self.engine.prepare(&Query::new(&query), &[], &settings).await?;
+        self.with_times_fixed(text, &prepared.loose.times).await.map(Some)
+    }
+
+    /// SQL with some of its literals, each given with its type, spelt so that everyone reads them as this connection does now.
+    async fn with_times_fixed(&self, sql: &str, times: &[(String, String)]) -> Result<String> {
+        let (strings, mut fixed) = (strings_in(sql), BTreeMap::new());
+        for (text, ty) in BTreeSet::from_iter(times) {
+            let written = Vec::from_iter(strings.iter().filter(|it| it.1 == *text));
+            let Some((first, _)) = written.first() else { continue };
+            let query = Query::new(&format!("SELECT CAST({} AS {ty})::text", &sql[first.clone()]));
+            let answer = self.engine.run(&query, Vec::new(), &self.variables.settings).await?;
+            let value = rows_of(answer).await?[0][0].to_string();
+            let is_text_too = times.iter().filter(|it| it.0 == *text).count() < written.len();
+            if is_text_too && value != *text || *fixed.entry(text).or_insert(value.clone()) != value
+            {
+                let message =
+                    format!("a definition that uses '{text}' as two types is not supported");
+                return Err(ErrorKind::Unsupported
+                    .error(message)
+                    .with_hint("Spell one differently."));
+            }
         }
-        Ok(default)
+        let mut sql = sql.to_owned();
+        for (place, text) in strings.iter().rev() {
+            if let Some(value) = fixed.get(text) {
+                sql.replace_range(place.clone(), &format!("'{value}'"));
+            }
+        }
+        Ok(sql)
     }
 
     /// Fails if a table's defaults cannot be worked out, or do not fit their columns.
@@ -163,9 +192,17 @@ impl Session {
             let most = format!("{} KiB and {MAX_VIEW_COLUMNS} columns", MAX_VIEW_BYTES >> 10);
             return Err(ErrorKind::TooLarge.error(format!("a view has at most {most}")));
         }
-        prepared.sources.iter_mut().for_each(|source| note_used_columns(source, &query.text));
+        if let Some(name) = &prepared.loose.system_table {
+            let message = format!("a view of \"{name}\" without its schema is not supported");
+            return Err(ErrorKind::Unsupported
+                .error(message)
+                .with_hint(format!("Write system.{name}.")));
+        }
+        // A view keeps the zone and the order in which its other literals are read.
+        prepared.loose.times.retain(|it| CLOCK_WORDS.iter().any(|word| mentions(&it.0, word)));
+        let text = self.with_times_fixed(&query.text, &prepared.loose.times).await?;
         let Settings { time_zone: zone, conventions, .. } = settings;
-        let (text, date_order) = (query.text.to_string(), conventions.date_order);
+        let date_order = conventions.date_order;
         let ids = Vec::from_iter(prepared.sources.iter().filter_map(|it| {
             Some((
                 it.table.clone(),
@@ -244,23 +281,17 @@ pub(super) fn columns_of(answer: &Schema, names: &[String]) -> Result<Vec<Declar
     Ok(columns)
 }
 
-/// A view may use the columns that it names, and all if it takes any without naming them.
-fn note_used_columns(source: &mut ViewSource, text: &str) {
-    let (mut lexer, mut before, mut takes_all) = (Lexer::new(text), Token::End, false);
-    let is_among =
-        |token: &Token, words: &[&str]| token.name().is_some_and(|it| words.contains(&&*it));
-    while let Some(token) = lexer.next().ok().filter(|it| *it != Token::End) {
-        let ends_item = matches!(lexer.peek(), Ok(Token::Symbol(b',' | b')')))
-            || lexer.peek().is_ok_and(|it| is_among(&it, &["from"]));
-        takes_all |= token == Token::Symbol(b'*') && before != Token::Symbol(b'(') && ends_item
-            || is_among(&token, &["natural", "table"]);
-        before = token;
+/// The quoted literals of some SQL, each with its place.
+fn strings_in(sql: &str) -> Vec<(Range<usize>, String)> {
+    let (mut lexer, mut strings) = (Lexer::new(sql), Vec::new());
+    while let Ok(from) = lexer.next_start() {
+        match lexer.next() {
+            Ok(Token::End) | Err(_) => break,
+            Ok(Token::Text(text)) => {
+                strings.push((sql.len() - from.len()..sql.len() - lexer.rest().len(), text.into()));
+            }
+            Ok(_) => {}
+        }
     }
-    let names = Vec::from_iter(Lexer::new(text).names());
-    let is_used = |it: &&(usize, String)| {
-        takes_all
-            || source.used.contains(&it.0)
-            || names.iter().any(|name| cut_name(name) == cut_name(&it.1))
-    };
-    source.used = source.columns.iter().filter(is_used).map(|it| it.0).collect();
+    strings
 }

@@ -179,9 +179,13 @@ impl Statement {
                 | CopyIn(..)
                 | Modify(_)
         );
+        use Definition::{CreateTableAs, CreateView, Materialize};
+        let has_query = matches!(&command, Define(it)
+            if matches!(**it, CreateTableAs { .. } | CreateView { .. } | Materialize { .. }));
+        let shown = if has_query { secrets::without_secrets(sql) } else { sql.into() };
         Self(
             Arc::new(command),
-            (!moves_rows).then(|| secrets::without_password(sql).into()),
+            (!moves_rows).then(|| secrets::without_password(&shown).into()),
             sql.len(),
         )
     }
