@@ -2,9 +2,11 @@
 
 import pytest
 
-from test_identities import db, rows  # noqa: F401
+import test_identities
+from test_identities import rows
 from test_users import refused
 
+db = test_identities.db
 ELSEWHERE = "SET TimeZone = 'Asia/Tokyo'; SET DateStyle = 'ISO, DMY'"
 
 
