@@ -3,6 +3,7 @@
 import errno
 import shutil
 import signal
+import threading
 
 import psycopg
 import pytest
@@ -56,6 +57,20 @@ def test_a_recovery_does_not_pass_over_a_survivor_that_cannot_open_its_replica(u
         recover(other, [lost])
     wait_until(lambda: recover(other, [lost]).returncode == 0, "the recovery is made")
     assert eventually(lambda: other.value("SELECT count(*) FROM readings WHERE value = -1")) == len(rows)
+
+
+def test_a_named_node_that_returns_during_a_recovery_leaves_no_partition_stuck(up):
+    cluster, rows, (survivor, returning, lost) = start_with_one_partition(up, 5)
+    cluster.settle()
+    cluster.kill([returning, lost])
+    until_serving(survivor)
+    # The survey takes three seconds. At whatever moment the node returns, the partition must go on.
+    start = threading.Timer(0.5, returning.start)
+    start.start()
+    recover(survivor, [returning, lost])
+    start.join()
+    rows = rows + write(survivor, grid(range(1000, 1001)))
+    assert eventually(lambda: readings.read(survivor)) == sorted(rows)
 
 
 def test_a_retired_disk_stays_until_it_is_rebuilt_although_its_node_has_another_number(up):
