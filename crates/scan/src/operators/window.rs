@@ -9,6 +9,7 @@ use arrow::compute::{concat, take_record_batch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
@@ -29,6 +30,9 @@ use super::sort::{self, Leading};
 use super::stand_in::{Plan, StandIn, over};
 use super::{frames, gather, words};
 use crate::barrier;
+
+/// The memory of results is reserved in steps of this size.
+const RESERVED_AT_ONCE: usize = 1 << 20;
 
 pub(crate) fn suits(plan: &Plan) -> bool {
     let Some(window) = plan.downcast_ref::<BoundedWindowAggExec>() else { return false };
@@ -115,6 +119,7 @@ fn run(
     let keys =
         below.downcast_ref::<SortExec>().filter(|_| sort::suits(below)).map(|it| it.expr().clone());
     let chain = [below.clone(), plan.clone()];
+    let reserved = MemoryConsumer::new("window results").register(task.memory_pool());
     gather::run_chain(&chain[usize::from(keys.is_none())..], lane, task, move |mut rows| {
         if let Some(keys) = keys {
             let order = sort::order_of(&rows, &input, &keys, leading)?;
@@ -130,7 +135,12 @@ fn run(
             let rest = starts.get(at..).filter(|rest| rest.len() > 1)?;
             let count = rest.partition_point(|&start| start <= rest[0] + size).max(2);
             at += count - 1;
-            Some(with_results(&rows, &rest[..count], &calls, &schema))
+            reserved.free();
+            let hold = |bytes: usize| match bytes > reserved.size() + RESERVED_AT_ONCE {
+                true => reserved.try_resize(bytes),
+                false => Ok(()),
+            };
+            Some(with_results(&rows, &rest[..count], &calls, &schema, hold))
         });
         Ok(stream::iter(some_partitions)
             .map_ok(move |rows| split(rows, size))
@@ -139,23 +149,27 @@ fn run(
     })
 }
 
-/// The partitions that lie between these rows, with a further column for each call.
+/// The partitions that lie between these rows, with a further column for each call. `hold` is told how
+/// much memory their [long values](Framed::over) take in all, and fails if that is too much.
 pub fn with_results(
     rows: &RecordBatch,
     starts: &[usize],
     calls: &[Arc<dyn WindowExpr>],
     schema: &SchemaRef,
+    mut hold: impl FnMut(usize) -> Result<()>,
 ) -> Result<RecordBatch> {
+    let mut held = 0;
     let between = |start: usize, end: usize| rows.slice(start, end - start);
     let (_, mut columns, count) = between(starts[0], starts[starts.len() - 1]).into_parts();
     for call in calls {
         let framed = framed(&**call);
         let results = starts.windows(2).map(|ends| {
             let rows = between(ends[0], ends[1]);
-            match &framed {
-                Some(fold) => fold.over(&call.evaluate_args(&rows)?, &frames::of(&**call, &rows)?),
-                None => call.evaluate(&rows),
-            }
+            let Some(fold) = &framed else { return call.evaluate(&rows) };
+            let (args, frames) = (call.evaluate_args(&rows)?, frames::of(&**call, &rows)?);
+            let result = fold.over(&args, &frames, &mut |bytes| hold(held + bytes))?;
+            held += 2 * Framed::held_for(&result);
+            Ok(result)
         });
         let results: Vec<ArrayRef> = results.collect::<Result<_>>()?;
         columns.push(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);

@@ -23,6 +23,9 @@ use crate::messages::{Scan, Work};
 use crate::pools;
 use crate::serve::reserve;
 
+/// Totals of more bytes are slow to finish, however few their groups are.
+const FEW_BYTES: usize = 4 << 20;
+
 impl Dispatcher {
     async fn plain_groups(
         self: &Arc<Self>,
@@ -120,8 +123,10 @@ impl Dispatcher {
         self.note_cached(route);
         let scanner = &self.scanner;
         let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
-        reserve(&memory, totals.iter().map(Totals::bytes).sum())?;
-        let are_few = totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
+        let bytes = totals.iter().map(Totals::bytes).sum();
+        reserve(&memory, bytes)?;
+        let are_few =
+            bytes <= FEW_BYTES && totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
         let (table, aggregate) = (route.entry.table.clone(), scanner.compile(grouping)?);
         let finish = async move { Totals::merge(totals).into_batch(&table, &aggregate) };
         let batch = if are_few { finish.await } else { scanner.pools().run(finish).await }?;

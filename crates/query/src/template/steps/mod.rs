@@ -407,7 +407,7 @@ impl Step {
         }
     }
 
-    /// A join may make `room` bytes beside what its footprint has counted.
+    /// A step may make `room` bytes beside what its footprint has counted.
     fn run(
         &self,
         inputs: &[RecordBatch],
@@ -425,12 +425,12 @@ impl Step {
                 // It is of the type that holds only nulls.
                 None => Ok(rows.slice(0, 0)),
             },
-            Self::Regroup(regroup) => regroup.run(rows),
+            Self::Regroup(regroup) => regroup.run(rows, room),
             Self::Sort(keys, fetch) => sorted(rows, keys, *fetch),
             Self::Limit { skip, fetch } => {
                 Ok(rows.slice(count.min(*skip), count.saturating_sub(*skip).min(*fetch)))
             }
-            Self::Window(window) => window.run(rows),
+            Self::Window(window) => window.run(rows, room),
             Self::Join(join) => join.run(rows, &inputs[1], footprint, room),
             Self::Unnest(unnest) => unnest.run(rows, room),
             Self::Union(_, schema) => Ok(concat_batches(schema, inputs)?),

@@ -17,7 +17,14 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::filter::batch_filter;
 use trefoil_plan::nullable;
 
-use super::{Formula, batch, evaluate};
+use super::{Formula, batch, evaluate, too_large};
+
+/// The states are measured after so many rows.
+const ROWS_AT_ONCE: usize = 4096;
+/// How the names begin of the aggregates that are finished by long multiplication.
+const STATISTICS: [&str; 5] = ["corr", "covar_", "regr_", "stddev", "var"];
+/// That takes about as long as making their states so many times over.
+const STATISTIC_WORK: usize = 16;
 
 pub(super) struct Regroup {
     keys: Vec<Formula>,
@@ -48,19 +55,20 @@ impl Regroup {
         is_plain.then_some(Self { keys, key_schema, calls, schema })
     }
 
-    pub fn run(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+    /// Its states, and the work of finishing them, may come to `room` bytes.
+    pub fn run(&self, rows: &RecordBatch, room: usize) -> Result<RecordBatch> {
         let (columns, count) = match self.keys.is_empty() {
             true => (self.calls.iter().map(|it| of_all(it, rows)).collect::<Result<_>>()?, 1),
             false if rows.num_rows() == 0 => {
                 return Ok(RecordBatch::new_empty(self.schema.clone()));
             }
-            false => self.by_keys(rows)?,
+            false => self.by_keys(rows, room)?,
         };
         batch(&self.schema, columns, count)
     }
 
     /// The columns, and how many rows they have.
-    fn by_keys(&self, batch: &RecordBatch) -> Result<(Vec<ArrayRef>, usize)> {
+    fn by_keys(&self, batch: &RecordBatch, mut room: usize) -> Result<(Vec<ArrayRef>, usize)> {
         let keys = self.keys.iter().map(|key| evaluate(key, batch)).collect::<Result<Vec<_>>>()?;
         let mut distinct = new_group_values(self.key_schema.clone(), &GroupOrdering::None)?;
         let mut groups = Vec::new();
@@ -70,7 +78,19 @@ impl Regroup {
             let filter = call.filter.as_ref().map(|it| evaluate(it, batch)).transpose()?;
             let filter = filter.as_deref().map(as_boolean_array).transpose()?;
             let mut states = call.aggregate.create_groups_accumulator()?;
-            states.update_batch(&arguments(call, batch)?, &groups, filter, count)?;
+            let (arguments, name) = (arguments(call, batch)?, call.aggregate.fun().name());
+            let is_statistic = STATISTICS.iter().any(|it| name.starts_with(it));
+            let weight = if is_statistic { STATISTIC_WORK } else { 1 };
+            for (start, groups) in (0..).step_by(ROWS_AT_ONCE).zip(groups.chunks(ROWS_AT_ONCE)) {
+                let arguments =
+                    Vec::from_iter(arguments.iter().map(|it| it.slice(start, groups.len())));
+                let filter = filter.map(|it| it.slice(start, groups.len()));
+                states.update_batch(&arguments, groups, filter.as_ref(), count)?;
+                if weight * states.size() > room {
+                    return too_large();
+                }
+            }
+            room -= weight * states.size();
             columns.push(states.evaluate(EmitTo::All)?);
         }
         Ok((columns, count))

@@ -50,7 +50,7 @@ impl Window {
         })
     }
 
-    pub fn run(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+    pub fn run(&self, rows: &RecordBatch, room: usize) -> Result<RecordBatch> {
         match rows.num_rows() {
             0 => return Ok(RecordBatch::new_empty(self.schema.clone())),
             count if count > self.most_rows => return too_large(),
@@ -64,6 +64,7 @@ impl Window {
             true => starts.push(rows.num_rows()),
             false => starts.extend(partition(&keys)?.ranges().into_iter().map(|range| range.end)),
         }
-        operators::with_results(&rows, &starts, &self.calls, &self.schema)
+        let hold = |bytes| if bytes <= room { Ok(()) } else { too_large() };
+        operators::with_results(&rows, &starts, &self.calls, &self.schema, hold)
     }
 }
